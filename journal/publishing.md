@@ -1,5 +1,7 @@
 # Publishing under a stream of retractions
 
+The deferral that this file describes has been removed; see [the bug](bug-new-version-after-acknowledged-retraction.md) that it caused.
+
 ## Problem
 
 A node must never publish a contribution whose retraction it has stored, and retractions must not starve it. The model's

@@ -35,6 +35,6 @@ pub use record_set::{RecordRoot, RecordSet};
 pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};
 pub use slots::{
-    AppliedWrite, BatchKey, Keep, Selection, SlotAction, SlotBatchPart, SlotKey, SlotName,
-    SlotOrder, SlotWrite, Stage, derive_rollback_id, split_batch,
+    AppliedWrite, BatchKey, BatchPrefix, Keep, Selection, SlotAction, SlotBatchPart, SlotKey,
+    SlotName, SlotOrder, SlotWrite, Stage, derive_rollback_id, split_batch,
 };

@@ -123,7 +123,10 @@ impl Pool {
     /// Returns the change of the pool's content, if there is one.
     fn apply_operation(&mut self, record: &Record, operation: Operation) -> Option<Change> {
         match operation {
-            Operation::CreatePool(definition) => self.apply_creation(record, definition),
+            Operation::CreatePool(definition) => {
+                self.contributions.apply_prerequisites(record);
+                self.apply_creation(record, definition)
+            }
             Operation::PurgePool { .. } => self.lifecycle.apply_purge(record),
             Operation::PurgeObserved(purge) => self.lifecycle.apply_observed_purge(record, purge),
             Operation::SoftDeletePool(deletion) => self.lifecycle.apply_deletion(record, deletion),
@@ -163,6 +166,7 @@ impl Pool {
                 return Some(Change::Contributions(add.pool_id, change));
             }
             Operation::Retract { pool_id, payload_hash, revision, .. } => {
+                self.contributions.apply_prerequisites(record);
                 let change = self.contributions.apply_retraction(record, payload_hash, revision);
                 return Some(Change::Contributions(pool_id, change));
             }

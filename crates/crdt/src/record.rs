@@ -4,7 +4,10 @@ use mergemesh_types::{BlobRef, Hash, Norm, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
-use crate::{Deletion, Keep, Pin, PolicyWrite, PoolFiles, Promotion, Purge, SlotBatchPart, Stage};
+use crate::{
+    BatchPrefix, Deletion, Keep, Pin, PolicyWrite, PoolFiles, Promotion, Purge, SlotBatchPart,
+    Stage,
+};
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
@@ -147,6 +150,8 @@ pub struct AddDetails {
 pub struct RetractionDetails {
     /// The id prefixes of the adds that its writer had. Any other add keeps its payload.
     pub observed_prefixes: Vec<[u8; 8]>,
+    /// The batches that deselect the rest of a team's contributions, or have replaced this one.
+    pub prerequisites: Vec<BatchPrefix>,
 }
 
 /// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.
@@ -165,7 +170,7 @@ impl Record {
     }
 
     /// Returns the record of an `Add`, a `Stage` or the `Keep` of a staging with its [`AddDetails`],
-    /// or of a `Retract` with its [`RetractionDetails`].
+    /// of a `Retract` with its [`RetractionDetails`], or of a fork's `CreatePool` with its prerequisites.
     pub fn with_details(timestamp_ms: u64, operation: &Operation, details: impl Serialize) -> Self {
         let bytes = postcard::to_stdvec(&(timestamp_ms, operation, details));
         Self::from_bytes(&bytes.expect("every operation is serializable"))
@@ -210,6 +215,18 @@ impl Record {
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {
         let decoded = postcard::from_bytes::<(u64, Operation, RetractionDetails)>(self.as_bytes());
         decoded.ok().map(|(.., details)| details)
+    }
+
+    /// Lists the batches without which this record would give a set that its writer never had.
+    pub fn decode_prerequisites(&self) -> Vec<BatchPrefix> {
+        let prerequisites = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
+            Ok(((_, Operation::CreatePool(_)), details)) => postcard::from_bytes(details),
+            Ok(((_, Operation::Retract { .. }), details)) => {
+                postcard::from_bytes(details).map(|it: RetractionDetails| it.prerequisites)
+            }
+            _ => return Vec::new(),
+        };
+        prerequisites.unwrap_or_default()
     }
 
     /// Returns the pool id of a record of an appended kind, whether or not this release knows it.

@@ -123,7 +123,7 @@ fn add_observations(records: &[Record], mask: u64) -> Vec<Record> {
                 Record::new(record.get_timestamp_ms(), &Operation::PurgeObserved(purge))
             }
             Some(retraction @ Operation::Retract { .. }) if index % 4 > 0 => {
-                let details = RetractionDetails { observed_prefixes };
+                let details = RetractionDetails { observed_prefixes, prerequisites: Vec::new() };
                 Record::with_details(record.get_timestamp_ms(), &retraction, details)
             }
             _ => record.clone(),

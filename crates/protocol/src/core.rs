@@ -118,9 +118,7 @@ impl Core {
     /// Handles `events` in order, and schedules transfers and merges once, after the last.
     pub fn handle_events(&mut self, now: Now, events: impl IntoIterator<Item = Event>) {
         self.context.set_time(now);
-        let mut may_end_deferral = false;
         for event in events {
-            may_end_deferral |= matches!(event, Event::MergeFinished { .. } | Event::Timeout);
             self.route_event(event);
             while let Some(message) = self.context.poll_local_message() {
                 self.route_message(LinkId::LOCAL, message);
@@ -130,9 +128,6 @@ impl Core {
         // Scheduling only here lets a batch of records or chunks share requests and merges.
         self.schedule_transfers();
         self.schedule_merges();
-        if may_end_deferral {
-            self.store_deferred_records();
-        }
         self.peers.retain_links(&mut self.context);
     }
 
@@ -363,6 +358,7 @@ impl Core {
         self.tick_writes();
         self.tick_blobs();
         self.tick_backlog();
-        self.publishers.handle_tick(&mut self.context, publish_view!(self));
+        let expects_records = self.anti_entropy.expects_records(self.context.now);
+        self.publishers.handle_tick(&mut self.context, publish_view!(self), expects_records);
     }
 }

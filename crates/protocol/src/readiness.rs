@@ -39,6 +39,10 @@ pub enum NotReady {
     RecordLogStalled,
     #[error("the disk is full, so this node cannot write the next model of a pool")]
     NoSpaceForModel,
+    #[error(
+        "retractions arrive faster than this node merges a pool, so it does not serve that pool"
+    )]
+    OutpacedByRetractions,
 }
 
 /// A fault that affects one pool on one node. The node stays ready for its other pools.

@@ -104,7 +104,7 @@ pub enum Defect {
     SkipVerification,
     /// Reports an encoded file as decoded without matching its payload's hash.
     SkipDecoding,
-    /// Hides a stored retraction from the state machine.
+    /// Hides a broadcast retraction from the state machine.
     DropTombstone,
     SkipDeletion,
     /// Deletes another file along with each unneeded one.

@@ -76,7 +76,7 @@ fn wrong_clocks_end_no_retention_period_at_a_restart() {
     });
 }
 
-/// A replica stores a deferred retraction only after its merge, which outlasts a write's timeouts.
+/// A merge outlasts a write's timeouts, so no write may wait for one.
 #[test]
 fn long_merges_fail_no_write_in_a_healthy_fleet() {
     (0..16).into_par_iter().for_each(|seed| {

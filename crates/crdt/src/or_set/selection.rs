@@ -6,7 +6,8 @@ use mergemesh_types::{Hash, Weight, defects::Defect};
 
 use super::OrSet;
 use crate::{
-    AppliedWrite, BatchKey, Operation, Record, Selection, SlotAction, SlotKey, SlotName, SlotOrder,
+    AppliedWrite, BatchKey, BatchPrefix, Operation, Record, Selection, SlotAction, SlotKey,
+    SlotName, SlotOrder,
 };
 
 /// The variants are in ascending precedence: a contribution has the highest of its slots' statuses.
@@ -333,6 +334,22 @@ impl OrSet {
         self.slots.batches.find_batch(write_id)
     }
 
+    pub(crate) fn apply_prerequisites(&mut self, record: &Record) {
+        for prefix in record.decode_prerequisites() {
+            self.slots.batches.insert_prerequisite(prefix);
+        }
+    }
+
+    /// Returns the incomplete batches that [`Record::decode_prerequisites`] lists for any record.
+    pub fn get_missing_prerequisites(&self) -> &BTreeSet<BatchPrefix> {
+        self.slots.batches.get_missing_prerequisites()
+    }
+
+    /// Returns whether a rollback or a fork has written the batch.
+    pub fn is_rollback(&self, batch: BatchKey) -> bool {
+        self.slots.batches.is_rollback(batch)
+    }
+
     pub fn iter_batch_writes(&self, batch: BatchKey) -> impl Iterator<Item = Arc<AppliedWrite>> {
         self.slots.batches.iter_writes(batch)
     }
@@ -355,7 +372,7 @@ impl OrSet {
     /// Iterates over the slots whose head is a rollback to a contribution without any record yet.
     pub fn iter_incomplete_rollback_slots(&self) -> impl Iterator<Item = &SlotKey> {
         let heads = self.slots.iter_heads().filter(|head| {
-            head.batch.is_rollback()
+            self.is_rollback(head.batch)
                 && head
                     .get_selection()
                     .is_some_and(|it| self.get_tag(&it.contribution_id).is_none())

@@ -19,7 +19,10 @@ const MAX_OBSERVED_COUNT: usize = 4000;
 impl RetractionDetails {
     pub fn from_adds<'a>(add_records: impl Iterator<Item = &'a Record>) -> Self {
         let prefixes = add_records.map(Record::get_id_prefix);
-        Self { observed_prefixes: prefixes.take(MAX_OBSERVED_COUNT).collect() }
+        Self {
+            observed_prefixes: prefixes.take(MAX_OBSERVED_COUNT).collect(),
+            prerequisites: Vec::new(),
+        }
     }
 }
 

@@ -3,12 +3,16 @@
 //! Every replacement leaves a batch for good, so this index holds only its records, and reads their
 //! keys from them on demand.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    sync::Arc,
+};
 
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 use super::AppliedWrite;
-use crate::{Operation, Record, SlotBatchPart};
+use crate::{Operation, Record, SlotAction, SlotBatchPart};
 
 /// Identifies the writes that take effect together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +20,16 @@ pub struct BatchKey {
     pub write_id: Hash,
     batch_id: Hash,
     part_count: u32,
+}
+
+/// The start of a write id, by which another record names that request's batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchPrefix([u8; 8]);
+
+impl BatchPrefix {
+    pub fn from_write_id(write_id: &Hash) -> Self {
+        Self(write_id.get_prefix().to_le_bytes())
+    }
 }
 
 /// Ends the write id of a rollback, whose records could otherwise be those of a deactivation.
@@ -27,15 +41,15 @@ pub fn derive_rollback_id(mut request_hash: Hash) -> Hash {
     request_hash
 }
 
-impl BatchKey {
-    pub fn is_rollback(&self) -> bool {
-        self.write_id.0.ends_with(ROLLBACK_TAG)
-    }
-}
-
-/// The records by the prefix of their write id, ordered by batch, part index and sort key.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Batches(HashMap<u64, Box<[Record]>>);
+pub(crate) struct Batches {
+    /// The records by the prefix of their write id, ordered by batch, part index and sort key.
+    records: HashMap<u64, Box<[Record]>>,
+    /// The write ids of the rollbacks from releases without [`ROLLBACK_TAG`].
+    untagged_rollback_ids: HashSet<Hash>,
+    /// The batches that a record names as its prerequisites, and that are not complete.
+    missing_prerequisites: BTreeSet<BatchPrefix>,
+}
 
 /// Returns the batch and the part index of a `WriteSlots` record, without decoding its writes.
 pub(super) fn decode_position(record: &Record) -> (BatchKey, u32) {
@@ -67,17 +81,27 @@ impl Batches {
             return Vec::new();
         }
         let (key, _) = decode_position(record);
+        // Only a rollback selects a contribution without raising `major`.
+        if !self.is_rollback(key)
+            && part.writes.iter().any(|write| write.action == SlotAction::Select && write.minor > 0)
+        {
+            self.untagged_rollback_ids.insert(key.write_id);
+        }
         let was_complete = self.is_complete(key);
-        let records = self.0.entry(key.write_id.get_prefix()).or_default();
+        let records = self.records.entry(key.write_id.get_prefix()).or_default();
         let get_order = |record: &Record| (decode_position(record), record.get_sort_key());
         let Err(index) = records.binary_search_by_key(&get_order(record), get_order) else {
             return Vec::new();
         };
         let (before, after) = records.split_at(index);
         *records = before.iter().chain([record]).chain(after).cloned().collect();
+        let is_complete = was_complete || self.is_complete(key);
+        if is_complete {
+            self.missing_prerequisites.remove(&BatchPrefix::from_write_id(&key.write_id));
+        }
         let new_records = match was_complete {
             true => std::slice::from_ref(record),
-            false if self.is_complete(key) => self.get_attempts(key),
+            false if is_complete => self.get_attempts(key),
             false => &[],
         };
         (new_records.iter())
@@ -85,8 +109,23 @@ impl Batches {
             .collect()
     }
 
+    pub fn insert_prerequisite(&mut self, prefix: BatchPrefix) {
+        let mut records = self.records.get(&u64::from_le_bytes(prefix.0)).into_iter().flatten();
+        if !records.any(|record| self.is_complete(decode_position(record).0)) {
+            self.missing_prerequisites.insert(prefix);
+        }
+    }
+
+    pub fn get_missing_prerequisites(&self) -> &BTreeSet<BatchPrefix> {
+        &self.missing_prerequisites
+    }
+
+    pub fn is_rollback(&self, key: BatchKey) -> bool {
+        key.write_id.0.ends_with(ROLLBACK_TAG) || self.untagged_rollback_ids.contains(&key.write_id)
+    }
+
     fn get_request_records(&self, write_id: Hash) -> &[Record] {
-        self.0.get(&write_id.get_prefix()).map_or(&[], |records| records)
+        self.records.get(&write_id.get_prefix()).map_or(&[], |records| records)
     }
 
     /// Returns the batch's records. A part has several if the request had several attempts.

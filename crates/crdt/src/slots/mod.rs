@@ -18,7 +18,7 @@ pub use write::{
     Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite, Stage, split_batch,
 };
 
-pub use self::batches::{BatchKey, derive_rollback_id};
+pub use self::batches::{BatchKey, BatchPrefix, derive_rollback_id};
 use self::{batches::Batches, history::History};
 use crate::Record;
 

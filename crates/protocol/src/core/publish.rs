@@ -108,12 +108,8 @@ impl Core {
     }
 
     pub(super) fn schedule_merges(&mut self) {
-        let is_storing_released_records = self.records.is_storing_released_records();
-        self.publishers.schedule_merges(
-            &mut self.context,
-            publish_view!(self),
-            is_storing_released_records,
-        );
+        let gossip = self.records.get_gossip();
+        self.publishers.schedule_merges(&mut self.context, publish_view!(self), gossip);
     }
 
     pub(super) fn handle_merge_finished(
@@ -124,21 +120,17 @@ impl Core {
         if !self.records.get_backlog().is_empty() {
             self.block_pools_with_unstored_removals();
         }
-        let has_deferred_records = self.records.get_gossip().has_deferred_records();
-        match self.publishers.handle_merge_finished(
+        let output = self.publishers.handle_merge_finished(
             &mut self.context,
             publish_view!(self),
             &pool_id,
             result,
-            has_deferred_records,
-        ) {
-            Some(PublishOutput::DeferralEnded) => self.store_deferred_records(),
-            Some(PublishOutput::BlobUnreadable(payload_id)) => {
-                if let Some(file) = self.blobs.get_file(&payload_id) {
-                    self.handle_read_failure(file);
-                }
-            }
-            None => {}
+            self.records.get_gossip(),
+        );
+        if let Some(PublishOutput::BlobUnreadable(payload_id)) = output
+            && let Some(file) = self.blobs.get_file(&payload_id)
+        {
+            self.handle_read_failure(file);
         }
     }
 }

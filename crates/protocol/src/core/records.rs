@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Pools, Record};
+use mergemesh_crdt::Record;
 use mergemesh_types::{Contribution, Hash};
 
 use super::Core;
@@ -32,13 +32,7 @@ impl Core {
     }
 
     pub(super) fn store_records(&mut self, records: Vec<Record>) {
-        let must_defer = |pools: &Pools, record: &Record| self.publishers.must_defer(pools, record);
-        self.records.store_records(&mut self.context, records, must_defer);
-    }
-
-    pub(super) fn store_deferred_records(&mut self) {
-        let must_defer = |pools: &Pools, record: &Record| self.publishers.must_defer(pools, record);
-        self.records.store_deferred_records(&mut self.context, must_defer);
+        self.records.store_records(&mut self.context, records);
     }
 
     pub(super) fn handle_records_stored(&mut self, records: &[Record]) {

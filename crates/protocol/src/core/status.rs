@@ -60,6 +60,8 @@ impl Core {
             Err(NotReady::PublishingFirstVersions)
         } else if self.publishers.lacks_space(publish_view!(self)) {
             Err(NotReady::NoSpaceForModel)
+        } else if self.publishers.is_outpaced() {
+            Err(NotReady::OutpacedByRetractions)
         } else if self.is_recovering() {
             Err(NotReady::Recovering)
         } else {
@@ -107,7 +109,7 @@ impl Core {
 
     /// Returns whether the published version reflects a stored `write`, or a later one of its slot.
     pub fn is_slot_write_published(&self, pool_id: &Hash, write: &AppliedWrite) -> bool {
-        self.publishers.is_slot_write_published(pool_id, write)
+        self.publishers.is_slot_write_published(self.get_pools(), pool_id, write)
     }
 
     /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use super::tuning::{MAX_FAILURE_COUNT, MAX_WASTED_TIME, RETRY_DELAY};
+use super::tuning::{MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY};
 use crate::MergeFailure;
 
 #[derive(Default)]
 pub(super) struct Jobs {
     running: Option<RunningJob>,
+    has_started: bool,
     /// Whether a job is due even if the set is unchanged.
     must_merge: bool,
     must_rebuild: bool,
@@ -16,12 +17,8 @@ pub(super) struct Jobs {
     failure: Option<(MergeFailure, u32)>,
     /// The duration of the last job that succeeded.
     merge_time: Duration,
-    /// The duration of the jobs that were discarded since the last publication.
-    wasted_time: Duration,
-    /// The same, with the jobs that failed.
+    /// The duration of the jobs that were discarded or have failed since the last publication.
     unpublished_time: Duration,
-    /// Whether retractions are deferred while a job runs.
-    is_protected: bool,
 }
 
 struct RunningJob {
@@ -33,17 +30,21 @@ struct RunningJob {
 }
 
 pub(super) struct EndedJob {
-    pub duration: Duration,
     pub is_rebuild: bool,
 }
 
 impl Jobs {
+    pub fn has_started(&self) -> bool {
+        self.has_started
+    }
+
     pub fn is_running(&self) -> bool {
         self.running.is_some()
     }
 
-    pub fn is_running_protected(&self) -> bool {
-        self.is_protected && self.is_running()
+    /// Returns how long after a retraction its version may be served, if jobs keep being discarded.
+    pub fn get_outpaced_timeout(&self) -> Duration {
+        MIN_OUTPACED_TIME + self.merge_time * OUTPACED_MERGE_COUNT
     }
 
     pub fn is_waiting_to_retry(&self, now: Duration) -> bool {
@@ -83,24 +84,16 @@ impl Jobs {
         job.is_some_and(|job| job.is_obsolete && !std::mem::replace(&mut job.is_cancelled, true))
     }
 
-    /// A protected job waits for the retractions that the last one deferred, or it would defer
-    /// their effect again.
-    pub fn is_due(
-        &self,
-        now: Duration,
-        has_changes: bool,
-        is_storing_released_records: bool,
-    ) -> bool {
+    pub fn is_due(&self, now: Duration, has_changes: bool) -> bool {
         !self.is_running()
             && (self.must_merge || self.must_rebuild || has_changes)
             && !self.is_waiting_to_retry(now)
-            && !(self.is_protected && is_storing_released_records)
     }
 
     /// Returns whether the job is a rebuild.
     pub fn start_job(&mut self, now: Duration) -> bool {
         let is_rebuild = std::mem::take(&mut self.must_rebuild);
-        self.must_merge = false;
+        (self.must_merge, self.has_started) = (false, true);
         self.running = Some(RunningJob {
             start_time: now,
             is_rebuild,
@@ -120,7 +113,7 @@ impl Jobs {
             self.must_merge = true;
             self.must_rebuild |= is_rebuild;
         }
-        Some(EndedJob { duration, is_rebuild })
+        Some(EndedJob { is_rebuild })
     }
 
     pub fn record_failure(&mut self, now: Duration, failure: MergeFailure) {
@@ -132,14 +125,7 @@ impl Jobs {
         self.next_attempt = now + RETRY_DELAY;
     }
 
-    pub fn record_discarded_result(&mut self, duration: Duration) {
-        self.must_merge = true;
-        self.wasted_time += duration;
-        self.is_protected |= self.wasted_time >= self.merge_time.min(MAX_WASTED_TIME);
-    }
-
-    pub fn record_valid_result(&mut self, has_deferred_records: bool) {
-        (self.wasted_time, self.unpublished_time) = Default::default();
-        self.is_protected &= has_deferred_records;
+    pub fn record_valid_result(&mut self) {
+        self.unpublished_time = Duration::ZERO;
     }
 }

@@ -2,14 +2,13 @@
 //!
 //! The ready set has the contribution that `selection` chooses for each slot. Changes that arrive
 //! during a merge are coalesced into the next one, so timing selects which sets are published, never
-//! their bytes. A replacement or a deactivation is no retraction: it cancels no job, and is never
-//! deferred.
+//! their bytes. A replacement or a deactivation is no retraction: it cancels no job.
 //!
-//! A job whose set has a contribution that has since been retracted is cancelled. If retractions
-//! arrived faster than merges finish, nothing would ever be published. So once cancelled jobs have
-//! wasted enough time, retractions that would invalidate the next merge are stored only after it.
+//! A job whose set has a contribution that has since been retracted is cancelled, and its result is
+//! discarded even if the retraction is not stored yet. While retractions arrive faster than merges
+//! finish, nothing is published, so the served version is withdrawn if it has a retracted contribution.
 //!
-//! Merges pause while a slot permits no version. A pool that cannot be merged at all is stopped. In
+//! Merges pause while a slot permits no version, or a record lacks a prerequisite. A pool that cannot be merged at all is stopped. In
 //! both cases it is served until its version has a retracted contribution, and never affects another
 //! pool.
 
@@ -17,6 +16,7 @@ mod channels;
 mod divergence;
 mod jobs;
 mod lag;
+mod prerequisites;
 mod publisher;
 mod ready_set;
 mod selection;
@@ -31,14 +31,14 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, derive_contribution_id};
+use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId};
 
 pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
 use crate::{
     Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport, blobs::Blobs, context::Context,
-    peers::HEARTBEAT_INTERVAL, records::decode_removal, transfer::Transfers,
+    peers::HEARTBEAT_INTERVAL, records::Gossip, transfer::Transfers,
 };
 
 #[derive(Default)]
@@ -61,8 +61,6 @@ pub(crate) struct PublishView<'a> {
 /// What the end of a merge means for other components.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum PublishOutput {
-    /// The retractions that waited for the job can be stored.
-    DeferralEnded,
     BlobUnreadable(PayloadId),
 }
 
@@ -91,10 +89,15 @@ impl Publishers {
             .is_some_and(|publisher| publisher.is_published(contribution_id))
     }
 
-    pub fn is_slot_write_published(&self, pool_id: &Hash, write: &AppliedWrite) -> bool {
-        self.publishers
-            .get(pool_id)
-            .is_some_and(|publisher| publisher.is_slot_write_published(write))
+    pub fn is_slot_write_published(
+        &self,
+        pools: &Pools,
+        pool_id: &Hash,
+        write: &AppliedWrite,
+    ) -> bool {
+        (self.publishers.get(pool_id).zip(pools.get_pool(pool_id))).is_some_and(
+            |(publisher, pool)| publisher.is_slot_write_published(&pool.contributions, write),
+        )
     }
 
     pub fn count_unpublished_contributions(&self, pool_id: &Hash) -> usize {
@@ -177,19 +180,9 @@ impl Publishers {
         })
     }
 
-    /// Returns whether storing `record` now would invalidate a protected merge.
-    pub fn must_defer(&self, pools: &Pools, record: &Record) -> bool {
-        // Usually no merge is protected, and the record need not be decoded.
-        if self.publishers.values().all(|publisher| publisher.get_protected_set().is_none()) {
-            return false;
-        }
-        let Some((pool_id, payload_hash, revision)) = decode_removal(record) else { return false };
-        let protected_set = self.publishers.get(&pool_id).and_then(Publisher::get_protected_set);
-        protected_set.zip(pools.get_pool(&pool_id)).is_some_and(|(set, pool)| {
-            let live_revision = pool.contributions.get_open_revision(&payload_hash);
-            revision >= live_revision
-                && set.contains_id(&derive_contribution_id(&payload_hash, live_revision))
-        })
+    /// Returns whether a pool is withdrawn because retractions keep invalidating its merges.
+    pub fn is_outpaced(&self) -> bool {
+        self.publishers.values().any(Publisher::is_outpaced)
     }
 }
 
@@ -272,16 +265,10 @@ impl Publishers {
         }
     }
 
-    pub fn schedule_merges(
-        &mut self,
-        context: &mut Context,
-        view: PublishView,
-        is_storing_released_records: bool,
-    ) {
+    pub fn schedule_merges(&mut self, context: &mut Context, view: PublishView, gossip: &Gossip) {
         let mut job_number = self.last_job_number;
         for (publisher, view, _) in self.iter_with_views(context.now, view) {
-            if publisher.schedule_merge(context, view, job_number + 1, is_storing_released_records)
-            {
+            if publisher.schedule_merge(context, view, job_number + 1, gossip) {
                 job_number += 1;
             }
         }
@@ -294,10 +281,10 @@ impl Publishers {
         view: PublishView,
         pool_id: &Hash,
         result: Result<MergeOutput, MergeFailure>,
-        has_deferred_records: bool,
+        gossip: &Gossip,
     ) -> Option<PublishOutput> {
         let (publisher, view) = self.get_with_view(context.now, view, pool_id)?;
-        publisher.handle_merge_finished(context, view, result, has_deferred_records)
+        publisher.handle_merge_finished(context, view, result, gossip)
     }
 
     pub fn handle_snapshot_updated(&mut self, pool_id: &Hash, job_number: u64) {
@@ -324,9 +311,11 @@ impl Publishers {
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, view: PublishView) {
-        self.iter_with_views(context.now, view)
-            .for_each(|(publisher, view, _)| publisher.check_timeouts(context, view));
+    /// `expects_records` is whether anti-entropy is fetching records.
+    pub fn handle_tick(&mut self, context: &mut Context, view: PublishView, expects_records: bool) {
+        self.iter_with_views(context.now, view).for_each(|(publisher, view, _)| {
+            publisher.check_timeouts(context, view, expects_records)
+        });
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
     }
 }

@@ -3,13 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, defects::Defect};
+use mergemesh_types::{
+    BlobRef, ContributionSet, Hash, PayloadId, defects::Defect, derive_contribution_id,
+};
 
 use super::{
     PublishOutput, PublishView,
     divergence::Divergence,
     jobs::Jobs,
     lag::UnpublishedWrites,
+    prerequisites::Prerequisites,
     ready_set::ReadySet,
     slots::{PoolView, Slots},
     tuning::{
@@ -19,6 +22,7 @@ use super::{
 };
 use crate::{
     Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, VersionReport, context::Context,
+    records::Gossip,
 };
 
 #[derive(Default)]
@@ -26,6 +30,7 @@ pub(super) struct Publisher {
     pool_id: Hash,
     slots: Slots,
     next_timeout_check: Duration,
+    prerequisites: Prerequisites,
     ready: ReadySet,
     jobs: Jobs,
     divergence: Divergence,
@@ -33,6 +38,8 @@ pub(super) struct Publisher {
     /// When the last rollback was stored, or else the publisher started.
     rollback_time: Duration,
     is_withdrawn: bool,
+    /// Whether the version is withdrawn because retractions keep invalidating the jobs.
+    is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
     /// The base, while the node lacks it.
@@ -69,6 +76,7 @@ impl Publisher {
             ..Self::default()
         };
         publisher.jobs.request_merge();
+        publisher.update_prerequisites(view);
         publisher.update_ready_set(view);
         for entry in view.set.iter_live().map(|live| live.contribution) {
             if !node.blobs.is_held(&entry.get_payload_id()) {
@@ -83,6 +91,16 @@ impl Publisher {
 
     pub fn into_last_version(self) -> Option<ContributionSet> {
         self.slots.into_last_version()
+    }
+
+    fn update_prerequisites(&mut self, view: PoolView) {
+        let has_arrival = self.prerequisites.update_batches(view.now, view.set);
+        if has_arrival && !self.jobs.has_started() {
+            // The first version requires what is live with the batch, as if that had come first.
+            self.slots = Slots::new(view, std::mem::take(&mut self.slots).into_last_version());
+            self.ready = ReadySet::default();
+            self.update_ready_set(view);
+        }
     }
 
     fn update_ready_set(&mut self, view: PoolView) {
@@ -104,7 +122,7 @@ impl Publisher {
 
     /// Must be called after the transfers of the change's payloads have started.
     pub fn apply_change(&mut self, view: PoolView, change: ContributionChange) {
-        if change.slots.iter().any(|slot| slot.head.batch.is_rollback()) {
+        if change.slots.iter().any(|slot| view.set.is_rollback(slot.head.batch)) {
             self.rollback_time = view.now;
         }
         self.slots.apply_change(view, change.slots, &change.contribution_ids);
@@ -159,9 +177,10 @@ impl Publisher {
     }
 
     /// A rollback also relies on the earlier writes to the slots that it leaves unchanged.
-    pub fn is_slot_write_published(&self, write: &AppliedWrite) -> bool {
+    pub fn is_slot_write_published(&self, set: &OrSet, write: &AppliedWrite) -> bool {
         self.slots.is_write_published(write)
-            && !(write.batch.is_rollback() && self.unpublished.has_write_until(self.rollback_time))
+            && !(set.is_rollback(write.batch)
+                && self.unpublished.has_write_until(self.rollback_time))
     }
 
     pub fn count_unpublished_contributions(&self) -> usize {
@@ -176,9 +195,17 @@ impl Publisher {
         self.unpublished.get_lag(now)
     }
 
-    /// Returns the set of the running job, if retractions from it must be deferred.
-    pub fn get_protected_set(&self) -> Option<&ContributionSet> {
-        self.jobs.is_running_protected().then(|| self.ready.get_merged())
+    pub fn is_outpaced(&self) -> bool {
+        self.is_outpaced
+    }
+
+    /// Returns whether the disk is storing the retraction of a contribution of the last job.
+    fn has_unstored_retraction(&self, set: &OrSet, gossip: &Gossip) -> bool {
+        gossip.iter_unstored_retractions(self.pool_id).any(|(payload_hash, revision)| {
+            let live_revision = set.get_open_revision(&payload_hash);
+            let live_id = derive_contribution_id(&payload_hash, live_revision);
+            revision >= live_revision && self.ready.get_merged().contains_id(&live_id)
+        })
     }
 
     /// Returns whether a merge may still read a blob that no record references.
@@ -200,7 +227,7 @@ impl Publisher {
         context: &mut Context,
         view: PoolView,
         job_number: u64,
-        is_storing_released_records: bool,
+        gossip: &Gossip,
     ) -> bool {
         let pool_id = self.pool_id;
         if self.retraction_time.is_some() && self.ready.has_removal() {
@@ -209,6 +236,10 @@ impl Publisher {
         }
         if self.jobs.poll_cancellation() {
             context.emit_effect(Effect::CancelMerge { pool_id });
+        }
+        self.update_prerequisites(view);
+        if self.prerequisites.is_waiting() {
+            return false;
         }
         if self.slots.has_unpublished_values()
             && !self.ready.has_changes()
@@ -219,8 +250,11 @@ impl Publisher {
             self.slots.record_job();
             self.record_publication(view);
         }
-        if !self.jobs.is_due(context.now, self.ready.has_changes(), is_storing_released_records)
+        if !self.jobs.is_due(context.now, self.ready.has_changes())
             || self.is_blocked()
+            // The result would be discarded. A stored removal starts a job even so, since only a
+            // discarded job shows that the node is outpaced.
+            || !self.ready.has_removal() && self.has_unstored_retraction(view.set, gossip)
         {
             return false;
         }
@@ -247,7 +281,7 @@ impl Publisher {
         context: &mut Context,
         view: PoolView,
         result: Result<MergeOutput, MergeFailure>,
-        has_deferred_records: bool,
+        gossip: &Gossip,
     ) -> Option<PublishOutput> {
         let job = self.jobs.end_job(context.now, result.is_ok())?;
         match result {
@@ -255,17 +289,29 @@ impl Publisher {
             Err(MergeFailure::Cancelled) => {}
             Err(failure) => return self.handle_merge_failure(context, failure),
         }
-        let is_valid = !self.ready.has_removal() && !self.is_blocked();
+        let is_valid = !self.ready.has_removal()
+            && !self.is_blocked()
+            && !self.has_unstored_retraction(view.set, gossip);
         let Some(output) = result.ok().filter(|_| is_valid) else {
-            context.counters.discarded_merges += 1;
-            self.jobs.record_discarded_result(job.duration);
+            self.discard_result(context);
             return None;
         };
-        self.jobs.record_valid_result(has_deferred_records);
+        self.jobs.record_valid_result();
+        self.is_outpaced = false;
         if !self.divergence.is_withdrawn() {
             self.publish_version(context, view, output);
         }
-        Some(PublishOutput::DeferralEnded)
+        None
+    }
+
+    fn discard_result(&mut self, context: &mut Context) {
+        context.counters.discarded_merges += 1;
+        self.jobs.request_merge();
+        let timeout = self.jobs.get_outpaced_timeout();
+        if self.retraction_time.is_some_and(|time| context.now > time + timeout) {
+            self.is_outpaced = true;
+            self.withdraw_version(context);
+        }
     }
 
     fn record_publication(&mut self, view: PoolView) {
@@ -374,8 +420,11 @@ impl Publisher {
     }
 
     /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
-    pub fn check_timeouts(&mut self, context: &mut Context, view: PoolView) {
+    pub fn check_timeouts(&mut self, context: &mut Context, view: PoolView, expects_records: bool) {
         let now = context.now;
+        if !expects_records {
+            self.prerequisites.check_timeouts(now);
+        }
         if now >= self.next_timeout_check {
             self.next_timeout_check = now + TIMEOUT_CHECK_INTERVAL;
             self.slots.check_timeouts(view);
@@ -384,7 +433,11 @@ impl Publisher {
         let is_stopped = self.get_stop_cause(view.node).is_some();
         self.delays_readiness &= !is_stopped;
         // Intermittent read errors fail every merge, although each file then passes its scan.
-        let is_blocked = self.is_blocked() || self.jobs.is_waiting_to_retry(now);
+        let is_blocked = self.is_blocked()
+            || self.jobs.is_waiting_to_retry(now)
+            || self.prerequisites.is_waiting() && !self.jobs.is_running();
+        // Other causes affect only this pool, and leave the node ready.
+        self.is_outpaced &= !is_stopped && !is_blocked;
         let is_retraction_blocked = self.retraction_time.is_some_and(|time| {
             is_stopped || is_blocked && now > time + MAX_BLOCKED_RETRACTION_TIME
         });

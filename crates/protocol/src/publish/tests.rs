@@ -5,7 +5,7 @@ use mergemesh_types::{Hash, PayloadId};
 
 use super::{
     PublishView, Publishers,
-    tuning::{MAX_BLOCKED_RETRACTION_TIME, MAX_FAILURE_COUNT, RETRY_DELAY},
+    tuning::{MAX_BLOCKED_RETRACTION_TIME, MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, RETRY_DELAY},
 };
 use crate::{
     Effect, LinkId, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT,
@@ -33,6 +33,8 @@ macro_rules! get_view {
         }
     };
 }
+
+mod partial_writes;
 
 /// A publisher of one pool, whose base the node holds. Payloads are named by their file numbers.
 struct Node {
@@ -105,10 +107,14 @@ impl Node {
 
     /// Makes `payloads`, which must have been pushed, the live set.
     fn roll_back(&mut self, payloads: &[u8]) {
+        self.write_rollback(payloads, derive_rollback_id(Hash::default()));
+    }
+
+    fn write_rollback(&mut self, payloads: &[u8], write_id: Hash) {
         let set = &self.records.get_pools().get_pool(&self.pool_id).unwrap().contributions;
         let get_entry = |number: &u8| set.get_saved(&Hash([*number; 32])).unwrap().contribution;
         let writes = set.plan_rollback(&payloads.iter().map(get_entry).collect());
-        for part in split_batch(self.pool_id, derive_rollback_id(Hash::default()), writes) {
+        for part in split_batch(self.pool_id, write_id, writes) {
             self.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
         }
     }
@@ -136,7 +142,11 @@ impl Node {
     }
 
     fn schedule_merges(&mut self) {
-        self.publishers.schedule_merges(&mut self.context, get_view!(self), false);
+        self.publishers.schedule_merges(
+            &mut self.context,
+            get_view!(self),
+            self.records.get_gossip(),
+        );
     }
 
     /// Returns the payloads of the job that starts, if one does.
@@ -155,7 +165,7 @@ impl Node {
             get_view!(self),
             &self.pool_id,
             result,
-            false,
+            self.records.get_gossip(),
         );
         matches!(take_effects(&mut self.context)[..], [Effect::Publish { .. }])
     }
@@ -163,7 +173,7 @@ impl Node {
     /// Returns the pool's stop cause after the tick.
     fn run_tick(&mut self) -> Option<PoolProblem> {
         let view = get_view!(self);
-        self.publishers.handle_tick(&mut self.context, view);
+        self.publishers.handle_tick(&mut self.context, view, false);
         self.publishers.get_stop_cause(view, &self.pool_id)
     }
 }
@@ -183,24 +193,47 @@ fn merges_only_held_payloads_and_coalesces_the_changes_during_a_merge() {
 }
 
 #[test]
-fn a_retraction_cancels_the_job_and_the_next_one_defers_retractions_from_its_set() {
+fn a_retraction_cancels_the_job() {
     let mut node = Node::new(&[1]);
     node.push_payload(2);
     node.start_merge();
-    let must_defer = |node: &Node, number| {
-        node.publishers.must_defer(node.records.get_pools(), &node.create_retraction(number))
-    };
-    assert!(!must_defer(&node, 1));
     node.apply_record(&node.create_retraction(1));
     node.schedule_merges();
     assert_effects!(&mut node.context, [Effect::CancelMerge { .. }]);
     assert!(!node.finish_merge(Ok(OUTPUT)));
+    assert_eq!(node.publish_version(), Some(vec![2]));
+}
 
-    assert_eq!(node.start_merge(), Some(vec![2]));
-    node.push_payload(3);
-    assert_eq!([2, 3].map(|number| must_defer(&node, number)), [true, false]);
-    assert!(node.finish_merge(Ok(OUTPUT)));
-    assert!(!must_defer(&node, 2));
+#[test]
+fn a_retraction_that_is_not_stored_yet_discards_the_result() {
+    let mut node = Node::new(&[1]);
+    node.push_payload(2);
+    node.start_merge();
+    let retraction = node.create_retraction(1);
+    node.records.store_records(&mut node.context, vec![retraction.clone()]);
+    assert_effects!(&mut node.context, [Effect::StoreRecords(_)]);
+    assert!(!node.finish_merge(Ok(OUTPUT)));
+    assert_eq!(node.start_merge(), None);
+    node.apply_record(&retraction);
+    assert_eq!(node.publish_version(), Some(vec![2]));
+}
+
+#[test]
+fn an_outpaced_pool_is_withdrawn_until_a_gap_between_retractions() {
+    let mut node = Node::new(&[1, 2, 3, 4]);
+    node.apply_record(&node.create_retraction(1));
+    for (number, expected) in [(2, false), (3, true)] {
+        assert!(node.start_merge().is_some());
+        node.context.now += MIN_OUTPACED_TIME;
+        node.apply_record(&node.create_retraction(number));
+        let (result, gossip) = (Err(MergeFailure::Cancelled), node.records.get_gossip());
+        let (context, view) = (&mut node.context, get_view!(node));
+        node.publishers.handle_merge_finished(context, view, &node.pool_id, result, gossip);
+        let is_withdrawn = matches!(take_effects(context)[..], [Effect::Withdraw { .. }]);
+        assert_eq!((is_withdrawn, node.publishers.is_outpaced()), (expected, expected));
+    }
+    assert_eq!(node.publish_version(), Some(vec![4]));
+    assert!(!node.publishers.is_outpaced());
 }
 
 #[test]
@@ -435,7 +468,7 @@ fn a_rollback_is_published_together_and_delays_no_other_write() {
 }
 
 #[test]
-fn a_rollback_counts_as_published_only_with_the_earlier_writes_that_its_target_has() {
+fn a_rollback_is_published_only_with_the_earlier_writes_that_its_target_has() {
     let mut node = Node::with_slots();
     node.write_slots(&[("a", 3)]);
     node.roll_back(&[3]);
@@ -445,11 +478,25 @@ fn a_rollback_counts_as_published_only_with_the_earlier_writes_that_its_target_h
         let set = &node.records.get_pools().get_pool(&node.pool_id).unwrap().contributions;
         let batch = set.find_batch(derive_rollback_id(Hash::default())).unwrap();
         let write = set.iter_batch_writes(batch).next().unwrap();
-        node.publishers.is_slot_write_published(&node.pool_id, &write)
+        node.publishers.is_slot_write_published(node.records.get_pools(), &node.pool_id, &write)
     };
-    assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![1]), false));
+    node.push_payload(5);
+    assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![1, 2, 5]), false));
     node.hold_payload(3);
-    assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![3]), true));
+    assert_eq!((node.publish_version(), is_published(&node)), (Some(vec![3, 5]), true));
+}
+
+#[test]
+fn a_rollback_without_a_tag_in_its_write_id_is_published_together() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("a", 3), ("b", 4)]);
+    node.write_slots(&[("a", 1), ("b", 2)]);
+    node.hold_payload(3);
+    node.write_rollback(&[3, 4], Hash::default());
+    node.push_payload(5);
+    assert_eq!(node.publish_version(), Some(vec![1, 2, 5]));
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![3, 4, 5]));
 }
 
 /// A fork's records arrive in any order, so its pool can start before one of its adds.

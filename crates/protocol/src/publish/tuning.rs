@@ -16,9 +16,10 @@ pub const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(1);
 /// A pool is withdrawn once one of its removals has not been stored for this long. That allows a
 /// retry after a single failed fsync, which then ends no event stream.
 pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
-/// Retractions are deferred once cancelled jobs have taken as long as a merge, or this long. Until
-/// then, a burst of retractions is acknowledged at once and shares one merge.
-pub const MAX_WASTED_TIME: Duration = Duration::from_secs(1);
+/// A version is withdrawn if a job is still discarded this long plus [`OUTPACED_MERGE_COUNT`] merges
+/// after the retraction of one of its contributions. So a short burst of retractions ends no event stream.
+pub const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
+pub const OUTPACED_MERGE_COUNT: u32 = 2;
 /// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
 /// Subtracting them is cheaper than a rebuild, but they must not stay for good.
 pub const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);

@@ -111,7 +111,7 @@ impl AntiEntropy {
     }
 
     /// Like [`Self::is_fetching`], but also true while waiting for a peer's bulk slot.
-    pub(super) fn expects_records(&self, now: Duration) -> bool {
+    pub fn expects_records(&self, now: Duration) -> bool {
         self.is_fetching(now) || now < self.rejection_end
     }
 
@@ -236,14 +236,12 @@ impl AntiEntropy {
         if session.step.is_some() {
             return SessionStatus::Running;
         }
-        // A deferred record waits for a merge, which must not hold up sessions and refreshes. Nor
-        // may the backlog keep a session from the retractions that would free the disk, or a disk
-        // that hangs from those that must stop a pool.
+        // The backlog must not keep a session from the retractions that would free the disk, nor a
+        // disk that hangs from those that must stop a pool.
         let is_stalled = records.slow_stores.is_stalled();
         let is_at_stalled_disk = |id: &Hash| is_stalled && records.gossip.is_storing(id);
         let is_unstored = |id: &Hash| {
             records.stored.get_record(id).is_none()
-                && !records.gossip.is_deferred(id)
                 && !records.backlog.contains(id)
                 && !is_at_stalled_disk(id)
         };

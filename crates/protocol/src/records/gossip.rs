@@ -14,12 +14,10 @@ use crate::{Effect, context::Context};
 
 #[derive(Default)]
 pub(crate) struct Gossip {
-    /// Records that are being stored, or are deferred.
+    /// Records that are being stored.
     unstored: HashMap<Hash, Record>,
-    /// Records that wait for a merge to publish; see `Publishers::must_defer`.
-    deferred: Vec<Record>,
-    /// Deferred records that are now being stored.
-    released: Vec<Record>,
+    /// By record id, what those of them remove. See [`decode_removal`].
+    unstored_retractions: HashMap<Hash, (Hash, Hash, u32)>,
     /// Records that this process has fsynced for a replica. One that was read at the start may be
     /// in the page cache only, left by a failed fsync, so a replica writes it again.
     synced_ids: HashSet<u128>,
@@ -34,26 +32,11 @@ impl Gossip {
         self.unstored.values()
     }
 
-    pub fn has_deferred_records(&self) -> bool {
-        !self.deferred.is_empty()
-    }
-
-    pub fn is_deferred(&self, id: &Hash) -> bool {
-        self.is_storing(id) && self.deferred.iter().any(|record| record.get_id() == id)
-    }
-
-    /// Returns the revision after the highest one that a deferred record removes, or 0.
-    pub fn get_deferred_open_revision(&self, pool_id: &Hash, payload_hash: &Hash) -> u32 {
-        let records = self.deferred.iter().chain(&self.released);
-        let removals = records.filter_map(decode_removal);
-        let matching =
-            removals.filter(|removal| (&removal.0, &removal.1) == (pool_id, payload_hash));
-        matching.map(|(.., revision)| revision.saturating_add(1)).max().unwrap_or(0)
-    }
-
-    pub(super) fn is_storing_released_records(&mut self) -> bool {
-        self.released.retain(|record| self.unstored.contains_key(record.get_id()));
-        !self.released.is_empty()
+    /// Iterates in no fixed order over the payload hash and the revision of each retraction from
+    /// the pool that is being stored.
+    pub fn iter_unstored_retractions(&self, pool_id: Hash) -> impl Iterator<Item = (Hash, u32)> {
+        let retractions = self.unstored_retractions.values().filter(move |it| it.0 == pool_id);
+        retractions.map(|&(_, payload_hash, revision)| (payload_hash, revision))
     }
 
     pub fn is_synced(&self, id: &Hash) -> bool {
@@ -64,33 +47,18 @@ impl Gossip {
         self.unstored.len() >= MAX_UNSTORED_RECORDS
     }
 
-    pub(super) fn store_records(
-        &mut self,
-        context: &mut Context,
-        mut records: Vec<Record>,
-        must_defer: impl Fn(&Record) -> bool,
-    ) {
+    pub(super) fn store_records(&mut self, context: &mut Context, mut records: Vec<Record>) {
         records.retain(|record| self.unstored.insert(*record.get_id(), record.clone()).is_none());
-        self.deferred.extend(records.extract_if(.., |record| must_defer(record)));
+        let retractions = records.iter().filter_map(|it| Some((*it.get_id(), decode_removal(it)?)));
+        self.unstored_retractions.extend(retractions);
         if !records.is_empty() {
             context.emit_effect(Effect::StoreRecords(records));
         }
     }
 
-    pub(super) fn store_deferred_records(
-        &mut self,
-        context: &mut Context,
-        must_defer: impl Fn(&Record) -> bool,
-    ) {
-        let released: Vec<_> = self.deferred.extract_if(.., |record| !must_defer(record)).collect();
-        if !released.is_empty() {
-            self.released.extend_from_slice(&released);
-            context.emit_effect(Effect::StoreRecords(released));
-        }
-    }
-
     pub(super) fn finish_storing(&mut self, id: &Hash, is_synced: bool) {
         self.unstored.remove(id);
+        self.unstored_retractions.remove(id);
         if is_synced {
             self.synced_ids.insert(shorten_id(id));
         }

@@ -25,10 +25,10 @@ pub(crate) use self::{
     anti_entropy::{AntiEntropy, SessionStatus},
     backlog::{IsPresent, Urgency},
     catch_up::{CatchUp, CatchUpOutput},
-    gossip::decode_removal,
+    gossip::{Gossip, decode_removal},
     refresh::{RefreshPurpose, Refreshes},
 };
-use self::{backlog::Backlog, gossip::Gossip, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT};
+use self::{backlog::Backlog, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT};
 use crate::{LinkId, Message, context::Context, peers::Links};
 
 #[derive(Default)]
@@ -151,29 +151,11 @@ impl Records {
         records.iter().filter(|record| !self.gossip.is_synced(record.get_id())).cloned().collect()
     }
 
-    /// Sends `records` to the disk, except those for which `must_defer` holds.
-    pub fn store_records(
-        &mut self,
-        context: &mut Context,
-        records: Vec<Record>,
-        must_defer: impl Fn(&Pools, &Record) -> bool,
-    ) {
+    /// Sends `records` to the disk.
+    pub fn store_records(&mut self, context: &mut Context, records: Vec<Record>) {
         records.iter().for_each(|record| self.received_revocations.apply(record));
         self.slow_stores.start_stores(context.now, &self.gossip, &records);
-        self.gossip.store_records(context, records, |record| must_defer(&self.pools, record));
-    }
-
-    pub fn store_deferred_records(
-        &mut self,
-        context: &mut Context,
-        must_defer: impl Fn(&Pools, &Record) -> bool,
-    ) {
-        self.gossip.store_deferred_records(context, |record| must_defer(&self.pools, record));
-    }
-
-    /// Returns whether records that were deferred are now being stored.
-    pub fn is_storing_released_records(&mut self) -> bool {
-        self.gossip.is_storing_released_records()
+        self.gossip.store_records(context, records);
     }
 
     /// Applies a record that the disk has stored, and returns what it changes.

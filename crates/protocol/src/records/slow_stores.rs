@@ -52,12 +52,9 @@ impl SlowStores {
         let finished = self.pending.extract_if(.., |id, _| !gossip.is_storing(id));
         self.overdue.remove_records(&Vec::from_iter(finished.map(|(_, (record, _))| record)));
         (self.is_busy, self.is_stalled) = (false, false);
-        for (id, (record, start_time)) in &mut self.pending {
-            if gossip.is_deferred(id) {
-                *start_time = now;
-                continue;
-            } else if now >= *start_time + SLOW_STORE_TIMEOUT && !self.overdue.contains(id) {
-                self.overdue.insert_records([&*record].into_iter(), false);
+        for (id, (record, start_time)) in &self.pending {
+            if now >= *start_time + SLOW_STORE_TIMEOUT && !self.overdue.contains(id) {
+                self.overdue.insert_records([record].into_iter(), false);
             }
             self.is_busy = true;
             self.is_stalled |= now >= *start_time + STALLED_STORE_TIMEOUT;

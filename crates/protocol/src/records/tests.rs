@@ -41,7 +41,7 @@ fn forwards_a_record_once_and_applies_it_only_after_it_is_stored() {
             LinkId(source),
             vec![record.clone()],
         );
-        records.store_records(context, new, |_, _| false);
+        records.store_records(context, new);
     }
     assert_effects!(context, [Effect::Send { link: LinkId(2), .. }, Effect::StoreRecords(_)]);
     assert!(records.get_pools().get_pool(&pool_id).is_none());
@@ -58,19 +58,6 @@ fn a_replica_syncs_a_record_again_that_it_read_at_the_start() {
     assert_eq!(records.list_unsynced(&adds), adds);
     records.apply_record(&adds[0], true);
     assert_eq!(records.list_unsynced(&adds), []);
-}
-
-#[test]
-fn a_deferred_retraction_closes_its_revision_and_is_stored_when_the_deferral_ends() {
-    let (context, mut records) = (&mut create_context(), create_records(&[]));
-    let (pool_id, payload) = (Hash::default(), create_payload(1));
-    records.store_records(context, vec![create_retraction_record(pool_id, payload)], |_, _| true);
-    records.store_deferred_records(context, |_, _| true);
-    assert_effects!(context, []);
-    assert_eq!(records.get_gossip().get_deferred_open_revision(&pool_id, &payload.hash), 1);
-    records.store_deferred_records(context, |_, _| false);
-    assert_effects!(context, [Effect::StoreRecords(_)]);
-    assert!(records.is_storing_released_records());
 }
 
 #[test]

@@ -62,8 +62,6 @@ pub enum ReplicaStatus {
     Committed,
     /// The replica holds no lease for the write, or cannot store it.
     Failed,
-    /// The replica stores the records once its running merge has ended.
-    Deferred,
     /// The same as `Failed`, with its cause.
     DiskFull,
     /// The replica has every chunk of an encoded payload, which is in its decode queue.
@@ -73,7 +71,7 @@ pub enum ReplicaStatus {
 impl ReplicaStatus {
     /// Returns whether the replica waits only for its own processor.
     pub(crate) fn is_queued(self) -> bool {
-        matches!(self, Self::Deferred | Self::Decoding)
+        self == Self::Decoding
     }
 }
 

@@ -53,3 +53,11 @@ pub(crate) struct WriteView<'a> {
     pub transfers: &'a Transfers,
     pub is_caught_up: bool,
 }
+
+#[cfg(test)]
+pub(crate) fn list_planned_records(
+    records: &crate::records::Records,
+    request: &WriteRequest,
+) -> Vec<mergemesh_crdt::Record> {
+    plan::Planner::new(records, 9).plan_write(request).unwrap().records
+}

@@ -82,14 +82,12 @@ impl Lease {
 
 fn get_commit_status(records: &Records, committed: &[Record]) -> ReplicaStatus {
     let gossip = records.get_gossip();
-    let iter_ids = || committed.iter().map(Record::get_id);
-    let mut unsynced = iter_ids().filter(|id| !gossip.is_synced(id)).peekable();
+    let mut unsynced =
+        committed.iter().map(Record::get_id).filter(|id| !gossip.is_synced(id)).peekable();
     if unsynced.peek().is_none() {
         ReplicaStatus::Committed
     } else if !unsynced.all(|id| gossip.is_storing(id)) {
         ReplicaStatus::Failed
-    } else if iter_ids().any(|id| gossip.is_deferred(id)) {
-        ReplicaStatus::Deferred
     } else {
         ReplicaStatus::Prepared
     }

@@ -252,7 +252,7 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
 
     assert_eq!(leases.handle_commit(context, key, 0, &records), CommitOutcome::Started);
     assert_eq!(leases.list_preparing(LinkId(1)), []);
-    node.records.store_records(context, records.to_vec(), |_, _| false);
+    node.records.store_records(context, records.to_vec());
     assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Prepared, 0));
     node.records.apply_record(&records[0], true);
     assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Committed, 1));

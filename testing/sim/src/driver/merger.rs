@@ -143,7 +143,7 @@ impl World {
             self.write_published_blobs(node);
         }
         let Some(pool) = self.get_pool(node, &pool_id) else { return };
-        pool.uncancelled_set = None;
+        let set = pool.uncancelled_set.take().unwrap_or_default();
         let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
         pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
         let result = result.map(|version: Version| {
@@ -156,6 +156,7 @@ impl World {
         });
         let has_failed = result.is_err();
         let snapshot = pool.cached_set.clone();
+        self.observe_job_end(node, pool_id, &set);
         self.deliver_event(node, Event::MergeFinished { pool_id, result });
         // A node that shares has no snapshot, so it needs no payload that has left the set.
         let max_delay = if is_shared { Duration::ZERO } else { self.scenario.snapshot_delay };
@@ -176,7 +177,8 @@ impl World {
         let is_ignored = self.scenario.defect == Some(Defect::IgnoreCancellation);
         let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_ignored) else { return };
         let (job_number, instance_id) = (pool.running_job, pool.instance_id);
-        pool.uncancelled_set = None;
+        let set = pool.uncancelled_set.take().unwrap_or_default();
+        self.observe_job_end(node, pool_id, &set);
         let delay = self.scenario.merge_time.mul_f64(self.rng.random_range(0.0..0.2));
         self.schedule_work(node, delay, move |world| {
             let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };

@@ -15,7 +15,7 @@ use std::{
 };
 
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Now, RetentionConfig};
+use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Message, Now, RetentionConfig};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 use rand::RngExt;
 
@@ -197,12 +197,17 @@ impl World {
         self.write_trace(Some(node), format_args!("<- {event:?}"));
         self.report.event_count += 1;
         self.observe_event(node, &event);
-        if let (Some(Defect::DropTombstone), Event::RecordsStored(records)) =
-            (self.scenario.defect, &mut event)
+        if let (
+            Some(Defect::DropTombstone),
+            Event::Message { message: Message::Records(records), .. },
+        ) = (self.scenario.defect, &mut event)
         {
-            records.retain(|record| {
-                !matches!(record.decode_operation(), Some(Operation::Retract { .. }))
-            });
+            let retractions = Vec::from_iter(records.extract_if(.., |record| {
+                matches!(record.decode_operation(), Some(Operation::Retract { .. }))
+            }));
+            let now = self.now;
+            let Some(process) = self.get_process(node) else { return };
+            process.observation.record_queued_records(&retractions, now);
         }
         if self.scenario.defect == Some(Defect::HideFullDisk)
             && matches!(event, Event::NoSpaceForRecords(_))

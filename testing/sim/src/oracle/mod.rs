@@ -25,6 +25,7 @@ mod slot_writes;
 mod space_requests;
 mod state;
 mod versions;
+mod whole_writes;
 mod writes;
 
 use std::{
@@ -32,7 +33,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{ChannelVersion, Operation, Record};
+use mergemesh_crdt::{BatchPrefix, ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
 use mergemesh_types::{Hash, StoredBlob, count_chunks, derive_contribution_id};
 
@@ -164,6 +165,12 @@ pub(crate) struct Observation {
     omitted_payloads: BTreeMap<Hash, Vec<Hash>>,
     /// By write id, when each write to a slot of an existing pool was stored, after the catch-up.
     slot_arrivals: BTreeMap<Hash, Loss>,
+    /// By pool id, the batches that stored records name and the process lacks, each with since when.
+    missing_batches: BTreeMap<(Hash, BatchPrefix), Duration>,
+    /// By pool id, the contributions that were selected when the last rollback was stored.
+    rollback_prerequisites: BTreeMap<Hash, BTreeSet<Hash>>,
+    /// By pool id, when a retraction has last invalidated a job, if that was after the last version.
+    invalidation_times: BTreeMap<Hash, Duration>,
     /// By pool id, what its last job and its last version show of its slots.
     merged_slots: BTreeMap<Hash, SlotHistories>,
     published_slots: BTreeMap<Hash, SlotHistories>,
@@ -197,6 +204,7 @@ impl World {
         for record in records {
             observation.ledger.apply_record(record);
         }
+        observation.record_prerequisites(records, self.now);
         observation
     }
 
@@ -235,6 +243,7 @@ impl World {
         let now = self.now;
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         match event {
+            Event::RecordsStored(records) => observation.record_prerequisites(records, now),
             Event::RecordsNotStored(records) | Event::NoSpaceForRecords(records) => {
                 observation.record_storage_failure(records);
                 observation.lacks_record_space |= matches!(event, Event::NoSpaceForRecords(_));
@@ -282,6 +291,7 @@ impl World {
     pub fn observe_pool_removal(&mut self, node: usize, pool_id: Hash) {
         if let Some(Process { observation, .. }) = self.get_process(node) {
             observation.published_slots.remove(&pool_id);
+            observation.invalidation_times.remove(&pool_id);
             observation.served_channels.retain(|(other_id, _), _| *other_id != pool_id);
         }
     }

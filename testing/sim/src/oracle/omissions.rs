@@ -361,7 +361,10 @@ impl World {
             process.pools.get(&pool_id).is_some_and(|pool| pool.has_computed_wrong_model)
                 || ledger.requires_upgrade(&pool_id)
                 || process.observation.has_unstored_removal(pool_id, self.now)
-                || is_stuck && self.has_pending_retraction(process, pool_id);
+                || (is_stuck
+                    || self.is_outpaced(process, pool_id)
+                    || process.observation.may_wait_for_batch(pool_id, self.now))
+                    && self.has_pending_retraction(process, pool_id);
         if !is_justified {
             let message = format!("node{node} withdrew pool {pool_id:?}, which it can serve");
             self.report_violation(Check::Availability, message);

@@ -15,6 +15,15 @@ const MIN_STALL_TIME: Duration = Duration::from_millis(1750);
 /// A removal that is this late blocks its pool's merges.
 const MIN_LATE_TIME: Duration = Duration::from_secs(1);
 
+fn decode_retracted_id(record: &Record, pool_id: Hash) -> Option<Hash> {
+    match record.decode_operation()? {
+        Operation::Retract { pool_id: id, payload_hash, revision, .. } if id == pool_id => {
+            Some(derive_contribution_id(&payload_hash, revision))
+        }
+        _ => None,
+    }
+}
+
 impl Observation {
     pub fn record_queued_records(&mut self, records: &[Record], now: Duration) {
         let new = records.iter().filter(|record| !self.ledger.has_record(record));
@@ -34,14 +43,16 @@ impl Observation {
 
     /// Iterates over the pool's contribution ids whose retraction the node has failed to store.
     pub(super) fn iter_unstored_retractions(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
-        self.unstored_records.values().filter_map(move |record| {
-            match record.decode_operation()? {
-                Operation::Retract { pool_id: id, payload_hash, revision, .. } if id == pool_id => {
-                    Some(derive_contribution_id(&payload_hash, revision))
-                }
-                _ => None,
-            }
-        })
+        self.unstored_records
+            .values()
+            .filter_map(move |record| decode_retracted_id(record, pool_id))
+    }
+
+    /// Iterates over the pool's contribution ids whose retraction the disk has not answered.
+    pub(super) fn iter_queued_retractions(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
+        self.queued_records
+            .values()
+            .filter_map(move |(_, record)| decode_retracted_id(record, pool_id))
     }
 
     /// Returns whether the disk has refused, or is late with, a record that may remove something from the pool.

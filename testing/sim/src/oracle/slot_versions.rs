@@ -372,7 +372,7 @@ impl World {
     }
 
     /// Returns whether the node lacks the payload of `head` or, if that belongs to a rollback, of a
-    /// slot with a rollback that its versions may not have shown.
+    /// slot with a rollback that its versions may not have shown, or of a write before the rollback.
     pub fn is_batch_waiting(&self, node: usize, pool_id: Hash, head: &Write) -> bool {
         let host = &self.hosts[node];
         let Some(Process { observation, .. }) = host.process.as_deref() else { return false };
@@ -394,7 +394,18 @@ impl World {
                     && history.is_none_or(|history| history.order < value.order)
             })
         };
+        let is_earlier_write_missing = || {
+            let ids = observation.rollback_prerequisites.get(&pool_id).into_iter().flatten();
+            ids.filter_map(|id| self.oracle.get_tag(pool_id, id)).any(|tag| {
+                let id = tag.get_contribution_id();
+                (slots.get_plain_weight(id).is_some()
+                    || slots.iter_selecting_heads(id).next().is_some())
+                    && !ledger.is_removed(&tag)
+                    && !(ledger.has_add(&tag) && host.disk.has_intact_copy(tag.payload_hash))
+            })
+        };
         slots.is_head(head) && is_missing(head)
+            || head.is_rollback() && is_earlier_write_missing()
             || head.is_rollback()
                 && (slots.iter_heads())
                     .any(|other| is_missing(other) && has_pending_rollback(&other.content.slot))

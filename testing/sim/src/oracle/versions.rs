@@ -184,6 +184,9 @@ impl World {
         if process.observation.catch_up_time.is_none() {
             return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
         }
+        if process.observation.must_wait_for_batch(job.pool_id, self.now) {
+            return Err((Check::AtomicRollback, "without a batch that a record names".to_owned()));
+        }
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
         let job_set = job.contributions.to_vec();
         let mut added = subtract_sets(&job_set, latest.map_or(&[], |latest| &latest.contributions));
@@ -210,6 +213,7 @@ impl World {
             );
         }
         if let Some(Process { observation, .. }) = self.get_process(node) {
+            observation.invalidation_times.remove(&pool_id);
             let histories = observation.merged_slots.remove(&pool_id).unwrap_or_default();
             observation.published_slots.entry(pool_id).or_default().extend(histories);
         }
@@ -254,6 +258,11 @@ impl World {
                 "with a record that it cannot interpret".to_owned(),
             ));
         }
+        let mut queued_ids = process.observation.iter_queued_retractions(pool_id);
+        if let Some(id) = queued_ids.find(|id| contains_id(set, id)) {
+            let message = format!("with {id:?}, whose retraction it has received");
+            return Err((Check::RetractionIsFinal, message));
+        }
         for entry in set {
             if !get_tag(entry).is_some_and(|tag| ledger.is_saved(&tag)) {
                 return Err((
@@ -297,6 +306,7 @@ impl World {
             let Some(served) = served.map(|version| &version.contributions) else { continue };
             let Some(slots) = ledger.get_slots(&pool_id) else { continue };
             let (mut ready, mut is_blocked) = (Vec::new(), !host.disk.has_intact_copy(base.hash));
+            is_blocked |= process.observation.may_wait_for_batch(pool_id, self.now);
             let mut waiting_ids = BTreeSet::new();
             let is_waiting = |head: &Write| self.is_batch_waiting(node, pool_id, head);
             for (_, entry, status) in ledger.iter_saved(pool_id) {
@@ -346,10 +356,12 @@ impl World {
         observation.differences =
             differences.into_iter().map(get_start).collect::<BTreeMap<_, _>>();
         let recovery_end = observation.last_impairment + RECOVERY_TIME;
-        let starved = observation
-            .differences
-            .iter()
-            .find(|(_, start)| now > recovery_end.max(**start) + timeout);
+        // Only a gap between retractions permits a version.
+        let starved = observation.differences.iter().find(|((pool_id, ..), start)| {
+            let invalidation_time = observation.invalidation_times.get(pool_id);
+            now > recovery_end.max(**start).max(invalidation_time.copied().unwrap_or_default())
+                + timeout
+        });
         if let Some(((pool_id, contribution_id, _), start)) = starved {
             let message = format!(
                 "node{node} has not published the change of {contribution_id:?} in pool {pool_id:?} since {start:?}"

@@ -112,7 +112,7 @@ impl Node {
             TeamAction::Retract => self.write(WriteRequest::RetractTeam(request)).await?,
             TeamAction::Deactivate => self.write(WriteRequest::DeactivateTeam(request)).await?,
         };
-        // This node may still defer a retraction that three others have stored.
+        // This node may not have stored a retraction that three others have stored.
         let ((contribution_ids, mut kept_ids), live_count) =
             self.read_set(address, &pool_id, |set| {
                 let is_removed = |id: &Hash| match action {

@@ -54,7 +54,7 @@ impl Node {
                     None if state.core.list_withdrawn_pools().contains(&pool_id) => {
                         "its peers contradict its model, which is being rebuilt".to_owned()
                     }
-                    None if is_withdrawn => "its version has a retracted contribution, and the next one needs a file that is being fetched".to_owned(),
+                    None if is_withdrawn => "its version has a retracted contribution, and the next one waits for a file, a record, or a gap between retractions".to_owned(),
                     None => "it is still fetching or merging its first version".to_owned(),
                 };
                 if !may_wait || state.is_condition_met(condition) {

@@ -39,6 +39,8 @@ pub(super) struct Slots {
     /// The slots that permit no version, each with the payload if the disk refuses one.
     blockers: BTreeMap<SlotKey, (Blocker, Option<PayloadId>)>,
     rollback_blockers: BTreeSet<SlotKey>,
+    /// When the last rollback arrived. Records that are stored together have one time.
+    rollback_time: Option<Duration>,
     /// The slots whose next value is not the published one.
     changed: BTreeSet<SlotKey>,
     /// Those slots' values in the last job, until it is published.
@@ -59,6 +61,9 @@ struct UnsettledSlot {
     /// When the winner's timeout started. An earlier alarm does not count, since the write has just
     /// leased the payload.
     start_time: Duration,
+    /// Whether the winner's payload has been missing since a rollback arrived. A rollback has no
+    /// write for a slot that already selects its target's contribution, and must wait for that too.
+    precedes_rollback: bool,
     /// The contributions that the node fetches for the slot, even if they have been replaced.
     missing: Vec<MissingContribution>,
 }
@@ -163,11 +168,17 @@ impl Slots {
         ids: &BTreeSet<Hash>,
     ) {
         let mut keys = BTreeSet::new();
+        if heads.iter().any(|change| view.set.is_rollback(change.head.batch)) {
+            self.rollback_time = Some(view.now);
+            self.unsettled.values_mut().for_each(|slot| slot.precedes_rollback = true);
+            keys.extend(self.unsettled.keys().cloned());
+        }
+        let precedes_rollback = self.rollback_time == Some(view.now);
         for SlotChange { previous_selection, previous_order, head } in heads {
             let key = head.write.slot.clone();
             let previous = Value { order: previous_order, selection: previous_selection };
             let slot = self.unsettle_slot(view.now, &key, previous);
-            slot.start_time = view.now;
+            (slot.start_time, slot.precedes_rollback) = (view.now, precedes_rollback);
             let is_absorbed = previous_selection.is_some_and(|plain| {
                 plain.order == SlotOrder::default()
                     && view.set.get_initial_selection(&key) != Some(plain)
@@ -251,8 +262,14 @@ impl Slots {
             };
             let published = Value { selection: winner.selection.filter(is_published), ..winner };
             self.record_empty_value(key, published);
-            let slot =
-                UnsettledSlot { published, next: winner, start_time: now, ..Default::default() };
+            let precedes_rollback = self.rollback_time == Some(now);
+            let slot = UnsettledSlot {
+                published,
+                next: winner,
+                start_time: now,
+                precedes_rollback,
+                ..Default::default()
+            };
             self.unsettled.insert(key.clone(), slot);
         }
         self.unsettled.get_mut(key).expect("the slot has an entry")
@@ -380,11 +397,16 @@ impl Slots {
         } else {
             self.blockers.remove(key);
         }
-        set_membership(&mut self.rollback_blockers, key, blocks_rollback(input));
+        let missing = Vec::from_iter(missing);
+        let missing_winner = missing.iter().find(|it| it.is_winner && slot.precedes_rollback);
+        let is_awaited =
+            missing_winner.is_some_and(|it| it.state != ContributionState::Unavailable);
+        let precedes_rollback = missing_winner.is_some();
+        set_membership(&mut self.rollback_blockers, key, is_awaited || blocks_rollback(input));
         set_membership(&mut self.changed, key, next != slot.published);
         self.affected_ids.extend(slot.next.get_id().into_iter().chain(next.get_id()));
         let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
-        (slot.next, slot.missing) = (next, missing.collect());
+        (slot.next, slot.missing, slot.precedes_rollback) = (next, missing, precedes_rollback);
     }
 }
 

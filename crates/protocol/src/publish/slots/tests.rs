@@ -70,6 +70,8 @@ struct ModelSlot {
     served: Option<u8>,
     /// The served contribution or, after a restart, the one that was live then.
     required: Option<u8>,
+    /// Whether the winner's payload has been missing since a rollback.
+    precedes_rollback: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -115,7 +117,9 @@ impl Model {
 
     fn blocks_rollback(&self, slot: &ModelSlot) -> bool {
         let index = (slot.max_count..slot.writes.len()).rfind(|&index| slot.writes[index].1);
+        let is_awaited = |number| matches!(self.states[&number], Pending | RefusedByDisk);
         self.find_write(slot, true) < index && self.find_target(slot) >= index
+            || slot.precedes_rollback && self.get_live(slot).is_some_and(is_awaited)
     }
 
     fn is_rollback_refused(&self) -> bool {
@@ -271,6 +275,18 @@ impl Node {
 
     /// Returns `None` if the event is impossible or changes nothing.
     fn apply_event(&mut self, event: Event) -> Option<()> {
+        for (index, slot) in self.model.slots.iter_mut().enumerate() {
+            let winner = slot.writes.last().and_then(|write| write.0);
+            slot.precedes_rollback = match event {
+                Event::RollBack { .. } => true,
+                Event::Restart => false,
+                Event::Push { slot } | Event::Deactivate { slot } if slot == index => false,
+                _ => {
+                    slot.precedes_rollback
+                        && winner.is_some_and(|number| self.model.states[&number] != Held)
+                }
+            };
+        }
         match event {
             Event::Push { slot } => {
                 let number = self.model.states.len() as u8 + 1;
@@ -468,7 +484,11 @@ fn a_published_rollback_delays_no_later_one_after_its_contribution_is_retracted(
     node.run_events(&[PUSH, set_state(0, Held), Event::RollBack { keeps_second_slot: true }]);
     assert_eq!(node.run_events(&[PUSH, set_state(1, Retracted)]), Some(vec![2, 3]));
     node.write_slots(&[(1, None)], true);
-    assert_eq!(node.check_version(&[]).map(Vec::from_iter), Some(vec![3]));
+    // The rollback waits for the missing winner, but not for a push that follows it.
+    node.model.slots[0].precedes_rollback = true;
+    assert_eq!(node.check_version(&[]).map(Vec::from_iter), Some(vec![2, 3]));
+    node.now += UNAVAILABLE_TIMEOUT;
+    assert_eq!(node.run_events(&[PUSH]), Some(vec![3]));
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl<P: Payloads> PoolView<'_, P> {
         let writes = self.set.list_recent_writes(key);
         let mut values = Vec::from_iter(writes.iter().map(|applied| {
             let value = Value { order: applied.order, selection: applied.get_selection() };
-            (value, applied.batch.is_rollback())
+            (value, self.set.is_rollback(applied.batch))
         }));
         let initial =
             Value { order: SlotOrder::default(), selection: self.set.get_initial_selection(key) };
@@ -144,7 +144,7 @@ impl<P: Payloads> PoolView<'_, P> {
         values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
         // Usually the slot cannot go back past a recent write, and its history need not be read.
         let is_lower_bound = |applied: &Arc<AppliedWrite>| {
-            !applied.batch.is_rollback()
+            !self.set.is_rollback(applied.batch)
                 && applied.get_selection().is_none_or(|selection| {
                     self.get_state_in_slot(key, &selection.contribution_id, None)
                         == ContributionState::Held
@@ -153,7 +153,10 @@ impl<P: Payloads> PoolView<'_, P> {
         // The last one may be a deactivation that is older than the others.
         if !writes.iter().rev().skip(1).rev().any(is_lower_bound) {
             values.extend(self.set.iter_older_selections(key).map(|(selection, batch)| {
-                (Value { order: selection.order, selection: Some(selection) }, batch.is_rollback())
+                (
+                    Value { order: selection.order, selection: Some(selection) },
+                    self.set.is_rollback(batch),
+                )
             }));
         }
         values.sort_by_key(|(value, _)| Reverse(value.order));

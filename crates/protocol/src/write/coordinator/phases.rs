@@ -157,8 +157,8 @@ impl Write {
 
     pub(super) fn poll_replicas(&mut self, context: &mut Context, view: WriteView) {
         for replica in &mut self.replicas {
-            let is_commit_due = self.phase == Phase::Committing
-                && matches!(replica.status, ReplicaStatus::Prepared | ReplicaStatus::Deferred);
+            let is_commit_due =
+                self.phase == Phase::Committing && replica.status == ReplicaStatus::Prepared;
             let is_first_commit = is_commit_due && !replica.has_commit;
             let has_ended =
                 matches!(replica.status, ReplicaStatus::Committed | ReplicaStatus::Failed);

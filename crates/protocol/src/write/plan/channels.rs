@@ -80,14 +80,8 @@ fn check_creation(pool: &Pool, request: &PromoteRequest) -> Result<(), ChannelEr
 impl Planner<'_> {
     fn check_retractions(&self, pool: &Pool, request: &PromoteRequest) -> Result<(), ChannelError> {
         let is_retracted = |entry: &&Contribution| {
-            // Other nodes may have acknowledged a retraction that this one still defers.
-            let gossip = self.records.get_gossip();
-            let open_revision =
-                gossip.get_deferred_open_revision(&request.pool_id, &entry.payload_hash);
-            pool.contributions.get_tag(&entry.contribution_id).is_some_and(|tag| {
-                tag.revision < open_revision
-                    || pool.contributions.is_removed(&tag.payload_hash, tag.revision)
-            })
+            (pool.contributions.get_tag(&entry.contribution_id))
+                .is_some_and(|tag| pool.contributions.is_removed(&tag.payload_hash, tag.revision))
         };
         request.contributions.iter().find(is_retracted).map_or(Ok(()), |entry| {
             let (set_digest, contribution_id) = (request.version.set_digest, entry.contribution_id);

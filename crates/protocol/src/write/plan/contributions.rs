@@ -4,13 +4,16 @@
 //! every stored record stays valid.
 
 use mergemesh_crdt::{
-    Add, AddDetails, Membership, Operation, OrSet, Record, RetractionDetails, SlotKey, SlotOrder,
-    Status, Tag,
+    Add, AddDetails, BatchPrefix, Membership, Operation, OrSet, Record, RetractionDetails, SlotKey,
+    SlotOrder, Status, Tag,
 };
 use mergemesh_types::{Hash, Weight, derive_contribution_id};
 
 use super::{Plan, slots::SlotPlanner};
 use crate::write::{error::WriteError, request::Requester};
+
+/// Keeps a retraction small, however many slots have had its contribution.
+const MAX_PREREQUISITE_COUNT: usize = 256;
 
 fn get_prevailing_add<'a>(set: &'a OrSet, contribution_id: &Hash) -> Option<(&'a Record, Add)> {
     set.get_tag(contribution_id)?.decode_adds().next()
@@ -49,7 +52,7 @@ impl SlotPlanner<'_> {
         let (set, Add { payload, revision, .. }) = (self.set, &add);
         let (payload_hash, revision) = (payload.hash, *revision);
         let contribution_id = derive_contribution_id(&payload_hash, revision);
-        let open_revision = (self.get_open_revision)(&payload_hash);
+        let open_revision = self.set.get_open_revision(&payload_hash);
         if revision < open_revision || set.is_removed(&payload_hash, revision) {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         } else if revision > open_revision {
@@ -127,7 +130,24 @@ impl SlotPlanner<'_> {
         let (pool_id, payload_hash, revision) = (self.pool_id, tag.payload_hash, tag.revision);
         let team = requester.team.clone();
         let retraction = Operation::Retract { pool_id, payload_hash, revision, team };
-        Record::with_details(self.unix_ms, &retraction, RetractionDetails::from_adds(add_records))
+        let prerequisites =
+            self.list_prerequisites(derive_contribution_id(&payload_hash, revision));
+        let details =
+            RetractionDetails { prerequisites, ..RetractionDetails::from_adds(add_records) };
+        Record::with_details(self.unix_ms, &retraction, details)
+    }
+
+    /// Lists the plan's own batch, and those that have replaced the contribution. A node without
+    /// them would remove a part of a team, or take the contribution for the winner and empty its slot.
+    fn list_prerequisites(&self, contribution_id: Hash) -> Vec<BatchPrefix> {
+        let slots = self.set.list_slots(&contribution_id);
+        let heads = slots.iter().filter_map(|slot| self.set.get_head_write(slot));
+        let replacements = heads.filter(|head| {
+            head.get_selection().is_some_and(|it| it.contribution_id != contribution_id)
+        });
+        let write_ids =
+            self.plan.slots.write_id.iter().chain(replacements.map(|it| &it.batch.write_id));
+        write_ids.take(MAX_PREREQUISITE_COUNT).map(BatchPrefix::from_write_id).collect()
     }
 
     /// Adds the records that retract `tag`, and returns whether it was retracted before. A retry

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
-    Add, Operation, OrSet, PoolFiles, Record, SlotKey, SlotName, Stage, derive_rollback_id,
-    split_batch,
+    Add, BatchPrefix, Operation, OrSet, PoolFiles, Record, SlotKey, SlotName, Stage,
+    derive_rollback_id, split_batch,
 };
 use mergemesh_types::{Contribution, Hash};
 
@@ -132,6 +132,14 @@ impl Planner<'_> {
             true => self.confirm_content(request, write_id, &mut plan)?,
             false => self.copy_content(request, write_id, &mut plan)?,
         };
+        // Anti-entropy delivers records in any order, so the creation names the batch.
+        if plan.slots.changed_count > 0
+            && let Some(creation) = plan.records.last_mut()
+            && let Some(operation @ Operation::CreatePool(_)) = creation.decode_operation()
+        {
+            let prerequisites = vec![BatchPrefix::from_write_id(&write_id)];
+            *creation = Record::with_details(self.unix_ms, &operation, prerequisites);
+        }
         // The creation is last, so that the pool has its content when it starts to exist.
         records.append(&mut plan.records);
         if records.iter().map(|record| record.as_bytes().len()).sum::<usize>()

@@ -102,7 +102,7 @@ impl<'a> Planner<'a> {
                 requester,
             } => self.plan_slots(*pool_id, |planner| {
                 let revision =
-                    revision.unwrap_or_else(|| (planner.get_open_revision)(&payload.hash));
+                    revision.unwrap_or_else(|| planner.set.get_open_revision(&payload.hash));
                 let (team, label) = (requester.team.clone(), label.clone());
                 let add = Add {
                     pool_id: *pool_id,
@@ -171,12 +171,7 @@ impl<'a> Planner<'a> {
         plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
     ) -> Result<Plan, WriteError> {
         let (plan, set) = self.plan_pool_copy(&pool_id)?;
-        let get_open_revision = &|payload_hash: &Hash| {
-            let gossip = self.records.get_gossip();
-            set.get_open_revision(payload_hash)
-                .max(gossip.get_deferred_open_revision(&pool_id, payload_hash))
-        };
-        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms, get_open_revision })
+        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms })
     }
 
     fn create_record(&self, operation: &Operation) -> Record {

@@ -155,7 +155,7 @@ fn a_write_is_planned_again_with_the_records_that_its_node_is_storing() {
     for (request, records) in list_stale_requests() {
         let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
         let coordinator = &mut Coordinator::default();
-        node.records.store_records(context, records.clone(), |_, _| false);
+        node.records.store_records(context, records.clone());
         start_write(&node, coordinator, context, WRITE_ID, request);
         assert_write_fails(node, coordinator, context, &records);
     }
@@ -167,7 +167,7 @@ fn a_write_is_planned_again_with_the_records_that_a_replica_has_or_is_storing() 
         for (request, records) in list_stale_requests() {
             let (context, node) = (&mut create_context(), Node::new(&[1, 2]));
             let (coordinator, mut replica) = (&mut Coordinator::default(), Node::new(&[1]));
-            replica.records.store_records(context, records.clone(), |_, _| false);
+            replica.records.store_records(context, records.clone());
             for record in records.iter().filter(|_| is_stored) {
                 replica.records.apply_record(record, true);
             }
@@ -184,7 +184,7 @@ fn a_write_waits_for_no_record_on_another_topic() {
     let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
     let pools = node.records.get_pools();
     let records = create_slot_records(pools, node.pool_id, &[("other", create_payload(3))]);
-    node.records.store_records(context, records, |_, _| false);
+    node.records.store_records(context, records);
     let coordinator = &mut Coordinator::default();
     start_write(&node, coordinator, context, WRITE_ID, create_slot_push(node.pool_id));
     assert_eq!(answer_prepare(&node, context), []);

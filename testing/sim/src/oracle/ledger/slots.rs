@@ -178,6 +178,11 @@ impl SlotLedger {
         self.get_head(slot).map_or_else(|| slot.compute_initial_head(), |head| head.id)
     }
 
+    /// Iterates over the write ids of the complete batches.
+    pub fn iter_write_ids(&self) -> impl Iterator<Item = &Hash> {
+        self.complete_batches.keys().map(|(write_id, _)| write_id)
+    }
+
     pub fn iter_heads(&self) -> impl Iterator<Item = &Write> {
         self.heads.values().map(Arc::as_ref)
     }

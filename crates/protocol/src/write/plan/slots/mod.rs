@@ -33,8 +33,6 @@ pub(super) struct SlotPlanner<'a> {
     pub set: &'a OrSet,
     pub plan: Plan,
     pub unix_ms: u64,
-    /// Returns the lowest revision of a payload that no stored or deferred record removes.
-    pub get_open_revision: &'a dyn Fn(&Hash) -> u32,
 }
 
 pub(super) fn compute_write_id(request: &impl Serialize) -> Hash {
@@ -56,7 +54,7 @@ impl SlotPlanner<'_> {
             .set
             .get_tag(&contribution_id)
             .ok_or(WriteError::NotObserved { contribution_id })?;
-        let open_revision = (self.get_open_revision)(&tag.payload_hash);
+        let open_revision = self.set.get_open_revision(&tag.payload_hash);
         if tag.revision < open_revision || self.set.is_removed(&tag.payload_hash, tag.revision) {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         }

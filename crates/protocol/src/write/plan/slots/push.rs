@@ -17,7 +17,7 @@ impl SlotPlanner<'_> {
     pub(in crate::write) fn plan_slot_push(mut self, push: &SlotPush) -> Result<Plan, WriteError> {
         let SlotPush { pool_id, payload, requester, target, guard, .. } = push;
         let (team, label) = (requester.team.clone(), push.label.clone());
-        let revision = push.revision.unwrap_or_else(|| (self.get_open_revision)(&payload.hash));
+        let revision = push.revision.unwrap_or_else(|| self.set.get_open_revision(&payload.hash));
         let add = Add {
             pool_id: *pool_id,
             payload: *payload,

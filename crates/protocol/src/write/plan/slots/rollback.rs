@@ -72,7 +72,7 @@ impl SlotPlanner<'_> {
         .map(|applied| &applied.write);
         self.add_rollback_records(set.iter_batch_records(confirmed).cloned().collect(), heads)?;
         if batch.is_none() {
-            self.confirm_heads(|head| head.batch.is_rollback());
+            self.confirm_heads(|head| set.is_rollback(head.batch));
         }
         Ok(self.plan)
     }

@@ -80,14 +80,7 @@ impl Node {
         plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
     ) -> Result<Plan, WriteError> {
         let (pool_id, set) = (create_definition().compute_pool_id(), self.get_set());
-        let get_open_revision = &|hash: &Hash| set.get_open_revision(hash);
-        let plan = plan_write(SlotPlanner {
-            pool_id,
-            set,
-            plan: Plan::default(),
-            unix_ms: 0,
-            get_open_revision,
-        })?;
+        let plan = plan_write(SlotPlanner { pool_id, set, plan: Plan::default(), unix_ms: 0 })?;
         self.store_records(&plan.records);
         Ok(plan)
     }

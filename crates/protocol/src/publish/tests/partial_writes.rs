@@ -1,0 +1,116 @@
+//! The records of planned writes reach another node in an unfavorable order.
+
+use mergemesh_crdt::SlotBatchPart;
+
+use super::*;
+use crate::write::{ForkRequest, Requester, TeamRequest, WriteRequest, list_planned_records};
+
+const SELECTIONS: [(&str, u8); 2] = [("a", 1), ("b", 2)];
+
+fn get_id(number: u8) -> Hash {
+    mergemesh_types::derive_contribution_id(&create_payload(number).hash, 0)
+}
+
+fn create_requester() -> Requester {
+    Requester { team: "t".into(), is_admin: false }
+}
+
+/// Returns the records of the request's batch, and its other records.
+fn plan_records(node: &Node, request: &WriteRequest) -> (Vec<Record>, Vec<Record>) {
+    let records = list_planned_records(&node.records, request);
+    let is_batch = |it: &Record| matches!(it.decode_operation(), Some(Operation::WriteSlots(_)));
+    records.into_iter().partition(is_batch)
+}
+
+/// Returns a node that serves payloads 1 and 2, and has stored only the first retraction of their
+/// team. Also returns the team's batch.
+fn receive_part_of_team_retraction() -> (Node, Vec<Record>) {
+    let mut node = Node::with_slots();
+    let request = WriteRequest::RetractTeam(TeamRequest {
+        pool_id: node.pool_id,
+        team: "t".into(),
+        contribution_ids: SELECTIONS.iter().map(|(_, number)| get_id(*number)).collect(),
+        heads: Default::default(),
+        requester: create_requester(),
+    });
+    let (batch, others) = plan_records(&node, &request);
+    let is_retraction =
+        |it: &&Record| matches!(it.decode_operation(), Some(Operation::Retract { .. }));
+    node.apply_record(others.iter().find(is_retraction).unwrap());
+    assert_eq!(node.start_merge(), None);
+    (node, batch)
+}
+
+#[test]
+fn a_team_retraction_is_one_version_and_withdraws_the_previous_one_while_it_is_incomplete() {
+    let (mut node, batch) = receive_part_of_team_retraction();
+    node.context.now += 2 * MAX_BLOCKED_RETRACTION_TIME;
+    node.run_tick();
+    assert_effects!(&mut node.context, [Effect::Withdraw { .. }]);
+    batch.iter().for_each(|record| node.apply_record(record));
+    assert_eq!(node.publish_version(), Some(vec![]));
+}
+
+#[test]
+fn the_wait_for_a_lost_batch_ends_once_no_records_are_being_fetched() {
+    let (mut node, _) = receive_part_of_team_retraction();
+    node.context.now += 2 * UNAVAILABLE_TIMEOUT;
+    node.publishers.handle_tick(&mut node.context, get_view!(node), true);
+    assert_eq!(node.start_merge(), None);
+    node.run_tick();
+    assert_eq!(node.publish_version().map(|payloads| payloads.len()), Some(1));
+}
+
+#[test]
+fn a_retraction_that_overtakes_the_replacement_does_not_empty_the_slot() {
+    let (mut node, mut writer) = (Node::with_slots(), Node::with_slots());
+    node.write_slots(&[("a", 3)]);
+    writer.write_slots(&[("a", 3)]);
+    let selections = [("a", create_payload(4))];
+    let mut replacement =
+        create_slot_records(writer.records.get_pools(), node.pool_id, &selections);
+    let Some(Operation::WriteSlots(part)) = replacement[1].decode_operation() else {
+        panic!("the last record is not the batch")
+    };
+    let part = SlotBatchPart { write_id: Hash([9; 32]), ..part };
+    replacement[1] = Record::new(6, &Operation::WriteSlots(part));
+    replacement.iter().for_each(|record| writer.apply_record(record));
+    let request = WriteRequest::Retract {
+        pool_id: node.pool_id,
+        contribution_id: get_id(3),
+        requester: create_requester(),
+        conflict_id: None,
+    };
+    plan_records(&writer, &request).1.iter().for_each(|record| node.apply_record(record));
+    node.push_payload(5);
+    assert_eq!(node.start_merge(), None);
+    replacement.iter().for_each(|record| node.apply_record(record));
+    assert_eq!(node.publish_version(), Some(vec![1, 2, 5]));
+}
+
+#[test]
+fn a_fork_whose_creation_arrives_first_has_no_version_without_its_contributions() {
+    let source = Node::with_slots();
+    let pools = source.records.get_pools();
+    let definition = pools.select_definition("fork", &[1], create_payload(0)).unwrap();
+    let live = pools.get_pool(&source.pool_id).unwrap().contributions.iter_live();
+    let (pool_id, contributions) =
+        (definition.compute_pool_id(), live.map(|it| it.contribution).collect());
+    let request = ForkRequest { source_id: source.pool_id, definition, contributions };
+    let (batch, mut others) = plan_records(&source, &WriteRequest::Fork(request));
+
+    let mut node = Node { pool_id, publishers: Publishers::default(), ..Node::new(&[]) };
+    node.apply_record(&others.pop().unwrap());
+    assert!(node.publishers.start_publisher(&mut node.context, get_view!(node), pool_id, false));
+    // The batch is stored together with the creation, so no merge is scheduled between them.
+    batch.iter().for_each(|record| node.apply_record(record));
+    for record in &others {
+        assert_eq!(node.start_merge(), None);
+        node.apply_record(record);
+    }
+    for number in 1..=2 {
+        assert_eq!(node.start_merge(), None);
+        node.hold_payload(number);
+    }
+    assert_eq!(node.publish_version(), Some(vec![1, 2]));
+}
