@@ -18,7 +18,7 @@ use mergemesh_types::CHUNK_SIZE;
 use twox_hash::XxHash3_64;
 
 pub use self::model::{
-    MAX_CHAIN_LENGTH, apply_model_patches, encode_model_patch, interleave_frames,
+    MAX_CHAIN_LENGTH, append_stored_frame, apply_model_patches, encode_model_patch,
 };
 use self::section::SectionCoder;
 use crate::{

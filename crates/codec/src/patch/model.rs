@@ -2,8 +2,10 @@
 //! patch. A chain of such patches is interleaved by chunk, so that a reader needs only one pass.
 
 use std::{
+    fs::File,
     io::{self, ErrorKind, Read},
     ops::Range,
+    os::unix::fs::FileExt,
 };
 
 use mergemesh_merge::map_in_parallel;
@@ -17,7 +19,6 @@ use parking_lot::Mutex;
 use super::{MAX_PATCH_SIZE, PatchDecoder, PatchEncoder};
 use crate::{
     error::{add_context, describe_malformed},
-    fields::Input,
     parallel::map_in_order,
 };
 
@@ -27,8 +28,7 @@ pub const MAX_CHAIN_LENGTH: usize = 32;
 const BATCH_LENGTH: u32 = 16;
 const PREFIX_SIZE: usize = size_of::<u32>();
 
-/// Passes the frames from `reference` to `target` to `consume`, in batches. Two models of one size
-/// have the same batches.
+/// Passes the frames from `reference` to `target` to `consume`, in batches.
 pub fn encode_model_patch(
     reference: &dyn ChunkSource,
     target: &dyn ChunkSource,
@@ -57,21 +57,22 @@ pub fn encode_model_patch(
     map_in_order(thread_count, chunk_count.div_ceil(BATCH_LENGTH) as usize, encode_batch, consume)
 }
 
-/// Takes the same batch of each patch of a chain, and returns their frames ordered by chunk.
-pub fn interleave_frames(mut batches: Vec<Vec<u8>>) -> io::Result<Vec<u8>> {
-    if batches.len() == 1 {
-        return Ok(batches.remove(0));
+/// Appends the frame at `offset` in a patch's file to `output`, and returns the offset of the next one.
+pub fn append_stored_frame(file: &File, offset: u64, output: &mut Vec<u8>) -> io::Result<u64> {
+    let mut prefix = [0; PREFIX_SIZE];
+    file.read_exact_at(&mut prefix, offset)?;
+    let (start, size) = (output.len(), PREFIX_SIZE + decode_frame_size(prefix)?);
+    output.resize(start + size, 0);
+    file.read_exact_at(&mut output[start..], offset).map(|()| offset + size as u64)
+}
+
+fn decode_frame_size(prefix: [u8; PREFIX_SIZE]) -> io::Result<usize> {
+    let size = u32::from_le_bytes(prefix) as usize;
+    if size > MAX_PATCH_SIZE {
+        let cause = format!("a frame has {size} bytes; the limit is {MAX_PATCH_SIZE}");
+        return Err(describe_malformed(cause));
     }
-    let mut output = Vec::with_capacity(batches.iter().map(Vec::len).sum());
-    let mut inputs: Vec<_> = batches.iter().map(|batch| Input(batch)).collect();
-    while inputs.iter().any(|input| !input.0.is_empty()) {
-        for input in &mut inputs {
-            let prefix = input.read_array()?;
-            output.extend(prefix);
-            output.extend_from_slice(input.read_bytes(u32::from_le_bytes(prefix) as usize)?);
-        }
-    }
-    Ok(output)
+    Ok(size)
 }
 
 /// The stream of a chain, from which threads take the frames of one chunk at a time.
@@ -86,12 +87,7 @@ impl<R: Read> FrameReader<R> {
         for patch in patches {
             let mut prefix = [0; PREFIX_SIZE];
             self.input.read_exact(&mut prefix)?;
-            let size = u32::from_le_bytes(prefix) as usize;
-            if size > MAX_PATCH_SIZE {
-                let cause = format!("a frame has {size} bytes; the limit is {MAX_PATCH_SIZE}");
-                return Err(describe_malformed(cause));
-            }
-            patch.resize(size, 0);
+            patch.resize(decode_frame_size(prefix)?, 0);
             self.input.read_exact(patch)?;
         }
         Ok(())

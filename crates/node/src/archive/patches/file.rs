@@ -4,9 +4,9 @@ use std::{io, os::unix::fs::FileExt, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, stream};
-use mergemesh_codec::{encode_model_patch, interleave_frames};
+use mergemesh_codec::{append_stored_frame, encode_model_patch};
 use mergemesh_store::Purpose;
-use mergemesh_types::Hash;
+use mergemesh_types::{CHUNK_SIZE, Hash};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tokio::sync::watch;
@@ -24,8 +24,8 @@ enum Phase {
 
 #[derive(Default)]
 struct Progress {
-    /// The offset in the file at which each written batch ends.
-    batch_ends: Vec<u64>,
+    /// The bytes of the whole frames that are written.
+    size: u64,
     phase: Phase,
 }
 
@@ -53,7 +53,7 @@ impl PatchFile {
 
     /// Returns the bytes that have been written so far.
     pub fn get_size(&self) -> u64 {
-        self.progress.borrow().batch_ends.last().copied().unwrap_or(0)
+        self.progress.borrow().size
     }
 
     pub fn is_discarded(&self) -> bool {
@@ -84,7 +84,7 @@ impl PatchFile {
             disk.reserve.allocate_space(Purpose::Payload, size, || {
                 file.as_file().write_all_at(&batch, offset)
             })?;
-            self.progress.send_modify(|progress| progress.batch_ends.push(offset + size));
+            self.progress.send_modify(|progress| progress.size = offset + size);
             Ok(())
         })?;
         self.progress.send_modify(|progress| {
@@ -95,27 +95,22 @@ impl PatchFile {
         Ok(())
     }
 
-    /// Waits until batch `index` is written, and returns its offset and size. Returns `None` if the
-    /// patch has fewer batches.
-    async fn locate_batch(&self, index: usize) -> io::Result<Option<(u64, usize)>> {
+    /// Waits until the frame at `offset` is written, and returns whether the patch has one.
+    async fn wait_for_frame(&self, offset: u64) -> io::Result<bool> {
         let mut receiver = self.progress.subscribe();
-        let is_settled = |progress: &Progress| {
-            index < progress.batch_ends.len() || progress.phase != Phase::Encoding
-        };
+        let is_settled =
+            |progress: &Progress| offset < progress.size || progress.phase != Phase::Encoding;
         let progress = receiver.wait_for(is_settled).await.expect("`self` has the sender");
         if progress.phase == Phase::Discarded {
             return Err(describe_discarded());
         }
-        let start = progress.batch_ends.get(index.wrapping_sub(1)).copied().unwrap_or(0);
-        Ok(progress.batch_ends.get(index).map(|end| (start, (end - start) as usize)))
+        Ok(offset < progress.size)
     }
 
-    fn read_batch(&self, (offset, size): (u64, usize)) -> io::Result<Vec<u8>> {
-        let (file, mut batch) = (self.file.lock().clone(), vec![0; size]);
-        file.ok_or_else(describe_discarded)?
-            .as_file()
-            .read_exact_at(&mut batch, offset)
-            .map(|()| batch)
+    /// Returns the offset of the next frame.
+    fn append_frame(&self, offset: u64, output: &mut Vec<u8>) -> io::Result<u64> {
+        let file = self.file.lock().clone().ok_or_else(describe_discarded)?;
+        append_stored_frame(file.as_file(), offset, output)
     }
 }
 
@@ -128,25 +123,81 @@ impl PatchChain {
         self.0.len()
     }
 
-    async fn read_batch(self, index: usize) -> io::Result<Option<Bytes>> {
-        let mut locations = Vec::new();
-        for patch in &*self.0 {
-            let Some(location) = patch.locate_batch(index).await? else { return Ok(None) };
-            locations.push(location);
-        }
-        run_and_wait(move || {
-            let batches =
-                self.0.iter().zip(locations).map(|(patch, location)| patch.read_batch(location));
-            Ok(Some(interleave_frames(batches.collect::<io::Result<_>>()?)?.into()))
-        })
-        .await
-    }
-
     /// Streams the frames of all patches, interleaved by chunk.
     pub fn into_stream(self) -> impl Stream<Item = io::Result<Bytes>> + Send {
-        stream::try_unfold(0, move |index| {
-            let batch = self.clone().read_batch(index);
-            async move { Ok(batch.await?.map(|bytes| (bytes, index + 1))) }
+        let reader = ChainReader { offsets: vec![0; self.0.len()], next_index: 0, chain: self };
+        stream::try_unfold(reader, |mut reader| async move {
+            let (patch, offset) = reader.get_next_frame();
+            if !patch.wait_for_frame(offset).await? {
+                return Ok(None);
+            }
+            run_and_wait(move || Ok(Some((reader.read_piece()?, reader)))).await
         })
+    }
+}
+
+/// The position of one response in each patch of a chain.
+struct ChainReader {
+    chain: PatchChain,
+    offsets: Vec<u64>,
+    /// The patch that has the next frame.
+    next_index: usize,
+}
+
+impl ChainReader {
+    fn get_next_frame(&self) -> (&PatchFile, u64) {
+        (&self.chain.0[self.next_index], self.offsets[self.next_index])
+    }
+
+    /// Reads frames that are written already, until they reach the size of a chunk. So a response
+    /// buffers as much as that of a whole model, whatever the length of its chain.
+    fn read_piece(&mut self) -> io::Result<Bytes> {
+        let mut piece = Vec::new();
+        while piece.len() < CHUNK_SIZE
+            && let (patch, offset) = self.get_next_frame()
+            && offset < patch.get_size()
+        {
+            self.offsets[self.next_index] = patch.append_frame(offset, &mut piece)?;
+            self.next_index = (self.next_index + 1) % self.offsets.len();
+        }
+        Ok(piece.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use futures::TryStreamExt;
+
+    use super::*;
+
+    const FRAME_SIZE: u32 = 100_000;
+
+    fn create_frame(patch_index: u8, chunk_index: u8) -> Vec<u8> {
+        let body = [patch_index, chunk_index].repeat(FRAME_SIZE as usize / 2);
+        [&FRAME_SIZE.to_le_bytes()[..], &body].concat()
+    }
+
+    #[tokio::test]
+    async fn streams_a_long_chain_in_small_pieces() {
+        let create_patch = |patch_index| {
+            let bytes: Vec<u8> =
+                (0..4).flat_map(|index| create_frame(patch_index, index)).collect();
+            let (patch, mut file) =
+                (PatchFile::new(Hash::default(), Hash::default()), NamedTempFile::new().unwrap());
+            file.write_all(&bytes).unwrap();
+            *patch.file.lock() = Some(Arc::new(file));
+            patch
+                .progress
+                .send_replace(Progress { size: bytes.len() as u64, phase: Phase::Complete });
+            Arc::new(patch)
+        };
+        let chain = PatchChain((0..20).map(create_patch).collect());
+        let pieces: Vec<_> = chain.into_stream().try_collect().await.unwrap();
+        assert!(pieces.iter().all(|piece| piece.len() < 2 * CHUNK_SIZE));
+        let create_frames =
+            |chunk_index| (0..20).flat_map(move |index| create_frame(index, chunk_index));
+        assert!(pieces.concat() == (0..4).flat_map(create_frames).collect::<Vec<_>>());
     }
 }

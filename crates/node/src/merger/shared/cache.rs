@@ -57,17 +57,35 @@ impl StripeCache {
             .cloned()
     }
 
-    /// The newest stripe stays even if it exceeds the limit, since other members ask for it next.
     pub(super) fn insert_stripe(&self, pool_id: Hash, stripe: Arc<ComputedStripe>) {
+        self.entries.lock().push_back(Entry { pool_id, time: Instant::now(), stripe });
+        self.evict_excess();
+    }
+
+    /// Returns the stripe's patch from the model with `reference_digest`, which becomes `patch`
+    /// unless there is one.
+    pub(super) fn insert_patch(
+        &self,
+        stripe: &ComputedStripe,
+        reference_digest: Option<Hash>,
+        patch: StripePatch,
+    ) -> Arc<StripePatch> {
+        let patch =
+            stripe.patches.lock().entry(reference_digest).or_insert(Arc::new(patch)).clone();
+        self.evict_excess();
+        patch
+    }
+
+    /// The newest stripe stays even if it exceeds the limit, since other members ask for it next.
+    fn evict_excess(&self) {
         let mut entries = self.entries.lock();
         let mut size: u64 = entries.iter().map(|entry| entry.stripe.compute_memory_size()).sum();
-        size += stripe.compute_memory_size();
         while size > self.max_size
+            && entries.len() > 1
             && let Some(oldest) = entries.pop_front()
         {
             size = size.saturating_sub(oldest.stripe.compute_memory_size());
         }
-        entries.push_back(Entry { pool_id, time: Instant::now(), stripe });
     }
 
     pub(super) fn evict_expired_stripes(&self) {
@@ -76,5 +94,26 @@ impl StripeCache {
 
     pub fn evict_pool(&self, pool_id: &Hash) {
         self.entries.lock().retain(|entry| entry.pool_id != *pool_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_patch_evicts_older_stripes_with_their_patches() {
+        let (cache, digest) = (StripeCache::new(250), Hash::default());
+        let add_stripe = |stripe_index| {
+            let (chunks, patches) = (vec![vec![0; 50]], Mutex::default());
+            let stripe =
+                ComputedStripe { set_digest: digest, stripe_index, hash: digest, chunks, patches };
+            let stripe = Arc::new(stripe);
+            cache.insert_stripe(digest, stripe.clone());
+            let patch = StripePatch { is_against_base: true, chunks: vec![vec![0; 100].into()] };
+            Arc::downgrade(&cache.insert_patch(&stripe, None, patch))
+        };
+        let patches = [0, 1].map(add_stripe);
+        assert_eq!(patches.map(|patch| patch.upgrade().is_some()), [false, true]);
     }
 }

@@ -4,7 +4,7 @@
 //! first, and passes over the sessions whose payloads the node does not hold yet.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     io,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, OnceLock, Weak},
@@ -87,8 +87,10 @@ struct Session {
     handler: ReplyHandler,
     /// The contributions whose payloads were not held at the last check.
     missing_payloads: Mutex<Vec<Contribution>>,
-    /// Those of the reported stripes, so that a fetch does not depend on the cache.
-    patches: Mutex<HashMap<u32, Arc<StripePatch>>>,
+    /// Those of the reported stripes. Only the cache keeps them, so that its limit bounds all sessions.
+    patches: Mutex<HashMap<u32, Weak<StripePatch>>>,
+    /// The stripes that are computed again, because their patch was fetched after its eviction.
+    waiting_fetches: Mutex<HashSet<u32>>,
     /// Why the session was refused, if computing failed.
     failure: OnceLock<MergeFailure>,
 }
@@ -131,6 +133,7 @@ impl OwnerSession {
             handler,
             missing_payloads: Mutex::new(task.contributions.to_vec()),
             patches: Mutex::default(),
+            waiting_fetches: Mutex::default(),
             failure: OnceLock::new(),
             task,
         };
@@ -146,9 +149,9 @@ impl Session {
     }
 
     fn for_warm_up(other: &Self) -> Self {
-        let (missing_payloads, patches, failure) = Default::default();
+        let (missing_payloads, patches, waiting_fetches, failure) = Default::default();
         let (task, handler) = (other.task.clone(), Box::new(drop));
-        Self { task, handler, missing_payloads, patches, failure, ..*other }
+        Self { task, handler, missing_payloads, patches, waiting_fetches, failure, ..*other }
     }
 }
 
@@ -165,10 +168,19 @@ impl StripeSession for OwnerSession {
                 let request = (Arc::downgrade(session), stripe_indexes.into());
                 self.merger.change_queue(pool, |state| state.requests.push_back(request));
             }
-            (StripeRequest::Fetch { stripe_index }, Some((_, session))) => {
-                let patch = session.patches.lock().get(&stripe_index).cloned();
-                let reply = patch.map(|patch| StripeReply::Patch { stripe_index, patch });
-                (session.handler)(reply.unwrap_or(StripeReply::Refused));
+            (StripeRequest::Fetch { stripe_index }, Some((pool, session))) => {
+                let patch = session.patches.lock().get(&stripe_index).map(Weak::upgrade);
+                match patch {
+                    None => (session.handler)(StripeReply::Refused),
+                    Some(Some(patch)) => {
+                        (session.handler)(StripeReply::Patch { stripe_index, patch })
+                    }
+                    Some(None) if session.waiting_fetches.lock().insert(stripe_index) => {
+                        let request = (Arc::downgrade(session), [stripe_index].into());
+                        self.merger.change_queue(pool, |state| state.requests.push_front(request));
+                    }
+                    Some(None) => {}
+                }
             }
             _ => self.open = None,
         }
@@ -350,8 +362,12 @@ impl Merger {
         };
         let patch = self.load_patch(engine, session, &stripe)?;
         let patch_size = patch.compute_size();
-        session.patches.lock().insert(stripe_index, patch);
-        (session.handler)(StripeReply::Computed { stripe_index, hash: stripe.hash, patch_size });
+        session.patches.lock().insert(stripe_index, Arc::downgrade(&patch));
+        let is_fetched = session.waiting_fetches.lock().remove(&stripe_index);
+        (session.handler)(match is_fetched {
+            true => StripeReply::Patch { stripe_index, patch },
+            false => StripeReply::Computed { stripe_index, hash: stripe.hash, patch_size },
+        });
         Ok(())
     }
 
@@ -423,8 +439,7 @@ impl Merger {
             encode(&Reference::Model(model)).ok()
         };
         let find_patch = |digest| stripe.patches.lock().get(&digest).cloned();
-        let store_patch =
-            |digest, patch| stripe.patches.lock().entry(digest).or_insert(Arc::new(patch)).clone();
+        let store_patch = |digest, patch| self.stripe_cache.insert_patch(stripe, digest, patch);
 
         let digest = session.task.reference_digest;
         let patch = find_patch(digest)
