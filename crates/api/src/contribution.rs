@@ -210,6 +210,10 @@ pub struct ContributionEntry {
     /// The set digest of the version from which it was trained. Null for the base.
     #[schema(value_type = Option<String>)]
     pub parent: Option<Hash>,
+    /// Grows with each write to one of its slots, so a node with a lower value lacks such a write.
+    /// Listings omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot_sequence: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

@@ -121,9 +121,21 @@ pub fn join_values(values: &[impl ToString], separator: &str) -> String {
 }
 
 /// Replaces the file at `path` atomically with `value` as indented JSON.
+fn encode_json_file(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(value)? + "\n").into_bytes())
+}
+
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    let text = serde_json::to_string_pretty(value)? + "\n";
-    replace_file(path, text.as_bytes(), 0o666).with_context(|| format!("cannot write {path:?}"))
+    replace_file(path, &encode_json_file(value)?, 0o666)
+        .with_context(|| format!("cannot write {path:?}"))
+}
+
+/// Does what [`write_json_file`] does unless `path` exists, and returns whether it did.
+pub fn create_json_file(path: &Path, value: &impl Serialize) -> Result<bool> {
+    match mergemesh_client::create_file(path, &encode_json_file(value)?, 0o666) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => Ok(false),
+        result => result.map(|()| true).with_context(|| format!("cannot write {path:?}")),
+    }
 }
 
 #[cfg(test)]

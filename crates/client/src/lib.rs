@@ -36,7 +36,7 @@ use endpoint::Endpoint;
 pub use error::ClientError;
 pub use failover::is_transient;
 pub use freshness::Freshness;
-pub use output::{hash_file, replace_file};
+pub use output::{create_file, hash_file, replace_file};
 pub use partial::StagedFile;
 pub use upload::Upload;
 

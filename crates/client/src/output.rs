@@ -10,6 +10,7 @@ use std::{
 use mergemesh_codec::compute_payload_hash;
 use mergemesh_tensor::FileSource;
 use mergemesh_types::{BlobRef, MAX_BLOB_SIZE};
+use tempfile::NamedTempFile;
 
 pub(crate) fn open_source(path: &Path) -> io::Result<FileSource> {
     // Opening a FIFO would block.
@@ -62,8 +63,11 @@ pub(crate) fn rename_durably(path: &Path, output_path: &Path) -> io::Result<()> 
     sync_directory(&get_output_directory(output_path)?)
 }
 
-/// Replaces the file at `output_path` with `content`. The umask applies to `mode`.
-pub fn replace_file(output_path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+fn write_temporary_file(
+    output_path: &Path,
+    content: &[u8],
+    mode: u32,
+) -> io::Result<NamedTempFile> {
     let directory = get_output_directory(output_path)?;
     create_directory(&directory)?;
     let mut file = tempfile::Builder::new()
@@ -71,8 +75,19 @@ pub fn replace_file(output_path: &Path, content: &[u8], mode: u32) -> io::Result
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)?;
     file.write_all(content)?;
-    file.as_file().sync_data()?;
+    file.as_file().sync_data().map(|()| file)
+}
+
+/// Replaces the file at `output_path` with `content`. The umask applies to `mode`.
+pub fn replace_file(output_path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    let mut file = write_temporary_file(output_path, content, mode)?;
     rename_durably(file.path(), output_path)?;
     file.disable_cleanup(true);
     Ok(())
+}
+
+/// Does what [`replace_file`] does, but fails with `AlreadyExists` instead of replacing a file.
+pub fn create_file(output_path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    write_temporary_file(output_path, content, mode)?.persist_noclobber(output_path)?;
+    sync_directory(&get_output_directory(output_path)?)
 }

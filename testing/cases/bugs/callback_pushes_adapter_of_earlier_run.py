@@ -11,9 +11,23 @@ from model_conversion import *
 
 def create_trainer(model, output_directory, callbacks=(), **settings):
     from transformers import Trainer, TrainingArguments
+
     dataset = [{"input_ids": row, "labels": row} for row in create_batch(2)["input_ids"]]
-    defaults = dict(max_steps=20, save_steps=10, learning_rate=1e-3, use_cpu=True, report_to=[], disable_tqdm=True, logging_strategy="no")
-    return Trainer(model, TrainingArguments(output_directory, **defaults | settings), train_dataset=dataset, callbacks=list(callbacks))
+    defaults = dict(
+        max_steps=20,
+        save_steps=10,
+        learning_rate=1e-3,
+        use_cpu=True,
+        report_to=[],
+        disable_tqdm=True,
+        logging_strategy="no",
+    )
+    return Trainer(
+        model,
+        TrainingArguments(output_directory, **defaults | settings),
+        train_dataset=dataset,
+        callbacks=list(callbacks),
+    )
 
 
 def check_promise(fleet):
@@ -23,14 +37,18 @@ def check_promise(fleet):
     create_llama().save_pretrained("base")
     fleet.create_pool("base")
     options = peft.LoraConfig(r=8, target_modules=["q_proj"], task_type="CAUSAL_LM")
-    create_trainer(peft.get_peft_model(load_causal_model("base"), options, adapter_name="math"), "other" if IS_CONTROL else "run").train()
+    create_trainer(
+        peft.get_peft_model(load_causal_model("base"), options, adapter_name="math"), "other" if IS_CONTROL else "run"
+    ).train()
     model, callback = load_causal_model("base"), PushCallback("pool", slot="run", client=fleet.create_client())
     create_trainer(model, "run", [callback]).train()
     print("pushed steps:", list(callback.results), "failures:", callback.failures)
     if callback.failures:
         return not IS_CONTROL
     fleet.wait_for_contribution(callback.results[20].contribution_id)
-    return compare_models(load_causal_model("base"), model, load_causal_model(fleet.pull_model("merged")), create_batch(2))
+    return compare_models(
+        load_causal_model("base"), model, load_causal_model(fleet.pull_model("merged")), create_batch(2)
+    )
 
 
 run_script(check_promise)

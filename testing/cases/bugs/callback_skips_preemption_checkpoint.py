@@ -16,9 +16,23 @@ from model_conversion import *
 
 def create_trainer(model, output_directory, callbacks=(), **settings):
     from transformers import Trainer, TrainingArguments
+
     dataset = [{"input_ids": row, "labels": row} for row in create_batch(2)["input_ids"]]
-    defaults = dict(max_steps=20, save_steps=10, learning_rate=1e-3, use_cpu=True, report_to=[], disable_tqdm=True, logging_strategy="no")
-    return Trainer(model, TrainingArguments(output_directory, **defaults | settings), train_dataset=dataset, callbacks=list(callbacks))
+    defaults = dict(
+        max_steps=20,
+        save_steps=10,
+        learning_rate=1e-3,
+        use_cpu=True,
+        report_to=[],
+        disable_tqdm=True,
+        logging_strategy="no",
+    )
+    return Trainer(
+        model,
+        TrainingArguments(output_directory, **defaults | settings),
+        train_dataset=dataset,
+        callbacks=list(callbacks),
+    )
 
 
 def check_promise(fleet):
@@ -35,8 +49,13 @@ def check_promise(fleet):
     create_llama().save_pretrained("base")
     fleet.create_pool("base")
     callback = PushCallback("pool", slot="run", client=fleet.create_client())
-    create_trainer(load_causal_model("base"), "run", [callback, PreemptionCallback()], max_steps=13 if IS_CONTROL else 40,
-                   enable_jit_checkpoint=True).train()
+    create_trainer(
+        load_causal_model("base"),
+        "run",
+        [callback, PreemptionCallback()],
+        max_steps=13 if IS_CONTROL else 40,
+        enable_jit_checkpoint=True,
+    ).train()
     saved_steps = sorted(int(name.split("-")[1]) for name in os.listdir("run") if name.startswith("checkpoint-"))
     print("saved steps:", saved_steps, "pushed steps:", list(callback.results), "failures:", callback.failures)
     assert len(saved_steps) == 2 and saved_steps[-1] < 20, f"expected one checkpoint after step 10, got {saved_steps}"

@@ -18,8 +18,10 @@ def check_promise(fleet):
     perturb_parameters(load_causal_model("base")).save_pretrained("checkpoint")
     options = {} if IS_CONTROL else dict(device_map={"model": "cpu", "lm_head": "disk"}, offload_folder="offload")
     delta = torch.eye(VOCABULARY_SIZE, 128) * 0.01
-    inputs = [(load_causal_model("checkpoint", **options).state_dict(), True),
-              ({"lm_head.weight": delta if IS_CONTROL else delta.to_sparse()}, False)]
+    inputs = [
+        (load_causal_model("checkpoint", **options).state_dict(), True),
+        ({"lm_head.weight": delta if IS_CONTROL else delta.to_sparse()}, False),
+    ]
     error_count = 0
     for tensors, is_checkpoint in inputs:
         try:

@@ -15,9 +15,15 @@ from model_conversion import *
 
 def create_model(case, batch):
     import peft
+
     initialization = "pissa" if case == "pissa" and not IS_CONTROL else True
-    options = peft.LoraConfig(r=8, lora_alpha=64, target_modules=["q_proj", "down_proj"], task_type="CAUSAL_LM",
-                              init_lora_weights=initialization)
+    options = peft.LoraConfig(
+        r=8,
+        lora_alpha=64,
+        target_modules=["q_proj", "down_proj"],
+        task_type="CAUSAL_LM",
+        init_lora_weights=initialization,
+    )
     model = peft.get_peft_model(load_causal_model("base"), options)
     model.peft_config["default"].init_lora_weights = True
     layers = [module for module in model.modules() if isinstance(module, peft.tuners.lora.LoraLayer)]
@@ -34,6 +40,7 @@ def create_model(case, batch):
 
 def check_case(fleet, case):
     from mergemesh import InvalidInputError
+
     batch = create_batch(2)
     model = create_model(case, batch)
     fleet.create_pool("base", pool=case)

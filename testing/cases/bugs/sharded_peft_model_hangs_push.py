@@ -42,10 +42,18 @@ def run_rank():
 def check_promise(fleet):
     create_llama().save_pretrained("base")
     fleet.create_pool("base")
-    environment = os.environ | dict(WORLD_SIZE="2", MASTER_ADDR="127.0.0.1", MASTER_PORT="29500", GLOO_SOCKET_IFNAME="lo",
-                                    MERGEMESH_URL=f"http://127.0.2.1:{HTTP_PORT}", MERGEMESH_TOKEN=fleet.get_token("team-a"))
-    processes = [subprocess.Popen([sys.executable, SCRIPT_PATH, "--rank", *sys.argv[1:]], env=environment | {"RANK": str(rank)})
-                 for rank in range(2)]
+    environment = os.environ | dict(
+        WORLD_SIZE="2",
+        MASTER_ADDR="127.0.0.1",
+        MASTER_PORT="29500",
+        GLOO_SOCKET_IFNAME="lo",
+        MERGEMESH_URL=f"http://127.0.2.1:{HTTP_PORT}",
+        MERGEMESH_TOKEN=fleet.get_token("team-a"),
+    )
+    processes = [
+        subprocess.Popen([sys.executable, SCRIPT_PATH, "--rank", *sys.argv[1:]], env=environment | {"RANK": str(rank)})
+        for rank in range(2)
+    ]
     try:
         processes[0].wait(200)
     finally:

@@ -9,8 +9,6 @@ use mergemesh_client::Client;
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::output::write_json_file;
-
 /// A larger set has no origins in its lockfile, since each takes a request.
 const MAX_ORIGIN_COUNT: usize = 1000;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
@@ -23,7 +21,7 @@ struct Origin {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Lockfile {
+pub struct Lockfile {
     #[serde(flatten)]
     manifest: Manifest,
     /// Only the node that derived a variant has it in its history, so another one derives it again.
@@ -34,20 +32,19 @@ struct Lockfile {
     origins: BTreeMap<Hash, Origin>,
 }
 
-pub async fn write_lockfile(
+pub async fn create_lockfile(
     client: &Client,
     pool: &PoolAddress,
-    path: &Path,
     manifest: Manifest,
     version: &VersionParameters,
-) -> Result<()> {
+) -> Lockfile {
     let entries =
         manifest.contributions.iter().filter(|_| manifest.contributions.len() <= MAX_ORIGIN_COUNT);
     let fetch_origin = async |id: Hash| {
         let entry = client.get_contribution(pool, &id).await.ok()?;
         Some((id, Origin { team: entry.team, label: entry.label }))
     };
-    // The model has been pulled, so the lockfile is written even if the nodes stop answering.
+    // The model has been downloaded, so the lockfile is written even if the nodes stop answering.
     let results = stream::iter(entries).map(|entry| fetch_origin(entry.contribution_id));
     let origins = results
         .buffered(CONCURRENT_REQUEST_COUNT)
@@ -55,7 +52,7 @@ pub async fn write_lockfile(
         .collect()
         .await;
     let derived_from = version.is_variant().then(|| version.clone());
-    write_json_file(path, &Lockfile { manifest, derived_from, origins })
+    Lockfile { manifest, derived_from, origins }
 }
 
 /// Returns the team and the label of a contribution, if the lockfile at `path` has them.

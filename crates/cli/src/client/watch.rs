@@ -42,15 +42,17 @@ async fn print_versions(
             ids.extend(&event.added);
             event.removed.iter().for_each(|id| _ = ids.remove(id));
             // A channel's sequence is the same on every node, so a lagging one is recognized.
-            let is_outdated = |(set_digest, sequence)| {
-                event.set_digest == set_digest
-                    || parameters.channel.is_some() && event.sequence < sequence
-            };
+            let is_outdated =
+                |(_, sequence)| parameters.channel.is_some() && event.sequence < sequence;
             if printed.is_some_and(is_outdated) {
                 continue;
             }
+            // The channel may have moved away and back, and a lagging node still has that move.
+            let previous = printed.replace((event.set_digest, event.sequence));
+            if previous.is_some_and(|(set_digest, _)| set_digest == event.set_digest) {
+                continue;
+            }
             rebase_event(&mut event, &ids, &mut printed_ids);
-            printed = Some((event.set_digest, event.sequence));
             let changes = format!("+{} -{}", event.added.len(), event.removed.len());
             output.print_result(&event, vec![vec![event.set_digest.to_string(), changes]])?;
         }

@@ -6,10 +6,15 @@ use std::{
     net::{TcpListener, TcpStream},
     os::unix::fs::FileExt,
     process::{ChildStdout, Command, Stdio},
-    sync::mpsc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+        mpsc,
+    },
     thread,
 };
 
+use mergemesh_types::Hash;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -66,7 +71,7 @@ fn a_hundred_followers_cost_one_encoding_for_each_version() {
 #[test]
 fn waits_for_its_command_and_skips_the_versions_in_between() {
     let cluster = start_with_mixed_pool();
-    let script = "echo $MERGEMESH_SET_DIGEST $MERGEMESH_MODEL_PATH >>log; read line; exit 1";
+    let script = "echo $MERGEMESH_SET_DIGEST $MERGEMESH_MODEL_PATH >>log; read line";
     let mut command = cluster.build_command("pull chat --follow --output served --exec");
     let mut follower = Follower::start(command.arg(script));
     let first = follower.read_update().unwrap();
@@ -165,32 +170,157 @@ fn ignores_a_lagging_move_that_the_channel_has_undone() {
     });
     let arguments = format!("pull chat --follow --version production --output served --url {url}");
     let mut follower = Follower::start(&mut cluster.build_command(&arguments));
+    let arguments = format!("watch chat --channel production --url {url}");
+    let mut watcher = Follower::start(&mut cluster.build_command(&arguments));
     for expected in [first, last] {
         assert_eq!(follower.read_update().unwrap()["set_digest"], expected);
+        assert_eq!(watcher.read_update().unwrap()["set_digest"], expected);
     }
 }
 
+/// Returns two clusters that accept the same tokens, like the two sides of a partition.
+fn start_two_sides() -> [TestCluster; 2] {
+    let (first, directory) = (TestCluster::start_with_pool(), tempfile::tempdir().unwrap());
+    fs::create_dir(directory.path().join("data")).unwrap();
+    fs::copy(first.get_path("data/cluster.key"), directory.path().join("data/cluster.key"))
+        .unwrap();
+    let second = TestCluster::start_in(directory);
+    second.write_checkpoint("base.safetensors", 1.0);
+    second.run_json("pool create chat --base base.safetensors --strategy average");
+    [first, second]
+}
+
+fn get_latest_digest(cluster: &TestCluster) -> Value {
+    cluster.get_json(0, "/v1/pools/chat/version")["set_digest"].clone()
+}
+
+/// Removes a contribution on the follower's side with `remove`, and lets it fail over to the other.
+/// That side then gets the same write.
+fn assert_removal_is_kept(is_restarted: bool, remove: impl Fn(&TestCluster, &str)) {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, "--slot math"));
+    let urls = format!("{},{}", first.get_url(0), second.get_url(0));
+    let start_follower = || {
+        let mut command =
+            first.build_command(&format!("pull chat --follow --output served --url {urls}"));
+        Follower::start(command.stderr(fs::File::create(first.get_path("warnings")).unwrap()))
+    };
+    let mut follower = start_follower();
+    follower.read_update().unwrap();
+    if is_restarted {
+        follower.process.stop(Signal::TERM);
+    }
+    remove(&first, &id);
+    if is_restarted {
+        follower = start_follower();
+    }
+    assert_eq!(follower.read_update().unwrap()["set_digest"], get_latest_digest(&first));
+    let expected = read_visible_files(&first.get_path("served"));
+    first.kill_node(0);
+    let is_refused = || {
+        assert!(read_visible_files(&first.get_path("served")) == expected);
+        fs::read_to_string(first.get_path("warnings")).unwrap().contains("so its node lags")
+    };
+    wait_until_equal(is_refused, true);
+    remove(&second, &id);
+    second.push_as_team("blue", 4.0, "");
+    assert_eq!(follower.read_update().unwrap()["set_digest"], get_latest_digest(&second));
+}
+
 #[test]
-fn requires_every_later_version_to_reflect_a_retraction() {
-    let cluster = start_with_mixed_pool();
-    let (contribution_id, _) = push_sparse_delta(&cluster, 1);
+fn does_not_go_back_past_a_retraction_or_a_replacement() {
+    let retract = |side: &TestCluster, id: &str| {
+        drop(side.run_json(&format!("retract chat {id} --wait fleet")))
+    };
+    assert_removal_is_kept(false, retract);
+    assert_removal_is_kept(true, retract);
+    assert_removal_is_kept(false, |side, _| drop(side.push_as_team("red", 3.0, "--slot math")));
+}
+
+#[test]
+fn follows_the_activation_of_a_removed_contribution() {
+    let cluster = TestCluster::start_with_pool();
+    let id = cluster.push_as_team("red", 2.0, "");
+    let mut follower =
+        Follower::start(&mut cluster.build_command("pull chat --follow --output served"));
+    let first = follower.read_update().unwrap();
+    cluster.run_json(&format!("deactivate chat {id} --wait fleet"));
+    follower.read_update().unwrap();
+    cluster.run_json(&format!("activate chat {id} --wait fleet"));
+    assert_eq!(follower.read_update().unwrap()["set_digest"], first["set_digest"]);
+}
+
+#[test]
+fn repeats_a_failed_command() {
+    let cluster = TestCluster::start_with_pool();
+    let mut command = cluster.build_command("pull chat --follow --output served --exec");
+    let _follower = Follower::start(command.arg("test -e tried && touch loaded || ! touch tried"));
+    wait_until_equal(|| cluster.get_path("loaded").exists(), true);
+}
+
+#[test]
+fn retries_its_first_pull() {
+    let (cluster, failure_count) = (TestCluster::start_with_pool(), Arc::new(AtomicUsize::new(0)));
+    let url = start_proxy(cluster.get_url(0), move |request| {
+        let body = r#"{"error":{"code":"catching_up","message":"not yet"}}"#;
+        let is_failed =
+            request.contains("/model") && failure_count.fetch_add(1, Ordering::Relaxed) < 3;
+        is_failed.then(|| {
+            format!(
+                "HTTP/1.1 503 Service Unavailable\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            )
+        })
+    });
+    let arguments = format!("pull chat --follow --output served --retry-timeout 0s --url {url}");
+    let mut follower = Follower::start(&mut cluster.build_command(&arguments));
+    assert_eq!(follower.read_update().unwrap()["set_digest"], get_latest_digest(&cluster));
+}
+
+/// Starts a proxy that reports each request which contains `text`, and holds it until it is released.
+fn start_delaying_proxy(
+    cluster: &TestCluster,
+    text: &'static str,
+) -> (String, mpsc::Receiver<mpsc::Sender<()>>) {
     let (sender, requests) = mpsc::channel();
     let url = start_proxy(cluster.get_url(0), move |request| {
-        let _ = sender.send(request.to_owned());
+        let (release, released) = mpsc::channel();
+        if request.contains(text) && sender.send(release).is_ok() {
+            let _ = released.recv();
+        }
         None
     });
-    let arguments = format!("pull chat --follow --output served --url {url}");
+    (url, requests)
+}
+
+#[test]
+fn a_terminated_follower_leaves_the_lockfile_of_its_output() {
+    let cluster = TestCluster::start_with_pool();
+    let (url, requests) = start_delaying_proxy(&cluster, "/contributions/");
+    let arguments =
+        format!("pull chat --follow --output served.safetensors --lockfile lock.json --url {url}");
     let mut follower = Follower::start(&mut cluster.build_command(&arguments));
     follower.read_update().unwrap();
-    cluster.run_json(&format!("retract chat {contribution_id} --wait fleet"));
-    follower.read_update().unwrap();
-    push_sparse_delta(&cluster, 2);
-    follower.read_update().unwrap();
-    let requests = String::from_iter(requests.try_iter());
-    let model_requests = requests.lines().filter(|line| line.contains("/model"));
-    let is_guarded =
-        model_requests.map(|line| line.contains(&format!("excludes={contribution_id}")));
-    assert_eq!(is_guarded.collect::<Vec<_>>(), [false, true, true]);
+    cluster.push_as_team("red", 2.0, "");
+    let _release = requests.recv().unwrap();
+    assert!(follower.process.stop(Signal::TERM).success());
+    let lockfile: Value =
+        serde_json::from_slice(&fs::read(cluster.get_path("lock.json")).unwrap()).unwrap();
+    let output_hash = Hash::hash_bytes(&fs::read(cluster.get_path("served.safetensors")).unwrap());
+    assert_eq!(lockfile["model_hash"], output_hash.to_string());
+}
+
+#[test]
+fn a_pull_adopts_a_lockfile_that_was_created_during_its_download() {
+    let cluster = TestCluster::start_with_pool();
+    let (url, requests) = start_delaying_proxy(&cluster, "/model");
+    let arguments = format!("pull chat --output first --lockfile lock.json --url {url}");
+    let mut first = Follower::start(&mut cluster.build_command(&arguments));
+    let release = requests.recv().unwrap();
+    cluster.push_as_team("red", 2.0, "");
+    let second = cluster.run_json("pull chat --output second --lockfile lock.json");
+    drop((requests, release));
+    assert_eq!(first.read_update().unwrap()["set_digest"], second["set_digest"]);
 }
 
 #[test]

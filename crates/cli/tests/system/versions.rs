@@ -229,3 +229,14 @@ fn names_the_nodes_that_do_not_serve_a_write() {
     assert_eq!((&result["complete"], &result["serving_count"]), (&json!(true), &json!(2)));
     assert_eq!(list_field(&result["unreachable"], "node_id"), [&node_id]);
 }
+
+#[test]
+fn a_removed_pin_is_no_hub_tag() {
+    let cluster = TestCluster::start_with_pool();
+    let list_tags =
+        || cluster.get_json(0, "/api/models/mergemesh/chat/refs")["tags"].as_array().unwrap().len();
+    cluster.run_json("pin chat paper");
+    wait_until_equal(list_tags, 1);
+    cluster.run_json("unpin chat paper");
+    wait_until_equal(list_tags, 0);
+}

@@ -1,6 +1,10 @@
 //! Which of the set's contributions the slots select, and the status of the others.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use mergemesh_types::{Hash, Weight, defects::Defect};
 
@@ -92,31 +96,41 @@ impl OrSet {
                 _ => continue,
             };
             let slot = SlotKey { team: add.team, name };
-            memberships.retain(|other| other.slot != slot || other.status >= status);
-            if memberships.iter().all(|other| other.slot != slot) {
-                memberships.push(Membership { slot, status, weight: add.weight, order });
-            }
+            memberships.push(Membership { slot, status, weight: add.weight, order });
+        }
+        if memberships.len() > 1 {
+            // Each slot keeps the first of its adds with the highest status.
+            let mut entries = Vec::from_iter(memberships.drain(..).enumerate());
+            entries.sort_by(|(_, left), (_, right)| {
+                left.slot.cmp(&right.slot).then(right.status.cmp(&left.status))
+            });
+            entries.dedup_by(|(_, later), (_, earlier)| later.slot == earlier.slot);
+            entries.sort_by_key(|(index, _)| *index);
+            memberships.extend(entries.into_iter().map(|(_, membership)| membership));
         }
         memberships
+    }
+
+    /// Any other slot of a team absorbs a contribution's implicit one, until that has a write of its own.
+    fn is_absorbed(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
+        let history = self.slots.get_history(contribution_id);
+        slot.name == SlotName::Implicit(*contribution_id)
+            && history.is_some_and(|history| {
+                history.iter_team_slots(&slot.team).any(|other| other != slot)
+            })
     }
 
     /// Lists the slots that the contribution belongs to, whether or not it is retracted.
     pub fn list_memberships(&self, contribution_id: &Hash) -> Vec<Membership> {
         let mut memberships = self.list_added_memberships(contribution_id);
         let history = self.slots.get_history(contribution_id);
-        let own_name = SlotName::Implicit(*contribution_id);
         let written_slots = history.map_or(&[][..], |history| &history.slots);
-        // Any other slot of a team absorbs its implicit one, until that has a write of its own.
-        memberships.retain(|membership| {
-            let SlotKey { team, name } = &membership.slot;
-            *name != own_name
-                || !written_slots
-                    .iter()
-                    .any(|(slot, _)| slot.team == *team && slot.name != own_name)
+        memberships.retain(|Membership { slot, .. }| {
+            !self.is_absorbed(contribution_id, slot)
+                && history.is_none_or(|history| history.get_last_write(slot).is_none())
         });
         for (slot, last_write) in written_slots {
             let Some(write) = last_write else { continue };
-            memberships.retain(|other| other.slot != **slot);
             let status = match write.action {
                 SlotAction::Select => Status::Live,
                 SlotAction::Deselect => INACTIVE,
@@ -125,6 +139,9 @@ impl OrSet {
             let (slot, weight, order) = (SlotKey::clone(slot), write.weight, Some(write.order));
             memberships.push(Membership { slot, status, weight, order });
         }
+        let kept_heads = LazyCell::new(|| {
+            BTreeSet::from_iter(history.into_iter().flat_map(|it| it.iter_kept_heads()))
+        });
         for membership in memberships.iter_mut().filter(|membership| membership.is_live()) {
             let head = self.slots.get_head(&membership.slot);
             if head.is_none_or(|head| Some(head.order) == membership.order)
@@ -135,7 +152,7 @@ impl OrSet {
             let own_head = membership.compute_own_head();
             let time_ms = history.and_then(|history| history.get_replacement_time_ms(&own_head));
             membership.status = match time_ms {
-                _ if history.is_some_and(|history| history.is_kept(&own_head)) => INACTIVE,
+                _ if kept_heads.contains(&own_head) => INACTIVE,
                 Some(replaced_at_ms) => Status::Replaced { replaced_at_ms },
                 None if Defect::EvictConflictLoser.is_active() => {
                     Status::Replaced { replaced_at_ms: 0 }
@@ -182,11 +199,12 @@ impl OrSet {
         contribution_id: &Hash,
         memberships: Vec<Membership>,
     ) -> Option<Membership> {
-        let is_awaiting_activation = |membership: &Membership| {
-            membership.order.is_none()
-                && (self.list_added_memberships(contribution_id).iter())
-                    .rfind(|added| added.slot.team == membership.slot.team)
-                    .is_some_and(|added| added.slot == membership.slot)
+        let last_added_names = LazyCell::new(|| {
+            let slots = self.list_added_memberships(contribution_id).into_iter().map(|it| it.slot);
+            HashMap::<_, _>::from_iter(slots.map(|slot| (slot.team, slot.name)))
+        });
+        let is_awaiting_activation = |Membership { slot, order, .. }: &Membership| {
+            order.is_none() && last_added_names.get(&slot.team) == Some(&slot.name)
         };
         memberships.into_iter().rev().max_by_key(|membership| {
             (membership.is_live(), is_awaiting_activation(membership), membership.get_precedence())
@@ -204,7 +222,7 @@ impl OrSet {
     /// Returns whether `slot` has a write to the contribution, or one that has replaced it.
     pub fn has_slot_write(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
         let history = self.slots.get_history(contribution_id);
-        history.is_some_and(|history| history.slots.iter().any(|(other, _)| **other == *slot))
+        history.is_some_and(|history| history.has_slot(slot))
     }
 
     /// Returns the weight of the highest-ordered write that selects the contribution, ignoring
@@ -306,8 +324,9 @@ impl OrSet {
         match (self.slots.get_head(slot), &slot.name) {
             (Some(head), _) => head.get_selection(),
             (None, SlotName::Named(_)) => None,
+            (None, SlotName::Implicit(id)) if self.is_absorbed(id, slot) => None,
             (None, SlotName::Implicit(id)) => {
-                let memberships = self.list_memberships(id);
+                let memberships = self.list_added_memberships(id);
                 memberships.iter().find(|membership| membership.slot == *slot)?.get_selection(*id)
             }
         }

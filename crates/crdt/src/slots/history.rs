@@ -93,6 +93,18 @@ impl History {
         get_or_insert(&mut self.keep_records, compare, || record.clone());
     }
 
+    pub fn has_slot(&self, slot: &SlotKey) -> bool {
+        self.slots.binary_search_by(|entry| (*entry.0).cmp(slot)).is_ok()
+    }
+
+    pub fn iter_team_slots(&self, team: &str) -> impl Iterator<Item = &SlotKey> {
+        let start = self.slots.partition_point(|(slot, _)| *slot.team < *team);
+        self.slots[start..]
+            .iter()
+            .map(|(slot, _)| &**slot)
+            .take_while(move |slot| slot.team == team)
+    }
+
     pub fn get_last_write(&self, slot: &SlotKey) -> Option<&LastWrite> {
         let index = self.slots.binary_search_by(|entry| (*entry.0).cmp(slot)).ok()?;
         self.slots[index].1.as_ref()
@@ -103,9 +115,14 @@ impl History {
         Some(self.replaced_heads[index].1)
     }
 
-    pub fn is_kept(&self, head: &Hash) -> bool {
-        self.keep_records.iter().any(|record| {
-            matches!(record.decode_operation(), Some(Operation::Keep(keep)) if keep.heads.contains(head))
+    pub fn iter_kept_heads(&self) -> impl Iterator<Item = Hash> {
+        self.keep_records.iter().flat_map(|record| match record.decode_operation() {
+            Some(Operation::Keep(keep)) => keep.heads,
+            _ => Vec::new(),
         })
+    }
+
+    pub fn is_kept(&self, head: &Hash) -> bool {
+        self.iter_kept_heads().any(|other| other == *head)
     }
 }

@@ -37,6 +37,11 @@ pub struct Keep {
     pub heads: Vec<Hash>,
 }
 
+impl Keep {
+    /// This many heads fit in [`MAX_RECORD_SIZE`].
+    pub const MAX_HEAD_COUNT: usize = 2000;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SlotAction {
     Select,

@@ -196,6 +196,25 @@ impl Archive {
         self.run_reader(account, search).await.ok()?
     }
 
+    /// Returns the model hash that this node has computed for the set. Copies of manifests don't count.
+    pub async fn find_computed_hash(
+        self: &Arc<Self>,
+        account: &Account,
+        pool_id: Hash,
+        set_digest: Hash,
+    ) -> Option<Hash> {
+        let search = move |history: &History, logs: &mut Logs| {
+            let search_log = |kind| {
+                history
+                    .open_log(logs, pool_id, kind)
+                    .and_then(|log| log.read_version(&set_digest))
+                    .transpose()
+            };
+            [LogKind::Published, LogKind::Variants].into_iter().find_map(search_log).transpose()
+        };
+        Some(self.run_reader(account, search).await.ok()??.0.model_hash)
+    }
+
     pub(super) async fn run_reader<T: Send + 'static>(
         self: &Arc<Self>,
         account: &Account,

@@ -41,9 +41,11 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::DiskFull { .. } => ErrorCode::DiskFull,
         WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
-        WriteError::Pool(PoolError::TooManyBlobs { .. } | PoolError::TooManyRecords { .. }) => {
-            ErrorCode::TooLarge
-        }
+        WriteError::Pool(
+            PoolError::TooManyBlobs { .. }
+            | PoolError::TooManyRecords { .. }
+            | PoolError::RecordsTooLarge { .. },
+        ) => ErrorCode::TooLarge,
         WriteError::Slot(SlotError::TooManyChanges { .. }) => ErrorCode::TooLarge,
         WriteError::Slot(SlotError::PayloadsChanged) => ErrorCode::Refused,
         WriteError::Pool(_) | WriteError::Slot(_) => ErrorCode::Conflict,

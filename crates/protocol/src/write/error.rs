@@ -143,6 +143,8 @@ pub enum PoolError {
         "the records of {contribution_count} contributions exceed the limit of {limit} bytes for one write"
     )]
     TooManyRecords { contribution_count: usize, limit: usize },
+    #[error("the write needs {subject} of {size} bytes, and the limit is {limit}")]
+    RecordsTooLarge { subject: &'static str, size: usize, limit: usize },
     #[error("the pool is not deleted")]
     NotDeleted,
     #[error("the pool was purged, so it cannot be restored")]

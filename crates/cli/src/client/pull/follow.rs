@@ -8,17 +8,20 @@ use mergemesh_api::{
     ApiError, ErrorCode, EventParameters, VersionEvent, VersionParameters, VersionSelector,
 };
 use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::BlobRef;
 use tokio::process::Command;
 
-use super::{Pull, PullArguments};
+use super::{Pull, PullArguments, removals::Removals};
 use crate::{
-    client::prefix::resolve_generation,
+    client::{parent::read_set_digest, prefix::resolve_generation},
     output::{Output, print_warning},
     process::{listen_for_termination, wait_until_stdout_closes},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A failed `--exec` command is repeated after a delay that doubles within this range.
+const MIN_COMMAND_DELAY: Duration = Duration::from_secs(1);
+const MAX_COMMAND_DELAY: Duration = Duration::from_secs(60);
 
 struct Follower<'a> {
     pull: Pull<'a>,
@@ -28,9 +31,9 @@ struct Follower<'a> {
     current: Option<DownloadedModel>,
     /// The channel's latest move that is known to have selected the output's model.
     sequence: u64,
-    /// A contribution that was retracted from the output. No later `latest` may have it, also from a
-    /// node that lags.
-    retracted_id: Option<Hash>,
+    removals: Removals,
+    /// Whether the last version was refused. The next one is then checked before its download too.
+    is_node_lagging: bool,
 }
 
 /// Updates the output until a signal arrives, or an error occurs that no retry can fix.
@@ -59,16 +62,27 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let channel = arguments.version.clone().filter(|_| selector != VersionSelector::Latest);
     let pool = resolve_generation(client, &arguments.pool).await?;
     let pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
-    let mut follower = Follower { pull, channel, current: None, sequence: 0, retracted_id: None };
-    let mut model = follower.update_output().await?;
+    let removals = Removals::default();
+    let mut follower =
+        Follower { pull, channel, current: None, sequence: 0, removals, is_node_lagging: false };
+    // An error such as an unknown channel is final until the first pull has succeeded.
+    repeat_request(is_transient, async || follower.load_output_set().await).await?;
+    let mut model = repeat_request(is_transient, async || follower.update_output().await).await?;
     let mut old_file = None;
     loop {
         let (value, rows) =
             retry_request(async || follower.pull.describe_result(&model).await).await?;
         output.print_result(&value, rows)?;
         if let Some(command) = &arguments.exec {
-            run_shell_command(command, &model, &follower.pull.target.find_model_path(), output)
-                .await?;
+            let (path, mut delay) = (follower.pull.target.find_model_path(), MIN_COMMAND_DELAY);
+            while !run_shell_command(command, &model, &path, output).await? {
+                let next_version = retry_request(async || follower.wait_for_version().await);
+                if let Ok(result) = tokio::time::timeout(delay, next_version).await {
+                    result?;
+                    break;
+                }
+                delay = MAX_COMMAND_DELAY.min(2 * delay);
+            }
         }
         // Freeing a large file takes tenths of a second. Keeping it open defers that until here.
         let replaced_file = old_file.replace(File::open(follower.pull.target.find_model_path()));
@@ -78,7 +92,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
 }
 
 /// Repeats `request` through outages of any length.
-async fn retry_request<T>(mut request: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+async fn retry_request<T>(request: impl AsyncFnMut() -> Result<T>) -> Result<T> {
     use ErrorCode::{Conflict, NotObserved, VersionGone, VersionNotFound};
     // A node may lag, and a channel may move on between its event and the request for the model.
     let is_retryable = |error: &ClientError| {
@@ -88,9 +102,16 @@ async fn retry_request<T>(mut request: impl AsyncFnMut() -> Result<T>) -> Result
                 Some(Conflict | NotObserved | VersionGone | VersionNotFound)
             )
     };
+    repeat_request(is_retryable, request).await
+}
+
+async fn repeat_request<T>(
+    is_retryable: impl Fn(&ClientError) -> bool,
+    mut request: impl AsyncFnMut() -> Result<T>,
+) -> Result<T> {
     loop {
         match request().await {
-            Err(error) if error.downcast_ref().is_some_and(is_retryable) => {
+            Err(error) if error.downcast_ref().is_some_and(&is_retryable) => {
                 print_warning(&format!("{error:#}; retrying"));
                 tokio::time::sleep(RETRY_DELAY).await;
             }
@@ -99,13 +120,13 @@ async fn retry_request<T>(mut request: impl AsyncFnMut() -> Result<T>) -> Result
     }
 }
 
-/// A failure of the command is only reported, since the next update may succeed.
+/// Returns whether the command has succeeded.
 async fn run_shell_command(
     command: &str,
     model: &DownloadedModel,
     model_path: &Path,
     output: Output,
-) -> Result<()> {
+) -> Result<bool> {
     let mut shell = Command::new("/bin/sh");
     shell.args(["-c", command]).kill_on_drop(true);
     shell.env("MERGEMESH_SET_DIGEST", model.set_digest.to_string());
@@ -116,9 +137,9 @@ async fn run_shell_command(
     }
     let status = shell.status().await.context("cannot start /bin/sh for --exec")?;
     if !status.success() {
-        print_warning(&format!("--exec {command:?} ended with {status}"));
+        print_warning(&format!("--exec {command:?} ended with {status}; it will run again"));
     }
-    Ok(())
+    Ok(status.success())
 }
 
 impl Follower<'_> {
@@ -144,30 +165,56 @@ impl Follower<'_> {
         }
     }
 
-    async fn select_version(&mut self, event: &VersionEvent) -> Result<VersionParameters> {
-        if self.channel.is_some() {
-            return Ok(VersionParameters::for_digest(event.set_digest));
-        } else if let Some(model) = &self.current {
-            let retracted_ids = match self.pull.list_retracted(model.set_digest).await {
-                // Only the node that published the version may have had its manifest.
-                Err(error) if error.get_code() == Some(ErrorCode::VersionNotFound) => Vec::new(),
-                result => result?,
-            };
-            self.retracted_id = retracted_ids.first().copied().or(self.retracted_id);
+    /// Finds the set that an earlier command has left in the output, so that the first update notes
+    /// its removals too.
+    async fn load_output_set(&mut self) -> Result<()> {
+        let set_digest = read_set_digest(&self.pull.target.find_model_path());
+        let Some(set_digest) = set_digest.filter(|_| self.channel.is_none()) else { return Ok(()) };
+        let version = VersionParameters::for_digest(set_digest);
+        match self.pull.client.get_manifest(&self.pull.pool, &version).await {
+            // The output may have a model of another pool.
+            Err(error) if error.get_code() == Some(ErrorCode::VersionNotFound) => {}
+            result => self.removals.set_output(&result?),
         }
-        Ok(VersionParameters { excludes: self.retracted_id, ..Default::default() })
+        Ok(())
+    }
+
+    async fn pull_latest(&mut self, known_file: Option<BlobRef>) -> Result<DownloadedModel> {
+        let (client, pool, latest) =
+            (self.pull.client, &self.pull.pool, &VersionParameters::default());
+        if self.is_node_lagging {
+            self.removals
+                .check_version(client, pool, &client.get_manifest(pool, latest).await?)
+                .await?;
+        }
+        let check_model = async |model: &DownloadedModel| {
+            let version = VersionParameters::for_digest(model.set_digest);
+            let manifest = client.get_manifest(pool, &version).await?;
+            let result = self.removals.check_version(client, pool, &manifest).await;
+            self.is_node_lagging = result.is_err();
+            result?;
+            self.removals.add_removals(client, pool, &manifest).await?;
+            Ok(manifest)
+        };
+        let (model, manifest) = self.pull.update_output(latest, known_file, check_model).await?;
+        self.removals.set_output(&manifest);
+        Ok(model)
     }
 
     /// Waits for another version, and pulls it.
     async fn update_output(&mut self) -> Result<DownloadedModel> {
         loop {
             let event = self.wait_for_version().await?;
-            let parameters = self.select_version(&event).await?;
             let known_file = self
                 .current
                 .as_ref()
                 .map(|model| BlobRef { hash: model.model_hash, size: model.size });
-            let model = self.pull.update_output(&parameters, known_file).await?;
+            let model = if self.channel.is_some() {
+                let version = VersionParameters::for_digest(event.set_digest);
+                self.pull.update_output(&version, known_file, async |_| Ok(())).await?.0
+            } else {
+                self.pull_latest(known_file).await?
+            };
             if known_file.is_none_or(|file| file.hash != model.model_hash) {
                 (self.current, self.sequence) = (Some(model.clone()), event.sequence);
                 return Ok(model);

@@ -1,12 +1,13 @@
 //! `pull`.
 
 mod follow;
+mod removals;
 mod stale_files;
 mod update;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use mergemesh_api::{ConflictingFiles, IdList, PoolAddress, VersionParameters};
 use mergemesh_client::{Client, ClientError, DownloadedModel, ModelRequest};
@@ -15,12 +16,12 @@ use serde_json::{Value, json};
 
 use self::update::PullOutput;
 use super::{
-    lockfile::{select_locked_version, write_lockfile},
+    lockfile::{create_lockfile, select_locked_version},
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_pool, resolve_version},
 };
 use crate::{
-    output::{Output, format_fields},
+    output::{Output, create_json_file, format_fields, write_json_file},
     process::run_until_terminated,
     recipe::RecipeArguments,
 };
@@ -104,14 +105,22 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     }
     let pool = resolve_pool(client, &arguments.pool).await?;
     let mut version = select_version(client, &pool, &arguments).await?;
-    let mut lockfile = arguments.lockfile;
-    let existing_lockfile =
-        lockfile.take_if(|path| version == VersionParameters::default() && path.exists());
-    if let Some(path) = &existing_lockfile {
-        version = select_locked_version(client, &pool, path).await?;
-    }
-    let pull = Pull::new(client, pool, arguments.output, lockfile).await?;
-    let model = run_until_terminated(pull.update_output(&version, None)).await?;
+    let mut pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
+    pull.must_keep_lockfile = version == VersionParameters::default();
+    let update_output = async {
+        loop {
+            let existing_lockfile =
+                pull.lockfile.take_if(|path| pull.must_keep_lockfile && path.exists());
+            if let Some(path) = &existing_lockfile {
+                version = select_locked_version(client, &pull.pool, path).await?;
+            }
+            match pull.update_output(&version, None, async |_| Ok(())).await {
+                Err(error) if error.is::<LockfileCreated>() => {}
+                result => return Ok((result?.0, existing_lockfile)),
+            }
+        }
+    };
+    let (model, existing_lockfile) = run_until_terminated(update_output).await?;
     let (value, mut rows) = pull.describe_result(&model).await?;
     if let Some(path) = existing_lockfile {
         let note = format!("{} (--version latest updates it)", path.display());
@@ -120,6 +129,10 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     output.print_result(&value, rows)
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("another command has created the lockfile during the download")]
+struct LockfileCreated;
+
 /// What the updates of one command have in common.
 struct Pull<'a> {
     client: &'a Client,
@@ -127,6 +140,8 @@ struct Pull<'a> {
     target: PullOutput,
     /// The lockfile to write.
     lockfile: Option<PathBuf>,
+    /// Whether an existing lockfile selects the version, and so is never replaced.
+    must_keep_lockfile: bool,
     conflicting_files: Vec<ConflictingFiles>,
 }
 
@@ -141,21 +156,34 @@ impl<'a> Pull<'a> {
         if target.is_directory {
             conflicting_files = client.get_pool(&pool).await?.conflicting_files;
         }
-        Ok(Self { client, pool, target, lockfile, conflicting_files })
+        Ok(Self { client, pool, target, lockfile, must_keep_lockfile: false, conflicting_files })
     }
 
-    async fn update_output(
+    /// `check` runs after the download, and its error leaves the output as it is.
+    async fn update_output<T>(
         &self,
         parameters: &VersionParameters,
         known_file: Option<BlobRef>,
-    ) -> Result<DownloadedModel> {
+        check: impl AsyncFnOnce(&DownloadedModel) -> Result<T>,
+    ) -> Result<(DownloadedModel, T)> {
         let needs_manifest = self.lockfile.is_some();
         let request = ModelRequest { pool: &self.pool, parameters, needs_manifest, known_file };
-        let (model, manifest) = self.target.update(self.client, request).await?;
-        if let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) {
-            write_lockfile(self.client, &self.pool, path, manifest, parameters).await?;
-        }
-        Ok(model)
+        let prepare_lockfile = async |model: &DownloadedModel, manifest| {
+            let value = check(model).await?;
+            let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) else {
+                return Ok((value, None));
+            };
+            let lockfile = create_lockfile(self.client, &self.pool, manifest, parameters).await;
+            ensure!(
+                !self.must_keep_lockfile || create_json_file(path, &lockfile)?,
+                LockfileCreated
+            );
+            Ok((value, Some((path, lockfile)).filter(|_| !self.must_keep_lockfile)))
+        };
+        let (model, (value, lockfile)) =
+            self.target.update(self.client, request, prepare_lockfile).await?;
+        lockfile.map_or(Ok(()), |(path, lockfile)| write_json_file(path, &lockfile))?;
+        Ok((model, value))
     }
 
     /// Returns the result as JSON, and as the rows of a table.

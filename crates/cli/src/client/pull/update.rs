@@ -57,20 +57,23 @@ impl PullOutput {
         }
     }
 
-    /// Downloads and verifies every file that differs, and only then replaces any.
-    pub async fn update(
+    /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. It
+    /// does not yield after `check`, so a cancellation cannot separate the change from the caller's next step.
+    pub async fn update<T>(
         &self,
         client: &Client,
         request: ModelRequest<'_>,
-    ) -> Result<(DownloadedModel, Option<Manifest>)> {
+        check: impl AsyncFnOnce(&DownloadedModel, Option<Manifest>) -> Result<T>,
+    ) -> Result<(DownloadedModel, T)> {
         let describe_failure = || format!("cannot write {:?}", self.model_path);
         // A model file with another name is no part of a model directory.
         if !self.model_path.ends_with(MODEL_FILE_NAME) {
             let StagedModel { model, manifest, file } =
                 client.stage_model(request, &self.model_path).await?;
+            let value = check(&model, manifest).await?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))
                 .with_context(describe_failure)?;
-            return Ok((model, manifest));
+            return Ok((model, value));
         }
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
@@ -108,6 +111,7 @@ impl PullOutput {
             changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
+        let value = check(&model, manifest).await?;
         if self.is_directory {
             // After a crash, the files of either version must count as pulled.
             write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
@@ -116,6 +120,6 @@ impl PullOutput {
         if self.is_directory {
             write_inventory(directory, &inventory)?;
         }
-        Ok((model, manifest))
+        Ok((model, value))
     }
 }

@@ -58,7 +58,8 @@ pub async fn list_hub_refs(state: RequestState, path: HubPath) -> Result<Json<Hu
         .into_iter()
         .chain(channels.map(|c| (c.name, c.set_digest)));
     // A name with a conflict selects no version.
-    let pins = state.node.list_pins(&path.pool).await?.pins.into_iter().filter(|pin| !pin.conflict);
+    let pins = state.node.list_pins(&path.pool).await?.pins.into_iter();
+    let pins = pins.filter(|pin| !pin.conflict && pin.state != mergemesh_api::PinState::Unpinned);
     Ok(Json(HubRefs {
         branches: heads.map(|(name, set_digest)| create_ref("heads", name, set_digest)).collect(),
         tags: pins.map(|pin| create_ref("tags", pin.name, pin.set_digest)).collect(),

@@ -74,12 +74,12 @@ fn create_entry(
 }
 
 impl Node {
-    /// Puts the version's manifest and model into the blob store.
+    /// Puts the version's manifest and model into the blob store, and has a peer confirm the model.
     pub(crate) async fn stage_version(
         &self,
         ResolvedVersion { description, model }: ResolvedVersion,
     ) -> Result<(PinnedVersion, StagedVersion), ApiError> {
-        let storage = self.0.components.storage.clone();
+        let (storage, confirmed) = (self.0.components.storage.clone(), description.clone());
         let stage_files = move || {
             let payload_ids = description.contributions.iter().map(|entry| entry.get_payload_id());
             let (hold, loan) = (storage.hold_payloads(payload_ids), storage.create_loan());
@@ -104,7 +104,8 @@ impl Node {
             let blobs = staged.into_iter().map(sync_replacement).collect::<io::Result<_>>()?;
             Ok((version, StagedVersion { blobs, loan, hold }))
         };
-        run_and_wait(stage_files).await.map_err(convert_disk_error)
+        let staged = run_and_wait(stage_files).await.map_err(convert_disk_error)?;
+        self.confirm_model(&confirmed).await.map(|()| staged)
     }
 
     /// `staged` is `None` if the version's files are pinned already.

@@ -24,6 +24,20 @@ fn has_weight_conflict(tag: &Tag) -> bool {
     weights.iter().any(|weight| *weight != weights[0])
 }
 
+/// Adds up the orders of the heads of the contribution's slots, in a range that JSON represents exactly.
+fn compute_slot_sequence(set: &OrSet, contribution_id: &Hash) -> u64 {
+    const MINOR_COUNT: u64 = 1 << 20;
+    let orders = set
+        .list_slots(contribution_id)
+        .into_iter()
+        .filter_map(|slot| Some(set.get_head_write(&slot)?.order));
+    orders
+        .map(|order| {
+            order.major.saturating_mul(MINOR_COUNT).saturating_add(order.minor.min(MINOR_COUNT - 1))
+        })
+        .fold(0, u64::saturating_add)
+}
+
 /// Returns `None` for a tag of which only the retraction has arrived.
 pub(crate) fn create_entry(
     core: &Core,
@@ -53,6 +67,7 @@ pub(crate) fn create_entry(
         label: prevailing.label.unwrap_or_default(),
         norm: details.norm,
         parent: details.parent,
+        slot_sequence: None,
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || !set.list_tag_spared_pushes(tag).is_empty()
@@ -71,7 +86,12 @@ impl Node {
             let entry = set
                 .get_tag(&contribution_id)
                 .and_then(|tag| create_entry(core, set, &contribution_id, tag));
-            entry.ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))
+            let entry = entry
+                .ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))?;
+            Ok(ContributionEntry {
+                slot_sequence: Some(compute_slot_sequence(set, &contribution_id)),
+                ..entry
+            })
         })
         .await
     }

@@ -4,6 +4,7 @@ mod condition;
 mod digest_search;
 mod history_copy;
 mod manifest;
+mod model_confirmation;
 mod report;
 mod settled;
 mod status;
@@ -51,6 +52,7 @@ enum Question {
         condition: Condition,
     },
     History(history_copy::HistoryQuestion),
+    Model(model_confirmation::ModelQuestion),
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -95,6 +97,7 @@ impl Node {
             Question::MayServe { pool_id, condition } => {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
+            Question::Model(question) => self.answer_model_question(question).await?,
             Question::History(question) => self.answer_history_question(question).await?,
             Question::HasManifest { pool_id, set_digest } => {
                 self.has_manifest(pool_id, set_digest).await.then(Vec::new)?

@@ -180,7 +180,7 @@ impl Node {
         self.verify_description(pool_id, set_digest, publication.model_hash, contributions)
     }
 
-    async fn describe_digest(
+    pub(crate) async fn describe_digest(
         &self,
         pool_id: Hash,
         set_digest: Hash,

@@ -11,6 +11,7 @@ mod pins;
 mod policy;
 mod pools;
 mod recall;
+mod sizes;
 mod slots;
 #[cfg(test)]
 mod tests;
@@ -156,6 +157,7 @@ impl<'a> Planner<'a> {
                 })?,
         };
         self.check_policy(request, &mut plan)?;
+        sizes::check_record_sizes(&plan.records)?;
         plan.blobs.extend(request.list_uploaded_blobs().into_iter().map(|blob| LeasedBlob {
             blob,
             must_reverify: true,

@@ -1,5 +1,7 @@
 //! `activate` and `deactivate`.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{AddDetails, Keep, Membership, Operation, Record, SlotAction};
 use mergemesh_types::{Hash, Weight};
 
@@ -78,8 +80,10 @@ impl SlotPlanner<'_> {
             }
             return Ok(self.plan_keeping(id, &memberships, AddDetails::default()));
         }
-        let remaining =
-            all_memberships.iter().find(|other| other.is_live() && !memberships.contains(other));
+        let own_slots: BTreeSet<_> = memberships.iter().map(|own| &own.slot).collect();
+        let remaining = all_memberships
+            .iter()
+            .find(|other| other.is_live() && !own_slots.contains(&other.slot));
         let remaining = remaining.cloned();
         let writes = (memberships.into_iter().filter(Membership::is_live))
             .map(|live| {
@@ -104,11 +108,14 @@ impl SlotPlanner<'_> {
         let changed = memberships.iter().filter(|membership| membership.status != INACTIVE);
         let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
         let (is_duplicate, changed_count) = (heads.is_empty(), heads.len());
-        let keep = Keep { pool_id: self.pool_id, contribution_id, heads };
-        let record = Record::with_details(self.unix_ms, &Operation::Keep(keep), details);
+        let create_record = |heads: &[Hash]| {
+            let keep = Keep { pool_id: self.pool_id, contribution_id, heads: heads.to_vec() };
+            Record::with_details(self.unix_ms, &Operation::Keep(keep), details)
+        };
+        let records: Vec<_> = heads.chunks(Keep::MAX_HEAD_COUNT).map(create_record).collect();
         let mut plan = self.confirm_contribution(contribution_id, None);
         if !is_duplicate {
-            plan.records.push(record);
+            plan.records.extend(records);
             plan.slots.changed_count = changed_count;
             let membership =
                 plan.slots.membership.as_mut().filter(|membership| !membership.is_live());

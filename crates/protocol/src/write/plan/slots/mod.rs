@@ -12,6 +12,8 @@ mod team;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
+
 use mergemesh_crdt::{
     BatchKey, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
     SlotOrder, SlotWrite, Status, split_batch,
@@ -198,11 +200,9 @@ impl SlotPlanner<'_> {
         // The adds are last, so that a node without the slot records never takes one for live.
         let slot_records = set.list_deciding_records(&contribution_id).into_iter();
         let batch_records = batch.into_iter().flat_map(|batch| set.iter_batch_records(batch));
-        for record in slot_records.chain(batch_records) {
-            if !self.plan.records.contains(record) {
-                self.plan.records.push(record.clone());
-            }
-        }
+        let mut ids: HashSet<_> = self.plan.records.iter().map(|record| *record.get_id()).collect();
+        let new_records = slot_records.chain(batch_records).filter(|it| ids.insert(*it.get_id()));
+        self.plan.records.extend(new_records.cloned());
         self.plan.records.extend(self.list_add_records(&contribution_id));
         let slots = SlotAck {
             write_id: write.as_ref().map(|write| write.batch.write_id),

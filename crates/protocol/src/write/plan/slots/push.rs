@@ -1,5 +1,7 @@
 //! A push with a slot, or a staged one.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{
     Add, AddDetails, BatchKey, Keep, Membership, Operation, Record, SlotKey, SlotName, Stage,
     Status,
@@ -113,6 +115,7 @@ impl SlotPlanner<'_> {
         slots: &[SlotKey],
     ) -> Result<(), WriteError> {
         let is_absorbed = |slot: &SlotKey| slot.get_name().is_none() && slot.team == slots[0].team;
+        let slots: BTreeSet<_> = slots.iter().collect();
         let is_selected_elsewhere = self.set.list_memberships(&id).iter().any(|membership| {
             membership.is_live()
                 && !slots.contains(&membership.slot)

@@ -420,3 +420,42 @@ fn the_retry_of_a_staging_leaves_a_replaced_contribution_replaced() {
         assert_eq!(node.list_statuses([1]), [REPLACED]);
     }
 }
+
+/// Returns a node on which team `a` has payload 1 in `slot_count` slots.
+fn create_node_with_slots(slot_count: usize) -> Node {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let create_slot =
+        |index| SlotKey { team: "a".into(), name: SlotName::Named(format!("run-{index}")) };
+    let slots = (1..slot_count).map(create_slot).collect();
+    node.write(|planner| {
+        Ok(planner.select_contribution(Hash::default(), get_id(1), Weight::ONE, slots))
+    })
+    .unwrap();
+    node
+}
+
+#[test]
+fn keeping_a_contribution_of_many_slots_takes_several_records() {
+    let mut node = create_node_with_slots(2100);
+    node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap();
+    let plan = node.deactivate(1, "a").unwrap();
+    assert!(
+        plan.records
+            .iter()
+            .all(|record| record.as_bytes().len() <= mergemesh_crdt::MAX_RECORD_SIZE)
+    );
+    let memberships = node.get_set().list_memberships(&get_id(1));
+    assert_eq!(memberships.iter().filter(|own| own.status == INACTIVE).count(), 2100);
+}
+
+#[test]
+fn replacing_an_inactive_contribution_of_many_slots_is_not_cubic() {
+    let mut node = create_node_with_slots(4000);
+    node.deactivate(1, "a").unwrap();
+    let start_time = std::time::Instant::now();
+    node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap();
+    // It takes some milliseconds, and in cubic time some minutes.
+    assert!(start_time.elapsed().as_secs() < 20);
+    assert_eq!(node.get_set().count_live_slots("a"), 4000);
+}
