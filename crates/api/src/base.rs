@@ -114,6 +114,9 @@ pub struct FilesStored {
     pub duplicate: bool,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 /// Consecutive elements of one tensor.

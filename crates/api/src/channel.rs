@@ -43,6 +43,9 @@ pub struct PromoteResponse {
     /// The nodes on which the write and the channel's models are durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -133,6 +133,9 @@ pub struct PushResponse {
     /// The nodes on which the write is durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -156,6 +159,9 @@ pub struct RetractResponse {
     pub conflict_id: Option<Hash>,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 /// Selects a page of contributions, which are ordered by id.

@@ -49,4 +49,7 @@ pub struct ForkResponse {
     /// The nodes on which the pool and its payloads are durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }

@@ -36,6 +36,9 @@ pub struct PinCreated {
     /// The nodes on which the pin, its model and its manifest are durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -43,6 +46,9 @@ pub struct PinDeleted {
     pub name: String,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -90,6 +90,9 @@ pub struct ActivationResponse {
     /// The nodes on which the write is durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -137,4 +140,7 @@ pub struct RollbackResponse {
     /// The nodes on which the write and the payloads that it brings back are durable.
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<Hash>,
+    /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
+    #[serde(default)]
+    pub replica_regions: Vec<String>,
 }

@@ -17,6 +17,9 @@ pub struct NodeStatus {
     /// Equal on nodes that hold the same records.
     #[schema(value_type = String)]
     pub record_root: Hash,
+    /// The writes that clients have sent to this node, and that wait for their replicas.
+    #[serde(default)]
+    pub running_write_count: u64,
     pub bytes_sent: ByteCounts,
     pub bytes_received: ByteCounts,
     #[serde(default)]

@@ -130,6 +130,7 @@ async fn revoke_tokens(
     let rows = format_fields!(
         "revoked" => describe_revoked_tokens(parameters),
         "replicas" => join_values(&revoked.replicas, " "),
+        "regions" => join_values(&revoked.replica_regions, " "),
     );
     output.print_result(&revoked, rows)
 }

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::select_all, stream};
-use mergemesh_api::{ErrorResponse, quote_text};
+use mergemesh_api::{ErrorResponse, NodeStatus, quote_text};
 use reqwest::{
     Body, Certificate, Method, RequestBuilder, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue},
@@ -205,17 +205,34 @@ impl Endpoint {
         self.wait_for_response(request, self.idle_timeout, &Notify::new()).await
     }
 
-    /// Fails after `stall_timeout` without a notification of `progress`, or if the node is silent.
+    /// Returns whether the node reports a write that waits for its replicas. A node ends such a write
+    /// itself once they make no progress.
+    async fn has_running_write(&self) -> bool {
+        let request = self.build_request(Method::GET, &["status"]).timeout(self.idle_timeout);
+        let Ok(response) = request.send().await else { return false };
+        self.read_json::<NodeStatus>(response)
+            .await
+            .is_ok_and(|status| status.running_write_count > 0)
+    }
+
+    /// Fails after `stall_timeout` without a notification of `progress`, or if the node is silent. A
+    /// write gets that time again while the node has a running one.
     async fn wait_for_response(
         &self,
         request: RequestBuilder,
         stall_timeout: Duration,
         progress: &Notify,
     ) -> Result<Response, ClientError> {
-        let wait_for_stall =
-            async { while timeout(stall_timeout, progress.notified()).await.is_ok() {} };
+        let (http_client, request) = request.build_split();
+        let request = request.map_err(|error| self.convert_error(error))?;
+        let is_write = !request.method().is_safe();
+        let wait_for_stall = async {
+            while timeout(stall_timeout, progress.notified()).await.is_ok()
+                || is_write && self.has_running_write().await
+            {}
+        };
         tokio::select! {
-            result = request.send() => self.check_status(result).await,
+            result = http_client.execute(request) => self.check_status(result).await,
             () = wait_for_stall => Err(self.create_timeout_error(stall_timeout)),
             error = self.wait_until_unresponsive() => Err(error),
         }

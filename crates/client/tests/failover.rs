@@ -71,6 +71,7 @@ fn create_push_response() -> Response {
         outcome: Default::default(),
         duplicate: false,
         replicas,
+        replica_regions: Vec::new(),
     })
     .into_response()
 }
@@ -303,4 +304,33 @@ async fn says_what_to_upgrade_if_a_node_lacks_a_route() {
     let client = create_client(&[&server.url], Duration::from_secs(30));
     let message = client.get_policy(&get_pool()).await.unwrap_err().to_string();
     assert!(message.contains("upgrade the nodes"), "{message}");
+}
+
+#[tokio::test]
+async fn a_write_outlasts_the_idle_timeout_while_the_node_reports_a_running_write() {
+    for running_write_count in [0, 1] {
+        let status = serde_json::json!({
+            "node_id": Hash::default(), "region": "a", "ready": true, "member_count": 3,
+            "record_count": 0, "record_root": Hash::default(), "running_write_count": running_write_count,
+            "bytes_sent": {"control": 0, "payload": 0}, "bytes_received": {"control": 0, "payload": 0},
+        });
+        let poll_counter = Arc::new(tokio::sync::Semaphore::new(0));
+        let (poll_sender, poll_receiver) = (poll_counter.clone(), poll_counter);
+        let get_status = async move || {
+            poll_sender.add_permits(1);
+            Json(status)
+        };
+        let router = Router::new().route("/v1/status", axum::routing::get(get_status)).fallback(
+            async move |_: Bytes| {
+                drop(poll_receiver.acquire_many(2).await);
+                create_push_response()
+            },
+        );
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let result =
+            push_delta(&create_client(&[&url], Duration::ZERO), Some(Revision::Next)).await;
+        assert_eq!(result.is_ok(), running_write_count > 0, "{result:?}");
+    }
 }

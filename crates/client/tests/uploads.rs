@@ -52,9 +52,17 @@ async fn receive_push(
         return std::future::pending().await;
     }
     node.complete_pushes.lock().push(parameters);
-    let (contribution_id, payload_hash, revision, outcome, duplicate, replicas) =
+    let (contribution_id, payload_hash, revision, outcome, duplicate, replicas, replica_regions) =
         Default::default();
-    Json(PushResponse { contribution_id, payload_hash, revision, outcome, duplicate, replicas })
+    Json(PushResponse {
+        contribution_id,
+        payload_hash,
+        revision,
+        outcome,
+        duplicate,
+        replicas,
+        replica_regions,
+    })
 }
 
 /// Pushes `element_count` incompressible elements to a slot, and returns the complete pushes.

@@ -20,6 +20,7 @@ class Pool(_Result):
     recipe_hash: str
     duplicate: bool
     replicas: list[str]
+    replica_regions: list[str]
     files: list[str]
 
 
@@ -69,6 +70,7 @@ class RestoredPool(_Result):
     generation: int
     missing: list[str]
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -82,6 +84,7 @@ class Fork(_Result):
     contribution_count: int
     duplicate: bool
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -112,6 +115,7 @@ class Retraction(_Result):
     live_in: list[str]
     """The other pools, such as forks, in which the payload stays live."""
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -127,6 +131,7 @@ class TeamResult(_Result):
     live_count: int
     live_in: list[str]
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -149,6 +154,7 @@ class PushResult(_Result):
     replaced: str | None
     duplicate: bool
     replicas: list[str]
+    replica_regions: list[str]
     file_differences: list[FileDifference]
     missing_tensors: list[str]
 
@@ -171,6 +177,7 @@ class Activation(_Result):
     replaced: str | None
     duplicate: bool
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -181,6 +188,7 @@ class Rollback(_Result):
     """The slots with later writes. If it is positive, the pool has another digest."""
     duplicate: bool
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -232,6 +240,7 @@ class Pin(_Result):
     set_digest: str
     model_hash: str
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)
@@ -255,6 +264,7 @@ class Promotion(_Result):
     moved_from: str | None
     """The set digest that the channel had before."""
     replicas: list[str]
+    replica_regions: list[str]
 
 
 @dataclass(frozen=True)

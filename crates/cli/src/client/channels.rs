@@ -62,6 +62,7 @@ pub async fn promote_version(
         "model hash" => promoted.model_hash,
         "sequence" => promoted.sequence,
         "replicas" => join_values(&promoted.replicas, " "),
+        "regions" => join_values(&promoted.replica_regions, " "),
     );
     rows.extend(replaced.iter().flat_map(|digest| format_fields!("moved from" => digest)));
     let mut value = json!(promoted);

@@ -131,6 +131,7 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         "duplicate" => pushed.duplicate,
         "uploaded bytes" => uploaded_size,
         "replicas" => join_values(&pushed.replicas, " "),
+        "regions" => join_values(&pushed.replica_regions, " "),
     ));
     rows.extend(report.iter().flat_map(format_report));
     let mut value = json!(pushed);
@@ -169,7 +170,7 @@ pub async fn retract_contribution(
     let retracted = client.retract_contribution(&pool, &contribution_id).await?;
     let mut rows = format_fields!("retracted" => retracted.contribution_id);
     rows.extend(format_other_pools(&retracted.live_in));
-    rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " ")));
+    rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " "), "regions" => join_values(&retracted.replica_regions, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };
     wait.finish_write(client, &pool, write, (retracted, rows), output).await
 }

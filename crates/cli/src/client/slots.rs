@@ -56,9 +56,21 @@ pub async fn run_command(client: &Client, command: SlotCommand, output: Output) 
             let pool = resolve_generation(client, &pool).await?;
             let id = resolve_contribution(client, &pool, &id).await?;
             let response = if resubmit {
-                let PushResponse { contribution_id, outcome, duplicate, replicas, .. } =
-                    resubmit_contribution(client, &pool, id, weight).await?;
-                ActivationResponse { contribution_id, outcome, duplicate, replicas }
+                let PushResponse {
+                    contribution_id,
+                    outcome,
+                    duplicate,
+                    replicas,
+                    replica_regions,
+                    ..
+                } = resubmit_contribution(client, &pool, id, weight).await?;
+                ActivationResponse {
+                    contribution_id,
+                    outcome,
+                    duplicate,
+                    replicas,
+                    replica_regions,
+                }
             } else {
                 client.activate_contribution(&pool, id, weight).await?
             };
@@ -89,6 +101,7 @@ pub async fn run_command(client: &Client, command: SlotCommand, output: Output) 
                 "changed slots" => response.changed_count,
                 "duplicate" => response.duplicate,
                 "replicas" => join_values(&response.replicas, " "),
+                "regions" => join_values(&response.replica_regions, " "),
             );
             if let count @ 1.. = response.concurrent_count {
                 let note =
@@ -130,6 +143,7 @@ async fn finish_activation(
     rows.extend(format_fields!(
         "duplicate" => response.duplicate,
         "replicas" => join_values(&response.replicas, " "),
+        "regions" => join_values(&response.replica_regions, " "),
     ));
     let condition = select_condition(&response.outcome, default_condition);
     wait.finish_write(client, pool, condition, (response, rows), output).await

@@ -63,6 +63,7 @@ pub async fn write_team(
     rows.extend(format_fields!(
         "live slots" => response.live_count,
         "replicas" => join_values(&response.replicas, " "),
+        "regions" => join_values(&response.replica_regions, " "),
     ));
     let condition = WaitParameters { write: response.write_id, ..Default::default() };
     wait.finish_write(client, &pool, condition, (response, rows), output).await

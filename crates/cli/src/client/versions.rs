@@ -175,6 +175,7 @@ async fn pin_version(
         "model hash" => pinned.model_hash,
         "duplicate" => pinned.duplicate,
         "replicas" => join_values(&pinned.replicas, " "),
+        "regions" => join_values(&pinned.replica_regions, " "),
     );
     output.print_result(&pinned, rows)
 }
@@ -211,6 +212,6 @@ async fn unpin_version(
         }
     };
     let deleted = client.unpin_version(pool, name, &parameters).await?;
-    let rows = format_fields!("unpinned" => deleted.name, "replicas" => join_values(&deleted.replicas, " "));
+    let rows = format_fields!("unpinned" => deleted.name, "replicas" => join_values(&deleted.replicas, " "), "regions" => join_values(&deleted.replica_regions, " "));
     output.print_result(&deleted, rows)
 }

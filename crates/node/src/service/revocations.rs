@@ -54,7 +54,11 @@ impl Node {
         let revocation = Revocation { tokens, revoked_by };
         let ack = self.write(WriteRequest::Revoke(revocation.clone())).await?;
         tracing::info!(tokens = ?revocation.tokens, team = revocation.revoked_by, "revoked tokens");
-        Ok(RevocationResponse { duplicate: ack.is_duplicate, replicas: ack.replicas.to_vec() })
+        Ok(RevocationResponse {
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
+        })
     }
 
     /// Returns every revocation, oldest first.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::tuning::{HEARTBEAT_INTERVAL, LINK_IDLE_TIMEOUT, LINK_TIMEOUT, MAX_INBOUND_LINKS};
+use super::tuning::{HEARTBEAT_INTERVAL, LINK_IDLE_TIMEOUT, LINK_TIMEOUT};
 use crate::{Effect, Identity, LinkId, Message, Summary, context::Context, wire::hash_address};
 
 pub(crate) struct Link {
@@ -33,6 +33,10 @@ impl Link {
 
     pub fn get_peer_key(&self) -> u64 {
         self.peer_key
+    }
+
+    pub fn get_last_received(&self) -> Duration {
+        self.last_received
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {
@@ -150,10 +154,10 @@ impl Links {
         }
     }
 
-    pub(super) fn is_inbound_limit_reached(&self, is_remote_region: bool) -> bool {
+    pub(super) fn is_inbound_limit_reached(&self, is_remote_region: bool, limit: usize) -> bool {
         let is_same_kind =
             |link: &&Link| !link.is_dialer && link.is_remote_region == is_remote_region;
-        self.open.values().filter(is_same_kind).count() >= MAX_INBOUND_LINKS
+        self.open.values().filter(is_same_kind).count() >= limit
     }
 
     pub(super) fn insert_link(

@@ -21,7 +21,7 @@ pub(crate) use self::{
     tuning::HEARTBEAT_INTERVAL,
 };
 use self::{
-    overlay::Overlay,
+    overlay::{Overlay, compute_inbound_limit},
     reachability::Reachability,
     tuning::{MAX_SURVEY_DIALS, REMOTE_PROBE_COUNT, SURVEY_DIALS_PER_INTERVAL},
     version_survey::VersionSurvey,
@@ -154,7 +154,8 @@ impl Peers {
             );
         }
         let (is_dialer, is_remote_region) = (dialed_address.is_some(), peer.region != own.region);
-        if !is_dialer && self.links.is_inbound_limit_reached(is_remote_region) {
+        let limit = compute_inbound_limit(&self.membership, is_remote_region);
+        if !is_dialer && self.links.is_inbound_limit_reached(is_remote_region, limit) {
             // The sample lets a joining node continue with other members than its seed.
             let message = Message::Members(self.membership.sample_members(&mut context.rng));
             context.emit_effects([Effect::Send { link, message }, Effect::CloseLink { link }]);

@@ -22,9 +22,10 @@ use super::{
     membership::Membership,
     tuning::{
         DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
-        MAX_FLEET_PROBES, MAX_OUTBOUND_LINKS, MAX_REMOTE_REGIONS, MAX_SEED_PROBES, MIN_BACKOFF,
-        MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
-        OVERLAY_UPDATE_INTERVAL, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
+        MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_REMOTE_REGIONS,
+        MAX_SEED_PROBES, MIN_BACKOFF, MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS,
+        MIN_REPEATED_MARK_DELAY, OVERLAY_UPDATE_INTERVAL, RING_COUNT,
+        SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
     },
 };
 use crate::{Effect, Identity, LinkId, context::Context, wire::hash_address};
@@ -92,6 +93,18 @@ impl MemberFilter {
 /// Returns the shorter way between two keys on the ring.
 fn measure_distance(left: u64, right: u64) -> u64 {
     (left.wrapping_sub(right) as i64).unsigned_abs()
+}
+
+/// Returns how many links this node accepts from its own region, or from all others.
+///
+/// Each member of the other regions needs links into this one for its writes, so a small region accepts
+/// more. The factor of two allows for members that have failed, and for uneven distances between keys.
+pub(super) fn compute_inbound_limit(membership: &Membership, is_remote_region: bool) -> usize {
+    let regions = membership.directory.get_regions();
+    let local_count = regions[&membership.identity.region].live_keys.len();
+    let live_count: usize = regions.values().map(|region| region.live_keys.len()).sum();
+    let dialer_count = if is_remote_region { live_count - local_count } else { 0 };
+    MAX_INBOUND_LINKS.max(2 * MIN_REMOTE_LINKS * dialer_count / local_count.max(1))
 }
 
 impl Overlay {
@@ -348,7 +361,7 @@ impl Overlay {
     ) -> Vec<LinkId> {
         let own_address = &membership.identity.address;
         let is_complete = self.is_complete(membership, links);
-        let unneeded = links.open.iter().filter(|(id, link)| {
+        let unneeded = links.open.iter().filter(|(_, link)| link.is_dialer).filter(|(id, link)| {
             let address = &link.peer.address;
             // Of two links that were dialed at once, the one from the lower address stays.
             let is_duplicate = address < own_address
@@ -359,8 +372,7 @@ impl Overlay {
             let is_replaced = is_complete
                 || links.open.len() > MIN_KEPT_LINKS
                     && context.now > link.retained_until + MAX_BACKOFF;
-            link.is_dialer
-                && context.now >= link.retained_until
+            context.now >= link.retained_until
                 && (is_duplicate || is_replaced && !self.neighbors.contains(address))
         });
         unneeded.map(|(id, _)| *id).collect()

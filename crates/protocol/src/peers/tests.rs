@@ -55,6 +55,19 @@ fn a_node_at_its_inbound_limit_sends_members_and_still_accepts_other_regions() {
 }
 
 #[test]
+fn a_small_region_accepts_a_link_from_each_member_of_a_large_one() {
+    for (local_count, expected_count) in [(3, 200), (90, MAX_INBOUND_LINKS)] {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        let remote_indexes = FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + 200;
+        let members = (1..local_count).chain(remote_indexes.clone()).map(create_member);
+        peers.merge_members(context, LinkId::LOCAL, members.collect());
+        let accepted = remote_indexes
+            .filter(|&index| peers.open_link(context, LinkId(index), create_identity(index), None));
+        assert_eq!(accepted.count(), expected_count);
+    }
+}
+
+#[test]
 fn dials_one_successor_on_each_ring_and_two_members_of_the_other_region() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[]));
     let indexes = (1..30).chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + 30);

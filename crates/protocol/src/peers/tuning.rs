@@ -8,8 +8,8 @@ use std::{ops::RangeInclusive, time::Duration};
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Three missed heartbeats, and a second for a slow path.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(7);
-/// The most accepted links from this node's region, and again from all other regions. It bounds the
-/// connections of a seed in a mass join, and is several times the overlay's degree.
+/// The most accepted links from this node's region, and again from all other regions unless this one is
+/// much smaller. It bounds the connections of a seed in a mass join, and is several times the overlay's degree.
 pub const MAX_INBOUND_LINKS: usize = 48;
 /// How long a link outside the overlay stays open after its last use. It spans the gaps between the
 /// polls of a write or the steps of a session.

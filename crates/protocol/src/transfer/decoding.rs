@@ -1,10 +1,13 @@
 //! An encoded file counts as its payload only once it has been decoded and matched the payload's hash.
 
+use std::time::Duration;
+
 use mergemesh_types::{BlobFile, PayloadId, StoredBlob};
 
 use super::{
     TransferOutput, Transfers,
     state::{Phase, Transfer},
+    tuning::{DECODING_TIMEOUT, SLOW_DECODING_BYTES_PER_SECOND},
 };
 use crate::{DecodeFailure, Effect, context::Context};
 
@@ -30,12 +33,25 @@ impl Transfers {
 
     /// Returns whether the payload's encoded file has every chunk, and is being checked or decoded.
     /// A file that lacks its base is scanned from time to time, but cannot be decoded.
-    pub fn is_decoding(&self, payload_id: &PayloadId) -> bool {
+    fn is_decoding(&self, payload_id: &PayloadId) -> bool {
         self.table.get(payload_id).is_some_and(|transfer| {
             transfer.phase == Phase::Verifying
                 && !transfer.blob.is_canonical()
                 && transfer.has_all_chunks()
                 && transfer.blob.get_base_id().is_none_or(|id| self.table.get(&id).is_none())
+        })
+    }
+
+    /// Returns whether the payload is being decoded, and the decode queue is not hung: a decoding has
+    /// ended within the time that the largest queued payload may take.
+    pub fn is_decoding_advancing(&self, now: Duration, payload_id: &PayloadId) -> bool {
+        let transfer = self.table.get(payload_id).filter(|_| self.is_decoding(payload_id));
+        transfer.is_some_and(|transfer| {
+            let queued = self.table.iter().filter(|other| other.phase == Phase::Verifying);
+            let size = queued.map(|other| other.blob.get_payload().size).max().unwrap_or(0);
+            let duration = Duration::from_secs_f64(size as f64 / SLOW_DECODING_BYTES_PER_SECOND);
+            let start_time = transfer.decoding_start.max(transfer.supply.last_progress);
+            now < start_time.max(self.last_decoding_end) + DECODING_TIMEOUT + duration
         })
     }
 
@@ -66,7 +82,7 @@ impl Transfers {
         if transfer.is_decoded {
             return Some(TransferOutput::Complete(file));
         } else if context.now >= transfer.suspension.end {
-            transfer.phase = Phase::Verifying;
+            (transfer.phase, transfer.decoding_start) = (Phase::Verifying, context.now);
             context.emit_effect(Effect::DecodeFile(file));
         }
         None
@@ -78,6 +94,7 @@ impl Transfers {
         file: BlobFile,
         result: Result<(), DecodeFailure>,
     ) -> Option<TransferOutput> {
+        self.last_decoding_end = context.now;
         let (payload_id, transfer) = (file.get_payload_id(), self.table.find_by_file(file)?);
         transfer.is_decoded |= result.is_ok();
         // A failed fsync or scan may have found damage meanwhile.

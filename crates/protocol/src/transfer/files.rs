@@ -66,6 +66,7 @@ impl Transfers {
         self.finish_chunk_request(context, view, link, (file.get_payload_id(), index));
         let Some(transfer) = self.table.find_by_file(file) else { return };
         if transfer.add_chunk(index, now) {
+            self.requests.last_new_chunk = now;
             if transfer.has_all_chunks() {
                 self.pace.compare_progress(view.links, transfer);
             }

@@ -45,12 +45,13 @@ impl Transfers {
     /// Like [`Self::fetch_blob`], for a blob that a write is waiting for.
     pub fn fetch_leased_blob(&mut self, context: &Context, view: TransferView, blob: BlobRef) {
         self.fetch_blob(context, view, blob);
-        // Without an offer, no other node of the region is importing a blob that has no record yet.
-        let max_distance =
-            if self.is_offered(&blob.get_payload_id()) { MAX_REPLICA_DISTANCE } else { 0 };
+        let is_offered = self.is_offered(&blob.get_payload_id());
         let Some(transfer) = self.table.get_mut(&blob.get_payload_id()) else { return };
-        transfer.route.limit_distances(max_distance);
-        if max_distance == 0 && transfer.priority == Priority::Normal {
+        // Without an offer, no other node of the region is importing a blob that has no record yet.
+        // The record ends the offer, but not the imports that it has started.
+        let has_importers = is_offered || transfer.route.is_offered;
+        transfer.route.limit_distances(if has_importers { MAX_REPLICA_DISTANCE } else { 0 });
+        if !is_offered && transfer.priority == Priority::Normal {
             self.queue.remove(transfer);
             transfer.priority = Priority::Leased;
             transfer.deadline = transfer.deadline.saturating_sub(LEASE_PRIORITY);

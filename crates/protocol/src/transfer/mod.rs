@@ -11,6 +11,7 @@
 //! | `seeding` | Which neighbor gets which chunk of this node's uploads |
 //! | `announcer` | What peers have yet to be told or asked |
 //! | `requests`, `selection` | The requests in flight, and the choice of the next ones |
+//! | `stragglers` | Whether a stripe is late, or the whole path between regions is slow |
 //! | `subscriptions` | The standing requests between regions |
 //! | `pace` | Whether this node is slower than its neighbors |
 //! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
@@ -42,6 +43,7 @@ mod seeding;
 mod selection;
 mod space;
 mod state;
+mod stragglers;
 mod subscriptions;
 mod supply;
 mod table;
@@ -69,6 +71,7 @@ use self::{
     state::{Phase, Transfer},
     subscriptions::Subscriptions,
     table::{TransferQueue, TransferTable},
+    tuning::QUEUE_ADVANCE_VALIDITY,
 };
 pub(crate) use self::{
     files::{TransferOutput, has_every_chunk},
@@ -94,6 +97,8 @@ pub(crate) struct Transfers {
     queue_monitor: QueueMonitor,
     alternate_copies: AlternateCopies,
     shortage: Shortage,
+    /// When the last decoding of a file from peers ended.
+    last_decoding_end: Duration,
 }
 
 /// What transfers read.
@@ -144,6 +149,17 @@ impl Transfers {
         transfer.map_or(count_chunks(StoredBlob::for_payload(*blob).size).into(), |transfer| {
             let base = transfer.blob.get_base_id().and_then(|id| self.table.get(&id));
             transfer.present.len() + base.map_or(0, |base| base.present.len())
+        })
+    }
+
+    /// Returns whether the blob has a holder, and waits while this node stores chunks of other blobs.
+    pub fn is_behind_other_transfers(&self, now: Duration, payload_id: &PayloadId) -> bool {
+        let last_chunk = self.requests.last_new_chunk;
+        self.table.get_blocking_transfer(payload_id).is_some_and(|transfer| {
+            last_chunk > transfer.supply.last_progress
+                && now < last_chunk + QUEUE_ADVANCE_VALIDITY
+                && self.queue.expects_progress(transfer)
+                && transfer.has_holder()
         })
     }
 

@@ -1,5 +1,6 @@
 //! The chunk requests in flight on each link. A late request is withdrawn, so that another holder can
-//! be asked.
+//! be asked. Its chunk may still arrive, so between regions a request is not late merely because the
+//! path is slow.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,7 +10,7 @@ use super::{
     state::Transfer,
     tuning::{
         FAILED_SOURCE_TIMEOUT_COUNT, MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_REQUEST_COST,
-        MIN_REQUEST_TIMEOUT,
+        MIN_REQUEST_TIMEOUT, OUTPACED_LINK_FACTOR, SLOW_LINK_BYTES_PER_SECOND,
     },
 };
 use crate::{LinkId, peers::Links};
@@ -22,6 +23,8 @@ pub(super) struct Requests {
     sources: BTreeMap<LinkId, Source>,
     /// When a chunk last arrived for a blob that the node has learned of from its record.
     pub last_backlog_delivery: Duration,
+    /// When the node last stored a chunk that it lacked, of any blob.
+    pub last_new_chunk: Duration,
 }
 
 /// A peer from which this node requests chunks.
@@ -35,6 +38,10 @@ pub(super) struct Source {
     pub timeout_count: u32,
     pub last_delivery: Duration,
     pub avoided_until: Duration,
+    /// The smoothed time that it takes for each requested chunk.
+    chunk_duration: Option<Duration>,
+    /// When the latest request that it has answered was sent. Chunks arrive in that order.
+    last_answered_request: Duration,
 }
 
 struct Request {
@@ -51,6 +58,24 @@ impl Source {
         let timeout = (4 * self.latency).max(MIN_REQUEST_TIMEOUT + 4 * round_trip);
         let timeout = timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
         if now > self.last_delivery + MAX_SILENCE { timeout.min(MAX_SILENCE) } else { timeout }
+    }
+
+    /// Returns whether the chunks that were requested since `sent_at` are probably queued on a slow path.
+    /// `idle_chunk_duration` is the `chunk_duration` of a link that could be asked instead.
+    fn is_path_slow(
+        &self,
+        now: Duration,
+        sent_at: Duration,
+        idle_chunk_duration: Option<Duration>,
+    ) -> bool {
+        let silence = now - self.last_delivery.max(sent_at);
+        let slow_duration =
+            Duration::from_secs_f64(self.bytes_in_flight as f64 / SLOW_LINK_BYTES_PER_SECOND);
+        let is_skipped = self.last_answered_request > sent_at;
+        let is_outpaced = idle_chunk_duration.is_some_and(|duration| {
+            silence.max(self.chunk_duration.unwrap_or_default()) > duration * OUTPACED_LINK_FACTOR
+        });
+        silence < slow_duration.min(MAX_SILENCE) && !is_skipped && !is_outpaced
     }
 
     /// Returns what the request counts against a window.
@@ -80,10 +105,14 @@ impl Requests {
     /// Notes that a chunk has arrived on the open `link`. Returns whether it was requested there.
     pub fn finish_request(&mut self, link: LinkId, key: ChunkKey, now: Duration) -> bool {
         let source = self.get_source(link);
-        source.last_delivery = now;
+        let previous_delivery = std::mem::replace(&mut source.last_delivery, now);
         let Some(request) = source.remove_request(&key) else { return false };
         let sample = now - request.sent_at;
         source.latency = sample.max((source.latency * 7 + sample) / 8);
+        let duration = now - previous_delivery.max(request.sent_at);
+        source.chunk_duration =
+            Some(source.chunk_duration.map_or(duration, |known| (known * 7 + duration) / 8));
+        source.last_answered_request = source.last_answered_request.max(request.sent_at);
         source.timeout_count = 0;
         true
     }
@@ -91,9 +120,24 @@ impl Requests {
     /// Withdraws all requests of each link that has a late one, and returns their chunks.
     pub fn withdraw_late_requests(&mut self, links: &Links, now: Duration) -> Vec<ChunkKey> {
         let mut withdrawn = Vec::new();
+        let idle_sources = self
+            .sources
+            .iter()
+            .filter(|(link, source)| source.requests.is_empty() && links.is_remote_region(**link));
+        let idle_samples = Vec::from_iter(idle_sources.filter_map(|(_, source)| {
+            Some((source.last_answered_request, source.chunk_duration?))
+        }));
         for (link, source) in &mut self.sources {
-            let timeout = source.get_timeout(now, links.get_round_trip(*link));
-            if source.requests.values().any(|request| now > request.sent_at + timeout) {
+            let Some(sent_at) = source.requests.values().map(|request| request.sent_at).min()
+            else {
+                continue;
+            };
+            // An earlier sample may be from before the path became busy.
+            let recent_samples = idle_samples.iter().filter(|(time, _)| *time >= sent_at);
+            let idle_chunk_duration = recent_samples.map(|(_, duration)| *duration).min();
+            let is_excused = links.is_remote_region(*link)
+                && source.is_path_slow(now, sent_at, idle_chunk_duration);
+            if now > sent_at + source.get_timeout(now, links.get_round_trip(*link)) && !is_excused {
                 withdrawn.extend(std::mem::take(&mut source.requests).into_keys());
                 source.bytes_in_flight = 0;
                 source.timeout_count += 1;

@@ -12,7 +12,10 @@ use std::time::Duration;
 
 use mergemesh_types::count_chunks;
 
-use super::tuning::{BACKUP_DELAY, FAR_BACKUP_DISTANCE, STRIPE_COUNT};
+use super::{
+    stragglers::ImportTimer,
+    tuning::{BACKUP_DELAY, FAR_BACKUP_DISTANCE, STRIPE_COUNT},
+};
 use crate::{
     LinkId,
     peers::{Link, Peers},
@@ -28,6 +31,8 @@ pub(super) struct Route {
     pub stripes: Vec<Stripe>,
     /// Whether an offer started the transfer, so that all nodes give it about the same deadline.
     pub is_offered: bool,
+    /// It starts when a stripe is first blocked.
+    pub import_timer: Option<ImportTimer>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,19 +59,22 @@ impl Stripe {
     ///
     /// Until `busy_until`, chunks were arriving, so the stripe was probably queued behind them. That
     /// time counts only for a near backup whose predecessor has been silent since `silent_since`.
+    /// `get_straggler_time` returns, for a count of backup delays, until when the path may just be slow.
     pub fn check_overdue(
         &mut self,
         now: Duration,
         busy_until: Duration,
         silent_since: Duration,
         round_trip: Duration,
+        get_straggler_time: impl FnOnce(u32) -> Duration,
     ) -> bool {
         let (since, delay_count) = match self.distance {
             0 => (busy_until, 1),
             1..FAR_BACKUP_DISTANCE => (busy_until.min(silent_since), self.distance),
             _ => (busy_until, self.distance.ilog2() + 2),
         };
-        let since = since.max(*self.blocked_since.get_or_insert(now));
+        let since =
+            since.max(*self.blocked_since.get_or_insert(now)).max(get_straggler_time(delay_count));
         now > since + (BACKUP_DELAY + round_trip * 3 / 2) * delay_count
     }
 }
@@ -78,6 +86,7 @@ impl Route {
         Self {
             stripes: indexes.map(|next_index| Stripe { next_index, ..Stripe::default() }).collect(),
             is_offered: false,
+            import_timer: None,
         }
     }
 

@@ -14,6 +14,7 @@ use super::{
     requests::Requests,
     route::get_stripe_index,
     state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
+    stragglers::ImportTimer,
     tuning::{
         BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT,
         REMOTE_LINK_WINDOW, SEEDING_LOCAL_WINDOW, STRIPE_COUNT, UPSTREAM_WINDOW,
@@ -237,6 +238,15 @@ impl<'a> Pass<'a> {
                 }
             }
         }
+        if transfer.route.import_timer.is_none() && blocking_holders.iter().all(Option::is_none) {
+            return;
+        }
+        let mut timer =
+            transfer.route.import_timer.unwrap_or_else(|| ImportTimer::new(transfer, context.now));
+        timer.record_progress(transfer, busy_until, self.requests.last_new_chunk);
+        transfer.route.import_timer = Some(timer);
+        let size = transfer.blob.size;
+        let is_predecessor_present = view.peers.is_predecessor_present(context.now);
         let stripes = transfer.route.stripes.iter_mut().zip(blocking_holders);
         for (stripe_index, (stripe, holder)) in (0..).zip(stripes) {
             let Some(holder) = holder else {
@@ -250,7 +260,22 @@ impl<'a> Pass<'a> {
             let own_progress = last_progress.min(blocked_since + duration);
             let busy_until =
                 upstream.map_or(busy_until.max(own_progress), |source| source.last_delivery);
-            if stripe.check_overdue(context.now, busy_until, silent_since, round_trip) {
+            // An importer that has failed has nothing in flight.
+            let has_importer = stripe.distance != 1 || is_predecessor_present;
+            let get_straggler_time = |delay_count| {
+                if has_importer {
+                    timer.compute_straggler_time(size, delay_count)
+                } else {
+                    Duration::ZERO
+                }
+            };
+            if stripe.check_overdue(
+                context.now,
+                busy_until,
+                silent_since,
+                round_trip,
+                get_straggler_time,
+            ) {
                 context.counters.backup_imports += 1;
                 tracing::debug!(blob = ?payload_id, stripe_index, stripe.distance, "backup import");
                 match stripe.upstream.take() {

@@ -18,6 +18,8 @@ pub(super) struct Transfer {
     pub selected_at: Duration,
     /// Whether `blob` is known to decode to its payload.
     pub is_decoded: bool,
+    /// When its file last entered the decode queue.
+    pub decoding_start: Duration,
     pub naming: Naming,
     pub phase: Phase,
     /// It is `None` exactly in [`Phase::Unallocated`].
@@ -119,6 +121,7 @@ impl Transfer {
             blob,
             selected_at: now,
             is_decoded: false,
+            decoding_start: now,
             naming: Naming::Sealed,
             phase: Phase::Unallocated,
             file: None,

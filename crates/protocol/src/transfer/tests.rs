@@ -24,6 +24,8 @@ use crate::{
     wire::{Availability, Offer, OfferState},
 };
 
+mod slow_paths;
+
 fn create_view<'a>(peers: &'a Peers, blobs: &'a Blobs) -> TransferView<'a> {
     TransferView { peers, links: peers.get_links(), blobs, is_caught_up: true }
 }

@@ -40,6 +40,13 @@ pub const LEASE_PRIORITY: Duration = Duration::from_secs(2);
 /// A replica waits at most this many backup delays before it imports a chunk itself. A write must
 /// not wait for a chain of dead importers.
 pub const MAX_REPLICA_DISTANCE: u32 = 3;
+/// A stored chunk shows for this long that the node's transfers advance. It spans several polls of a write.
+pub const QUEUE_ADVANCE_VALIDITY: Duration = Duration::from_secs(1);
+/// The decode queue is hung if no decoding ends in this time, plus that of its largest payload. It
+/// covers the pause for a retraction's merge, and the decodings of this node's own uploads.
+pub const DECODING_TIMEOUT: Duration = Duration::from_secs(30);
+/// A tenth of the rate of one core, which leaves room for a node whose processor is overloaded.
+pub const SLOW_DECODING_BYTES_PER_SECOND: f64 = 10e6;
 
 // Fleet-wide searches for holders
 
@@ -118,6 +125,18 @@ pub const BACKUP_DELAY: Duration = Duration::from_millis(300);
 /// The delay grows linearly up to this distance, and logarithmically beyond it. A large region thus
 /// still imports soon after many of its members fail.
 pub const FAR_BACKUP_DISTANCE: u32 = 4;
+/// A stripe is a straggler after this many times the duration of half of its blob, plus one for each
+/// backup delay. A whole blob takes twice that duration, and connections share a path unevenly.
+pub const STRAGGLER_FACTOR: u32 = 2;
+/// The chunks of later uploads explain the lack of a blob's deferred chunks for at most this long.
+pub const MAX_DEFERRED_SILENCE: Duration = Duration::from_secs(30);
+/// A path between regions with this rate, 8 Mbit/s, still delivers its first chunks in time.
+pub const SLOW_PATH_BYTES_PER_SECOND: f64 = 1e6;
+/// One connection's share of such a path.
+pub const SLOW_LINK_BYTES_PER_SECOND: f64 = SLOW_PATH_BYTES_PER_SECOND / 16.0;
+/// A remote link that delivers chunks loses its requests if an idle one was this many times faster.
+/// Connections that share a bottleneck differ less.
+pub const OUTPACED_LINK_FACTOR: u32 = 8;
 
 /// A subscriber gets this many chunks of an upload unasked, four of each stripe. It has requested the
 /// next ones before those have arrived.

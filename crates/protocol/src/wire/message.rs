@@ -66,6 +66,10 @@ pub enum ReplicaStatus {
     DiskFull,
     /// The replica has every chunk of an encoded payload, which is in its decode queue.
     Decoding,
+    /// The same as `Preparing`, while the replica's transfers advance with other payloads.
+    Backlogged {
+        progress: u64,
+    },
 }
 
 impl ReplicaStatus {

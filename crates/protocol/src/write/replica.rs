@@ -55,7 +55,7 @@ impl Lease {
         if must_reverify { self.verified_after } else { Duration::ZERO }
     }
 
-    fn update_status(&mut self, view: WriteView) -> ReplicaStatus {
+    fn update_status(&mut self, now: Duration, view: WriteView) -> ReplicaStatus {
         let is_pending = |payload_id: &PayloadId| {
             !view.blobs.is_verified_and_durable(payload_id, self.get_verification_time(payload_id))
         };
@@ -65,7 +65,11 @@ impl Lease {
             Some(records) if self.is_prepared => get_commit_status(view.records, records),
             Some(_) => ReplicaStatus::Failed,
             None if self.is_prepared => ReplicaStatus::Prepared,
-            None if self.pending_payload_ids.iter().any(|id| view.transfers.is_decoding(id)) => {
+            None if self
+                .pending_payload_ids
+                .iter()
+                .any(|id| view.transfers.is_decoding_advancing(now, id)) =>
+            {
                 ReplicaStatus::Decoding
             }
             None => {
@@ -74,7 +78,13 @@ impl Lease {
                     .values()
                     .map(|leased| view.transfers.count_present_chunks(&leased.blob));
                 let durable_count = (self.blobs.len() - self.pending_payload_ids.len()) as u64;
-                ReplicaStatus::Preparing { progress: chunk_counts.sum::<u64>() + durable_count }
+                let progress = chunk_counts.sum::<u64>() + durable_count;
+                let is_backlogged = |id| view.transfers.is_behind_other_transfers(now, id);
+                if self.pending_payload_ids.iter().any(is_backlogged) {
+                    ReplicaStatus::Backlogged { progress }
+                } else {
+                    ReplicaStatus::Preparing { progress }
+                }
             }
         }
     }
@@ -286,7 +296,7 @@ impl Leases {
     ) -> ReleasedBlobs {
         let Some(lease) = self.leases.get_mut(&key) else { return ReleasedBlobs::default() };
         let was_prepared = lease.is_prepared;
-        let status = lease.update_status(view);
+        let status = lease.update_status(context.now, view);
         if matches!(status, ReplicaStatus::Committed | ReplicaStatus::Failed) {
             return self.end_lease(context, view.links, key, status);
         } else if !is_polled && was_prepared == lease.is_prepared {

@@ -304,6 +304,8 @@ impl WriteRequest {
 pub struct WriteAck {
     /// The distinct node ids that hold the write durably.
     pub replicas: [Hash; REPLICA_COUNT],
+    /// The distinct regions of `replicas`, in ascending order.
+    pub replica_regions: Vec<String>,
     /// The id of the contribution that the write concerns, a promotion's head, otherwise the pool id.
     pub subject_id: Hash,
     /// The revision of a push, the sequence of a promotion, otherwise 0.

@@ -27,6 +27,7 @@ use crate::{
 use super::select_intended_replicas;
 
 mod guards;
+mod regions;
 
 const WRITE_ID: RequestId = 7;
 

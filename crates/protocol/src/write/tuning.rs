@@ -15,8 +15,8 @@ pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(750);
 /// The write fails after this long, plus disk time, in which no replica made progress. It ends a
 /// write whose replicas answer but are stuck.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
-/// A replica that waits for its merge or its decode queue makes progress, unless that takes this
-/// long and is hung.
+/// A replica that waits for its merge, its decode queue or its other transfers makes progress, unless
+/// it makes none of its own for this long.
 pub const MAX_QUEUE_TIME: Duration = Duration::from_secs(600);
 /// A prepared write waits this long for its node to store the records that it has not observed. It
 /// covers several fsyncs of a slow disk, and the client then tries another node.
@@ -27,10 +27,8 @@ pub const UNOBSERVED_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A write fails after this long without three nodes that answer. That leaves a second of the 5 s
 /// in which a refusal is due.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// At this age, the last that allows a timely refusal, a silence of [`MIN_SILENCE`] is enough.
+/// A stall of this node that ends after this age of a write has made any refusal late.
 pub const REFUSAL_DEADLINE: Duration = Duration::from_millis(4500);
-/// Six unanswered polls, which a working replica does not miss.
-pub const MIN_SILENCE: Duration = Duration::from_millis(1500);
 /// A write whose quorum was lost during its upload still looks for replicas this long. It covers a
 /// dial and a poll.
 pub const MIN_ATTEMPT_TIME: Duration = Duration::from_millis(750);
@@ -45,9 +43,15 @@ pub const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// A replica without progress for this long, plus time for its round trips and disk, is hedged. A
 /// usual fsync takes less, and a hedge costs one more copy.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// A complete quorum in one region waits this long for a silent replica in another. It covers a
-/// dial and a poll over a long path.
+/// A complete quorum in one region looks this long for a replica in another. It covers a dial and a
+/// poll over a long path.
 pub const SECOND_REGION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// It waits for such a replica until its link is silent for this long, or its record is not stored in
+/// this time. That is two missed heartbeats, and the time in which a node finds its region isolated.
+pub const REMOTE_REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a replica whose transfers receive nothing. It outlasts the silence after which other
+/// nodes import a payload, and their delays.
+pub const IMPORT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A dial and its first probe take about this long between regions.
 pub const DIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the polls of one write when every replica is slow.

@@ -20,6 +20,8 @@ use super::{
 use crate::{Check, clients::Attempt, world::World};
 
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// This long after the last fault, writes span two regions again.
+const REGION_RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// Every write is answered within this time, whatever the other nodes do.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -358,13 +360,26 @@ impl World {
         {
             self.check_same_name_deletions(pool_id, &write.start_state, ack);
         }
+        self.check_replica_regions(write, subject, ack);
+    }
+
+    fn check_replica_regions(&mut self, write: &PendingWrite, subject: Subject, ack: &WriteAck) {
         let replicas = self.hosts.iter().filter(|host| ack.replicas.contains(&host.disk.node_id));
-        let region_count = replicas.map(|host| &host.region).collect::<BTreeSet<_>>().len();
-        if self.is_fault_free_since(write.start_time)
-            && region_count < self.scenario.region_count.min(2)
-        {
+        let (node_ids, regions): (BTreeSet<Hash>, BTreeSet<&str>) =
+            replicas.map(|host| (host.disk.node_id, &*host.region)).unzip();
+        // A replica whose disk has been wiped since its commit has another id now.
+        let has_wrong_region = node_ids.len() == ack.replicas.len()
+            && ack.replica_regions.iter().any(|region| !regions.contains(region.as_str()));
+        let healthy_since = write.start_time.saturating_sub(REGION_RECOVERY_TIME);
+        let has_recovered = self.oracle.last_disturbance.is_some_and(|time| time < healthy_since)
+            && self
+                .list_nodes()
+                .all(|other| self.is_reachable_since(write.attempt.node, other, healthy_since));
+        let lacks_region = (self.is_fault_free_since(write.start_time) || has_recovered)
+            && ack.replica_regions.len() < self.scenario.region_count.min(2);
+        if has_wrong_region || lacks_region {
             let message =
-                format!("the replicas {:?} of {subject:?} are in one region", ack.replicas);
+                format!("the replicas of {subject:?} are in {regions:?}, and it got {ack:?}");
             self.report_violation(Check::TwoRegions, message);
         }
     }

@@ -68,6 +68,7 @@ pub async fn delete_pool(client: &Client, text: &str, purge: bool, output: Outpu
         "deleted" => pool.get_address(),
         "purged" => deleted.purged,
         "replicas" => join_values(&deleted.replicas, " "),
+        "regions" => join_values(&deleted.replica_regions, " "),
     );
     if !deleted.purged {
         let command = format!("mergemesh pool restore {}", format_short_address(&pool));
@@ -94,7 +95,7 @@ pub async fn restore_pool(
     let purge_count = pool.get_purge_count();
     let parameters = RestoreParameters { revision, allow_missing, purge_count };
     let restored = client.restore_pool(&pool.get_address(), &parameters).await?;
-    let mut rows = format_fields!("restored" => pool.get_address(), "replicas" => join_values(&restored.replicas, " "));
+    let mut rows = format_fields!("restored" => pool.get_address(), "replicas" => join_values(&restored.replicas, " "), "regions" => join_values(&restored.replica_regions, " "));
     rows.extend(restored.missing.iter().flat_map(|owner| format_fields!("missing" => owner)));
     output.print_result(&restored, rows)
 }

@@ -44,6 +44,7 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
         "contributions" => contribution_count,
         "duplicate" => response.duplicate,
         "replicas" => join_values(&response.replicas, " "),
+        "regions" => join_values(&response.replica_regions, " "),
     );
     let fork = PoolAddress::with_generation(pool, *recipe_hash, *generation);
     let condition = WaitParameters { write: response.write_id, ..Default::default() };

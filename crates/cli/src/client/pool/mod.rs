@@ -107,6 +107,7 @@ async fn create_pool(
         "recipe hash" => created.recipe_hash,
         "duplicate" => created.duplicate,
         "replicas" => join_values(&created.replicas, " "),
+        "regions" => join_values(&created.replica_regions, " "),
     );
     let mut file_names = Vec::new();
     if !file_paths.is_empty() {

@@ -136,6 +136,6 @@ pub async fn run_command(
     if !unblocked.is_empty() {
         rows.extend(format_fields!("no longer blocked" => join_values(&unblocked, ",")));
     }
-    rows.extend(format_fields!("replicas" => join_values(&response.replicas, " ")));
+    rows.extend(format_fields!("replicas" => join_values(&response.replicas, " "), "regions" => join_values(&response.replica_regions, " ")));
     output.print_result(&response, rows)
 }

@@ -157,6 +157,7 @@ impl Node {
             revision: ack.revision,
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
         })
     }
 
@@ -171,7 +172,11 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         let request = WriteRequest::Unpin { pool_id, name: name.to_owned(), set_digest, revision };
         let ack = self.write(request).await?;
-        Ok(PinDeleted { name: name.to_owned(), replicas: ack.replicas.to_vec() })
+        Ok(PinDeleted {
+            name: name.to_owned(),
+            replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
+        })
     }
 
     pub async fn list_pins(&self, address: &PoolAddress) -> Result<PinList, ApiError> {

@@ -170,6 +170,7 @@ impl Node {
             head: ack.subject_id,
             duplicate,
             replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
         })
     }
 }

@@ -100,6 +100,7 @@ impl Node {
             outcome: create_outcome(&ack.slots),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
         })
     }
 
@@ -115,7 +116,13 @@ impl Node {
         let ack = self.write(request).await?;
         let live_in = self.list_pools_with_payloads(&pool_id, &[contribution_id]);
         let (conflict_id, replicas) = (ack.slots.conflict_id, ack.replicas.to_vec());
-        Ok(RetractResponse { contribution_id, live_in, conflict_id, replicas })
+        Ok(RetractResponse {
+            contribution_id,
+            live_in,
+            conflict_id,
+            replicas,
+            replica_regions: ack.replica_regions,
+        })
     }
 
     async fn load_base(

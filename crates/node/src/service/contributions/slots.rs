@@ -52,6 +52,7 @@ fn create_response(ack: WriteAck) -> ActivationResponse {
         outcome: create_outcome(&ack.slots),
         duplicate: ack.is_duplicate,
         replicas: ack.replicas.to_vec(),
+        replica_regions: ack.replica_regions,
     }
 }
 
@@ -269,9 +270,10 @@ impl Node {
         let request_id = Hash::hash_parts(&[&set_digest.0, &request_bytes]);
         let request = WriteRequest::Rollback { pool_id, contributions, heads, request_id };
         let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
-        let WriteAck { replicas, is_duplicate, slots, .. } = wait_for_result(result)
-            .await
-            .map_err(|error| convert_version_error(set_digest, error))?;
+        let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } =
+            wait_for_result(result)
+                .await
+                .map_err(|error| convert_version_error(set_digest, error))?;
         tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
         Ok(RollbackResponse {
             set_digest,
@@ -280,6 +282,7 @@ impl Node {
             write_id: slots.write_id,
             duplicate: is_duplicate,
             replicas: replicas.to_vec(),
+            replica_regions,
         })
     }
 }

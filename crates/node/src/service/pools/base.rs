@@ -111,6 +111,7 @@ impl Node {
             files: entries,
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.into(),
+            replica_regions: ack.replica_regions,
         })
     }
 

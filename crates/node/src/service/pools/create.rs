@@ -59,6 +59,7 @@ impl Node {
             recipe_hash: recipe.compute_hash(),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
         })
     }
 

@@ -87,6 +87,7 @@ impl Node {
             write_id: ack.slots.write_id,
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
         })
     }
 }

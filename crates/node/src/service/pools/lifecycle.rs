@@ -117,11 +117,19 @@ impl Node {
         } else {
             WriteRequest::SoftDeletePool { pool_id, revision: revision.unwrap_or(pool.revision) }
         };
-        let replicas = self.write(request).await?.replicas.to_vec();
+        let ack = self.write(request).await?;
+        let (replicas, replica_regions) = (ack.replicas.to_vec(), ack.replica_regions);
         let purged = (self.read_state().core.get_pools().get_pool(&pool_id))
             .is_some_and(|pool| purge || pool.lifecycle.is_purged());
         tracing::info!(pool = address.name, %recipe_hash, generation, purged, "deleted a pool");
-        Ok(PoolDeleted { pool: address.name.clone(), recipe_hash, generation, purged, replicas })
+        Ok(PoolDeleted {
+            pool: address.name.clone(),
+            recipe_hash,
+            generation,
+            purged,
+            replicas,
+            replica_regions,
+        })
     }
 
     pub async fn restore_pool(
@@ -158,6 +166,13 @@ impl Node {
         };
         tracing::info!(pool = %address, missing_count = missing.len(), "restored a pool");
         let (pool, replicas) = (address.name.clone(), ack.replicas.to_vec());
-        Ok(PoolRestored { pool, recipe_hash, generation, missing, replicas })
+        Ok(PoolRestored {
+            pool,
+            recipe_hash,
+            generation,
+            missing,
+            replicas,
+            replica_regions: ack.replica_regions,
+        })
     }
 }

@@ -76,7 +76,12 @@ impl Node {
         let ack = self.write(WriteRequest::SetPolicy { pool_id, head, team, policy }).await?;
         let entry = self.read_policy(address, &pool_id)?;
         tracing::info!(pool = %address, team = principal.team, policy = ?entry.policy, "set a policy");
-        Ok(PolicyResponse { entry, duplicate: ack.is_duplicate, replicas: ack.replicas.to_vec() })
+        Ok(PolicyResponse {
+            entry,
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
+        })
     }
 
     /// Returns whether the pool's policy limits the norms of `principal`'s deltas.

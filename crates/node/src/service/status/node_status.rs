@@ -39,6 +39,7 @@ impl Node {
             member_count: core.count_members() as u64,
             record_count: core.get_records().get_count() as u64,
             record_root: core.get_records().get_root(),
+            running_write_count: core.count_writes() as u64,
             channel_warnings,
             bytes_sent: ByteCounts {
                 control: control.sent.load(Ordering::Relaxed),

@@ -1,21 +1,18 @@
 //! Decides when a write has lacked a quorum for too long.
 //!
-//! A refusal is due within 5 s, but a write whose replicas answer may take any time.
+//! A refusal is due within 5 s of the quorum's loss, but a write whose replicas answer may take any time.
 
 use std::time::Duration;
 
 use crate::write::tuning::{
-    MIN_ATTEMPT_TIME, MIN_SILENCE, QUORUM_TIMEOUT, RECOVERY_TIME, REFUSAL_DEADLINE, STALL_THRESHOLD,
+    MIN_ATTEMPT_TIME, QUORUM_TIMEOUT, RECOVERY_TIME, REFUSAL_DEADLINE, STALL_THRESHOLD,
 };
 
 pub(super) struct Deadline {
     start_time: Duration,
     /// The last time at which three nodes were known to take part: when their polls were sent.
     last_quorum_time: Duration,
-    /// When their answers arrived, which a slow link does not set back.
-    last_quorum_answer: Duration,
     last_check: Duration,
-    has_stalled: bool,
     recovery_end: Option<Duration>,
 }
 
@@ -26,25 +23,20 @@ impl Deadline {
         Self {
             start_time: now,
             last_quorum_time: last_quorum_time.max(earliest),
-            last_quorum_answer: now,
             last_check: now,
-            has_stalled: false,
             recovery_end: None,
         }
     }
 
-    pub fn record_quorum(&mut self, poll_time: Duration, answer_time: Duration) {
+    pub fn record_quorum(&mut self, poll_time: Duration) {
         self.last_quorum_time = self.last_quorum_time.max(poll_time);
-        self.last_quorum_answer = self.last_quorum_answer.max(answer_time);
     }
 
     /// Must be called at every tick.
     pub fn record_check(&mut self, now: Duration) {
-        if now > std::mem::replace(&mut self.last_check, now) + STALL_THRESHOLD {
-            self.has_stalled = true;
-            if now > self.start_time + REFUSAL_DEADLINE {
-                self.recovery_end.get_or_insert(now + RECOVERY_TIME);
-            }
+        let has_stalled = now > std::mem::replace(&mut self.last_check, now) + STALL_THRESHOLD;
+        if has_stalled && now > self.start_time + REFUSAL_DEADLINE {
+            self.recovery_end.get_or_insert(now + RECOVERY_TIME);
         }
     }
 
@@ -53,13 +45,8 @@ impl Deadline {
         self.recovery_end.is_some_and(|end| now < end)
     }
 
-    pub fn has_expired(&self, now: Duration, can_refuse: bool) -> bool {
-        let refusal_time = self.start_time + REFUSAL_DEADLINE;
-        let is_refusal_due = can_refuse
-            && !self.has_stalled
-            && now > refusal_time
-            && self.last_quorum_answer + MIN_SILENCE <= refusal_time;
-        is_refusal_due || now > self.last_quorum_time + QUORUM_TIMEOUT
+    pub fn has_expired(&self, now: Duration) -> bool {
+        now > self.last_quorum_time + QUORUM_TIMEOUT
     }
 }
 
@@ -83,16 +70,16 @@ mod tests {
             let now = get_time(age_ms);
             deadline.record_check(now);
             if !silence_ms.contains(&age_ms) {
-                deadline.record_quorum(now, now);
+                deadline.record_quorum(now);
             }
-            !deadline.is_recovering(now) && deadline.has_expired(now, true)
+            !deadline.is_recovering(now) && deadline.has_expired(now)
         })
     }
 
     #[test]
-    fn a_quorum_that_is_lost_in_the_first_three_seconds_gives_a_refusal_within_five() {
-        for loss_ms in (0..=3000).step_by(250) {
-            let refusal_ms = find_refusal_ms(0, loss_ms..u64::MAX, 0..0).unwrap();
+    fn a_lost_quorum_gives_a_refusal_after_four_to_five_seconds() {
+        for loss_ms in (0..=6000).step_by(250) {
+            let refusal_ms = find_refusal_ms(0, loss_ms..u64::MAX, 0..0).unwrap() - loss_ms;
             assert!((4000..5000).contains(&refusal_ms), "{loss_ms} ms gave {refusal_ms} ms");
         }
         assert_eq!(find_refusal_ms(0, 60_000..u64::MAX, 0..0), Some(64_000));
@@ -111,15 +98,15 @@ mod tests {
         let (get_time, delay_ms) = (Duration::from_millis, 3000);
         let mut deadline = Deadline::new(get_time(0), get_time(0));
         for poll_ms in (0..=10_000).step_by(250) {
-            assert!(!deadline.has_expired(get_time(poll_ms + delay_ms), true));
-            deadline.record_quorum(get_time(poll_ms), get_time(poll_ms + delay_ms));
+            assert!(!deadline.has_expired(get_time(poll_ms + delay_ms)));
+            deadline.record_quorum(get_time(poll_ms));
         }
-        assert!(deadline.has_expired(get_time(14_050), true));
+        assert!(deadline.has_expired(get_time(14_050)));
     }
 
     #[test]
     fn a_long_write_survives_a_short_silence_and_a_stall_of_its_node() {
-        for silence_ms in [0..0, 100..3900, 3200..7000, 50_000..53_900] {
+        for silence_ms in [0..0, 100..3900, 2900..4700, 3200..7000, 50_000..53_900] {
             assert_eq!(find_refusal_ms(0, silence_ms, 0..0), None);
         }
         assert_eq!(find_refusal_ms(0, 1000..4700, 1000..4400), None);

@@ -100,11 +100,14 @@ struct Replica {
     selected_at: Duration,
     last_poll: Duration,
     last_progress: Duration,
+    /// When it last made progress, or reported that it waits in a queue that advances.
+    last_advance: Duration,
     /// The highest progress that it has reported, and how often its progress has fallen.
     max_progress: u64,
     regression_count: u32,
-    /// The last answer other than a failure.
     last_answer: Option<Duration>,
+    /// The last answer other than a failure.
+    last_acceptance: Duration,
     /// When the latest poll that it has answered was sent.
     answered_poll: Option<Duration>,
 }

@@ -39,17 +39,25 @@ impl Write {
         }
         let is_full = status == ReplicaStatus::DiskFull;
         self.full_node_ids.extend(is_full.then_some(replica.node_id));
-        let status = if is_full { ReplicaStatus::Failed } else { status };
+        let (status, is_queued) = match status {
+            ReplicaStatus::DiskFull => (ReplicaStatus::Failed, false),
+            ReplicaStatus::Backlogged { progress } => (ReplicaStatus::Preparing { progress }, true),
+            _ => (status, status.is_queued()),
+        };
         let is_progress = !replica.record_repetition(status)
             && is_progress(replica.status, status, replica.last_answer.is_some());
         replica.status = status;
         replica.last_answer = Some(now);
+        if status != ReplicaStatus::Failed {
+            replica.last_acceptance = now;
+        }
         let poll_time = Duration::from_millis(poll_ms).min(replica.last_poll);
         replica.answered_poll = replica.answered_poll.max(Some(poll_time));
         if is_progress {
             replica.last_progress = now;
         }
-        if is_progress || status.is_queued() && now < replica.selected_at + MAX_QUEUE_TIME {
+        if is_progress || is_queued && now < replica.last_progress + MAX_QUEUE_TIME {
+            replica.last_advance = now;
             self.last_progress = now;
         }
         true
@@ -76,22 +84,27 @@ impl Write {
                 }
                 let Plan { subject_id, revision, is_duplicate, .. } = self.plan;
                 let slots = Box::new(std::mem::take(&mut self.plan.slots));
-                return Some(Ok(WriteAck { replicas, subject_id, revision, is_duplicate, slots }));
+                let replica_regions = self.list_regions(&replicas);
+                return Some(Ok(WriteAck {
+                    replicas,
+                    replica_regions,
+                    subject_id,
+                    revision,
+                    is_duplicate,
+                    slots,
+                }));
             }
             match self.validate_plan(context, view, commits) {
                 Ok(true) => {
                     self.phase = Phase::Committing;
-                    self.deadline.record_quorum(context.now, context.now);
+                    self.deadline.record_quorum(context.now);
                     return None;
                 }
                 Ok(false) => {}
                 Err(error) => return Some(Err(error)),
             }
         }
-        self.deadline.record_quorum(
-            self.find_quorum_time(context.now, |replica| replica.answered_poll),
-            self.find_quorum_time(context.now, |replica| replica.last_answer),
-        );
+        self.deadline.record_quorum(self.find_quorum_time(context.now));
         if self.deadline.is_recovering(context.now) {
             return None;
         }
@@ -105,7 +118,7 @@ impl Write {
         }) {
             return Some(Err(WriteError::PayloadsGone(gone)));
         }
-        let has_failed = self.deadline.has_expired(context.now, self.phase != Phase::Committing)
+        let has_failed = self.deadline.has_expired(context.now)
             || self.has_unreplaced_failure(context.now)
             || self.are_too_many_disks_full(view)
             || node_ids.is_empty() && self.has_lost_upload(context, view)
@@ -219,16 +232,20 @@ impl Write {
         (node_ids, remote.is_some())
     }
 
-    /// Returns the third latest of the times that `select_time` gives for distinct nodes.
-    fn find_quorum_time(
-        &self,
-        now: Duration,
-        select_time: fn(&Replica) -> Option<Duration>,
-    ) -> Duration {
+    fn list_regions(&self, node_ids: &[Hash]) -> Vec<String> {
+        let named = self.replicas.iter().filter(|replica| {
+            self.has_finished_phase(replica) && node_ids.contains(&replica.node_id)
+        });
+        let regions: BTreeSet<_> = named.map(|replica| replica.region.to_string()).collect();
+        regions.into_iter().collect()
+    }
+
+    /// Returns the third latest of the times at which distinct nodes were sent a poll that they answered.
+    fn find_quorum_time(&self, now: Duration) -> Duration {
         let get_time = |replica: &Replica| match replica.status {
             ReplicaStatus::Committed => Some(now),
             ReplicaStatus::Failed => None,
-            _ => select_time(replica),
+            _ => replica.answered_poll,
         };
         let mut answers: Vec<_> = self
             .replicas

@@ -13,8 +13,8 @@ use crate::{
     write::{
         WriteView,
         tuning::{
-            DIAL_INTERVAL, HEDGE_DELAY, MAX_QUEUE_TIME, MAX_REPLICAS, POLL_INTERVAL,
-            QUORUM_TIMEOUT, ROUND_TRIP_RESOLUTION_MS, SECOND_REGION_TIMEOUT,
+            DIAL_INTERVAL, HEDGE_DELAY, IMPORT_TIMEOUT, MAX_REPLICAS, POLL_INTERVAL,
+            REMOTE_REPLICA_TIMEOUT, ROUND_TRIP_RESOLUTION_MS, SECOND_REGION_TIMEOUT,
         },
     },
 };
@@ -33,16 +33,23 @@ impl Write {
         let others = || self.replicas.iter().filter(|replica| replica.region != *region);
         let is_working = others().any(|replica| {
             let progress_timeout = match replica.status {
-                status if status.is_queued() => MAX_QUEUE_TIME,
-                _ => QUORUM_TIMEOUT + 4 * self.get_disk_time(),
+                ReplicaStatus::Failed => return false,
+                ReplicaStatus::Preparing { .. } if !self.plan.blobs.is_empty() => IMPORT_TIMEOUT,
+                _ => REMOTE_REPLICA_TIMEOUT,
             };
-            replica.status != ReplicaStatus::Failed
-                && replica
-                    .last_answer
-                    .is_some_and(|time| context.now < time + SECOND_REGION_TIMEOUT)
-                && context.now < replica.last_progress + progress_timeout
+            // Any message counts, since a busy path delays the answers to polls.
+            let is_heard = view
+                .links
+                .get_link(replica.link)
+                .is_none_or(|link| context.now < link.get_last_received() + REMOTE_REPLICA_TIMEOUT);
+            let last_advance = replica.last_advance.max(replica.last_progress);
+            is_heard && context.now < last_advance + progress_timeout + 4 * self.get_disk_time()
         });
-        let may_answer = context.now < quorum_time + SECOND_REGION_TIMEOUT
+        // A replica that fails late, as when its link is reset, needs the same time for a replacement.
+        let failed = others().filter(|replica| replica.status == ReplicaStatus::Failed);
+        let search_start =
+            failed.map(|replica| replica.last_acceptance).fold(quorum_time, Duration::max);
+        let may_answer = context.now < search_start + SECOND_REGION_TIMEOUT
             && view.peers.get_membership().has_live_member_outside(region)
             && !(*region == view.peers.get_identity().region
                 && view.peers.is_region_isolated(context.now));
@@ -144,9 +151,11 @@ impl Write {
                 selected_at: now,
                 last_poll: now,
                 last_progress: now,
+                last_advance: now,
                 max_progress: 0,
                 regression_count: 0,
                 last_answer: None,
+                last_acceptance: Duration::ZERO,
                 answered_poll: None,
             });
             send_prepare(context, view, self.id, &self.plan, link);

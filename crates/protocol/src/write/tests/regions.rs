@@ -1,0 +1,69 @@
+//! When a write stops waiting for a second region.
+
+use super::*;
+use crate::{Member, write::request::WriteAck};
+
+const REMOTE: u64 = FIRST_REMOTE_INDEX;
+
+/// Commits a push in the local region. Each 250 ms, `select_status` gives the remote replica's answer
+/// for the write's age in seconds, or `None` for silence. Returns the acknowledgement and its time.
+fn run_push(select_status: impl Fn(u64) -> Option<ReplicaStatus>) -> (WriteAck, u64) {
+    let (context, mut node) = (&mut create_context(), Node::new(&[1, 2, REMOTE]));
+    let member = Member::new(create_identity(REMOTE), 1);
+    node.peers.merge_members(context, LinkId::LOCAL, vec![member.into()]);
+    let coordinator = &mut node.start_push(context);
+    for status in [ReplicaStatus::Prepared, ReplicaStatus::Committed] {
+        assert!(node.advance_write(coordinator, context, &[0, 1, 2], status).is_none());
+    }
+    let finished = (0..4000).find_map(|_| {
+        advance_time(context, 250);
+        if let Some(status) = select_status(context.now.as_secs()) {
+            node.peers.record_activity(LinkId(REMOTE), context.now);
+            coordinator.record_status(context.now, LinkId(REMOTE), WRITE_ID, 0, status);
+        }
+        node.advance_write(coordinator, context, &[], ReplicaStatus::Failed)
+    });
+    (finished.unwrap().result.unwrap(), context.now.as_secs())
+}
+
+#[test]
+fn a_write_waits_for_a_remote_replica_whose_other_transfers_advance() {
+    let (ack, seconds) = run_push(|age| match age {
+        ..100 => Some(ReplicaStatus::Backlogged { progress: 0 }),
+        _ => Some(ReplicaStatus::Committed),
+    });
+    assert_eq!((ack.replica_regions.join(" "), seconds), ("local remote".to_owned(), 100));
+}
+
+#[test]
+fn a_write_waits_for_a_remote_replica_whose_answers_and_chunks_are_seconds_apart() {
+    let (ack, _) = run_push(|age| match age {
+        ..40 => (age % 4 == 3).then_some(ReplicaStatus::Preparing { progress: age / 10 }),
+        _ => Some(ReplicaStatus::Committed),
+    });
+    assert_eq!(ack.replica_regions, ["local", "remote"]);
+}
+
+#[test]
+fn a_region_that_declines_is_silent_or_is_stuck_is_left_out_after_a_bounded_time() {
+    let cases = [
+        (Some(ReplicaStatus::Failed), 1),
+        (None, 5),
+        (Some(ReplicaStatus::Prepared), 5),
+        (Some(ReplicaStatus::Preparing { progress: 0 }), 15),
+        (Some(ReplicaStatus::Backlogged { progress: 0 }), 615),
+    ];
+    for (status, expected_seconds) in cases {
+        let (ack, seconds) = run_push(|_| status);
+        assert_eq!((ack.replica_regions, seconds), (vec!["local".to_owned()], expected_seconds));
+    }
+}
+
+#[test]
+fn a_remote_replica_that_fails_late_leaves_time_for_a_replacement() {
+    let (_, seconds) = run_push(|age| match age {
+        ..20 => Some(ReplicaStatus::Preparing { progress: age }),
+        _ => Some(ReplicaStatus::Failed),
+    });
+    assert_eq!(seconds, 21);
+}
