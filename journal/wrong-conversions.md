@@ -38,8 +38,7 @@ for a value other than zero ends at the first one. Receivers don't check, so sto
 ## Configs
 
 A list of architectural keys would miss each new model's, so every key of `config.json` is architectural unless it is
-known not to be. A key that only one side has is reported and not refused: distilgpt2, saved again by `transformers` 5,
-gains several defaults, and the client cannot know a model's defaults.
+known not to be. [ties-and-configs.md](ties-and-configs.md) describes the defaults of omitted keys.
 
 ## Partial and mixed inputs
 
@@ -52,10 +51,8 @@ recognize a copy of a half-written directory, or a saver that writes its index f
 file's size and modification time with those at its opening.
 
 **Modules that an adapter lacks.** Refusing every selected module without factors would refuse ordinary adapters: a base's pooler,
-vision tower or extra prediction layer is often not loaded. A config entry without any module is refused, and so is a kind of module that no layer
-of an adapted list has. The rest is reported, like the tensors that a checkpoint lacks. At first a gap in some layers was refused too. But
-PEFT loads such a file with a warning and leaves those layers unchanged, so the result is the same as PEFT's, and a generated adapter
-may have a wider config than its weights. The cost: an adapter of which one pipeline stage was saved is reported, not refused.
+vision tower or extra prediction layer is often not loaded. A config entry without any module is refused, and so is a gap in an adapted list of layers.
+The rest is reported, like the tensors that a checkpoint lacks.
 
 **Weights beside an adapter.** Merging them would need a pickle reader. They are refused by name, and a pickle without tensors, which
 some trainers always write, does not count.
