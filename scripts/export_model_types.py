@@ -11,6 +11,7 @@ import copy
 import dataclasses
 import importlib
 import inspect
+import itertools
 import json
 import logging
 import os
@@ -72,6 +73,24 @@ def list_probe_values(default: Any, words: list[str]) -> list[Any]:
             return [default + default[-1:], None]
         case _:
             return [PROBE_INTEGER, float(PROBE_INTEGER), True, False]
+
+
+def list_inherited_keys(config_class: Any, defaults: Values) -> set[str]:
+    """Return the keys that follow a size of another config if a nested one omits them."""
+    names = [name for name in config_class.sub_configs if f"{name}.model_type" in defaults]
+    options = {name: {"model_type": defaults[f"{name}.model_type"]} for name in names}
+    expected, keys = load_values(config_class, options) or {}, set()
+    for key, default in defaults.items() if names else ():
+        owner, _, name = key.rpartition(".")
+        if type(default) is int and (not owner or (owner in names and name == "hidden_size")):
+            change = {name: 2 * default}
+            changes = {owner: options[owner] | change} if owner else change
+            values = load_values(config_class, options | changes) or {}
+            changed = {
+                other for other, value in values.items() if value != expected.get(other, value)
+            }
+            keys |= {other for other in changed if not other.startswith(f"{owner}.")}
+    return {key for key in keys if "." in key}
 
 
 def export_config(config_class: Any) -> Values:
@@ -138,6 +157,7 @@ def export_config(config_class: Any) -> Values:
         if sub_type and not sub_types[name]:
             static[f"{name}.model_type"] = sub_type
         derived |= {f"{name}.{k}" for k, v in own.items() if loaded.get(f"{name}.{k}", v) != v}
+    derived |= list_inherited_keys(config_class, defaults) - set(itertools.chain(*aliases.values()))
     common = load_values(transformers.PreTrainedConfig, {}) or {}
     return {
         "defaults": {k: v for k, v in static.items() if common.get(k, ...) != v},

@@ -195,7 +195,9 @@ def train_headless(model: Any, directory: Path) -> Any:
         if body.num_parameters() > MAX_PARAMETER_COUNT:
             raise ValueError(f"the headless class has {body.num_parameters()} parameters")
         body = transformers.AutoModel.from_pretrained(directory / "base")
-        model.load_state_dict(perturb_parameters(body, 0.003).state_dict(), strict=False)
+        tensors = perturb_parameters(body, 0.003).state_dict()
+        if getattr(model, "model", model).load_state_dict(tensors, strict=False).unexpected_keys:
+            raise ValueError("the headless class has other parameters")
     else:
         body = perturb_parameters(model.base_model, 0.003)
     body.save_pretrained(directory / "input")
