@@ -11,13 +11,14 @@ from mergemesh._state_dict import StrPath
 
 PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
-_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+_VERSION_KEY = "_mergemesh_version"
+DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
 def select_parent(parent: StrPath, model: Any, resumed_checkpoint: Path | None) -> Path | str:
     """Return the output of a `pull` or a version's name, preferring what cannot have moved."""
     path = Path(parent) if Path(parent).exists() else None
-    if path is None and _DIGEST_PATTERN.fullmatch(str(parent)):
+    if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
         return str(parent)
     if resumed_checkpoint is not None:
         # The restarted job may have pulled and loaded a later version.
@@ -36,3 +37,10 @@ def select_parent(parent: StrPath, model: Any, resumed_checkpoint: Path | None) 
         message = f"the model was loaded from version {source_digest}, which parent {path} is not"
         raise InvalidInputError("invalid_parameter", message)
     return path
+
+
+def replace_version_mark(model: Any, set_digest: str) -> None:
+    """Correct the version that `pull` has written into the config, once a checkpoint is resumed."""
+    for module in model.modules():
+        if hasattr(config := getattr(module, "config", None), _VERSION_KEY):
+            setattr(config, _VERSION_KEY, set_digest)

@@ -13,7 +13,7 @@ from transformers import TrainerCallback, TrainerControl, TrainerState, Training
 
 from mergemesh._client import Client
 from mergemesh._errors import ClientError, MergemeshError
-from mergemesh._parent import PARENT_FILE_NAME, select_parent
+from mergemesh._parent import DIGEST_PATTERN, PARENT_FILE_NAME, replace_version_mark, select_parent
 from mergemesh._peft import find_adapted_model, get_active_adapter, is_peft_model
 from mergemesh._pretrained import list_weight_files, read_set_digest
 from mergemesh._results import PushResult
@@ -143,8 +143,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
 
     def _retain_parent(self, parent: Path | str, output_directory: Path) -> None:
         """Link the files of a pulled `parent`, which a later `pull` may replace."""
-        self._options["parent"], self._parent_digest = parent, None
         if isinstance(parent, str):
+            self._options["parent"] = parent
+            self._parent_digest = parent if DIGEST_PATTERN.fullmatch(parent) else None
             return
         output_directory.mkdir(parents=True, exist_ok=True)
         self._parent_copy = tempfile.TemporaryDirectory(prefix=".mergemesh-", dir=output_directory)
@@ -202,6 +203,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             with convert_save_errors():
                 parent = select_parent(self._parent, kwargs["model"], resumed_checkpoint)
                 self._retain_parent(parent, directory)
+            if step and self._parent_digest is not None:
+                replace_version_mark(kwargs["model"], self._parent_digest)
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any

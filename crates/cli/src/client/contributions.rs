@@ -102,7 +102,7 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     let lacks_slot = !stage && parameters.slot.is_none() && parameters.replaces.is_none();
     let (path, base_path) = (&path, base.as_deref());
     let parent = match parent {
-        Some(text) => Some(Parent::resolve(client, &pool, &text).await?),
+        Some(text) => Some(Parent::resolve(client, &pool, &text, path, input.force).await?),
         None => None,
     };
     parameters.parent = parent.as_ref().map(|parent| parent.set_digest);

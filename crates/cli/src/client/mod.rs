@@ -16,6 +16,7 @@ mod resubmission;
 mod slots;
 mod teams;
 mod upload;
+mod version_mark;
 mod versions;
 mod wait;
 mod watch;

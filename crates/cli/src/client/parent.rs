@@ -10,15 +10,18 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use mergemesh_api::{
-    ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse, VersionParameters,
-    VersionSelector,
+    ApiError, ErrorCode, ParentQuery, PinState, PoolAddress, PushParameters, PushResponse,
+    VersionParameters, VersionSelector,
 };
-use mergemesh_checkpoint::{CheckpointError, Sample};
+use mergemesh_checkpoint::{CONFIG_NAME, CheckpointError, Sample, Source, read_json_file};
 use mergemesh_client::{Client, Upload, hash_file};
 use mergemesh_tensor::{CheckpointReader, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
 
-use super::prefix::resolve_version;
+use super::{
+    prefix::resolve_version,
+    version_mark::{VERSION_KEY, find_mark, read_mark},
+};
 use crate::prepare::create_cache_directory;
 
 const PARENT_DIRECTORY: &str = "parents";
@@ -51,25 +54,70 @@ fn find_pulled_model(path: &Path) -> Option<(Hash, PathBuf)> {
     models.next().filter(|_| models.next().is_none())
 }
 
-async fn open_pulled_parent(client: &Client, pool: &PoolAddress, path: &Path) -> Result<Parent> {
+/// Returns the version that the config of the input at `path` names as the start of its training.
+async fn find_marked_version(
+    client: &Client,
+    pool: &PoolAddress,
+    path: &Path,
+) -> Result<Option<Hash>> {
+    let Some(set_digest) = read_mark(path) else { return Ok(None) };
+    // If the pool's base is another pool's version, every checkpoint of the base has its mark.
+    let has_config = client.list_files(pool).await?.iter().any(|file| file.name == CONFIG_NAME);
+    let is_base = has_config
+        && find_mark(&client.read_pool_file(pool, CONFIG_NAME).await?) == Some(set_digest);
+    Ok((!is_base).then_some(set_digest))
+}
+
+/// Returns the version in the directory that the adapter at `path` names as its base.
+fn find_adapted_version(path: &Path) -> Option<Hash> {
+    let directory = if path.is_dir() { path } else { path.parent()? };
+    let config: serde_json::Value = read_json_file(&directory.join("adapter_config.json")).ok()?;
+    Some(find_pulled_model(Path::new(config["base_model_name_or_path"].as_str()?))?.0)
+}
+
+/// Returns whether the delta of an adapter depends on the model that it was trained from. The
+/// product of its factors does not, unlike a saved module or DoRA's magnitudes.
+pub fn has_absolute_values(source: &Source) -> bool {
+    let is_factor = |name: &str| name.contains(".lora") && !name.contains(".lora_magnitude");
+    let tensors = source.get_reader().get_layout().get_tensors();
+    !tensors.iter().all(|tensor| is_factor(&tensor.name))
+}
+
+/// Returns the model hash of a version, or else `VersionNotFound` or `VersionGone`.
+async fn find_model_hash(
+    client: &Client,
+    pool: &PoolAddress,
+    set_digest: Hash,
+) -> Result<Result<Hash, ErrorCode>> {
+    match client.get_manifest(pool, &VersionParameters::for_digest(set_digest)).await {
+        Ok(manifest) => Ok(Ok(manifest.model_hash)),
+        Err(error) => match error.get_code() {
+            Some(code @ (ErrorCode::VersionNotFound | ErrorCode::VersionGone)) => Ok(Err(code)),
+            _ => Err(error.into()),
+        },
+    }
+}
+
+/// `needs_evidence` is true if nothing else shows that the training started from this model.
+async fn open_pulled_parent(
+    client: &Client,
+    pool: &PoolAddress,
+    path: &Path,
+    needs_evidence: bool,
+) -> Result<Parent> {
     let create_error = |cause: String| CheckpointError::InvalidFile { path: path.into(), cause };
     let (set_digest, model_path) = find_pulled_model(path).ok_or_else(|| {
         create_error("--parent needs exactly one model that `pull` wrote, with its set digest; saving a model again removes that".to_owned())
     })?;
     let parent = Parent::open(set_digest, &model_path)?;
-    let model_hash =
-        match client.get_manifest(pool, &VersionParameters::for_digest(set_digest)).await {
-            // No node can confirm the bytes of a version that is gone.
-            Err(error)
-                if matches!(
-                    error.get_code(),
-                    Some(ErrorCode::VersionNotFound | ErrorCode::VersionGone)
-                ) =>
-            {
-                return Ok(parent);
-            }
-            result => result?.model_hash,
-        };
+    let model_hash = match find_model_hash(client, pool, set_digest).await? {
+        Ok(model_hash) => model_hash,
+        Err(ErrorCode::VersionNotFound) if needs_evidence => bail!(create_error(format!(
+            "--parent has version {set_digest}, which this pool does not know; pass --force if the training started from it"
+        ))),
+        // No node can confirm the bytes of a version that is gone.
+        Err(_) => return Ok(parent),
+    };
     ensure!(
         hash_file(&model_path).await.is_some_and(|file| file.hash == model_hash),
         create_error(format!("it has changed since `pull` wrote it; pass --parent {set_digest}"))
@@ -77,7 +125,34 @@ async fn open_pulled_parent(client: &Client, pool: &PoolAddress, path: &Path) ->
     Ok(parent)
 }
 
-async fn download_parent(client: &Client, pool: &PoolAddress, text: &str) -> Result<Parent> {
+/// Returns the digest of the channel or the pin `name` if it has had no other, and fails if it has.
+async fn find_constant_version(
+    client: &Client,
+    pool: &PoolAddress,
+    name: &str,
+) -> Result<Option<Hash>> {
+    let (channels, pins) = tokio::try_join!(client.list_channels(pool), client.list_pins(pool))?;
+    let channels = channels.channels.iter().filter(|entry| entry.name == name);
+    let pins = pins.pins.iter().filter(|pin| pin.name == name && pin.state != PinState::Unpinned);
+    let versions: Vec<_> = channels
+        .map(|entry| (entry.set_digest, entry.sequence > 1 || !entry.conflicts.is_empty()))
+        .chain(pins.map(|pin| (pin.set_digest, pin.revision > 0 || pin.conflict)))
+        .collect();
+    if versions.iter().any(|(_, has_moved)| *has_moved) {
+        let message = format!(
+            "--parent needs the version that the training started from, and {name} has named several; give its digest, or the output of its pull"
+        );
+        bail!(ApiError::new(ErrorCode::InvalidParameter, message));
+    }
+    Ok(versions.first().map(|(set_digest, _)| *set_digest))
+}
+
+async fn download_parent(
+    client: &Client,
+    pool: &PoolAddress,
+    text: &str,
+    needs_evidence: bool,
+) -> Result<Parent> {
     if text.contains('/') {
         bail!(CheckpointError::InvalidFile {
             path: text.into(),
@@ -87,7 +162,14 @@ async fn download_parent(client: &Client, pool: &PoolAddress, text: &str) -> Res
         let message = "--parent needs the version that the training started from, which latest may no longer be; give its digest, or the output of its pull";
         bail!(ApiError::new(ErrorCode::InvalidParameter, message));
     }
-    let version = Some(resolve_version(client, pool, text.to_owned()).await?);
+    let mut version = resolve_version(client, pool, text.to_owned()).await?;
+    if needs_evidence
+        && version.parse::<Hash>().is_err()
+        && let Some(set_digest) = find_constant_version(client, pool, &version).await?
+    {
+        version = set_digest.to_string();
+    }
+    let version = Some(version);
     let manifest =
         client.get_manifest(pool, &VersionParameters { version, ..Default::default() }).await?;
     let (set_digest, directory) =
@@ -112,17 +194,43 @@ impl Parent {
         Ok(Self { set_digest, model: Arc::new(CheckpointReader::open(&[path])?) })
     }
 
-    /// `text` is the output of a `pull` if that path exists, and otherwise a version.
-    pub async fn resolve(client: &Client, pool: &PoolAddress, text: &str) -> Result<Self> {
-        match Path::new(text) {
-            path if path.exists() => open_pulled_parent(client, pool, path).await,
-            _ => download_parent(client, pool, text).await,
+    /// `text` is the output of a `pull` if that path exists, and otherwise a version. Unless
+    /// `is_forced`, it must be the version that the input at `input_path` was trained from.
+    pub async fn resolve(
+        client: &Client,
+        pool: &PoolAddress,
+        text: &str,
+        input_path: &Path,
+        is_forced: bool,
+    ) -> Result<Self> {
+        let marked_version =
+            if is_forced { None } else { find_marked_version(client, pool, input_path).await? };
+        let needs_evidence = !is_forced && marked_version.is_none();
+        let parent = match Path::new(text) {
+            path if path.exists() => open_pulled_parent(client, pool, path, needs_evidence).await?,
+            _ => download_parent(client, pool, text, needs_evidence).await?,
+        };
+        if let Some(expected) = marked_version.filter(|expected| *expected != parent.set_digest) {
+            let message = format!(
+                "the input was trained from version {expected}, by {VERSION_KEY} in its config, but --parent {text} is version {}; pass --parent {expected}, or --force",
+                parent.set_digest
+            );
+            bail!(ApiError::new(ErrorCode::InvalidParameter, message));
         }
+        Ok(parent)
     }
 }
 
-/// Pushes the checkpoint at `path`, whose `upload` is relative to the base, unless it contains the
-/// contributions of other teams. The node searches for its parent during the upload.
+/// `origin` says from which version the input was trained, and how that is known.
+fn describe_inheritance(origin: &str) -> ApiError {
+    let message = format!(
+        "the input {origin}, so its delta would repeat other teams' contributions, even after their retraction; push it to a new slot with --parent and the version or the directory that the training started from. If it started from the pool's base, pass --force instead"
+    );
+    ApiError::new(ErrorCode::InvalidPayload, message)
+}
+
+/// Pushes the checkpoint or the adapter at `path`, whose `upload` is relative to the base, unless it
+/// contains the contributions of other teams. The node searches for its parent during the upload.
 pub async fn push_unless_inherited(
     client: &Client,
     pool: &PoolAddress,
@@ -130,19 +238,29 @@ pub async fn push_unless_inherited(
     upload: Upload,
     path: &Path,
 ) -> Result<(PushResponse, u64)> {
+    let marked_version = find_marked_version(client, pool, path).await?;
+    let set_digest = marked_version
+        .or_else(|| Some(find_pulled_model(path)?.0))
+        .or_else(|| find_adapted_version(path));
+    // The node cannot tell whose contributions a version has, if it does not have that version.
+    if let Some(set_digest) = set_digest
+        && let Err(code) = find_model_hash(client, pool, set_digest).await?
+        && (code == ErrorCode::VersionGone || marked_version.is_some())
+    {
+        bail!(describe_inheritance(&format!("was trained from version {set_digest} ({code})")));
+    }
     let delta = upload.get_source().clone();
     let sample = Sample::read(&*delta, delta.get_layout()).map_err(CheckpointError::from)?;
-    let set_digest = find_pulled_model(path).map(|(set_digest, _)| set_digest);
     let query = ParentQuery { set_digest, tensors: sample.into_tensors() };
     let (upload, sender) = upload.require_approval();
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
     let mut sender = Some(sender);
     let check_lineage = async {
         if let Some(parent) = client.find_parent(pool, &query).await? {
-            let message = format!(
-                "the checkpoint was evidently trained from version {parent} or a similar one, so its delta would repeat other teams' contributions, even after their retraction; push it to a new slot with --parent and the version or the directory that the training started from, or pass --force"
-            );
-            bail!(ApiError::new(ErrorCode::InvalidPayload, message));
+            bail!(describe_inheritance(&match set_digest == Some(parent) {
+                true => format!("was trained from version {parent}"),
+                false => format!("seems to be trained from version {parent} or a similar one"),
+            }));
         }
         let _ = sender.take().map(|sender| sender.send(()));
         Ok(())

@@ -16,7 +16,7 @@ use mergemesh_types::Norm;
 use super::{
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
-    parent::{Parent, push_unless_inherited},
+    parent::{Parent, has_absolute_values, push_unless_inherited},
 };
 use crate::{
     output::format_fields,
@@ -185,7 +185,9 @@ impl Pusher<'_> {
         let InputArguments { checkpoint, force, .. } = self.input.arguments;
         // The result of a conversion is a delta, whatever its values are.
         parameters.force = force || report.is_some();
-        let (response, uploaded_size) = match checkpoint && !force && self.input.parent.is_none() {
+        let may_inherit =
+            if self.source.is_adapter() { has_absolute_values(&self.source) } else { checkpoint };
+        let (response, uploaded_size) = match may_inherit && !force && self.input.parent.is_none() {
             true => {
                 push_unless_inherited(client, pool, parameters, upload, self.input.path).await?
             }

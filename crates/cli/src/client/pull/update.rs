@@ -15,7 +15,10 @@ use mergemesh_client::{
 use mergemesh_types::Hash;
 
 use super::stale_files::{Inventory, find_stale_files, read_inventory, write_inventory};
-use crate::module_files::read_module_files;
+use crate::{
+    client::version_mark::{add_mark, remove_mark, replace_mark},
+    module_files::read_module_files,
+};
 
 pub struct PullOutput {
     model_path: PathBuf,
@@ -23,21 +26,31 @@ pub struct PullOutput {
     pub is_directory: bool,
 }
 
-/// Returns the name of the weights beside the pool's `files`, and changes nothing in `directory`.
-async fn fetch_model_name(
+/// Returns the config among the pool's `files`, and replaces nothing in `directory`. If the config
+/// there is that one with the mark of a version, it is added to `inventory`.
+async fn fetch_config(
     client: &Client,
     pool: &PoolAddress,
     files: &[FileEntry],
     directory: &Path,
-) -> Result<&'static str> {
-    let Some(entry) = files.iter().find(|file| file.name == CONFIG_NAME) else {
-        return Ok(MODEL_FILE_NAME);
-    };
-    let mut config = fs::read(directory.join(CONFIG_NAME)).unwrap_or_default();
-    if Hash::hash_bytes(&config) != entry.hash {
-        config = client.read_pool_file(pool, CONFIG_NAME).await?;
+    inventory: &mut Inventory,
+) -> Result<Option<Vec<u8>>> {
+    let Some(entry) = files.iter().find(|file| file.name == CONFIG_NAME) else { return Ok(None) };
+    let is_expected = |config: &Vec<u8>| Hash::hash_bytes(config) == entry.hash;
+    let local_config = fs::read(directory.join(CONFIG_NAME)).unwrap_or_default();
+    if let Some(config) = remove_mark(&local_config).filter(is_expected) {
+        inventory.insert((entry.name.clone(), Hash::hash_bytes(&local_config)));
+        return Ok(Some(config));
+    } else if is_expected(&local_config) {
+        return Ok(Some(local_config));
     }
-    Ok(select_weights_name(&config))
+    let config = client.read_pool_file(pool, CONFIG_NAME).await?;
+    if is_expected(&config) {
+        return Ok(Some(config));
+    }
+    // Unlike a read, this download continues on another node if the hash differs.
+    let file = client.stage_pool_file(pool, entry, directory).await?;
+    Ok(file.map(|file| fs::read(file.get_path())).transpose()?)
 }
 
 impl PullOutput {
@@ -78,13 +91,15 @@ impl PullOutput {
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
         let lock = LockedDirectory::lock(directory).await.with_context(describe_failure)?;
-        let (mut pool_files, mut inventory) = Default::default();
-        let mut model_name = MODEL_FILE_NAME;
+        let (mut pool_files, mut inventory) = (Vec::new(), Inventory::new());
+        let (mut model_name, mut config) = (MODEL_FILE_NAME, None);
         if self.is_directory {
             pool_files = client.list_files(request.pool).await?;
             inventory =
                 Inventory::from_iter(pool_files.iter().map(|file| (file.name.clone(), file.hash)));
-            model_name = fetch_model_name(client, request.pool, &pool_files, directory).await?;
+            config =
+                fetch_config(client, request.pool, &pool_files, directory, &mut inventory).await?;
+            model_name = config.as_deref().map_or(MODEL_FILE_NAME, select_weights_name);
             // A refusal should not wait for the download.
             find_stale_files(directory, model_name, &inventory).await?;
         }
@@ -92,12 +107,21 @@ impl PullOutput {
         let StagedModel { model, manifest, file } =
             client.stage_model(request, &model_path).await?;
         let mut changes = Vec::<FileChange>::new();
+        // A pull of only the weights must not leave the mark of another version beside them.
+        let marked_config = match self.is_directory {
+            true => config.and_then(|config| add_mark(&config, model.set_digest)),
+            false => fs::read(directory.join(CONFIG_NAME))
+                .ok()
+                .and_then(|config| replace_mark(&config, model.set_digest)),
+        };
+        pool_files.retain(|entry| marked_config.is_none() || entry.name != CONFIG_NAME);
         for entry in &pool_files {
             let file = client.stage_pool_file(request.pool, entry, directory).await?;
             changes.extend(file.map(|file| (PathBuf::from(&entry.name), Some(file))));
         }
         let weights_path = file.as_ref().map_or(&*model_path, StagedFile::get_path);
-        for (name, content) in read_module_files(weights_path)? {
+        let marked_file = marked_config.map(|config| (CONFIG_NAME.to_owned(), config));
+        for (name, content) in read_module_files(weights_path)?.into_iter().chain(marked_file) {
             let (path, hash) = (directory.join(&name), Hash::hash_bytes(&content));
             if hash_file(&path).await.is_none_or(|file| file.hash != hash) {
                 let file = StagedFile::write(&path, &content);

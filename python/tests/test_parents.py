@@ -1,0 +1,121 @@
+"""A push subtracts the version that its input was trained from, or is refused."""
+
+import json
+from pathlib import Path
+
+import peft
+import pytest
+import torch
+from transformers import AutoModelForCausalLM
+
+import mergemesh
+from product import create_client, run_command
+from small_models import build_model, perturb_parameters
+
+
+@pytest.fixture
+def admin(cluster):
+    return create_client(cluster.nodes[0])
+
+
+@pytest.fixture
+def client(cluster):
+    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=math", "--role=write")
+    return mergemesh.Client(cluster.nodes[1].url, run_command("token", "create", *flags)["token"])
+
+
+@pytest.fixture
+def pool(admin, request, tmp_path, monkeypatch):
+    """A pool with one contribution of another team than `client`'s, which is pulled to `start`."""
+    monkeypatch.chdir(tmp_path)
+    build_model().save_pretrained("base")
+    name = admin.create_pool(request.node.name[-50:].strip("_"), "base", strategy="average").pool
+    push_other_delta(admin, name)
+    admin.pull(name, "start")
+    return name
+
+
+def push_other_delta(admin, pool):
+    return admin.push(pool, {"lm_head.weight": torch.randn(64, 16) * 1e-4}, wait="fleet")
+
+
+def load_model(path):
+    return AutoModelForCausalLM.from_pretrained(path)
+
+
+def save_checkpoint(start="start"):
+    """The update is far larger than the merged delta, so that no statistic finds the parent."""
+    perturb_parameters(load_model(start)).save_pretrained("step")
+    return Path("step")
+
+
+def test_refuses_a_continuation_without_its_parent(admin, client, pool):
+    digest, path = admin.get_version(pool).set_digest, save_checkpoint()
+    with pytest.raises(mergemesh.InvalidInputError, match=f"trained from version {digest}"):
+        client.push(pool, path, checkpoint=True)
+    admin.retract(pool, admin.list_contributions(pool)[0].contribution_id, wait="fleet")
+    for input_path in path, "start/model.safetensors":
+        with pytest.raises(mergemesh.InvalidInputError, match=f"trained from version {digest}"):
+            client.push(pool, input_path, checkpoint=True)
+    client.push(pool, path, checkpoint=True, parent="start")
+
+
+def test_an_adapter_needs_its_parent_only_for_saved_modules(client, pool):
+    def create_adapter(**options):
+        config = peft.LoraConfig(r=2, target_modules=["q_proj"], **options)
+        return perturb_parameters(peft.get_peft_model(load_model("start"), config))
+
+    client.push(pool, create_adapter())
+    model = create_adapter(modules_to_save=["lm_head"])
+    model.save_pretrained("adapter")
+    for tensors in model, "adapter":
+        with pytest.raises(mergemesh.InvalidInputError, match="--parent"):
+            client.push(pool, tensors)
+        client.push(pool, tensors, parent="start")
+
+
+def test_refuses_a_parent_that_has_moved(admin, client, pool):
+    digest, path = admin.promote(pool, "production").set_digest, save_checkpoint()
+    state_dict = load_model(path).state_dict()
+    admin.pin(pool, "round")
+    for parent in "production", "round":
+        client.push(pool, state_dict, checkpoint=True, parent=parent, slot="run")
+    push_other_delta(admin, pool)
+    admin.promote(pool, "production")
+    admin.unpin(pool, "round")
+    admin.pin(pool, "round", repin=True)
+    admin.pull(pool, "start")
+    for parent in "production", "round", "start":
+        with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {digest}"):
+            client.push(pool, path, checkpoint=True, parent=parent)
+    for parent in "production", "round":
+        with pytest.raises(mergemesh.InvalidInputError, match="has named several"):
+            client.push(pool, state_dict, checkpoint=True, parent=parent)
+    client.push(pool, save_checkpoint(), checkpoint=True, parent="production")
+
+
+def test_refuses_the_parent_of_another_pool(admin, client, pool):
+    admin.create_pool("other-recipe", "base", strategy="task_arithmetic")
+    push_other_delta(admin, "other-recipe")
+    admin.pull("other-recipe", "other")
+    state_dict = perturb_parameters(load_model("start")).state_dict()
+    with pytest.raises(mergemesh.InvalidInputError, match="this pool does not know"):
+        client.push(pool, state_dict, checkpoint=True, parent="other")
+    client.push(pool, save_checkpoint("other"), checkpoint=True, parent="other")
+
+
+def test_a_pulled_model_can_be_the_base_of_a_pool(admin, client, pool):
+    admin.create_pool("rebased", "start", strategy="average")
+    client.push("rebased", save_checkpoint(), checkpoint=True, wait="fleet")
+    digest = admin.pull("rebased", "start").set_digest
+    with pytest.raises(mergemesh.InvalidInputError, match=f"trained from version {digest}"):
+        admin.push("rebased", save_checkpoint(), checkpoint=True)
+
+
+def test_the_config_names_the_version_of_the_weights_beside_it(admin, pool):
+    base_config = json.loads(Path("base/config.json").read_text())
+    for output in "start/model.safetensors", "start", "start":
+        push_other_delta(admin, pool)
+        Path("start/.mergemesh-files.json").unlink(missing_ok=True)
+        expected = base_config | {"_mergemesh_version": admin.pull(pool, output).set_digest}
+        assert json.loads(Path("start/config.json").read_text()) == expected
