@@ -1,6 +1,7 @@
 """Inputs that a pool must reproduce or refuse, built by transformers and PEFT from small models."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -246,6 +247,12 @@ def read_files(directory):
     return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
 
 
+def remove_version_mark(files):
+    config, count = re.subn(rb',\n  "_mergemesh_version": "\w{64}"', b"", files["config.json"])
+    assert count == 1
+    return files | {"config.json": config}
+
+
 def test_merges_and_serves_the_modules_of_a_model(cluster, client, tmp_path):
     model, dense = build_model().model, torch.nn.Linear(16, 4)
     for name in ["base", "tuned"]:
@@ -266,7 +273,7 @@ def test_merges_and_serves_the_modules_of_a_model(cluster, client, tmp_path):
 
     node = cluster.nodes[3]
     snapshot = snapshot_download("mergemesh/modules", **get_hub_options(node, tmp_path / "hub"))
-    assert read_files(snapshot) == pulled
+    assert read_files(snapshot) == remove_version_mark(pulled)
     api = HfApi(endpoint=node.url, token=node.admin_token)
     entries = api.list_repo_tree("mergemesh/modules", "additional_chat_templates")
     assert [entry.path for entry in entries] == ["additional_chat_templates/tool_use.jinja"]
@@ -308,4 +315,4 @@ def test_hub_clients_get_the_files_of_a_recreated_pool(cluster, client, tmp_path
     with pytest.raises(RevisionNotFoundError):
         hf_hub_download("mergemesh/recreated", "config.json", revision=commits[0], **options)
     snapshot = snapshot_download("mergemesh/recreated", revision=set_digest, **options)
-    assert read_files(snapshot) == read_files(tmp_path / "pulled")
+    assert read_files(snapshot) == remove_version_mark(read_files(tmp_path / "pulled"))

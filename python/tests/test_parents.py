@@ -6,10 +6,11 @@ from pathlib import Path
 import peft
 import pytest
 import torch
+from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM
 
 import mergemesh
-from product import create_client, run_command
+from product import create_client, run_command, wait_until
 from small_models import build_model, perturb_parameters
 
 
@@ -119,3 +120,43 @@ def test_the_config_names_the_version_of_the_weights_beside_it(admin, pool):
         Path("start/.mergemesh-files.json").unlink(missing_ok=True)
         expected = base_config | {"_mergemesh_version": admin.pull(pool, output).set_digest}
         assert json.loads(Path("start/config.json").read_text()) == expected
+
+
+@pytest.mark.parametrize("has_config", [True, False])
+def test_the_offline_merge_reproduces_a_second_round(has_config, admin, client, pool):
+    (entry,) = admin.list_contributions(pool)
+    admin.pin(pool, "first-round")
+    admin.retract(pool, entry.contribution_id)
+    path = save_checkpoint()
+    if not has_config:
+        (path / "config.json").unlink()
+    client.push(pool, path, checkpoint=True, parent="start", wait="fleet")
+    expected = admin.pull(pool, "merged", lockfile="pool.lock").path.read_bytes()
+    flags = ("--base=base", "--lockfile=pool.lock", "--checkpoint", "--output=offline.safetensors")
+    result = run_command("merge", *flags, "--parent=merged", "--parent=start", path)
+    assert result["skipped_deltas"] == []
+    assert Path("offline.safetensors").read_bytes() == expected
+
+
+def test_a_node_refuses_a_delta_that_contains_a_downloaded_version(admin, client, tmp_path):
+    torch.manual_seed(0)
+    base = torch.randn(128, 128)
+    admin.create_pool("trimmed-parent", {"weight": base}, strategy="ties", density=0.5)
+    updates = [torch.randn_like(base) * 0.01 for _ in range(3)]
+    for update in updates[:2]:
+        admin.push("trimmed-parent", {"weight": update}, wait="fleet")
+    pulled = client.pull("trimmed-parent", tmp_path / "model.safetensors")
+    merged = load_file(pulled.path)["weight"] - base
+
+    # The node samples a download in the background.
+    def push_continuation():
+        delta = {"weight": merged + torch.randn_like(base) * 0.01}
+        try:
+            client.push("trimmed-parent", delta, stage=True)
+        except mergemesh.InvalidInputError as error:
+            return error.message
+        return ""
+
+    assert f"contains version {pulled.set_digest}" in wait_until(push_continuation, bool)
+    client.push("trimmed-parent", {"weight": 3 * updates[0] + updates[2]})
+    client.push("trimmed-parent", {"weight": merged + updates[2]}, force=True)

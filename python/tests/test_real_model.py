@@ -134,8 +134,11 @@ def test_merges_three_fine_tunes_and_rolls_back(base_path, directory):
         restored = clients[4].pull("gpt", directory / "restored")
         assert restored.set_digest == earlier.set_digest
         assert hash_file(restored.path) == hash_file(earlier.path)
-        for name in ["config.json", "tokenizer.json"]:
-            assert hash_file(directory / "restored" / name) == hash_file(base_path / name)
+        tokenizer_path = directory / "restored/tokenizer.json"
+        assert hash_file(tokenizer_path) == hash_file(base_path / "tokenizer.json")
+        mark = f',\n  "_mergemesh_version": "{restored.set_digest}"'
+        config = (directory / "restored/config.json").read_text().replace(mark, "")
+        assert config == (base_path / "config.json").read_text()
 
 
 def test_stages_promotes_finds_a_bad_delta_and_rolls_back(base_path, directory):

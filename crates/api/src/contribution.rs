@@ -62,7 +62,8 @@ pub struct PushParameters {
     /// Saves it as `inactive`. An activation then puts it in its slot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stage: bool,
-    /// Accepts a delta whose values are close to the base's, as a checkpoint's are.
+    /// Accepts a delta whose values are close to the base's, as a checkpoint's are, or that contains a
+    /// merged version.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
     /// From `GET head`. The push gets `conflict` if the head has changed since.

@@ -19,7 +19,7 @@ use mergemesh_types::Weight;
 use serde_json::json;
 
 use crate::{
-    client::lockfile::describe_origin,
+    client::{lockfile::describe_origin, parent::Parent, version_mark::read_mark},
     module_files::write_module_files,
     output::{Output, format_fields},
     prepare::{InputArguments, PayloadFile, format_omissions},
@@ -47,6 +47,9 @@ pub struct MergeArguments {
     /// Reproduce the version that this manifest describes, with its recipe and weights
     #[arg(long, value_name = "FILE")]
     lockfile: Option<PathBuf>,
+    /// The output of a `pull` that an input was trained from and pushed with. Repeat it for several
+    #[arg(long = "parent", value_name = "PATH", requires = "lockfile")]
+    parents: Vec<PathBuf>,
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     #[command(flatten)]
@@ -64,6 +67,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         mut weights,
         threads,
         lockfile,
+        parents,
         output: output_path,
         input,
         deltas,
@@ -79,8 +83,14 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let thread_count = threads.map_or(0, NonZeroUsize::get);
     let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let base = Source::open_base(&base)?;
-    let inputs = thread_pool
-        .install(|| prepare_inputs(&base, &deltas, input, lockfile.is_some(), &output_path))?;
+    let open_parent = |path: &PathBuf| {
+        let (parent, model_path) = Parent::open_pulled(path)?;
+        check_output_differs(&Source::open(&model_path)?, &output_path).map(|()| parent)
+    };
+    let parents = parents.iter().map(open_parent).collect::<Result<Vec<_>>>()?;
+    let inputs = thread_pool.install(|| {
+        prepare_inputs(&base, &parents, &deltas, input, lockfile.is_some(), &output_path)
+    })?;
     let (base, _joined_base) = list_merge_paths(&base, &output_path)?;
     let deltas = inputs.iter().map(|input| input.delta_paths.clone());
     let OfflineMerge { manifest, skipped_deltas } = match lockfile {
@@ -110,7 +120,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         "output" => output_path.display(),
     );
     let is_skipped = |input: &MergeInput| skipped_deltas.contains(&input.delta_paths);
-    // An input with two conversions is used if either is.
+    // An input with several conversions is used if one is.
     let is_unused = |input: &&MergeInput| {
         inputs.iter().filter(|other| std::ptr::eq(other.path, input.path)).all(is_skipped)
     };
@@ -183,6 +193,7 @@ fn list_merge_paths(
 
 fn prepare_inputs<'a>(
     base: &Source,
+    parents: &[Parent],
     paths: &'a [PathBuf],
     arguments: InputArguments,
     has_lockfile: bool,
@@ -203,6 +214,26 @@ fn prepare_inputs<'a>(
         }
         Ok(files)
     };
+    // The lockfile's hashes select among the conversions, so one that fails is only a wrong guess.
+    let subtract_parents = |source: &Source, path: &Path| {
+        let marked_parent =
+            read_mark(path).filter(|mark| parents.iter().any(|it| it.set_digest == *mark));
+        let mut files = Vec::new();
+        for parent in
+            parents.iter().filter(|it| marked_parent.is_none_or(|mark| mark == it.set_digest))
+        {
+            let mut conversion = Conversion::new(&parent.model, &base_files, source)?;
+            if conversion.has_running_statistics() {
+                conversion.set_original_base(reader.clone());
+            }
+            match arguments.convert_source(&conversion, true) {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(CheckpointError::Mismatch(_))) => {}
+                result => files.push(result?),
+            }
+        }
+        anyhow::Ok(files)
+    };
     let prepare_input = |path: &'a PathBuf| -> Result<Vec<_>> {
         let source = Source::open(path)?;
         if arguments.needs_conversion(&source) {
@@ -217,7 +248,10 @@ fn prepare_inputs<'a>(
                 generated_file: Some(file),
             };
             match convert_source(&source) {
-                Ok(files) => return Ok(files.into_iter().map(create_input).collect()),
+                Ok(mut files) => {
+                    files.extend(subtract_parents(&source, path)?);
+                    return Ok(files.into_iter().map(create_input).collect());
+                }
                 Err(error) if has_lockfile && is_delta(&error) => {}
                 Err(error) => return Err(error.context(format!("cannot convert {path:?}"))),
             }

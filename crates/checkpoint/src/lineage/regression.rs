@@ -10,6 +10,8 @@ const MIN_SIGNIFICANCE: f64 = 8.0;
 const MAX_NOISE_ERROR: f64 = 0.15;
 /// Lies between the slope on a version that is not the parent, and that plus 1.
 const SLOPE_MARGIN: f64 = 0.6;
+/// A run keeps the noise of its parent, but does not amplify it.
+const MAX_NOISE_SLOPE: f64 = 1.4;
 /// Without the merge's noise, only a slope of about 1 with a strong correlation is evident.
 const MIN_EVIDENT_SLOPE: f64 = 0.97;
 const MIN_EVIDENT_CORRELATION: f64 = 0.45;
@@ -132,6 +134,16 @@ impl Comparison {
         let slope = shared_fraction * compute_dot_product(&sum, &merged)
             / compute_dot_product(&merged, &merged);
         if slope.is_finite() { slope } else { 0.0 }
+    }
+
+    /// Returns whether the delta has the noise of the version's merge once. Unlike [`Self::is_parent`],
+    /// it never suspects a delta for its similarity. `others` are the version's remaining deltas.
+    pub fn has_merge_noise(mut self, others: &[Sample]) -> bool {
+        self.exclude_deltas(others);
+        self.fit_residuals().is_some_and(|noise| {
+            noise.standard_error <= MAX_NOISE_ERROR
+                && (SLOPE_MARGIN..=MAX_NOISE_SLOPE).contains(&noise.slope)
+        })
     }
 
     /// Returns whether the checkpoint was evidently trained from the version. `others` are deltas of

@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use mergemesh_api::{
-    ApiError, ErrorCode, ParentQuery, PinState, PoolAddress, PushParameters, PushResponse,
-    VersionParameters, VersionSelector,
+    ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse, VersionParameters,
+    VersionSelector,
 };
 use mergemesh_checkpoint::{CONFIG_NAME, CheckpointError, Sample, Source, read_json_file};
 use mergemesh_client::{Client, Upload, hash_file};
@@ -106,10 +106,8 @@ async fn open_pulled_parent(
     needs_evidence: bool,
 ) -> Result<Parent> {
     let create_error = |cause: String| CheckpointError::InvalidFile { path: path.into(), cause };
-    let (set_digest, model_path) = find_pulled_model(path).ok_or_else(|| {
-        create_error("--parent needs exactly one model that `pull` wrote, with its set digest; saving a model again removes that".to_owned())
-    })?;
-    let parent = Parent::open(set_digest, &model_path)?;
+    let (parent, model_path) = Parent::open_pulled(path)?;
+    let set_digest = parent.set_digest;
     let model_hash = match find_model_hash(client, pool, set_digest).await? {
         Ok(model_hash) => model_hash,
         Err(ErrorCode::VersionNotFound) if needs_evidence => bail!(create_error(format!(
@@ -133,12 +131,13 @@ async fn find_constant_version(
 ) -> Result<Option<Hash>> {
     let (channels, pins) = tokio::try_join!(client.list_channels(pool), client.list_pins(pool))?;
     let channels = channels.channels.iter().filter(|entry| entry.name == name);
-    let pins = pins.pins.iter().filter(|pin| pin.name == name && pin.state != PinState::Unpinned);
+    // An unpinned entry shows that the name has had another version.
+    let pins = pins.pins.iter().filter(|pin| pin.name == name);
     let versions: Vec<_> = channels
         .map(|entry| (entry.set_digest, entry.sequence > 1 || !entry.conflicts.is_empty()))
-        .chain(pins.map(|pin| (pin.set_digest, pin.revision > 0 || pin.conflict)))
+        .chain(pins.map(|pin| (pin.set_digest, false)))
         .collect();
-    if versions.iter().any(|(_, has_moved)| *has_moved) {
+    if versions.iter().any(|&(set_digest, has_moved)| has_moved || set_digest != versions[0].0) {
         let message = format!(
             "--parent needs the version that the training started from, and {name} has named several; give its digest, or the output of its pull"
         );
@@ -192,6 +191,15 @@ async fn download_parent(
 impl Parent {
     fn open(set_digest: Hash, path: &Path) -> Result<Self> {
         Ok(Self { set_digest, model: Arc::new(CheckpointReader::open(&[path])?) })
+    }
+
+    /// Opens the output of a `pull`, and returns the path of its weights too.
+    pub fn open_pulled(path: &Path) -> Result<(Self, PathBuf)> {
+        let (set_digest, model_path) = find_pulled_model(path).ok_or_else(|| {
+            let cause = "--parent needs exactly one model that `pull` wrote, with its set digest; saving a model again removes that";
+            CheckpointError::InvalidFile { path: path.into(), cause: cause.to_owned() }
+        })?;
+        Ok((Self::open(set_digest, &model_path)?, model_path))
     }
 
     /// `text` is the output of a `pull` if that path exists, and otherwise a version. Unless

@@ -10,7 +10,7 @@ use mergemesh_api::{
 use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
 use mergemesh_tensor::Layout;
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{BlobFile, Contribution, Hash};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -30,6 +30,14 @@ const RECENT_PUSH_COUNT: usize = 8;
 /// Of the team's payloads and of the others', this many each are sampled.
 const MAX_PAYLOAD_COUNT: usize = 64;
 const CONCURRENT_READ_COUNT: usize = 8;
+
+/// What a search for the parent is given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InputKind {
+    Checkpoint,
+    /// Any push, so the search must be cheap. It covers only downloads, and needs the merge's noise.
+    Delta,
+}
 
 struct SampledVersion {
     description: VersionDescription,
@@ -178,11 +186,12 @@ impl Node {
         pool_id: Hash,
         base_layout: Arc<Layout>,
         checkpoint: Arc<SampledCheckpoint>,
+        kind: InputKind,
     ) -> Vec<(VersionDescription, Sample)> {
         let mut versions = self.0.downloaded_versions.list_versions(pool_id);
         let served =
             self.read_state().pools.get(&pool_id).and_then(|pool| pool.get_served().cloned());
-        if let Some(served) = served {
+        if let Some(served) = served.filter(|_| kind == InputKind::Checkpoint) {
             let ResolvedVersion { description, model } =
                 ResolvedVersion::for_published(pool_id, &served);
             let sample = OnceCell::from(sample_model(model, base_layout).await);
@@ -214,10 +223,11 @@ impl Node {
         model: Sample,
         own: &[Hash],
         others: &[Hash],
+        kind: InputKind,
     ) -> bool {
         let own_samples =
             self.sample_payloads(checkpoint, &own[..own.len().min(MAX_PAYLOAD_COUNT)]).await;
-        let shared = checkpoint.clone();
+        let (shared, is_own_complete) = (checkpoint.clone(), own_samples.len() == own.len());
         let compare_model = move || {
             let mut comparison = shared.compare_with(&model);
             comparison.exclude_deltas(&own_samples);
@@ -228,7 +238,13 @@ impl Node {
         let samples =
             self.sample_payloads(checkpoint, &others[..others.len().min(MAX_PAYLOAD_COUNT)]).await;
         let is_complete = samples.len() == others.len();
-        run_and_wait(move || comparison.is_parent(&samples, is_complete)).await
+        run_and_wait(move || match kind {
+            InputKind::Checkpoint => comparison.is_parent(&samples, is_complete),
+            InputKind::Delta => {
+                is_complete && is_own_complete && comparison.has_merge_noise(&samples)
+            }
+        })
+        .await
     }
 
     /// Finds a version with other teams' contributions from which `team` trained the checkpoint.
@@ -245,11 +261,56 @@ impl Node {
             let [_, others] = self.partition_payloads(team, &version).await;
             return Ok(ParentResponse { parent: others.first().map(|_| set_digest) });
         }
+        let delta = Sample::from_iter(query.tensors);
+        let parent =
+            self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
+        Ok(ParentResponse { parent })
+    }
+
+    /// Fails if the uploaded delta in `file` evidently contains a version that was downloaded.
+    pub(super) async fn check_lineage(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        team: &str,
+        file: BlobFile,
+    ) -> Result<(), ApiError> {
+        let versions = self.0.downloaded_versions.list_versions(pool_id);
+        if versions.is_empty() {
+            return Ok(());
+        }
+        let node = self.clone();
+        let read_sample = move || {
+            let delta = node.open_upload(file).ok()?;
+            Sample::read(&*delta, &Layout::read(&*delta).ok()?).ok()
+        };
+        let Some(delta) = run_and_wait(read_sample).await else { return Ok(()) };
+        let Some(parent) =
+            self.search_parent(address, pool_id, team, &delta, InputKind::Delta).await?
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "the delta contains version {parent} or a similar one, so it would repeat other teams' contributions, even after their retraction; subtract the version that the training started from instead of the base, or pass --force (force=true over HTTP)"
+        );
+        Err(ApiError::new(ErrorCode::InvalidPayload, message))
+    }
+
+    async fn search_parent(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        team: &str,
+        delta: &Sample,
+        kind: InputKind,
+    ) -> Result<Option<Hash>, ApiError> {
         let layout = self.load_base_layout(address, pool_id).await?;
         let base = sample_model(self.open_base(address).await?, layout.clone()).await;
-        let checkpoint = Arc::new(SampledCheckpoint::new(base, &Sample::from_iter(query.tensors)));
+        let checkpoint = Arc::new(SampledCheckpoint::new(base, delta));
         let mut compared_count = 0;
-        for (version, model) in self.list_candidates(pool_id, layout, checkpoint.clone()).await {
+        for (version, model) in
+            self.list_candidates(pool_id, layout, checkpoint.clone(), kind).await
+        {
             let [mut own, others] = self.partition_payloads(team, &version).await;
             if others.is_empty() {
                 continue;
@@ -258,13 +319,13 @@ impl Node {
             recent.retain(|hash| !own.contains(hash));
             own.splice(0..0, recent);
             compared_count += 1;
-            if self.is_parent(&checkpoint, model, &own, &others).await {
-                return Ok(ParentResponse { parent: Some(version.set_digest) });
+            if self.is_parent(&checkpoint, model, &own, &others, kind).await {
+                return Ok(Some(version.set_digest));
             } else if compared_count == CANDIDATE_COUNT {
                 break;
             }
         }
-        Ok(ParentResponse::default())
+        Ok(None)
     }
 
     /// Fails if the push would replace a run that its parent contains. The delta lacks that run's

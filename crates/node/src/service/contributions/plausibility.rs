@@ -12,7 +12,7 @@ use crate::{Node, service::upload::DeltaRules, threads::run_and_wait};
 
 impl Node {
     /// Returns the canonical bytes of the uploaded `file`. It blocks.
-    fn open_upload(&self, file: BlobFile) -> Result<Arc<dyn ChunkSource>, IngestError> {
+    pub(super) fn open_upload(&self, file: BlobFile) -> Result<Arc<dyn ChunkSource>, IngestError> {
         let (disk, storage) = (&self.0.components.disk, &self.0.components.storage);
         let reader = Arc::new(disk.blobs.open_lazy_reader(file)?);
         if file.blob.is_canonical() {

@@ -57,6 +57,9 @@ impl Node {
                 let upload = self.receive_delta(rules.clone(), body_size, body).await?;
                 if !parameters.force {
                     self.check_plausibility(upload.file, rules).await?;
+                    if parameters.parent.is_none() {
+                        self.check_lineage(address, pool_id, &principal.team, upload.file).await?;
+                    }
                 }
                 ((upload.file.blob.get_payload(), upload.norm), Some(upload))
             }
