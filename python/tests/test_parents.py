@@ -1,6 +1,7 @@
 """A push subtracts the version that its input was trained from, or is refused."""
 
 import json
+import re
 from pathlib import Path
 
 import peft
@@ -12,6 +13,8 @@ from transformers import AutoModelForCausalLM
 import mergemesh
 from product import create_client, run_command, wait_until
 from small_models import build_model, perturb_parameters
+
+POOL_NAME_LENGTH = 50
 
 
 @pytest.fixture
@@ -30,7 +33,8 @@ def pool(admin, request, tmp_path, monkeypatch):
     """A pool with one contribution of another team than `client`'s, which is pulled to `start`."""
     monkeypatch.chdir(tmp_path)
     build_model().save_pretrained("base")
-    name = admin.create_pool(request.node.name[-50:].strip("_"), "base", strategy="average").pool
+    name = re.sub(r"[^a-z0-9]", "", request.node.name.lower())[-POOL_NAME_LENGTH:]
+    admin.create_pool(name, "base", strategy="average")
     push_other_delta(admin, name)
     admin.pull(name, "start")
     return name
@@ -152,7 +156,7 @@ def test_a_node_refuses_a_delta_that_contains_a_downloaded_version(admin, client
     def push_continuation():
         delta = {"weight": merged + torch.randn_like(base) * 0.01}
         try:
-            client.push("trimmed-parent", delta, stage=True)
+            client.push("trimmed-parent", delta)
         except mergemesh.InvalidInputError as error:
             return error.message
         return ""

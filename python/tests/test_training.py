@@ -7,6 +7,7 @@ from pathlib import Path
 import peft
 import pytest
 import torch
+import transformers
 from safetensors.torch import load_file
 from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
@@ -89,6 +90,21 @@ def test_pushes_parameters_that_were_frozen_after_their_training(has_source, cli
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_saves_no_tensor_that_is_as_it_was_loaded(dtype, pool):
     with provide_path(create_adapter(load_model(dtype=dtype).float())) as path:
+        assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
+
+
+@pytest.mark.parametrize("model_type", ["bert", "marian"])
+def test_saves_no_frozen_tensor_that_the_loader_generates(model_type, tmp_path):
+    sizes = {"vocab_size": 64, "hidden_size": 48, "num_hidden_layers": 1, "pad_token_id": 0}
+    config = transformers.AutoConfig.for_model(model_type, **sizes)
+    if model_type == "bert":
+        transformers.BertForMaskedLM(config).save_pretrained(tmp_path)
+        model = transformers.BertModel.from_pretrained(tmp_path)
+    else:
+        transformers.MarianMTModel(config).save_pretrained(tmp_path)
+        model = transformers.MarianMTModel.from_pretrained(tmp_path)
+    model = peft.get_peft_model(model, peft.LoraConfig(target_modules=["query", "q_proj"]))
+    with provide_path(model) as path:
         assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
 
 

@@ -100,6 +100,8 @@ def list_changed_tensors(model: Any, saved_names: Container[str]) -> dict[str, A
     the base from the result, so a tensor that is included in vain only takes time.
     """
     tensors = {}
+    # A model computes these when it is loaded, as Marian does its position embeddings.
+    unsaved_names = tuple(getattr(get_base_model(model), "_keys_to_ignore_on_save", None) or ())
     with open_source_tensors(get_base_model(model)) as source:
         # `transformers` gives an encoder a random pooler if its files have none.
         lacks_pooler = source.names and not any("pooler." in name for name in source.names)
@@ -113,7 +115,8 @@ def list_changed_tensors(model: Any, saved_names: Container[str]) -> dict[str, A
                     "list its module in modules_to_save"
                 )
                 raise InvalidInputError("invalid_payload", message)
-            if lacks_pooler and ".pooler." in name and not value.requires_grad:
+            is_generated = name.endswith(unsaved_names) or (lacks_pooler and ".pooler." in name)
+            if is_generated and not value.requires_grad:
                 continue
             local_value = value.to_local() if hasattr(value, "to_local") else value
             if not source.has_tensor(local_value.detach()):
