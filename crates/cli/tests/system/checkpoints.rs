@@ -141,10 +141,13 @@ fn restores_the_files_from_one_surviving_node() {
         fs::remove_dir_all(directory.path().join(format!("data/node-{node_index}"))).unwrap();
     }
     let cluster = TestCluster::start_in(directory);
-    cluster.run_json(&format!("pull chat --output pulled --url {}", cluster.get_url(0)));
+    let pulled =
+        cluster.run_json(&format!("pull chat --output pulled --url {}", cluster.get_url(0)));
+    let mark = format!(",\n  \"_mergemesh_version\": {}", pulled["set_digest"]);
     for name in ["config.json", "vocab.txt"] {
-        let read_file = |directory| fs::read(cluster.get_path(directory).join(name)).unwrap();
-        assert!(read_file("pulled") == read_file("base"), "{name}");
+        let read_file =
+            |directory| fs::read_to_string(cluster.get_path(directory).join(name)).unwrap();
+        assert!(read_file("pulled").replace(&mark, "") == read_file("base"), "{name}");
     }
     assert_eq!(
         fs::read_dir(cluster.get_path("pulled"))
