@@ -25,13 +25,13 @@ fn describe_missing_evidence(outcome: RefreshOutcome) -> ApiError {
     ApiError::new(ErrorCode::CatchingUp, message)
 }
 
-/// Returns whether the served version reflects the writes that are older than `age`, apart from those
+/// Returns whether the served version reflects the writes stored until `end_time`, apart from those
 /// whose payloads no node supplies.
-fn has_published_writes(core: &Core, pool_id: &Hash, age: Duration) -> bool {
+fn has_published_writes(core: &Core, pool_id: &Hash, end_time: Duration) -> bool {
     let problems = core.list_pool_problems(pool_id).into_iter();
     let unavailable_count =
         problems.filter(|problem| matches!(problem, PoolProblem::PayloadUnavailable(_))).count();
-    core.get_publish_lag(pool_id) <= age
+    !core.has_unpublished_write_until(pool_id, end_time)
         || unavailable_count > 0
             && core.count_unpublished_contributions(pool_id) <= unavailable_count
 }
@@ -78,11 +78,12 @@ impl Node {
     /// selects `latest` could lack one that another node has served to the same client.
     pub async fn wait_for_stored_writes(&self, address: &PoolAddress) -> Result<(), ApiError> {
         let (pool_id, start_time) = (self.resolve_pool(address).await?, Instant::now());
+        let end_time = self.read_state().core.get_last_event_time();
         loop {
             let publication = pin!(self.0.driver.wait_for_publication());
             let cause = {
                 let core = &self.read_state().core;
-                if has_published_writes(core, &pool_id, start_time.elapsed()) {
+                if has_published_writes(core, &pool_id, end_time) {
                     return Ok(());
                 }
                 core.get_stop_cause(&pool_id).map(|cause| format!(" ({cause})"))
