@@ -196,8 +196,11 @@ def train_headless(model: Any, directory: Path) -> Any:
             raise ValueError(f"the headless class has {body.num_parameters()} parameters")
         body = transformers.AutoModel.from_pretrained(directory / "base")
         tensors = perturb_parameters(body, 0.003).state_dict()
-        if getattr(model, "model", model).load_state_dict(tensors, strict=False).unexpected_keys:
-            raise ValueError("the headless class has other parameters")
+        target = getattr(model, "model", model)
+        target.load_state_dict(tensors, strict=False)
+        loaded = target.state_dict()
+        if not all(name in loaded and loaded[name].equal(value) for name, value in tensors.items()):
+            raise ValueError("the headless class has other parameters or other ties")
     else:
         body = perturb_parameters(model.base_model, 0.003)
     body.save_pretrained(directory / "input")
