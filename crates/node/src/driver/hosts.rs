@@ -191,6 +191,10 @@ impl StorageHost for DriverHandle {
         self.call_driver(|driver| driver.prepare_write().add_staged_blob(staged))
     }
 
+    fn list_files_with_purged_base(&self) -> Vec<BlobFile> {
+        self.read_core(Core::list_files_with_purged_base)
+    }
+
     fn list_records(&self) -> Option<Vec<Record>> {
         self.read_core(|core| Some(core.get_records().iter().cloned().collect()))
     }

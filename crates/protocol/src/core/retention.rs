@@ -1,5 +1,7 @@
 //! Routes the fetches of retained blobs, and tells a driver what a file may evict.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::BlobUse;
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
@@ -74,6 +76,21 @@ impl Core {
         let (view, transferred_ids) = (collector_view!(self), self.transfers.iter_payload_ids());
         let missing = self.collector.list_missing_pinned_payloads(view, pool_id, transferred_ids);
         missing.into_iter().partition(|payload_id| !self.transfers.is_absent(payload_id))
+    }
+
+    /// Lists the held files that another pool needs, and whose encoding has the base of a purged pool.
+    pub fn list_files_with_purged_base(&self) -> Vec<BlobFile> {
+        let pools = self.get_pools();
+        let is_unused = |id: &PayloadId| pools.get_blob_use(id) == BlobUse::Unused;
+        let deleted =
+            pools.iter_created().filter(|(.., pool)| self.is_caught_up() && pool.is_deleted());
+        let base_ids: BTreeSet<_> =
+            deleted.map(|(_, definition, _)| definition.base.get_payload_id()).collect();
+        (base_ids.iter().filter(|id| self.blobs.is_held(id) && is_unused(id)))
+            .flat_map(|base_id| self.blobs.iter_dependents(base_id))
+            .filter(|payload_id| !is_unused(payload_id))
+            .filter_map(|payload_id| self.blobs.get_file(&payload_id))
+            .collect()
     }
 
     /// Returns how many files of deleted pools this node is fetching.
