@@ -153,12 +153,17 @@ impl Space {
     pub async fn maintain_reserve(self: Arc<Self>) {
         loop {
             let space = self.clone();
-            run_and_wait(move || space.update_retention_limit()).await;
-            self.update_reserve_target();
-            if !self.reserve.has_target_size() {
-                let space = self.clone();
-                run_and_wait(move || space.evict_for_reserve()).await;
-            }
+            let maintain_space = move || {
+                space.update_retention_limit();
+                space.update_reserve_target();
+                if space.reserve.has_target_size() {
+                    // It returns what the reserve has beyond its target.
+                    let _ = space.reserve.refill();
+                } else {
+                    space.evict_for_reserve();
+                }
+            };
+            run_and_wait(maintain_space).await;
             tokio::time::sleep(REFILL_INTERVAL).await;
         }
     }

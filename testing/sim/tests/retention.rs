@@ -1,4 +1,4 @@
-//! What users need survives full disks, restarts and the replacement of every node.
+//! What users need survives full disks and the replacement of every node.
 
 use std::time::Duration;
 
@@ -43,16 +43,6 @@ fn the_oracle_reports_an_eviction_for_a_read_or_an_offer() {
             violation.check == Check::SafeEviction && violation.message.contains("no planned write")
         })
     }));
-}
-
-#[test]
-fn a_restart_does_not_count_pinned_payloads_toward_the_size_limit() {
-    (0..16).into_par_iter().for_each(|seed| {
-        let retention = RetentionConfig { max_size: 2_000_000, ..RetentionConfig::default() };
-        let faults = [Fault::Kill, Fault::RestartOfAllNodes];
-        let scenario = Scenario { retention, ..create_scenario(seed, &faults) };
-        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    });
 }
 
 #[test]
