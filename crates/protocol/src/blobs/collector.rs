@@ -118,6 +118,10 @@ impl Collector {
         view: &CollectorView<impl BlobUsers>,
         transferred_payload_ids: impl Iterator<Item = PayloadId>,
     ) -> Vec<PayloadId> {
+        // The add of a pinned payload reports no change while its pool is deleted.
+        let mut missing_ids = self.pins.list_payload_ids(view.pools);
+        missing_ids.retain(|id| !view.blobs.is_held(id) && self.pins.is_pinned(view.pools, id));
+        self.update_ranks(view, missing_ids);
         let payload_ids = view.blobs.iter_payload_ids().chain(transferred_payload_ids);
         payload_ids
             .filter(|id| !self.candidates.contains_key(id) && self.release_blob(view, *id))

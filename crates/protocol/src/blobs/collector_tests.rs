@@ -511,3 +511,13 @@ fn a_payload_of_a_deleted_pool_that_another_pool_replaces_gets_the_longer_period
         assert_eq!(fixture.collect_after(PERIOD), [1]);
     }
 }
+
+/// An add between a deletion and a restore of one batch reports no change.
+#[test]
+fn a_review_fetches_a_pinned_payload_whose_add_came_after_the_manifest() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.pin_payload(1, None);
+    fixture.read_manifest(1);
+    [1, 2].into_iter().for_each(|number| fixture.select_payload(number));
+    assert_eq!(fixture.poll_prefetches(RECHECK_INTERVAL), [create_payload(1)]);
+}

@@ -117,6 +117,14 @@ impl PinIndex {
         self.pools.get(pool_id).is_some_and(is_readable)
     }
 
+    /// Lists the payloads of all manifests that have been read.
+    pub fn list_payload_ids(&self, pools: &Pools) -> Vec<PayloadId> {
+        let ids = self
+            .iter_with_sets(pools)
+            .flat_map(|(pins, set)| pins.indexes.keys().filter_map(|id| get_payload_id(set, id)));
+        ids.collect()
+    }
+
     pub fn has_any_readable_manifest(&self, blobs: &Blobs) -> bool {
         self.pools.keys().any(|pool_id| self.has_readable_manifest(pool_id, blobs))
     }
