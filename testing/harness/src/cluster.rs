@@ -16,7 +16,7 @@ use clap::Args;
 use mergemesh_launcher::ClusterLayout;
 pub use mergemesh_launcher::raise_open_file_limit;
 use parking_lot::Mutex;
-use rustix::process::{self, Pid, Signal};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tempfile::TempDir;
 
 use crate::{
@@ -229,7 +229,20 @@ impl LocalCluster {
         process
             .open_faults
             .push(self.recorder.start_fault(FaultKind::Down(node, DownCause::Paused)));
-        Ok(process::kill_process(pid, Signal::STOP)?)
+        process::kill_process(pid, Signal::STOP)?;
+        // On a busy machine, other threads still answer peers until one has handled the signal. A
+        // thread in a disk operation can delay the stop for longer, but the others have stopped by then.
+        let options = WaitIdOptions::STOPPED
+            | WaitIdOptions::EXITED
+            | WaitIdOptions::NOWAIT
+            | WaitIdOptions::NOHANG;
+        let deadline = std::time::Instant::now() + Duration::from_millis(500);
+        while process::waitid(WaitId::Pid(pid), options)?.is_none()
+            && std::time::Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        Ok(())
     }
 
     pub fn resume_node(&self, node: usize) -> Result<()> {
