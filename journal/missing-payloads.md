@@ -15,6 +15,7 @@ A node took "my neighbors have not supplied this in time" for "it is gone". It t
 | Wait for members that are marked down | One dead machine would stop a pool for 7 days |
 | Omit a payload whose holder answers but does not deliver | That holder publishes it, so nodes would disagree. A holder that cannot read its file stops holding it |
 | Every node searches for itself | A lost payload would cost 1,000 floods, which the rate limit spreads over 20 s |
+| Every replica of a write searches for what it leases | Built first. With a lost base, 200 simulated nodes started up to 100 searches a second, and few completed. Only the entry node now searches at once, and only for what the write brings back |
 | A node's chance to search grows fourfold every 400 ms, a search postpones the others', and its result is flooded | Kept |
 
 ## The predecessor

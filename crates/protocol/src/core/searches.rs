@@ -1,21 +1,18 @@
 //! Routes between the searches for holders and the queries that carry them, and fetches the earlier
 //! contributions that slots need.
 
-use mergemesh_types::PayloadId;
-
-use super::{Core, views::is_leased};
+use super::Core;
 use crate::{query::SearchOutput, transfer::SearchAction};
 
 impl Core {
     pub(super) fn advance_searches(&mut self) {
         if self.catch_up.is_complete() && self.transfers.poll_search_check(self.context.now) {
             self.fetch_replaced_payloads();
-            let is_leased =
-                |payload_id: &PayloadId| is_leased(&self.coordinator, &self.leases, payload_id);
+            let recalled_ids = self.coordinator.iter_recalled_ids();
             let actions = self.transfers.start_due_searches(
                 &mut self.context,
                 transfer_view!(self),
-                is_leased,
+                recalled_ids,
             );
             self.route_search_actions(actions);
         }

@@ -111,3 +111,23 @@ fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
     assert!(!is_scrubbed_after([lease].into_iter().chain(uploads).collect()));
     assert!(is_scrubbed_after(vec![Event::FileUnreadable(files[0])]));
 }
+
+/// Each write leases its pool's base on up to 24 replicas, whose searches would exceed the rate limit.
+#[test]
+fn a_read_searches_the_fleet_at_once_but_a_replica_does_not() {
+    let blob = create_payload(1);
+    let blobs = vec![LeasedBlob { blob, must_reverify: false, is_awaited: true }];
+    let message = Message::Prepare { write_id: 1, poll_ms: 0, blobs, guard: Default::default() };
+    for has_read in [false, true] {
+        let (mut core, mut now) = run_catch_up(&[(1, true), (2, true)], Duration::ZERO).unwrap();
+        core.handle_event(now, Event::Message { link: LinkId(1), message: message.clone() });
+        core.handle_events(now, has_read.then(|| Event::RetainedBlobsNeeded(vec![blob])));
+        for _ in 0..10 {
+            now.elapsed += Duration::from_millis(300);
+            core.handle_event(now, Event::Timeout);
+        }
+        let has_query = std::iter::from_fn(|| core.poll_effect())
+            .any(|effect| matches!(effect, Effect::Send { message: Message::Query { .. }, .. }));
+        assert_eq!(has_query, has_read);
+    }
+}

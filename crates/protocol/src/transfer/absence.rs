@@ -31,7 +31,7 @@ pub(super) struct SearchState {
     is_predecessor: bool,
     /// Whether a search has found a holder, whose link may be outside the overlay.
     pub has_found_holder: bool,
-    read_end: Duration,
+    request_end: Option<Duration>,
     pub next_request_search: Duration,
     pub next_background_search: Duration,
 }
@@ -57,8 +57,13 @@ impl Transfers {
 
     /// Notes that a read waits for the blob, whose transfer must have started.
     pub fn record_read(&mut self, now: Duration, payload_id: &PayloadId) {
-        if let Some(transfer) = self.table.get_mut(payload_id) {
-            transfer.supply.search.read_end = now + READ_SEARCH_DURATION;
+        self.record_request(payload_id, now + READ_SEARCH_DURATION);
+    }
+
+    /// Notes that a read or a write waits for the blob at least until `end_time`.
+    pub(super) fn record_request(&mut self, payload_id: &PayloadId, end_time: Duration) {
+        if let Some(Transfer { supply, .. }) = self.table.get_mut(payload_id) {
+            supply.search.request_end = supply.search.request_end.max(Some(end_time));
         }
     }
 
@@ -150,15 +155,14 @@ impl Transfers {
         view: TransferView,
         now: Duration,
         transfer: &Transfer,
-        is_leased: impl Fn(&PayloadId) -> bool,
     ) -> bool {
         let (payload_id, search) = (transfer.get_payload_id(), &transfer.supply.search);
-        // The blob of a push has a known source, and must cause no flood while the fleet is busy.
+        // A blob with a known source must cause no flood only because the fleet is busy.
         let has_source = self.is_offered(&payload_id) || self.has_holder(&payload_id);
         let delay = if has_source { STALL_TIMEOUT } else { PROMPT_SEARCH_DELAY };
-        now >= search.next_request_search
+        Some(now) <= search.request_end
+            && now >= search.next_request_search
             && self.is_searchable(view, now, transfer, delay)
-            && (now < search.read_end || is_leased(&payload_id))
     }
 
     /// Returns whether some node must search for the blob now.

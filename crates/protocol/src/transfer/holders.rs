@@ -96,21 +96,23 @@ fn create_holder_filter(view: TransferView, holder_id: Hash) -> MemberFilter {
 }
 
 impl Transfers {
-    /// Starts the searches that are due. `is_leased` returns whether a write is waiting for a blob.
-    pub fn start_due_searches(
+    /// Starts the searches that are due. `recalled_ids` are the blobs that this node's writes bring back.
+    /// Their other replicas get them from this node, so one write causes one search at a time.
+    pub fn start_due_searches<'a>(
         &mut self,
         context: &mut Context,
         view: TransferView,
-        is_leased: impl Fn(&PayloadId) -> bool,
+        recalled_ids: impl Iterator<Item = &'a PayloadId>,
     ) -> Vec<SearchAction> {
         let now = context.now;
+        recalled_ids.for_each(|payload_id| self.record_request(payload_id, now));
         self.retain_holder_links(context);
         let silent_members = &mut self.holder_search.silent_members;
         silent_members.take_if(|(_, end_time)| now > *end_time);
         let dial = silent_members.clone().map(|(filter, _)| SearchAction::Dial(filter));
 
         let (requested, others): (Vec<_>, Vec<_>) = (self.table.iter())
-            .partition(|transfer| self.is_request_search_due(view, now, transfer, &is_leased));
+            .partition(|transfer| self.is_request_search_due(view, now, transfer));
         let background =
             others.into_iter().filter(|it| self.is_background_search_due(view, now, it));
         let (requested, background) = (select_batch(requested), select_batch(background.collect()));

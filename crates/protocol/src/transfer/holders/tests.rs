@@ -73,14 +73,18 @@ impl Node {
     fn run_until(
         &mut self,
         end_time: Duration,
-        is_leased: bool,
+        is_recalled: bool,
         rows: &[QueryRow],
     ) -> Vec<SearchAction> {
         let (records, mut results) = (create_records(&[]), Vec::new());
         while self.context.now <= end_time {
             advance_time(&mut self.context, 400);
             let (context, view) = (&mut self.context, get_view!(self));
-            for action in self.transfers.start_due_searches(context, view, |_| is_leased) {
+            for action in self.transfers.start_due_searches(
+                context,
+                view,
+                is_recalled.then_some(&PAYLOAD_ID).into_iter(),
+            ) {
                 match action {
                     SearchAction::StartQuery { query_id, .. } => {
                         results.extend(self.transfers.finish_search(context, view, query_id, rows))
@@ -127,9 +131,9 @@ fn the_only_holder_among_600_members_is_dialed() {
 
 #[test]
 fn a_silent_member_is_dialed_and_prevents_every_conclusion() {
-    for is_leased in [true, false] {
+    for is_recalled in [true, false] {
         let mut node = Node::new(5, 0);
-        let actions = node.run_until(3 * UNAVAILABLE_TIMEOUT, is_leased, &create_rows(4));
+        let actions = node.run_until(3 * UNAVAILABLE_TIMEOUT, is_recalled, &create_rows(4));
         assert_eq!(actions.first(), Some(&create_dial(0..4)));
         assert!(!node.is_gone() && !node.transfers.is_absent(&PAYLOAD_ID));
     }

@@ -181,6 +181,11 @@ impl Coordinator {
         uploads.any(|blob| blob.get_payload_id() == *payload_id)
     }
 
+    /// Iterates over the retained blobs that the writes in progress bring back.
+    pub fn iter_recalled_ids(&self) -> impl Iterator<Item = &PayloadId> {
+        self.writes.values().flat_map(|write| write.plan.recalled.iter_payload_ids())
+    }
+
     pub fn start_write(
         &mut self,
         context: &mut Context,

@@ -47,6 +47,10 @@ impl Plan {
 }
 
 impl RecalledBlobs {
+    pub fn iter_payload_ids(&self) -> impl Iterator<Item = &PayloadId> {
+        self.owners.iter().map(|(payload_id, _)| payload_id)
+    }
+
     pub fn is_subset(&self, other: &Self) -> bool {
         let payload_ids: BTreeSet<_> = other
             .owners
