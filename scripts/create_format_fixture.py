@@ -131,6 +131,22 @@ def write_slot_pool(cluster: Cluster) -> list[str]:
     return [f"/v1/pools/{path}" for path in (*paths, "slots/model?version=production")]
 
 
+def write_governed_pool(cluster: Cluster) -> list[str]:
+    """Writes the records of format 3, and returns the paths that show them."""
+    cluster.create_pool("governed", SMALL_ELEMENT_COUNT, "average")
+    for seed in (7, 8):
+        cluster.push_delta("governed", SMALL_ELEMENT_COUNT, seed, f"--slot run-{seed}")
+    cluster.run_command("pool fork governed forked --wait fleet")
+    team = cluster.run_command("list governed")["contributions"][0]["team"]
+    cluster.run_command(f"retract governed --team {team} --wait fleet")
+    cluster.run_command("pool policy governed --max-live 3")
+    cluster.create_pool("purged", SMALL_ELEMENT_COUNT, "average")
+    cluster.run_command("pool delete purged --purge")
+    suffixes = ["/manifest", "/model", "/contributions", "/policy"]
+    paths = [f"{pool}{suffix}" for pool in ("governed", "forked") for suffix in suffixes]
+    return [f"/v1/pools/{path}" for path in (*paths, "purged")]
+
+
 def write_half_pool(cluster: Cluster) -> None:
     """Writes a pool whose bytes depend on the rounding, the tie groups and the statistics."""
     (cluster.directory / "inputs").mkdir()
@@ -181,8 +197,11 @@ def start_cluster(binary: Path, directory: Path) -> Iterator[Cluster]:
 def record_responses(cluster: Cluster) -> list[dict[str, Any]]:
     write_half_pool(cluster)
     paths = [*write_pools(cluster), "/v1/revocations"]
-    if not (cluster.directory / "data/node-0/format").read_text().endswith("format 1\n"):
+    format_version = int((cluster.directory / "data/node-0/format").read_text().split()[-1])
+    if format_version >= 2:
         paths += write_slot_pool(cluster)
+    if format_version >= 3:
+        paths += write_governed_pool(cluster)
     tokens = [cluster.create_token(team)["token"] for team in ("valid", "leaked", "former")]
     cluster.run_command(f"token revoke {tokens[1]}")
     cluster.run_command("token revoke --team former")

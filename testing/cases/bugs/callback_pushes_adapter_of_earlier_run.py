@@ -1,8 +1,9 @@
-"""U38: PushCallback pushes each checkpoint of the training. Needs the mergemesh package on PYTHONPATH.
+"""PushCallback pushes each checkpoint of the training. Needs the mergemesh package on PYTHONPATH.
 
-Trigger: a LoRA run with the adapter name "math", and then a full fine-tune, use one output_dir. The second run has no adapter.
+Trigger: a LoRA run with the adapter name "math", and then a full fine-tune, use one output_dir. The second run has
+no adapter.
 Expected: the slot holds the fine-tuned model, or the callback reports a failure.
-Observed: callback.failures is empty, and every step pushes the first run's adapter from checkpoint-N/math/.
+With the bug: callback.failures is empty, and every step pushes the first run's adapter from checkpoint-N/math/.
 Control: the runs have different directories.
 """
 

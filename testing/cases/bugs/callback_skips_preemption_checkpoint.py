@@ -1,10 +1,10 @@
-"""U38: PushCallback pushes each saved checkpoint, and lists one that it did not push in failures.
-Needs the mergemesh package on PYTHONPATH.
+"""PushCallback pushes each saved checkpoint, and lists one that it did not push in failures. Needs the mergemesh
+package on PYTHONPATH.
 
-Trigger: a run with enable_jit_checkpoint=True gets SIGTERM at step 13, as from a scheduler that preempts it. The Trainer saves
-checkpoint-13 without calling on_save, and train() returns.
+Trigger: a run with enable_jit_checkpoint=True gets SIGTERM at step 13, as from a scheduler that preempts it. The
+Trainer saves checkpoint-13 without calling on_save, and train() returns.
 Expected: step 13 is in callback.results or callback.failures.
-Observed: it is in neither, nothing is logged, and the slot stays at step 10.
+With the bug: it is in neither, nothing is logged, and the slot stays at step 10.
 Control: no signal, and the run ends at step 13.
 """
 

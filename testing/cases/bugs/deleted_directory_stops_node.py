@@ -1,4 +1,4 @@
-"""A missing `models/` is merged again, and a missing `payloads/` is fetched again from peers (disk-format.md). D45.
+"""A missing `models/` is merged again, and a missing `payloads/` is fetched again from peers (disk-format.md).
 
 Trigger: while the nodes run, `models/` is deleted on node 0, `payloads/` on node 1 and `history/` on node 2, as an
 operator might to free space. A push and a retraction follow.

@@ -1,11 +1,11 @@
-"""D29, U4, B6: a replacement never gives a version with neither delta. Only the retraction of a slot's winner empties it.
+"""A replacement never gives a version with neither delta. Only the retraction of a slot's winner empties it.
 
-Trigger: during a partition, each of 250 slots gets two new checkpoints, and the first of them is retracted after it was replaced.
-So no slot is ever empty. The other side makes one later write, so that the heal needs a reconciliation, which delivers more than
-1,024 records in steps, in id order.
+Trigger: during a partition, each of 250 slots gets two new checkpoints, and the first of them is retracted after it
+was replaced. So no slot is ever empty. The other side makes one later write, so that the heal needs a
+reconciliation, which delivers more than 1,024 records in steps, in id order.
 Expected: every version on the other side has one contribution of each slot.
-Observed: its nodes publish versions that lack dozens of slots. They take the retracted checkpoint for the winner, and then do not
-return to the predecessor that they hold.
+With the bug: its nodes publish versions that lack dozens of slots. They take the retracted checkpoint for the
+winner, and then do not return to the predecessor that they hold.
 Control: the other side makes no write, so the same records arrive in time order.
 """
 

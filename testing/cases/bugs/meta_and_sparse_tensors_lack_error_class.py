@@ -1,8 +1,9 @@
-"""U37: every error is a MergemeshError of the documented class. Needs the mergemesh package on PYTHONPATH.
+"""Every error is a MergemeshError of the documented class. Needs the mergemesh package on PYTHONPATH.
 
-Trigger: Client.push gets the state dict of a model that device_map offloads to disk, which has meta tensors; and a sparse delta.
+Trigger: Client.push gets the state dict of a model that device_map offloads to disk, which has meta tensors; and a
+sparse delta.
 Expected: InvalidInputError that names the tensor, or a saved push.
-Observed: torch's NotImplementedError and RuntimeError, without the tensor's name.
+With the bug: torch's NotImplementedError and RuntimeError, without the tensor's name.
 Control: the model is on the CPU, and the delta is dense.
 """
 

@@ -1,12 +1,12 @@
-"""U36, U55: a pushed PeftModel gives the update of merge_and_unload(). Needs the mergemesh package on PYTHONPATH.
+"""A pushed PeftModel gives the update of merge_and_unload(). Needs the mergemesh package on PYTHONPATH.
 
-Trigger: three PeftModels whose layers differ from what their config says.
-  `set_scale`: set_scale halves the adapter's strength.
-  `pissa`: the model has a PiSSA residual as its base, and init_lora_weights=True, as PEFT's documented conversion sets it.
-  `merged`: the adapted layers' weights are trained too, and merge_adapter() was called for an evaluation.
+Trigger: three PeftModels whose layers differ from what their config says. `set_scale`: set_scale halves the
+adapter's strength. `pissa`: the model has a PiSSA residual as its base, and init_lora_weights=True, as PEFT's
+documented conversion sets it. `merged`: the adapted layers' weights are trained too, and merge_adapter() was called
+for an evaluation.
 Expected: the served model is the pushed one, or the push is refused.
-Observed: each push succeeds without a warning. The served model has twice the update, the principal components twice, and the
-factors twice.
+With the bug: each push succeeds without a warning. The served model has twice the update, the principal components
+twice, and the factors twice.
 Control: the same models without set_scale, PiSSA and merge_adapter().
 """
 

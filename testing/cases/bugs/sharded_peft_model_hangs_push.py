@@ -1,9 +1,9 @@
-"""U36, docs/python.md: `push` refuses a DTensor that is split over ranks. Needs the mergemesh package on PYTHONPATH.
+"""Docs/python.md: `push` refuses a DTensor that is split over ranks. Needs the mergemesh package on PYTHONPATH.
 
 Trigger: 2 ranks shard a PeftModel with FSDP2. Rank 0 calls Client.push(model) while rank 1 waits in a barrier.
 Expected: InvalidInputError within 20 s, or a saved push.
-Observed: both ranks block until the process group's timeout, by default 30 minutes. save_pretrained starts a collective
-operation before the package checks for DTensors.
+With the bug: both ranks block until the process group's timeout, by default 30 minutes. save_pretrained starts a
+collective operation before the package checks for DTensors.
 Control: rank 0 pushes model.state_dict(), which is refused at once.
 """
 

@@ -43,23 +43,32 @@ fn capture_abandoned_write(cluster: &TestCluster, arguments: &str) -> String {
     let (node_url, token) = (cluster.get_url(0).to_owned(), cluster.get_admin_token().to_owned());
     let urls = format!("http://{},{node_url}", listener.local_addr().unwrap());
     let (sender, receiver) = mpsc::channel();
+    let answer_request = move |mut stream: std::net::TcpStream| {
+        let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+        let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        let Some((request_line, _)) = head.first().and_then(|line| line.rsplit_once(' ')) else {
+            return;
+        };
+        let Some(path) = request_line.strip_prefix("GET ") else {
+            return drop(sender.send(request_line.to_owned()));
+        };
+        let (status, body) = match path {
+            // A slow read must not make the command leave the proxy before its write.
+            "/healthz" => (reqwest::StatusCode::OK, Default::default()),
+            _ => {
+                let request = create_http_client().get(format!("{node_url}{path}"));
+                let response = request.bearer_auth(&token).send().unwrap();
+                (response.status(), response.bytes().unwrap())
+            }
+        };
+        let headers = format!("Content-Length: {}\r\nConnection: close", body.len());
+        let _ = write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n")
+            .and_then(|()| stream.write_all(&body));
+    };
     thread::spawn(move || {
-        for mut stream in listener.incoming().map(Result::unwrap) {
-            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            let Some((request_line, _)) = head.first().and_then(|line| line.rsplit_once(' '))
-            else {
-                continue;
-            };
-            let Some(path) = request_line.strip_prefix("GET ") else {
-                return sender.send(request_line.to_owned()).unwrap();
-            };
-            let request = create_http_client().get(format!("{node_url}{path}")).bearer_auth(&token);
-            let response = request.send().unwrap();
-            let (status, body) = (response.status(), response.bytes().unwrap());
-            let headers = format!("Content-Length: {}\r\nConnection: close", body.len());
-            write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n").unwrap();
-            stream.write_all(&body).unwrap();
+        for stream in listener.incoming().map(Result::unwrap) {
+            let answer_request = answer_request.clone();
+            thread::spawn(move || answer_request(stream));
         }
     });
     run_command(cluster.build_command(arguments).env("MERGEMESH_URL", urls));

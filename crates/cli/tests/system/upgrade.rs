@@ -52,6 +52,11 @@ fn a_directory_of_format_2_gives_the_responses_of_the_release_that_wrote_it() {
     check_archived_directory(2, "");
 }
 
+#[test]
+fn a_directory_of_format_3_gives_the_responses_of_the_release_that_wrote_it() {
+    check_archived_directory(3, "");
+}
+
 /// Node 0 has the old directory, and restores two empty nodes. `merge_flags` select the old release's
 /// defaults for an offline merge.
 fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestCluster {
