@@ -31,7 +31,7 @@ pub async fn resubmit_contribution(
     let replacement = PushParameters { replaces: Some(contribution_id), ..parameters.clone() };
     let result = match client.push_held_payload(pool, &replacement).await {
         // The slot has another contribution by now, which an activation replaces.
-        Err(error) if error.get_code() == Some(ErrorCode::Conflict) => {
+        Err(error) if error.get_code() == Some(ErrorCode::Conflict) && entry.slot.is_some() => {
             client.push_held_payload(pool, &PushParameters { slot: entry.slot, ..parameters }).await
         }
         result => result,

@@ -105,6 +105,12 @@ impl OrSet {
         spared
     }
 
+    /// Returns the team of the contribution's earliest spared push.
+    pub fn get_spared_team(&self, contribution_id: &Hash) -> Option<String> {
+        let pushes = self.list_tag_spared_pushes(self.get_tag(contribution_id)?);
+        Some(pushes.into_iter().next()?.1.team)
+    }
+
     pub fn iter_spared_payloads(&self) -> impl Iterator<Item = BlobRef> {
         self.spared_payloads.values().copied()
     }

@@ -9,7 +9,10 @@ use mergemesh_api::{
 };
 use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
 use mergemesh_types::BlobRef;
-use tokio::process::Command;
+use tokio::{
+    process::Command,
+    time::{Instant, timeout_at},
+};
 
 use super::{Pull, PullArguments, removals::Removals};
 use crate::{
@@ -67,27 +70,28 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
         Follower { pull, channel, current: None, sequence: 0, removals, is_node_lagging: false };
     // An error such as an unknown channel is final until the first pull has succeeded.
     repeat_request(is_transient, async || follower.load_output_set().await).await?;
-    let mut model = repeat_request(is_transient, async || follower.update_output().await).await?;
+    let mut model = repeat_request(is_transient, async || follower.wait_for_update().await).await?;
     let mut old_file = None;
     loop {
         let (value, rows) =
             retry_request(async || follower.pull.describe_result(&model).await).await?;
         output.print_result(&value, rows)?;
-        if let Some(command) = &arguments.exec {
-            let (path, mut delay) = (follower.pull.target.find_model_path(), MIN_COMMAND_DELAY);
-            while !run_shell_command(command, &model, &path, output).await? {
-                let next_version = retry_request(async || follower.wait_for_version().await);
-                if let Ok(result) = tokio::time::timeout(delay, next_version).await {
-                    result?;
-                    break;
-                }
-                delay = MAX_COMMAND_DELAY.min(2 * delay);
-            }
+        let (path, mut next_model) = (follower.pull.target.find_model_path(), None);
+        let mut delay = MIN_COMMAND_DELAY;
+        while let Some(command) = arguments.exec.as_ref().filter(|_| next_model.is_none())
+            && !run_shell_command(command, &model, &path, output).await?
+        {
+            let deadline = Some(Instant::now() + delay);
+            next_model = retry_request(async || follower.update_output(deadline).await).await?;
+            delay = MAX_COMMAND_DELAY.min(2 * delay);
         }
         // Freeing a large file takes tenths of a second. Keeping it open defers that until here.
-        let replaced_file = old_file.replace(File::open(follower.pull.target.find_model_path()));
+        let replaced_file = old_file.replace(File::open(&path));
         tokio::task::spawn_blocking(move || drop(replaced_file));
-        model = retry_request(async || follower.update_output().await).await?;
+        model = match next_model {
+            Some(model) => model,
+            None => retry_request(async || follower.wait_for_update().await).await?,
+        };
     }
 }
 
@@ -201,10 +205,24 @@ impl Follower<'_> {
         Ok(model)
     }
 
-    /// Waits for another version, and pulls it.
-    async fn update_output(&mut self) -> Result<DownloadedModel> {
+    async fn wait_for_update(&mut self) -> Result<DownloadedModel> {
+        Ok(self.update_output(None).await?.expect("only a deadline gives no model"))
+    }
+
+    /// Waits for another version, and pulls it. Returns `None` if no download has begun by `deadline`.
+    async fn update_output(
+        &mut self,
+        deadline: Option<Instant>,
+    ) -> Result<Option<DownloadedModel>> {
         loop {
-            let event = self.wait_for_version().await?;
+            let event = match deadline {
+                Some(time) if Instant::now() >= time => return Ok(None),
+                Some(time) => match timeout_at(time, self.wait_for_version()).await {
+                    Ok(event) => event?,
+                    Err(_) => return Ok(None),
+                },
+                None => self.wait_for_version().await?,
+            };
             let known_file = self
                 .current
                 .as_ref()
@@ -217,7 +235,7 @@ impl Follower<'_> {
             };
             if known_file.is_none_or(|file| file.hash != model.model_hash) {
                 (self.current, self.sequence) = (Some(model.clone()), event.sequence);
-                return Ok(model);
+                return Ok(Some(model));
             }
             // The event came from another node than the model, or its change was undone.
             tokio::time::sleep(RETRY_DELAY).await;

@@ -26,8 +26,8 @@ impl Removals {
         self.output_ids = list_ids(manifest);
     }
 
-    /// Fails with `catching_up` if the version has a removed contribution, and the node lacks that
-    /// removal. A later activation or rollback may bring one back.
+    /// Fails with `catching_up` if the version has a removed contribution, because the node lacks that
+    /// removal or has not published it. A later activation or rollback may bring one back.
     pub async fn check_version(
         &self,
         client: &Client,
@@ -37,9 +37,13 @@ impl Removals {
         for id in list_ids(manifest).difference(&self.output_ids) {
             let Some(&min_sequence) = self.min_sequences.get(id) else { continue };
             let entry = client.get_contribution(pool, id).await?;
-            if entry.state == ContributionState::Retracted
-                || entry.slot_sequence < Some(min_sequence)
-            {
+            let is_selected = match entry.state {
+                ContributionState::Live | ContributionState::Pending => true,
+                // A slot keeps its predecessor for good if the winner is unavailable.
+                ContributionState::Replaced => !client.get_pool(pool).await?.problems.is_empty(),
+                ContributionState::Inactive | ContributionState::Retracted => false,
+            };
+            if !is_selected || entry.slot_sequence < Some(min_sequence) {
                 let message = format!(
                     "version {} has contribution {id}, which was removed from the output, so its node lags",
                     manifest.set_digest

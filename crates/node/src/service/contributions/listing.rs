@@ -52,7 +52,10 @@ pub(crate) fn create_entry(
         owners.extend((!owners.contains(&team)).then_some(team));
     }
     let (status, details) = (set.get_status(contribution_id)?, tag.decode_details());
-    let membership = set.get_deciding_membership(contribution_id);
+    // A resubmission takes the slot of the push that the retraction has spared.
+    let membership = (set.get_spared_team(contribution_id))
+        .and_then(|team| set.select_activated_membership(contribution_id, &team))
+        .or_else(|| set.get_deciding_membership(contribution_id));
     let is_pending =
         status == Status::Live && core.get_file(&PayloadId(tag.payload_hash)).is_none();
     Some(ContributionEntry {

@@ -90,7 +90,9 @@ impl SlotPlanner<'_> {
         let owner = self.get_owner(&contribution_id).filter(|_| !memberships.is_empty());
         let owner = owner.ok_or(WriteError::NotObserved { contribution_id })?;
         let has_slot = memberships.iter().any(|membership| membership.slot.team == requester.team);
-        let team = if requester.is_admin && !has_slot { &owner } else { &requester.team };
+        // An admin who resubmits a spared push acts for the team of that push.
+        let default_team = self.set.get_spared_team(&contribution_id).unwrap_or(owner.clone());
+        let team = if requester.is_admin && !has_slot { &default_team } else { &requester.team };
         memberships.retain(|membership| membership.slot.team == *team);
         if memberships.is_empty() {
             return Err(WriteError::Forbidden { contribution_id, owner });

@@ -193,3 +193,18 @@ fn a_repeated_rollback_confirms_the_earlier_one_after_a_later_batch() {
     let survivor = create_node(&[&shared, &records]);
     assert_eq!(get_pool(&survivor, &pool_id).contributions.get_live_count(), 0);
 }
+
+#[test]
+fn an_admin_resubmits_a_spared_push_into_the_slot_of_its_team() {
+    let (mut left, mut right, pool_id, shared) = create_partition();
+    let (id, left_push) = push_payload(&mut left, pool_id, 3, "vision");
+    let (_, tombstone) = commit_write(&mut left, create_retraction(pool_id, id, "admin"));
+    let (_, spared_push) = push_payload(&mut right, pool_id, 3, "speech");
+    let mut node = merge_records(&[&shared, &left_push, &tombstone, &spared_push]);
+    let (revision, target) = (Some(1), SlotTarget::Replaces(id));
+    let push = SlotPush { revision, target, ..create_slot_push(pool_id, 3, "admin") };
+    let (new_id, _) = commit_write(&mut node, WriteRequest::SlotPush(push));
+    let membership = get_pool(&node, &pool_id).contributions.get_deciding_membership(&new_id);
+    assert_eq!(membership.unwrap().slot.team, "speech");
+    assert!(!get_pool(&node, &pool_id).contributions.has_spared_push(&create_payload(3).hash));
+}
