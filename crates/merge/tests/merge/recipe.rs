@@ -69,7 +69,7 @@ fn names_the_invalid_parameter_and_its_value() {
 
 #[test]
 fn decodes_only_canonical_bytes() {
-    for spec_version in [1, 2] {
+    for spec_version in [1, 2, 3] {
         assert_only_canonical_bytes_decode(
             parse_recipe(&format!("ties density=0.2 spec_version={spec_version}")).unwrap(),
         );
@@ -87,7 +87,7 @@ fn assert_only_canonical_bytes_decode(recipe: Recipe) {
             mutated[index] = byte;
             match Recipe::from_bytes(&mutated) {
                 Ok(recipe) => assert_eq!(recipe.to_bytes(), mutated),
-                Err(error) if index == 16 && ![1, 2].contains(&byte) => {
+                Err(error) if index == 16 && ![1, 2, 3].contains(&byte) => {
                     assert_eq!(error, RecipeError::UnknownSpecVersion(byte.into()))
                 }
                 Err(_) => assert!(!(20..52).contains(&index), "every base hash is valid"),
