@@ -63,8 +63,9 @@ def find_faults(file_system, is_control):
             return
         fill_disks(cluster, is_control)
         body = create_file(22, is_large=True)
-        if not any(cluster.send_request(1, "POST", PUSH_PATH, body).status == 201 for _ in range(2)):
-            yield "the second attempt of a large push fails"
+        attempts = [cluster.send_request(1, "POST", PUSH_PATH, body) for _ in range(2)]
+        if all(attempt.status != 201 for attempt in attempts):
+            yield f"both attempts of a large push fail: {[(attempt.code, attempt.body) for attempt in attempts]}"
         fill_disks(cluster, is_control)
         (path := cluster.directory / "delta.safetensors").write_bytes(create_file(23, is_large=True))
         code, result = cluster.run_command([2], "push", "lab", path, "--force")
