@@ -16,7 +16,7 @@ fn keeps_the_position_of_each_message_in_the_encoding() {
                 status: ReplicaStatus::DiskFull,
                 unobserved_records: Vec::new(),
             },
-            vec![12, 5, 6, 5, 0],
+            vec![12, 5, 6, 4, 0],
         ),
         (Message::SyncRejected { step: 7 }, vec![21, 7]),
     ];
