@@ -185,7 +185,8 @@ pub async fn restart_with_full_disk(context: &Context) -> Result<()> {
     require_versions(context, old_count, &second_digest, &[&first_digest]).await
 }
 
-/// The victim restarts while it lacks a channel's new model.
+/// The victim restarts while it lacks a channel's new model and a slot's winner. It serves the
+/// channel's old version, and is not ready until it has fetched both.
 pub async fn restart_during_promotion(context: &Context) -> Result<()> {
     create_pool(context).await?;
     let (_, old_digest) = publish_push(context, "run", &[0, VICTIM]).await?;
@@ -205,16 +206,30 @@ pub async fn restart_during_promotion(context: &Context) -> Result<()> {
     context.require(message.ends_with(&format!("not {new_digest}")), || {
         format!("a rollback to the channel gives {reply:?}, although its version is {new_digest}")
     });
-    restart_victim(context, &[]).await?;
-    let model = context.send_read(VICTIM, &format!("{POOL_PATH}/model?version=production")).await?;
-    let set_digest = model.headers().get("X-Set-Digest");
-    context.require(set_digest.is_some_and(|digest| *digest == old_digest), || {
-        format!("the ready node answers {model:?}, although it holds the version {old_digest}")
-    });
+    let old_count = list_versions(context).await?.len();
+    context.kill_nodes(&[VICTIM])?;
+    context.start_nodes(&[VICTIM])?;
+    context.wait_for_replies(&[VICTIM], &path, Reply::is_success).await?;
+    // The peers hold the slot's winner, so its timeout of 20 s must not make the node ready without it.
+    let model_path = format!("{POOL_PATH}/model?version=production");
+    for _ in 0..30 {
+        let model = context.send_read(VICTIM, &model_path).await?;
+        let set_digest = model.headers().get("X-Set-Digest");
+        context.require(set_digest.is_some_and(|digest| *digest == old_digest), || {
+            format!("the node answers {model:?}, although it holds the version {old_digest}")
+        });
+        model.bytes().await?;
+        let readiness = get_reply(fleet, VICTIM, "/readyz").await?;
+        context.require(readiness.status == 503, || {
+            format!("/readyz gives {readiness:?}, although the node lacks its peers' payload")
+        });
+        sleep_seconds(1.0).await;
+    }
     firewall.heal_network()?;
+    context.wait_for_replies(&[VICTIM], "/readyz", Reply::is_success).await?;
     let is_new = |reply: &Reply| reply.body["set_digest"] == new_digest;
     context.wait_for_replies(&[VICTIM], &path, is_new).await?;
-    context.wait_until_recovered().await
+    require_versions(context, old_count, &new_digest, &[&old_digest]).await
 }
 
 /// The victim loses its disk, and needs longer than the alarm's timeout to fetch the pool.
