@@ -151,10 +151,13 @@ impl FaultIndex {
     /// Returns the time in `start..=end` at which fewer than two healthy peers remained that `origin`
     /// had reached since `start`. Returns `None` if two remained until `end`.
     pub fn find_quorum_loss(&self, origin: usize, start: Micros, end: Micros) -> Option<Micros> {
-        let is_healthy = |node| self.get_degradations(node, start, end).next().is_none();
+        let get_healthy_until = |node: usize| {
+            let degradations = self.degradations[node].iter().filter(|(time, _)| time.end > start);
+            degradations.map(|(time, _)| time.start.max(start)).min().unwrap_or(FOREVER)
+        };
         let mut times: Vec<_> = (0..self.outages.len())
-            .filter(|&node| node != origin && is_healthy(node))
-            .map(|node| self.get_reachable_until(origin, node, start))
+            .filter(|&node| node != origin)
+            .map(|node| self.get_reachable_until(origin, node, start).min(get_healthy_until(node)))
             .collect();
         times.sort_unstable();
         Some(times.into_iter().nth_back(1).unwrap_or(start)).filter(|&time| time <= end)
@@ -270,5 +273,15 @@ mod tests {
 
         let error = parse_fault_schedule(r#"[{"start": 1, "down": ["south"]}]"#, &regions);
         assert!(error.unwrap_err().to_string().contains("south"));
+    }
+
+    #[test]
+    fn a_peer_counts_for_the_quorum_until_its_degradation_starts() {
+        let kind = FaultKind::Degraded(2, Degradation::DiskErrors);
+        let index = FaultIndex::new(&[Fault { start: 10 * SECOND, end: 20 * SECOND, kind }], 3);
+        let find_loss = |start, end| index.find_quorum_loss(0, start * SECOND, end * SECOND);
+        assert_eq!(find_loss(4, 11), Some(10 * SECOND));
+        assert_eq!(find_loss(12, 25), Some(12 * SECOND));
+        assert_eq!((find_loss(1, 9), find_loss(20, 30)), (None, None));
     }
 }
