@@ -40,7 +40,8 @@ impl Node {
         payload: BlobRef,
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
-        self.0.driver.refresh_records().await;
+        // A write without a quorum must not evict.
+        self.refresh_heads().await?;
         let plan = self.read_state().core.check_write(&request);
         let is_duplicate = plan.map_err(convert_write_error)?;
         // The recipe of a new pool needs the stored upload.

@@ -137,13 +137,13 @@ impl SlotPlanner<'_> {
         Record::with_details(self.unix_ms, &retraction, details)
     }
 
-    /// Lists the plan's own batch, and those that have replaced the contribution. A node without
-    /// them would remove a part of a team, or take the contribution for the winner and empty its slot.
+    /// Lists the plan's own batch, and those that have replaced or deactivated the contribution. A node
+    /// without them would remove a part of a team, or take the contribution for the winner and empty its slot.
     fn list_prerequisites(&self, contribution_id: Hash) -> Vec<BatchPrefix> {
         let slots = self.set.list_slots(&contribution_id);
         let heads = slots.iter().filter_map(|slot| self.set.get_head_write(slot));
         let replacements = heads.filter(|head| {
-            head.get_selection().is_some_and(|it| it.contribution_id != contribution_id)
+            head.get_selection().is_none_or(|it| it.contribution_id != contribution_id)
         });
         let write_ids =
             self.plan.slots.write_id.iter().chain(replacements.map(|it| &it.batch.write_id));

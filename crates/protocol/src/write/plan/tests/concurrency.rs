@@ -208,3 +208,18 @@ fn an_admin_resubmits_a_spared_push_into_the_slot_of_its_team() {
     assert_eq!(membership.unwrap().slot.team, "speech");
     assert!(!get_pool(&node, &pool_id).contributions.has_spared_push(&create_payload(3).hash));
 }
+
+#[test]
+fn a_retraction_names_the_deactivation_that_it_follows() {
+    let (mut node, _, pool_id, _) = create_partition();
+    let contribution_id = derive_contribution_id(&create_payload(2).hash, 0);
+    let (requester, guard) = (create_requester("vision"), SlotGuard::default());
+    commit_write(
+        &mut node,
+        WriteRequest::Deactivate { pool_id, contribution_id, requester, guard },
+    );
+    let (_, records) =
+        commit_write(&mut node, create_retraction(pool_id, contribution_id, "vision"));
+    let details = records.iter().filter_map(Record::decode_retraction_details);
+    assert_eq!(details.map(|it| it.prerequisites.len()).sum::<usize>(), 1);
+}
