@@ -477,8 +477,9 @@ The full fault suite passed 159 of 161 cases at 88cb4d5.
 - `shared-stopped-owners` failed its precondition, and again in 5 of 14 further runs: `late_owners_total` did not rise. After a cancelled
   job, a node replaced a paused owner at the shortened deadline without counting it. The metric now counts it, and 12 of 12 runs pass.
   Such an owner does not become a suspect, so the next merge waits for it again. This change has had no independent review.
-- `slot-eviction.heavy.1` is **open**. For 60 s, a node served an evicted version by digest, with the right hash, instead of `version_gone`.
-  The load pulls old versions, so the version cache may have held the model. That is not verified.
+- In `slot-eviction.heavy.1`, a node served an evicted version by digest for 60 s, with the right hash, instead of `version_gone`.
+  The history of a later such run shows that the load had pulled that version there before the eviction, so the version cache held the model.
+  The scenario now requires `version_gone` from the first node that has no cached model.
 
 ## Eighth independent review
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use mergemesh_harness::{
     load::wait_until,
@@ -123,13 +123,17 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
         .context("precondition: no eviction")?;
     let activation = context.create_request(GuardedAction::Activate(replaced));
     let rollback = context.create_request(GuardedAction::Rollback(version.clone()));
+    // A node at which the load has read the version serves its cached model, and each pull renews that.
     let pull = || async {
-        let result =
-            context.get_client().pull_version(nodes[3], Selector::Digest(version.set_digest)).await;
-        let is_gone =
-            result.as_ref().is_err_and(|response| has_error_code(response, "version_gone"));
-        ensure!(is_gone, "a version with an evicted payload gave {result:?}");
-        Ok(())
+        for &node in nodes[3..].iter().chain(&nodes[..3]) {
+            let selector = Selector::Digest(version.set_digest);
+            if let Err(response) = context.get_client().pull_version(node, selector).await {
+                let is_gone = has_error_code(&response, "version_gone");
+                ensure!(is_gone, "a version with an evicted payload gave {response:?}");
+                return Ok(());
+            }
+        }
+        bail!("every node serves a version with an evicted payload")
     };
     tokio::try_join!(
         context.require_error(&activation, nodes[1], "version_gone"),
