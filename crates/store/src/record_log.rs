@@ -99,7 +99,7 @@ impl RecordLog {
 
     /// Returns whether [`Self::append`] fails until [`Self::rewrite`] has succeeded.
     pub fn has_failed(&self) -> bool {
-        self.file.is_none()
+        self.file.as_ref().is_none_or(|file| !is_file_at_path(file, &self.path).unwrap_or(true))
     }
 
     /// Appends `records` and makes them durable, unless that takes the space for removals.

@@ -29,8 +29,9 @@ use crate::{QueryId, QueryRow, REPLICA_COUNT, context::Context, peers::MemberFil
 
 #[derive(Serialize, Deserialize)]
 enum SearchQuestion {
-    /// Asks every node for a [`SearchAnswer`].
-    ListHolders(Vec<PayloadId>),
+    /// Asks every node for a [`SearchAnswer`]. Only a background search ends with a report, so only
+    /// it may postpone the searches of others.
+    ListHolders { payload_ids: Vec<PayloadId>, is_background: bool },
     /// Tells every node that a complete search, which started `age_ms` ago, found no holder.
     ReportAbsence { payload_ids: Vec<PayloadId>, age_ms: u32 },
 }
@@ -155,8 +156,10 @@ impl Transfers {
             return None;
         }
         let query_id = context.rng.random();
-        let action =
-            encode_query(query_id, kind, &SearchQuestion::ListHolders(payload_ids.clone()));
+        let is_background = kind == SearchKind::Background;
+        let question =
+            SearchQuestion::ListHolders { payload_ids: payload_ids.clone(), is_background };
+        let action = encode_query(query_id, kind, &question);
         running.push(RunningSearch { query_id, kind, start_time: context.now, payload_ids });
         Some(action)
     }
@@ -169,8 +172,8 @@ impl Transfers {
         question: &[u8],
     ) -> Option<Vec<u8>> {
         match postcard::from_bytes(question).ok()? {
-            SearchQuestion::ListHolders(payload_ids) => {
-                for payload_id in &payload_ids {
+            SearchQuestion::ListHolders { payload_ids, is_background } => {
+                for payload_id in payload_ids.iter().filter(|_| is_background) {
                     if let Some(transfer) = self.table.get_mut(payload_id) {
                         transfer.supply.search.next_background_search =
                             now + BACKGROUND_SEARCH_INTERVAL;

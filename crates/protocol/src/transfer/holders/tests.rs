@@ -179,3 +179,15 @@ fn a_predecessor_is_skipped_without_a_timeout() {
     node.run_until(Duration::from_secs(2), false, &create_rows(4));
     assert!(node.transfers.is_absent(&PAYLOAD_ID));
 }
+
+#[test]
+fn only_a_background_search_postpones_that_of_another_node() {
+    for is_background in [false, true] {
+        let mut node = Node::new(4, 0);
+        let question = SearchQuestion::ListHolders { payload_ids: vec![PAYLOAD_ID], is_background };
+        let (now, question) = (Duration::from_secs(100), postcard::to_stdvec(&question).unwrap());
+        node.transfers.answer_search(now, get_view!(node), &question).unwrap();
+        let search = &node.transfers.table.get(&PAYLOAD_ID).unwrap().supply.search;
+        assert_eq!(search.next_background_search > now, is_background);
+    }
+}
