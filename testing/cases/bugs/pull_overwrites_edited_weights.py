@@ -1,6 +1,6 @@
 """`pull` overwrites weights that the user has edited, if the editor has kept the file's metadata.
 
-Promise: A5, and cli.md: in a directory, `pull` replaces and deletes only the unedited files that it wrote.
+Promise: cli.md: in a directory, `pull` replaces and deletes only the unedited files that it wrote.
 Trigger: after a pull, a script loads model.safetensors, changes a tensor, and saves it with the metadata that it
 read, as is usual to keep `format: pt`. A later `pull` uses the same directory.
 Expected: the pull is refused, as it is for an edited config, and the file is unchanged.
