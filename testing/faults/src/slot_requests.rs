@@ -172,14 +172,13 @@ impl Context {
         is_held: bool,
         nodes: &[usize],
     ) -> Result<()> {
-        let wait_for_node = |&node: &usize| {
-            wait_until(PROGRESS_TIMEOUT, move || async move {
-                let actual = self.get_client().fleet.has_payload(node, delta.payload_hash).await?;
-                ensure!(actual == is_held, "node {node} holds the payload of {delta:?}: {actual}");
-                Ok(())
-            })
+        let check_node = |&node: &usize| async move {
+            let actual = self.get_client().fleet.has_payload(node, delta.payload_hash).await?;
+            ensure!(actual == is_held, "node {node} holds the payload of {delta:?}: {actual}");
+            Ok(())
         };
-        try_join_all(nodes.iter().map(wait_for_node)).await.map(drop)
+        // All must agree at once, since a read fetches an evicted payload again from any holder.
+        wait_until(PROGRESS_TIMEOUT, || try_join_all(nodes.iter().map(check_node))).await.map(drop)
     }
 
     pub async fn read_served_version(&self, node: usize) -> Result<TargetVersion> {
