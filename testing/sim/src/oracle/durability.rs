@@ -239,6 +239,22 @@ impl World {
             .filter(move |disk| disk.node_id == node_id)
     }
 
+    /// Returns whether a fault since `start_time` has replaced a disk of `node_id` on a host in `region`.
+    pub(super) fn was_replaced_in_region(
+        &self,
+        node_id: Hash,
+        region: &str,
+        start_time: Duration,
+    ) -> bool {
+        self.oracle.durability.snapshots.iter().any(|snapshot| {
+            let host = &self.hosts[snapshot.node];
+            snapshot.time >= start_time
+                && snapshot.disk.node_id == node_id
+                && host.disk.node_id != node_id
+                && *host.region == *region
+        })
+    }
+
     /// Checks the disks of the replicas of a write that started at `start_time`. They read the
     /// subject's blobs back only if it `has_uploads`.
     pub(super) fn check_ack(

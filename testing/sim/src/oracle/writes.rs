@@ -368,8 +368,13 @@ impl World {
         let (node_ids, regions): (BTreeSet<Hash>, BTreeSet<&str>) =
             replicas.map(|host| (host.disk.node_id, &*host.region)).unzip();
         // A replica whose disk has been wiped since its commit has another id now.
+        // A clone in another region may still have the old one.
+        let was_replaced = |region: &str| {
+            node_ids.iter().any(|id| self.was_replaced_in_region(*id, region, write.start_time))
+        };
         let has_wrong_region = node_ids.len() == ack.replicas.len()
-            && ack.replica_regions.iter().any(|region| !regions.contains(region.as_str()));
+            && (ack.replica_regions.iter())
+                .any(|region| !regions.contains(region.as_str()) && !was_replaced(region));
         let healthy_since = write.start_time.saturating_sub(REGION_RECOVERY_TIME);
         let has_recovered = self.oracle.last_disturbance.is_some_and(|time| time < healthy_since)
             && self
