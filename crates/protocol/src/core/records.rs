@@ -76,11 +76,10 @@ impl Core {
 
     pub(super) fn block_pools_with_unstored_removals(&mut self) {
         let backlogs = [self.records.get_backlog(), self.records.get_slow_stores().get_overdue()];
-        let pool_ids = backlogs
-            .iter()
-            .flat_map(|backlog| backlog.list_blocked_pools(&self.get_urgency()))
-            .collect();
-        self.publishers.set_unstored_removals(&mut self.context, &pool_ids);
+        let removals = Vec::from_iter(
+            backlogs.iter().flat_map(|backlog| backlog.list_blocking_records(&self.get_urgency())),
+        );
+        self.publishers.set_unstored_removals(&mut self.context, &removals);
     }
 
     pub(super) fn tick_backlog(&mut self) {

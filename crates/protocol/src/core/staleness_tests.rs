@@ -172,6 +172,36 @@ fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
 }
 
 #[test]
+fn consecutive_slow_stores_of_different_retractions_withdraw_no_pool() {
+    let (pool_id, creation) = create_pool_record(create_payload(1));
+    let adds = [2, 3].map(|number| create_add_record(pool_id, create_payload(number)));
+    let restored = RestoredState {
+        records: [creation].into_iter().chain(adds).collect(),
+        durable_files: [1, 2, 3].map(|number| create_file(number, 1)).into(),
+        ..RestoredState::default()
+    };
+    let mut fixture = Fixture::new(restored, &[1, 2]);
+    let output =
+        MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
+    fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
+    let mut effects = fixture.run_for(Duration::from_millis(200));
+
+    // Each store takes 1.6 s, and the second is overdue before the first ends.
+    let retractions =
+        [2, 3].map(|number| create_retraction_record(pool_id, create_payload(number)));
+    for (retraction, delay_ms) in retractions.iter().zip([400, 1200]) {
+        fixture.receive_message(1, Message::Records(vec![retraction.clone()]));
+        effects.extend(fixture.run_for(Duration::from_millis(delay_ms)));
+    }
+    for retraction in retractions {
+        fixture.core.handle_event(fixture.now, Event::RecordsStored(vec![retraction]));
+        effects.extend(fixture.run_for(Duration::from_millis(400)));
+    }
+    assert!(!effects.iter().any(|effect| matches!(effect, Effect::Withdraw { .. })));
+    assert!(effects.iter().any(|effect| matches!(effect, Effect::Merge(_))), "{effects:?}");
+}
+
+#[test]
 fn a_revocation_does_not_wait_for_the_disk() {
     let mut fixture = Fixture::new(RestoredState::default(), &[1, 2]);
     let tokens = RevokedTokens::Token { token_id: "leaked".into() };

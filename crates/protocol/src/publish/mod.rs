@@ -25,11 +25,7 @@ mod slots;
 mod tests;
 mod tuning;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId};
@@ -258,10 +254,11 @@ impl Publishers {
         })
     }
 
-    /// `pool_ids` are the pools from which a record in the backlog removes something.
-    pub fn set_unstored_removals(&mut self, context: &mut Context, pool_ids: &BTreeSet<Hash>) {
+    /// `removals` has the pool id and the record id of each unstored record that removes something.
+    pub fn set_unstored_removals(&mut self, context: &mut Context, removals: &[(Hash, Hash)]) {
         for (pool_id, publisher) in &mut self.publishers {
-            publisher.set_unstored_removal(context, pool_ids.contains(pool_id));
+            let own_removals = removals.iter().filter(|(id, _)| id == pool_id);
+            publisher.set_unstored_removals(context, own_removals.map(|(_, record_id)| *record_id));
         }
     }
 

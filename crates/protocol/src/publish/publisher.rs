@@ -1,6 +1,6 @@
 //! The publisher of one pool.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
 use mergemesh_types::{
@@ -45,8 +45,8 @@ pub(super) struct Publisher {
     /// The base, while the node lacks it.
     missing_base: Option<PayloadId>,
     requires_upgrade: bool,
-    /// Since when the backlog has had a record that removes something from the pool.
-    unstored_removal_time: Option<Duration>,
+    /// By id, since when each record that removes something from the pool has been refused or overdue.
+    unstored_removal_times: BTreeMap<Hash, Duration>,
     /// Until this time, a snapshot from before the start may need payloads that have left the set.
     old_snapshot_expiry: Option<Duration>,
     /// Whether the node is not ready until this pool is published.
@@ -389,7 +389,7 @@ impl Publisher {
 impl Publisher {
     fn is_blocked(&self) -> bool {
         self.requires_upgrade
-            || self.unstored_removal_time.is_some()
+            || !self.unstored_removal_times.is_empty()
             || self.missing_base.is_some()
             || self.slots.is_blocked()
     }
@@ -398,7 +398,7 @@ impl Publisher {
     pub fn get_stop_cause(&self, view: PublishView) -> Option<PoolProblem> {
         if self.requires_upgrade {
             return Some(PoolProblem::UpgradeRequired);
-        } else if self.is_withdrawn && self.unstored_removal_time.is_some() {
+        } else if self.is_withdrawn && !self.unstored_removal_times.is_empty() {
             return Some(PoolProblem::RemovalNotStored);
         } else if let Some(payload_id) = self.missing_base {
             let lacks_space = view.transfers.lacks_space_for_blob(&payload_id);
@@ -450,14 +450,21 @@ impl Publisher {
         }
     }
 
-    /// Notes whether the backlog has a record that removes something from the pool.
-    pub fn set_unstored_removal(&mut self, context: &mut Context, has_unstored_removal: bool) {
-        if has_unstored_removal {
-            let time = *self.unstored_removal_time.get_or_insert(context.now);
+    /// Notes the unstored records that remove something from the pool. Each has its own timeout, since
+    /// a slow disk that keeps storing them is no failure.
+    pub fn set_unstored_removals(
+        &mut self,
+        context: &mut Context,
+        record_ids: impl Iterator<Item = Hash>,
+    ) {
+        let previous_times = std::mem::take(&mut self.unstored_removal_times);
+        let get_time = |id: &Hash| previous_times.get(id).copied().unwrap_or(context.now);
+        self.unstored_removal_times = record_ids.map(|id| (id, get_time(&id))).collect();
+        if let Some(&time) = self.unstored_removal_times.values().min() {
             if context.now >= time + MAX_UNSTORED_REMOVAL_TIME {
                 self.withdraw_version(context);
             }
-        } else if self.unstored_removal_time.take().is_some() && self.is_withdrawn {
+        } else if !previous_times.is_empty() && self.is_withdrawn {
             self.jobs.request_merge();
         }
     }

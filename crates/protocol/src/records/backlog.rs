@@ -111,14 +111,13 @@ impl Backlog {
         urgent.take(BACKLOG_RETRY_RECORD_COUNT).chain(others).cloned().collect()
     }
 
-    /// Returns the pools whose served versions an unstored record may invalidate.
-    pub fn list_blocked_pools(&self, urgency: &Urgency<impl IsPresent>) -> BTreeSet<Hash> {
-        let pool_ids =
-            self.iter_urgent_removals(urgency).filter_map(|(_, removal)| match *removal {
-                Removal::Contribution { pool_id, .. } | Removal::Pool(pool_id) => Some(pool_id),
-                Removal::Access => None,
-            });
-        pool_ids.collect()
+    /// Lists the records that may invalidate a served version, each as its pool's id and its own.
+    pub fn list_blocking_records(&self, urgency: &Urgency<impl IsPresent>) -> Vec<(Hash, Hash)> {
+        let ids = self.iter_urgent_removals(urgency).filter_map(|(id, removal)| match *removal {
+            Removal::Contribution { pool_id, .. } | Removal::Pool(pool_id) => Some((pool_id, *id)),
+            Removal::Access => None,
+        });
+        ids.collect()
     }
 
     pub(super) fn schedule_retry(&mut self, now: Duration) {

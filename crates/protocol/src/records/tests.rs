@@ -73,7 +73,8 @@ fn an_unstored_retraction_blocks_its_pool_only_where_the_contribution_is_present
             pools: records.get_pools(),
             is_present: |_: &Hash, _: &Contribution| is_present,
         };
-        assert_eq!(backlog.list_blocked_pools(&urgency).contains(&pool_id), is_present);
+        let blocking_ids = backlog.list_blocking_records(&urgency);
+        assert_eq!(blocking_ids.iter().any(|(id, _)| *id == pool_id), is_present);
     }
     assert!(records.remove_from_backlog(&retractions));
     assert_eq!(records.get_backlog().check_readiness(), Ok(()));
