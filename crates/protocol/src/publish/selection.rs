@@ -28,6 +28,7 @@ pub(super) struct SlotValue {
     pub state: Option<ContributionState>,
     /// Whether the node must not drop the contribution for lack of its payload. That holds for those
     /// of the served version and, until there is one, for those that were live when the pool started.
+    /// A first version also requires a deactivation that was the winner then.
     pub is_required: bool,
     /// Whether it belongs to a rollback that is not published yet.
     pub is_pending_rollback: bool,
@@ -137,6 +138,8 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
             _ => required_index,
         };
         match values[index].state {
+            // The rollback's slots that the last version lacks stay empty, so this one must be too.
+            None if index == required_index => is_included.then_some(Blocker::InitialRollback),
             Some(Pending) => Some(Blocker::PendingPayload(index)),
             Some(Held) if may_omit_required && index == required_index => {
                 Some(Blocker::InitialRollback)

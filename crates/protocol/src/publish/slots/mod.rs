@@ -56,6 +56,8 @@ struct UnsettledSlot {
     /// an earlier value, which does not make a published rollback pending again.
     max_previous_order: SlotOrder,
     next: Value,
+    /// The winner's order when the pool started, if the slot had an entry then.
+    initial_order: Option<SlotOrder>,
     /// A plain push that a write has replaced, although its move to the slot has not arrived.
     predecessor: Option<Value>,
     /// When the winner's timeout started. An earlier alarm does not count, since the write has just
@@ -105,6 +107,9 @@ impl Slots {
             let slot = UnsettledSlot { start_time: view.now, ..UnsettledSlot::default() };
             slots.unsettled.entry(key.clone()).or_insert(slot);
             slots.awaited_ids.extend(view.get_winner(key).get_id());
+        }
+        for (key, slot) in &mut slots.unsettled {
+            slot.initial_order = Some(view.get_winner(key).order);
         }
         // The last version does not say when a slot was last empty. That may have been just now if it
         // lacks the slot, and otherwise at any earlier write whose payload the node does not hold.
@@ -344,10 +349,11 @@ impl Slots {
         let values =
             Vec::from_iter(history.iter().enumerate().map(|(index, (value, is_rollback))| {
                 let start_time = (index == 0).then_some(slot.start_time);
+                let is_initial = !self.is_serving && slot.initial_order == Some(value.order);
                 SlotValue {
                     order: value.order,
                     state: value.get_id().map(|id| view.get_state_in_slot(key, &id, start_time)),
-                    is_required: value.get_id().is_some_and(|id| self.is_required(&id))
+                    is_required: value.get_id().map_or(is_initial, |id| self.is_required(&id))
                         && !Defect::DropBeforeFetch.is_active(),
                     is_pending_rollback: *is_rollback
                         && value.order > slot.published.order.max(slot.max_previous_order),

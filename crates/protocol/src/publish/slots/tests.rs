@@ -70,6 +70,8 @@ struct ModelSlot {
     served: Option<u8>,
     /// The served contribution or, after a restart, the one that was live then.
     required: Option<u8>,
+    /// The index of the winner at the last restart, if that is a deactivation.
+    initial_deactivation_index: Option<usize>,
     /// Whether the winner's payload has been missing since a rollback.
     precedes_rollback: bool,
 }
@@ -132,6 +134,9 @@ impl Model {
 
     /// Returns whether the slot may show the write `index` although it requires a contribution.
     fn is_permitted(&self, slot: &ModelSlot, index: Option<usize>, shown: Option<u8>) -> bool {
+        if self.is_starting && shown.is_some() && index < slot.initial_deactivation_index {
+            return self.is_rollback_refused();
+        }
         let Some(required) = slot.required else { return true };
         let required_index = slot.writes.iter().rposition(|write| write.0 == Some(required));
         let state = match self.states[&required] {
@@ -176,6 +181,8 @@ impl Model {
         let mut slots = self.slots.clone();
         for slot in &mut slots {
             slot.required = self.get_live(slot);
+            slot.initial_deactivation_index =
+                slot.writes.len().checked_sub(1).filter(|&index| slot.writes[index].0.is_none());
             let served_index =
                 slot.writes.iter().rposition(|write| write.0.is_some() && write.0 == slot.served);
             (slot.published_count, slot.first_index) = match served_index {
@@ -476,6 +483,21 @@ fn a_second_rollback_is_not_published_without_the_first() {
     let rollbacks = [true, false].map(|keeps_second_slot| Event::RollBack { keeps_second_slot });
     assert_eq!(node.run_events(&rollbacks), Some(vec![2, 3]));
     assert_eq!(node.run_events(&[set_state(0, Held)]), Some(vec![1]));
+}
+
+#[test]
+fn a_first_version_has_the_deactivations_of_a_rollback_that_was_stored_at_the_start() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH, set_state(0, Held), set_state(1, Pending)]);
+    node.write_slots(&[(1, None)], true);
+    node.apply_event(Event::Restart);
+    node.write_slots(&[(0, Some(1))], true);
+    assert_eq!(node.publish_version(), None);
+    let mut full_node = node.clone();
+    full_node.apply_event(set_state(0, RefusedByDisk));
+    assert_eq!(full_node.publish_version().map(Vec::from_iter), Some(vec![2, 3]));
+    node.apply_event(set_state(0, Held));
+    assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1]));
 }
 
 #[test]
