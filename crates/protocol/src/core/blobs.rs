@@ -123,7 +123,11 @@ impl Core {
             ScanOutcome::DuplicateIntact => return self.transfers.add_alternate_copy(file),
             ScanOutcome::DuplicateDeleted => return,
             ScanOutcome::Verified => self.advance_blob_leases(&file.get_payload_id()),
-            ScanOutcome::Corrupt => self.demote_file(file),
+            ScanOutcome::Corrupt => {
+                // The scan may be for a peer or a write, and cancel the merge that would find the others.
+                self.blobs.start_scrub_pass(self.context.now);
+                self.demote_file(file);
+            }
             ScanOutcome::NotHeld => {}
         }
         let output = self.transfers.handle_file_scanned(&mut self.context, file, valid_chunks);

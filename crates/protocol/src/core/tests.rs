@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobFile, Hash};
 
 use super::Core;
 use crate::{
@@ -82,8 +82,8 @@ fn a_lease_leaves_no_transfer_if_its_renewal_names_more_blobs() {
     assert_eq!(count_transfers(Message::Release { write_id: 1 }), 0);
 }
 
-#[test]
-fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
+/// `report_damage` returns the event that shows one of two held files to be damaged.
+fn check_scrub_after_damage(report_damage: impl Fn(BlobFile) -> Event) {
     let (mut core, mut now) = run_catch_up(&[(1, true), (2, true)], Duration::ZERO).unwrap();
     let files = [1, 2].map(|number| create_file(number, 1));
     let mut is_scrubbed_after = |events: Vec<Event>| {
@@ -109,7 +109,17 @@ fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
         files.map(|file| Event::FileUploaded { file, is_durable: true, upload_key: None });
     let lease = Event::Message { link: LinkId(1), message };
     assert!(!is_scrubbed_after([lease].into_iter().chain(uploads).collect()));
-    assert!(is_scrubbed_after(vec![Event::FileUnreadable(files[0])]));
+    assert!(is_scrubbed_after(vec![report_damage(files[0])]));
+}
+
+#[test]
+fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
+    check_scrub_after_damage(Event::FileUnreadable);
+}
+
+#[test]
+fn a_failed_scan_of_a_held_file_starts_a_scrub_of_the_others() {
+    check_scrub_after_damage(|file| Event::FileScanned { file, valid_chunks: None });
 }
 
 /// Each write leases its pool's base on up to 24 replicas, whose searches would exceed the rate limit.
