@@ -2,7 +2,11 @@
 
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
-use super::pinned_payloads::iter_manifests;
+use super::{
+    Ledger,
+    ledger::{Status, Tag},
+    pinned_payloads::iter_manifests,
+};
 use crate::{Check, driver::Process, world::World};
 
 impl World {
@@ -38,7 +42,20 @@ impl World {
             served.iter().any(|entry| entry.payload_hash == hash)
                 || (self.iter_successors(ledger, tag))
                     .any(|successor| !self.is_blob_present(node, successor.payload_hash))
+                || self.precedes_waiting_rollback(node, ledger, tag)
         })
+    }
+
+    /// Returns whether a rollback has replaced the contribution, and the node lacks a live payload of
+    /// the pool. While the rollback waits for that, the slot may show the contribution.
+    fn precedes_waiting_rollback(&self, node: usize, ledger: &Ledger, tag: Tag) -> bool {
+        let Some(slots) = ledger.get_slots(&tag.pool_id) else { return false };
+        let replacements = slots.list_replacements(tag.get_contribution_id());
+        let mut heads = replacements.iter().filter_map(|write| slots.get_head(&write.content.slot));
+        heads.any(|head| head.is_rollback())
+            && ledger.iter_saved(tag.pool_id).any(|(other, _, status)| {
+                status == Status::Live && !self.is_blob_present(node, other.payload_hash)
+            })
     }
 
     /// Checks the state machine's permission to evict for `file`.

@@ -93,6 +93,10 @@ impl SlotLedger {
     }
 
     pub(super) fn apply_keep(&mut self, keep: Keep) {
+        // Without heads, it stands for a repeated push, which a deletion may not have observed.
+        if keep.heads.is_empty() {
+            *self.repeat_counts.entry(keep.contribution_id).or_default() += 1;
+        }
         for head in keep.heads {
             if !self.kept_heads.insert((keep.contribution_id, head)) {
                 *self.repeat_counts.entry(keep.contribution_id).or_default() += 1;
