@@ -380,7 +380,12 @@ impl World {
             && self
                 .list_nodes()
                 .all(|other| self.is_reachable_since(write.attempt.node, other, healthy_since));
+        // The entry node is a replica, so its clones cannot be further ones.
+        let entry = &self.hosts[write.attempt.node];
+        let has_remote_node = (self.hosts.iter())
+            .any(|host| host.region != entry.region && host.disk.node_id != entry.disk.node_id);
         let lacks_region = (self.is_fault_free_since(write.start_time) || has_recovered)
+            && has_remote_node
             && ack.replica_regions.len() < self.scenario.region_count.min(2);
         if has_wrong_region || lacks_region {
             let message =
