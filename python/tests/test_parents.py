@@ -99,6 +99,34 @@ def test_refuses_a_parent_that_has_moved(admin, client, pool):
     client.push(pool, save_checkpoint(), checkpoint=True, parent="production")
 
 
+def test_a_digest_overrides_the_stale_config_of_a_resumed_run(admin, client, pool):
+    digest, state_dict = admin.get_version(pool).set_digest, load_model("start").state_dict()
+    push_other_delta(admin, pool)
+    admin.pull(pool, "start")
+    model = load_model("start")
+    model.load_state_dict(state_dict)
+    perturb_parameters(model).save_pretrained("step")
+    for parent in digest, digest[:12]:
+        client.push(pool, "step", checkpoint=True, parent=parent, slot="run")
+    assert {entry.parent for entry in client.list_contributions(pool)} == {None, digest}
+
+
+def test_a_checkpoint_of_the_empty_version_needs_no_parent(admin, client, pool):
+    admin.create_pool("empty-source", "base", strategy="average")
+    admin.pull("empty-source", "empty")
+    push_other_delta(admin, "empty-source")
+    admin.fork_pool("empty-source", "empty-fork")
+    admin.push("empty-fork", save_checkpoint("empty"), checkpoint=True)
+
+
+def test_an_adapter_of_a_resaved_merge_needs_no_parent(admin, client, pool):
+    admin.push(pool, save_checkpoint("base"), checkpoint=True, wait="fleet")
+    admin.pull(pool, "start")
+    load_model("start").bfloat16().save_pretrained("resaved")
+    config = peft.LoraConfig(r=2, target_modules=["q_proj"])
+    client.push(pool, perturb_parameters(peft.get_peft_model(load_model("resaved"), config)))
+
+
 def test_refuses_the_parent_of_another_pool(admin, client, pool):
     admin.create_pool("other-recipe", "base", strategy="task_arithmetic")
     push_other_delta(admin, "other-recipe")

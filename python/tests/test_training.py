@@ -80,11 +80,14 @@ def assert_pool_has(client, pool, pushed, model):
     torch.testing.assert_close(actual, model.state_dict(), rtol=0, atol=1e-6)
 
 
-@pytest.mark.parametrize("has_source", [True, False])
-def test_pushes_parameters_that_were_frozen_after_their_training(has_source, client, pool):
-    model = unfreeze_norms(create_adapter(load_model() if has_source else build_model()))
+@pytest.mark.parametrize("source", ["base", "start"])
+def test_pushes_parameters_that_were_frozen_after_their_training(source, client, pool):
+    client.pull(pool, "start")
+    model = unfreeze_norms(create_adapter(load_model(source)))
     perturb_parameters(model).requires_grad_(False)
-    assert_pool_has(client, pool, client.push(pool, model), model)
+    with pytest.warns(UserWarning, match="3 frozen tensors"):
+        pushed = client.push(pool, model)
+    assert_pool_has(client, pool, pushed, model)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -106,6 +109,52 @@ def test_saves_no_frozen_tensor_that_the_loader_generates(model_type, tmp_path):
     model = peft.get_peft_model(model, peft.LoraConfig(target_modules=["query", "q_proj"]))
     with provide_path(model) as path:
         assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
+
+
+def assert_saves_only_factors(model):
+    with provide_path(create_adapter(model)) as path:
+        assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
+
+
+def test_saves_no_frozen_tensor_without_its_source_files():
+    assert_saves_only_factors(build_model())
+
+
+def test_saves_no_frozen_tensor_of_another_hub_revision(tmp_path):
+    repository = tmp_path / "models--team--chat"
+    for commit in "a" * 40, "b" * 40:
+        perturb_parameters(build_model(), ord(commit[0])).save_pretrained(
+            repository / "snapshots" / commit
+        )
+    (repository / "refs").mkdir()
+    (repository / "refs/main").write_text("b" * 40)
+    model = load_model(repository / "snapshots" / ("a" * 40))
+    model.config._name_or_path = "team/chat"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+        assert_saves_only_factors(model)
+
+
+def test_saves_no_frozen_tensor_after_a_second_pull(client, pool):
+    model = load_model(client.pull(pool, "start").path.parent)
+    client.push(pool, {"lm_head.weight": torch.full((64, 16), 0.03125)}, wait="fleet")
+    client.pull(pool, "start")
+    assert_saves_only_factors(model)
+
+
+def test_saves_no_frozen_experts_that_the_loader_fuses(tmp_path):
+    sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1}
+    transformers.MixtralForCausalLM(transformers.MixtralConfig(**sizes)).save_pretrained(tmp_path)
+    assert_saves_only_factors(load_model(tmp_path))
+
+
+def test_saves_no_config_of_a_submodel(tmp_path):
+    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
+    config = transformers.CLIPConfig(text_config=sizes, vision_config=sizes)
+    transformers.CLIPModel(config).save_pretrained(tmp_path)
+    for model_class in transformers.CLIPModel, transformers.CLIPVisionModel:
+        with provide_path(create_adapter(model_class.from_pretrained(tmp_path))) as path:
+            assert Path(path, "config.json").exists() == (model_class is transformers.CLIPModel)
 
 
 def test_pushes_the_base_weights_that_an_initialization_has_changed(client, pool):
@@ -249,9 +298,9 @@ def test_only_a_failure_of_the_last_checkpoint_fails_the_training(client, pool):
     assert (list(callback.failures), list(callback.results)) == ([4], [2])
 
 
-@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("resumed_directory", [None, "run", "first-run"])
 @pytest.mark.parametrize("parent", ["production", "start"])
-def test_the_callback_subtracts_the_version_at_the_start(parent, is_resumed, client, pool):
+def test_the_callback_subtracts_the_version_at_the_start(parent, resumed_directory, client, pool):
     def move_parent(name=NORM_NAME, shape=(16,)):
         client.push(pool, {name: torch.full(shape, 0.03125)}, wait="fleet")
         client.promote(pool, "production")
@@ -260,9 +309,10 @@ def test_the_callback_subtracts_the_version_at_the_start(parent, is_resumed, cli
     start_digest = move_parent("lm_head.weight", (64, 16))
     callback = PushCallback(pool, "run", client=client, parent=parent)
     create_trainer(load_model("start"), callback, StepCallback(1, move_parent)).train()
-    if is_resumed:
+    if resumed_directory:
+        checkpoint = Path("run").rename(resumed_directory) / "checkpoint-4"
         callback = PushCallback(pool, "run", client=client, parent=parent)
-        create_trainer(load_model("start"), callback, max_steps=6).train("run/checkpoint-4")
+        create_trainer(load_model("start"), callback, max_steps=6).train(str(checkpoint))
     step = max(callback.results)
     entries = {entry.contribution_id: entry for entry in client.list_contributions(pool)}
     assert entries[callback.results[step].contribution_id].parent == start_digest

@@ -6,27 +6,29 @@ from typing import Any
 
 from mergemesh._errors import InvalidInputError
 from mergemesh._peft import find_adapted_model, get_base_model
-from mergemesh._pretrained import find_source_directory, read_set_digest
+from mergemesh._pretrained import VERSION_KEY, find_source_directory, read_set_digest
 from mergemesh._state_dict import StrPath
 
 PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
-_VERSION_KEY = "_mergemesh_version"
 DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
-def select_parent(parent: StrPath, model: Any, resumed_checkpoint: Path | None) -> Path | str:
-    """Return the output of a `pull` or a version's name, preferring what cannot have moved."""
+def select_parent(
+    parent: StrPath, model: Any, *, is_resumed: bool, resumed_digest: str | None
+) -> Path | str:
+    """Return the output of a `pull` or a version's name, preferring what cannot have moved.
+
+    `resumed_digest` is the parent that the resumed checkpoint has recorded.
+    """
     path = Path(parent) if Path(parent).exists() else None
     if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
         return str(parent)
-    if resumed_checkpoint is not None:
+    if is_resumed:
         # The restarted job may have pulled and loaded a later version.
-        digest_path = resumed_checkpoint / PARENT_FILE_NAME
-        digest = digest_path.read_text() if digest_path.exists() else None
-        if path is not None and digest in (None, read_set_digest(path)):
+        if path is not None and resumed_digest in (None, read_set_digest(path)):
             return path
-        return digest or str(parent)
+        return resumed_digest or str(parent)
     source = find_source_directory(get_base_model(find_adapted_model(model) or model))
     # The Hub's cache does not tell which of its revisions was loaded.
     is_local = source is not None and source.parent.name != "snapshots"
@@ -42,5 +44,5 @@ def select_parent(parent: StrPath, model: Any, resumed_checkpoint: Path | None) 
 def replace_version_mark(model: Any, set_digest: str) -> None:
     """Correct the version that `pull` has written into the config, once a checkpoint is resumed."""
     for module in model.modules():
-        if hasattr(config := getattr(module, "config", None), _VERSION_KEY):
-            setattr(config, _VERSION_KEY, set_digest)
+        if hasattr(config := getattr(module, "config", None), VERSION_KEY):
+            setattr(config, VERSION_KEY, set_digest)

@@ -2,6 +2,7 @@
 
 import math
 import re
+import warnings
 from collections.abc import Container, Iterator
 from typing import Any
 
@@ -94,17 +95,16 @@ def _iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
 
 
 def list_changed_tensors(model: Any, saved_names: Container[str]) -> dict[str, Any]:
-    """Return the tensors beyond `saved_names` that may differ from those that `model` loaded.
+    """Return the tensors beyond `saved_names` that were trained.
 
-    `requires_grad` does not tell, since a trained parameter can be frozen again. The push subtracts
-    the base from the result, so a tensor that is included in vain only takes time.
+    A trained parameter can be frozen again, so a frozen tensor counts if it differs from its stored
+    value. Without that value it is omitted: the push subtracts the base from the result, so an
+    unchanged tensor of a merged version would repeat other teams' contributions.
     """
-    tensors = {}
+    candidates, changed_ids = {}, set()
     # A model computes these when it is loaded, as Marian does its position embeddings.
     unsaved_names = tuple(getattr(get_base_model(model), "_keys_to_ignore_on_save", None) or ())
     with open_source_tensors(get_base_model(model)) as source:
-        # `transformers` gives an encoder a random pooler if its files have none.
-        lacks_pooler = source.names and not any("pooler." in name for name in source.names)
         for name, value in _iterate_base_tensors(model):
             is_readable = not (value.is_meta or is_sharded(value))
             if name in saved_names or not (is_readable or value.requires_grad):
@@ -115,10 +115,20 @@ def list_changed_tensors(model: Any, saved_names: Container[str]) -> dict[str, A
                     "list its module in modules_to_save"
                 )
                 raise InvalidInputError("invalid_payload", message)
-            is_generated = name.endswith(unsaved_names) or (lacks_pooler and ".pooler." in name)
-            if is_generated and not value.requires_grad:
+            candidates[name] = value
+            if not value.requires_grad and (
+                name.endswith(unsaved_names) or not source.has_name(name, tuple(value.shape))
+            ):
                 continue
             local_value = value.to_local() if hasattr(value, "to_local") else value
             if not source.has_tensor(local_value.detach()):
-                tensors[name] = value
+                changed_ids.add(id(value))
+    # A tied tensor has several names, of which the files have one.
+    tensors = {name: value for name, value in candidates.items() if id(value) in changed_ids}
+    if names := [name for name, value in tensors.items() if not value.requires_grad]:
+        message = (
+            f"{len(names)} frozen tensors, such as {names[0]!r}, differ from the files that the "
+            "model loaded, and are pushed with the adapter"
+        )
+        warnings.warn(message, stacklevel=2)
     return tensors

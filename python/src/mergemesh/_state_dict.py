@@ -12,6 +12,7 @@ from safetensors import SafetensorError, safe_open
 
 from mergemesh._errors import ClientError, InvalidInputError
 from mergemesh._peft import get_active_adapter, get_base_model, is_sharded, list_changed_tensors
+from mergemesh._pretrained import is_submodel
 
 StrPath: TypeAlias = str | os.PathLike[str]
 Tensors: TypeAlias = StrPath | Mapping[str, Any]
@@ -42,7 +43,9 @@ def complete_adapter(model: Any, directory: Path, *, is_current: bool = True) ->
     for owner in getattr(base_model, "config", None), base_model:
         if hasattr(owner, "to_json_string"):
             config_path.unlink(missing_ok=True)
-            config_path.write_text(owner.to_json_string(), encoding="utf-8")  # type: ignore[union-attr]
+            # A submodel's config is not comparable with the config of the pool's whole model.
+            if not is_submodel(base_model):
+                config_path.write_text(owner.to_json_string(), encoding="utf-8")  # type: ignore[union-attr]
             break
     path = directory / "adapter_model.safetensors"
     with safe_open(path, "pt") as file:

@@ -25,6 +25,8 @@ _logger = logging.getLogger("mergemesh")
 
 # A waiting checkpoint keeps its disk space, even after `save_total_limit` has deleted it.
 _MAX_WAITING_COUNT = 4
+# The `Trainer` restores this entry of its state, but does not tell from which directory.
+_PARENT_STATE_KEY = "mergemesh_parent"
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
 
 
@@ -198,13 +200,17 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._wait_for_pushes()
         self._initial_save_times, self._last_step = _list_save_times(args), None
         if self._parent is not None:
-            step, directory = state.global_step, Path(args.output_dir)
-            resumed_checkpoint = directory / f"checkpoint-{step}" if step else None
+            model, is_resumed = kwargs["model"], state.global_step > 0
+            states: Any = state.stateful_callbacks
+            digest = states.get(_PARENT_STATE_KEY, {}).get("set_digest")
             with convert_save_errors():
-                parent = select_parent(self._parent, kwargs["model"], resumed_checkpoint)
-                self._retain_parent(parent, directory)
-            if step and self._parent_digest is not None:
-                replace_version_mark(kwargs["model"], self._parent_digest)
+                parent = select_parent(
+                    self._parent, model, is_resumed=is_resumed, resumed_digest=digest
+                )
+                self._retain_parent(parent, Path(args.output_dir))
+            states[_PARENT_STATE_KEY] = {"set_digest": self._parent_digest}
+            if is_resumed and self._parent_digest is not None:
+                replace_version_mark(model, self._parent_digest)
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::diffusers::read_metadata;
 use crate::{
-    CheckpointError, Source,
+    CONFIG_NAME, CheckpointError, Source,
     error::{Result, list_names},
     names::{has_suffix, split_layer_index},
     read_json_file,
@@ -63,7 +63,11 @@ fn compare_tensor(model: &Source, sample: &TensorSample) -> Result<Option<bool>>
 pub fn check_named_base(adapter: &Source, sample: &BaseSample) -> Result<()> {
     let Some((name, model)) = open_named_base(adapter) else { return Ok(()) };
     // A merged version differs from the base, and LoRA factors are relative to either.
-    if read_metadata(&model.list_shard_paths()[0])?.contains_key("set_digest") {
+    // Saving a version again drops the digest from its weights, but not from its config.
+    let weights_path = &model.list_shard_paths()[0];
+    let has_version_mark = read_json_file::<Value>(&weights_path.with_file_name(CONFIG_NAME))
+        .is_ok_and(|config| config["_mergemesh_version"].is_string());
+    if has_version_mark || read_metadata(weights_path)?.contains_key("set_digest") {
         return Ok(());
     }
     let mut verdicts = Vec::new();

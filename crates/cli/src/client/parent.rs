@@ -15,11 +15,12 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{CONFIG_NAME, CheckpointError, Sample, Source, read_json_file};
 use mergemesh_client::{Client, Upload, hash_file};
+use mergemesh_merge::compute_set_digest;
 use mergemesh_tensor::{CheckpointReader, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
 
 use super::{
-    prefix::resolve_version,
+    prefix::{MIN_PREFIX_LENGTH, resolve_version},
     version_mark::{VERSION_KEY, find_mark, read_mark},
 };
 use crate::prepare::create_cache_directory;
@@ -188,6 +189,11 @@ async fn download_parent(
     Parent::open(set_digest, &path)
 }
 
+/// The minimum length excludes a short channel name that consists of hexadecimal digits.
+fn is_digest_prefix(text: &str, set_digest: Hash) -> bool {
+    text.len() >= MIN_PREFIX_LENGTH && set_digest.to_string().starts_with(text)
+}
+
 impl Parent {
     fn open(set_digest: Hash, path: &Path) -> Result<Self> {
         Ok(Self { set_digest, model: Arc::new(CheckpointReader::open(&[path])?) })
@@ -203,7 +209,7 @@ impl Parent {
     }
 
     /// `text` is the output of a `pull` if that path exists, and otherwise a version. Unless
-    /// `is_forced`, it must be the version that the input at `input_path` was trained from.
+    /// `is_forced` or `text` is a digest, it must be the version in the config at `input_path`.
     pub async fn resolve(
         client: &Client,
         pool: &PoolAddress,
@@ -218,9 +224,11 @@ impl Parent {
             path if path.exists() => open_pulled_parent(client, pool, path, needs_evidence).await?,
             _ => download_parent(client, pool, text, needs_evidence).await?,
         };
-        if let Some(expected) = marked_version.filter(|expected| *expected != parent.set_digest) {
+        // A resumed `Trainer` restores the weights but not the config, so a mark can be stale.
+        let is_digest = !Path::new(text).exists() && is_digest_prefix(text, parent.set_digest);
+        if let Some(expected) = marked_version.filter(|it| !is_digest && *it != parent.set_digest) {
             let message = format!(
-                "the input was trained from version {expected}, by {VERSION_KEY} in its config, but --parent {text} is version {}; pass --parent {expected}, or --force",
+                "{VERSION_KEY} in the input's config is version {expected}, but --parent {text} is version {}. If the training resumed from a checkpoint, give --parent the digest of the version that its first run loaded; otherwise pass --parent {expected}",
                 parent.set_digest
             );
             bail!(ApiError::new(ErrorCode::InvalidParameter, message));
@@ -232,7 +240,7 @@ impl Parent {
 /// `origin` says from which version the input was trained, and how that is known.
 fn describe_inheritance(origin: &str) -> ApiError {
     let message = format!(
-        "the input {origin}, so its delta would repeat other teams' contributions, even after their retraction; push it to a new slot with --parent and the version or the directory that the training started from. If it started from the pool's base, pass --force instead"
+        "the input {origin}, so its delta may repeat other teams' contributions, even after their retraction; push it to a new slot with --parent and the version or the directory that the training started from. If it started from the pool's base, pass --force instead"
     );
     ApiError::new(ErrorCode::InvalidPayload, message)
 }
@@ -254,6 +262,8 @@ pub async fn push_unless_inherited(
     if let Some(set_digest) = set_digest
         && let Err(code) = find_model_hash(client, pool, set_digest).await?
         && (code == ErrorCode::VersionGone || marked_version.is_some())
+        // The version without contributions is the base.
+        && set_digest != compute_set_digest(&client.get_pool(pool).await?.recipe_hash, &[])
     {
         bail!(describe_inheritance(&format!("was trained from version {set_digest} ({code})")));
     }

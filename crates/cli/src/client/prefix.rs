@@ -13,7 +13,7 @@ use mergemesh_types::Hash;
 use crate::output::join_values;
 
 /// A shorter prefix is more likely a mistake than a choice.
-const MIN_PREFIX_LENGTH: usize = 4;
+pub(super) const MIN_PREFIX_LENGTH: usize = 4;
 
 /// A shorter prefix may well match a contribution whose record a full disk has refused.
 const MIN_UNCONFIRMED_PREFIX_LENGTH: usize = 12;

@@ -1,5 +1,5 @@
 //! The set digest that `pull` adds to a `transformers` config. `save_pretrained` copies it to every
-//! checkpoint, so it is exact evidence of the version that a training started from.
+//! checkpoint, so it shows the version that the training process loaded.
 
 use std::{fs, path::Path};
 
