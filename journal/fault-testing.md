@@ -481,8 +481,8 @@ The full fault suite passed 159 of 161 cases at 88cb4d5.
   The history of a later such run shows that the load had pulled that version there before the eviction, so the version cache held the model.
   The scenario now requires `version_gone` from the first node that has no cached model.
 - `slot-eviction` also saw an activation succeed after the "eviction". Each node had lacked the payload at another time, since a pull of
-  an earlier version fetches it again and holds it for 30 s. The scenario now waits until all nodes lack it at once. **Open:** the load's
-  pulls can keep it for more than that wait's 60 s, which failed the precondition in 2 of 6 full runs and in none of 6 quick ones.
+  an earlier version fetches it again and holds it for 30 s. The scenario now waits until all nodes lack it at once. The load pulls
+  the last 32 versions, and so could keep it for more than that wait's 60 s, which failed the precondition in 2 of 6 full runs. The wait now has 120 s.
 
 ## Eighth independent review
 

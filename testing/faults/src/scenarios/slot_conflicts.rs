@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use mergemesh_harness::{
     load::wait_until,
     slots::{GuardedAction, PushTarget, SlotDelta},
@@ -117,8 +118,11 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
 
     let version = context.read_served_version(nodes[0]).await?;
     context.replace_in_slot(&replaced, &nodes).await?;
-    context
-        .wait_for_payload(&replaced, false, &nodes)
+    // The load pulls the last 32 versions, and a pull holds their payloads for 30 s. The eviction can
+    // start only after that, so it gets a second `PROGRESS_TIMEOUT`.
+    let wait_for_eviction = || context.wait_for_payload(&replaced, false, &nodes);
+    wait_for_eviction()
+        .or_else(|_| wait_for_eviction())
         .await
         .context("precondition: no eviction")?;
     let activation = context.create_request(GuardedAction::Activate(replaced));
