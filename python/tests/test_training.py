@@ -90,6 +90,13 @@ def test_pushes_parameters_that_were_frozen_after_their_training(source, client,
     assert_pool_has(client, pool, pushed, model)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue; see README.md")
+def test_pushes_refrozen_parameters_without_the_source_files(client, pool):
+    model = unfreeze_norms(create_adapter(build_model()))
+    perturb_parameters(model).requires_grad_(False)
+    assert_pool_has(client, pool, client.push(pool, model), model)
+
+
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_saves_no_tensor_that_is_as_it_was_loaded(dtype, pool):
     with provide_path(create_adapter(load_model(dtype=dtype).float())) as path:
