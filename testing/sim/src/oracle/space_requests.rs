@@ -17,7 +17,8 @@ impl World {
         let is_needed_by_pool = |pool_id: Hash| {
             let mut replaced = ledger.iter_replaced(pool_id);
             let may_be_live = ledger.get_lifecycle(&pool_id).has_unknown_record;
-            ledger.iter_blobs(pool_id).any(|other| other == hash)
+            (ledger.iter_blobs(pool_id).chain(ledger.iter_spared_payloads(&pool_id)))
+                .any(|other| other == hash)
                 || replaced.any(|tag| {
                     tag.payload_hash == hash && (may_be_live || self.is_pinned(ledger, tag))
                 })
