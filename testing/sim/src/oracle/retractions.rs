@@ -33,11 +33,12 @@ impl World {
         let observation = &process.observation;
         let served = observation.served_retractions.iter().filter(|((id, _), _)| *id == pool_id);
         // `served_retractions` is sampled, so its times are late by up to a tick.
-        observation.invalidation_times.contains_key(&pool_id)
-            && served
-                .map(|(_, time)| *time)
-                .min()
-                .is_some_and(|time| self.now + TICK_INTERVAL * 2 >= time + MIN_OUTPACED_TIME)
+        let start_time = served.map(|(_, time)| *time).min();
+        let has_waited =
+            start_time.is_some_and(|time| self.now + TICK_INTERVAL * 2 >= time + MIN_OUTPACED_TIME);
+        // A corrupt model has no such times, since the node has stopped serving it already.
+        let is_corrupt = process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);
+        observation.invalidation_times.contains_key(&pool_id) && (has_waited || is_corrupt)
     }
 
     /// Iterates over the ids in `set` that the process's records remove.
