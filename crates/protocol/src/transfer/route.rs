@@ -104,6 +104,14 @@ impl Route {
         self.stripes.iter().any(|stripe| stripe.upstream.is_some())
     }
 
+    /// Makes the next pass request every chunk from the upstream peers again, also the subscribed ones.
+    /// A transfer without a file discards them, and those peers send each chunk only once.
+    pub fn reset_upstream_requests(&mut self) {
+        for (index, stripe) in (0..).zip(&mut self.stripes) {
+            stripe.next_index = index;
+        }
+    }
+
     pub fn limit_distances(&mut self, max_distance: u32) {
         self.stripes
             .iter_mut()

@@ -227,6 +227,7 @@ impl Transfer {
     pub fn delete_file(&mut self, context: &mut Context) {
         context.emit_effects(self.get_file().map(Effect::DeleteFile));
         (self.file, self.phase) = (None, Phase::Unallocated);
+        self.route.reset_upstream_requests();
     }
 
     /// Continues an upload as `blob`, which may have fewer chunks than its bound had.
@@ -296,6 +297,7 @@ impl Transfer {
     pub fn record_full_disk(&mut self, now: Duration) {
         self.record_disk_failure(now);
         self.suspension.lacks_space = true;
+        self.route.reset_upstream_requests();
     }
 
     pub fn remove_link(&mut self, link: LinkId, now: Duration) {

@@ -7,7 +7,7 @@ use super::{
     files::TransferOutput,
     tuning::{
         MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, MIN_REQUEST_TIMEOUT, SUBSCRIBED_CHUNK_COUNT,
-        UNAVAILABLE_TIMEOUT,
+        SUSPENSION, UNAVAILABLE_TIMEOUT,
     },
 };
 use crate::{
@@ -521,6 +521,30 @@ fn an_importer_subscribes_once_and_requests_only_the_chunks_beyond_its_subscript
     create_partial_file(&mut transfers, context, view);
     assert!(!transfers.is_chunk_early(&blobs, link, &name));
     assert_eq!(take_requests(&mut transfers, context, view), [(link.0, SUBSCRIBED_CHUNK_COUNT)]);
+}
+
+#[test]
+fn an_importer_requests_its_subscribed_chunks_after_its_file_has_failed() {
+    for lacks_space in [true, false] {
+        let (context, peers, blobs) =
+            (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
+        let (view, mut transfers, link) =
+            (create_view(&peers, &blobs), Transfers::default(), LinkId(FIRST_REMOTE_INDEX));
+        transfers.handle_tick(context, view);
+        transfers.handle_offer(context, view, link, create_upload_offer(2, link.0));
+        transfers.schedule_transfers(context, view, |_| false);
+        let Some(Effect::CreateFile(file)) = take_effects(context).pop() else {
+            panic!("no file was created")
+        };
+        if lacks_space {
+            transfers.handle_no_space_for_file(context, file, false);
+        } else {
+            transfers.handle_file_unwritable(context, file);
+        }
+        context.now += SUSPENSION;
+        create_partial_file(&mut transfers, context, view);
+        assert_eq!(take_requests(&mut transfers, context, view), [(link.0, 0), (link.0, 1)]);
+    }
 }
 
 #[test]
