@@ -34,5 +34,6 @@ The design behind the `bug-*` files that link here. docs/retention.md has the re
 
 - A merge during an upload evicts for the space that the upload has borrowed, also if the upload is then refused.
 - An upload that is too large for the reserve evicts before its values are compared with the base and with earlier merges, since that needs its file.
+- A pin or a promotion evicts for its model only if the entry node holds all payloads of the version.
 - Only the entry node checks the space of a new pool, a fork or a restore.
 - The backfill asks only linked peers. In a large fleet it can miss a payload that was replaced before it had spread, unless a pin has it.

@@ -4,3 +4,4 @@ pub(super) mod pins;
 pub(super) mod promote;
 pub(super) mod reads;
 pub(super) mod rollback_states;
+mod space;

@@ -8,14 +8,13 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Action, ActionKind, Core, WriteAck, WriteError, WriteRequest};
-use mergemesh_types::{BlobRef, Hash, PayloadId};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId};
 use tokio::time::Instant;
 
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::StateCondition,
     service::{
-        Access,
         channels::reads::find_channel,
         channels::rollback_states::RollbackStates,
         convert_write_error,
@@ -36,6 +35,11 @@ pub(crate) struct StagedVersion {
     loan: SpaceLoan,
     /// Keeps the version's payloads until the write leases them.
     hold: PayloadHold,
+}
+
+pub(super) fn encode_manifest(contributions: &ContributionSet) -> io::Result<(BlobRef, Vec<u8>)> {
+    let bytes = postcard::to_stdvec(contributions).map_err(io::Error::other)?;
+    Ok((BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 }, bytes))
 }
 
 fn has_files(core: &Core, version: &PinnedVersion) -> bool {
@@ -83,9 +87,7 @@ impl Node {
         let stage_files = move || {
             let payload_ids = description.contributions.iter().map(|entry| entry.get_payload_id());
             let (hold, loan) = (storage.hold_payloads(payload_ids), storage.create_loan());
-            let bytes =
-                postcard::to_stdvec(&description.contributions).map_err(io::Error::other)?;
-            let manifest = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
+            let (manifest, bytes) = encode_manifest(&description.contributions)?;
             let version = PinnedVersion {
                 set_digest: description.set_digest,
                 model: model.get_blob(),
@@ -139,16 +141,21 @@ impl Node {
         let describe_action = |_: &_| Action::new(ActionKind::Pin);
         self.check_policy(self.resolve_pool(address).await?, principal, describe_action).await?;
         let version = self.select_written_version(address, parameters.version).await?;
-        let resolved = self.resolve_version(address, &version, Access::New).await?;
-        let VersionDescription { pool_id, model_hash, .. } = resolved.description;
-        let contributions = resolved.description.contributions.clone();
-        let (PinnedVersion { set_digest, model, manifest }, staged) =
-            self.stage_version(resolved).await?;
-        let (revision, team) = (parameters.revision.unwrap_or(0), principal.team.clone());
-        let pin =
-            Pin { pool_id, name: name.to_owned(), set_digest, revision, manifest, model, team };
-        let requester = create_requester(principal);
-        let request = WriteRequest::Pin { pin, is_digest_explicit, requester, contributions };
+        let revision = parameters.revision.unwrap_or(0);
+        let create_request = |description: &VersionDescription, version: PinnedVersion| {
+            let PinnedVersion { set_digest, model, manifest } = version;
+            let (pool_id, team) = (description.pool_id, principal.team.clone());
+            let pin =
+                Pin { pool_id, name: name.to_owned(), set_digest, revision, manifest, model, team };
+            let requester = create_requester(principal);
+            let contributions = description.contributions.clone();
+            WriteRequest::Pin { pin, is_digest_explicit, requester, contributions }
+        };
+        let resolved = self.resolve_written_version(address, &version, create_request).await?;
+        let description = resolved.description.clone();
+        let VersionDescription { set_digest, model_hash, .. } = description;
+        let (pinned_version, staged) = self.stage_version(resolved).await?;
+        let request = create_request(&description, pinned_version);
         let ack = self.write_version(Some(staged), request).await.map_err(convert_write_error)?;
         Ok(PinCreated {
             name: name.to_owned(),

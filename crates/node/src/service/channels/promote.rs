@@ -13,9 +13,8 @@ use mergemesh_protocol::{
 use mergemesh_types::{ContributionSet, Hash};
 
 use crate::{
-    Node,
+    Node, VersionDescription,
     service::{
-        Access,
         channels::{pins::StagedVersion, reads::find_channel},
         contributions::slots::create_guard,
         convert_write_error,
@@ -79,6 +78,7 @@ impl Node {
         &self,
         address: &PoolAddress,
         version: Option<String>,
+        create_request: impl Fn(PinnedVersion, ContributionSet, bool) -> WriteRequest,
     ) -> Result<PreparedVersion, ApiError> {
         let parameters = self.select_written_version(address, version).await?;
         let description = self.describe_version(address, &parameters).await?;
@@ -90,7 +90,10 @@ impl Node {
             return Ok(PreparedVersion { version, contributions, uploads: None });
         }
         let parameters = VersionParameters::for_digest(set_digest);
-        let resolved = self.resolve_version(address, &parameters, Access::New).await?;
+        let create_request = move |description: &VersionDescription, version| {
+            create_request(version, description.contributions.clone(), true)
+        };
+        let resolved = self.resolve_written_version(address, &parameters, create_request).await?;
         let (version, uploads) = self.stage_version(resolved).await?;
         Ok(PreparedVersion { version, contributions, uploads: Some(uploads) })
     }
@@ -127,24 +130,27 @@ impl Node {
         }
         let mut skipped_blobs = BTreeSet::new();
         let (ack, requested) = loop {
+            let create_request = |version, contributions, is_uploaded| {
+                WriteRequest::Promote(Box::new(PromoteRequest {
+                    pool_id,
+                    name: name.to_owned(),
+                    version,
+                    is_uploaded,
+                    contributions,
+                    expected_digest: expect,
+                    skipped_blobs: skipped_blobs.clone(),
+                    requester: create_requester(principal),
+                    guard,
+                }))
+            };
             let PreparedVersion { version: requested, contributions, uploads } = match repeated {
                 Some(version) => {
                     PreparedVersion { version, contributions: Default::default(), uploads: None }
                 }
-                None => self.prepare_version(address, version).await?,
+                None => self.prepare_version(address, version, create_request).await?,
             };
             version = Some(requested.set_digest.to_string());
-            let request = WriteRequest::Promote(Box::new(PromoteRequest {
-                pool_id,
-                name: name.to_owned(),
-                version: requested,
-                is_uploaded: uploads.is_some(),
-                contributions,
-                expected_digest: expect,
-                skipped_blobs: skipped_blobs.clone(),
-                requester: create_requester(principal),
-                guard,
-            }));
+            let request = create_request(requested, contributions, uploads.is_some());
             match self.write_version(uploads, request).await {
                 // A channel whose earlier model is lost must still be able to move on.
                 Err(WriteError::PayloadsGone(gone))
