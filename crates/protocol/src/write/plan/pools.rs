@@ -109,7 +109,7 @@ impl Planner<'_> {
     pub(super) fn plan_deletion(&self, pool_id: Hash, revision: u32) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         if pool.lifecycle.is_purged() {
-            return self.plan_purge(pool_id, None, None);
+            return self.plan_purge(pool_id, Some(revision), None);
         }
         let (creation, _) = pool.get_any_creation().ok_or(WriteError::PoolNotFound)?;
         check_revision(pool, revision)?;
@@ -140,7 +140,10 @@ impl Planner<'_> {
     ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         let lifecycle = &pool.lifecycle;
-        if let Some(revision) = revision.filter(|_| !lifecycle.is_purged()) {
+        // A later revision shows that a concurrent restore has undone the purge that this node has.
+        let is_undone =
+            lifecycle.get_purge_count() > 0 && revision > Some(lifecycle.get_revision());
+        if let Some(revision) = revision.filter(|_| !lifecycle.is_purged() || is_undone) {
             check_revision(pool, revision)?;
         }
         // A retry must not observe the writes that an earlier attempt has spared.

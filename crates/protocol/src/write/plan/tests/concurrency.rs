@@ -96,6 +96,21 @@ fn a_restore_undoes_a_concurrent_purge() {
 }
 
 #[test]
+fn a_purge_confirms_no_deletion_that_follows_a_concurrent_restore() {
+    let (mut node, _, pool_id, _) = create_partition();
+    commit_write(&mut node, create_purge(pool_id, 0));
+    let mismatch = PoolError::RevisionMismatch { revision: 1, current_revision: 0 };
+    for request in [
+        WriteRequest::SoftDeletePool { pool_id, revision: 1 },
+        WriteRequest::PurgePool { pool_id, revision: Some(1), purge_count: Some(0) },
+    ] {
+        assert_eq!(node.plan_write(&request).err(), Some(mismatch.clone().into()));
+    }
+    let retry = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+    assert!(node.plan_write(&retry).unwrap().is_duplicate);
+}
+
+#[test]
 fn a_retraction_spares_the_payload_of_a_concurrent_push() {
     for (retracting_team, is_resubmitted) in [("speech", true), ("vision", false)] {
         let (mut left, mut right, pool_id, shared) = create_partition();
