@@ -99,7 +99,10 @@ impl RecordLog {
 
     /// Returns whether [`Self::append`] fails until [`Self::rewrite`] has succeeded.
     pub fn has_failed(&self) -> bool {
-        self.file.as_ref().is_none_or(|file| !is_file_at_path(file, &self.path).unwrap_or(true))
+        self.file.as_ref().is_none_or(|file| {
+            let is_truncated = file.metadata().is_ok_and(|metadata| metadata.len() < self.end);
+            is_truncated || !is_file_at_path(file, &self.path).unwrap_or(true)
+        })
     }
 
     /// Appends `records` and makes them durable, unless that takes the space for removals.
@@ -125,6 +128,7 @@ impl RecordLog {
         let file = self
             .file
             .as_ref()
+            .filter(|_| !self.has_failed())
             .ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
         let (bytes, frame_count) = encode_frames(records);
         let end = self.end + bytes.len() as u64;
