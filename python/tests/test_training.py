@@ -17,6 +17,7 @@ from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, Trainin
 
 import mergemesh
 from mergemesh._errors import create_error
+from mergemesh._parent import select_parent
 from mergemesh._state_dict import provide_path
 from mergemesh.trainer import PushCallback
 from product import REPOSITORY_ROOT, create_client
@@ -303,6 +304,10 @@ def test_only_a_failure_of_the_last_checkpoint_fails_the_training(client, pool):
     with pytest.raises(mergemesh.UnavailableError, match="step 4"):
         create_trainer(load_model(), callback, learning_rate=2e-3).train()
     assert (list(callback.failures), list(callback.results)) == ([4], [2])
+
+
+def test_a_resumed_run_keeps_its_parent_although_the_digest_has_changed():
+    assert select_parent("b" * 64, None, is_resumed=True, resumed_digest="a" * 64) == "a" * 64
 
 
 @pytest.mark.parametrize("resumed_directory", [None, "run", "first-run"])

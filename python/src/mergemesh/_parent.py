@@ -22,13 +22,13 @@ def select_parent(
     `resumed_digest` is the parent that the resumed checkpoint has recorded.
     """
     path = Path(parent) if Path(parent).exists() else None
-    if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
-        return str(parent)
     if is_resumed:
         # The restarted job may have pulled and loaded a later version.
         if path is not None and resumed_digest in (None, read_set_digest(path)):
             return path
         return resumed_digest or str(parent)
+    if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
+        return str(parent)
     source = find_source_directory(get_base_model(find_adapted_model(model) or model))
     # The Hub's cache does not tell which of its revisions was loaded.
     is_local = source is not None and source.parent.name != "snapshots"
