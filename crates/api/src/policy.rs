@@ -46,7 +46,7 @@ pub struct PolicyEntry {
     /// The team of the admin that wrote the policy.
     pub changed_by: Option<String>,
     pub changed_at_ms: Option<u64>,
-    /// True if this policy has overridden a concurrent one. The next write clears it.
+    /// True if this policy combines concurrent changes. The next write clears it.
     pub conflict: bool,
 }
 

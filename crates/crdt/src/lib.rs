@@ -26,7 +26,7 @@ pub use or_set::{
     Status, Tag, TeamSummary,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
-pub use policy::{PolicyRegister, PolicyWrite};
+pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};
 pub use pools::{Change, Pool, Pools};
 pub use record::{
     Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record, RetractionDetails,

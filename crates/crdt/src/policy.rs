@@ -1,11 +1,20 @@
-//! A pool's policy: a register whose **head** is its highest-ordered write.
+//! A pool's policy: a register for each rule, so that concurrent changes of different rules all
+//! hold. Concurrent changes of one rule give its stricter value.
+//!
+//! A write has the whole policy, and for each rule its **origin**: the write that last changed it.
+//! A write supersedes every other origin that it has observed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{Hash, Policy};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
+
+/// Keeps the largest policy within one record. An origin that is left out only stays in effect.
+const MAX_OBSERVED_COUNT: usize = 512;
+/// The origin of a rule that no write has changed.
+const INITIAL_ORIGIN: u64 = 0;
 
 /// The whole policy after one write, so a replica needs no earlier record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,12 +28,44 @@ pub struct PolicyWrite {
     pub policy: Policy,
 }
 
+/// Follows a `SetPolicy` in the same record, and names writes by their id prefixes. A write of an
+/// earlier release has none: it changes every rule, and only the highest-ordered of them counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyDetails {
+    /// In the order of [`Policy::split_rules`].
+    pub origins: [u64; Policy::RULE_COUNT],
+    pub observed_prefixes: BTreeSet<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Origins {
+    /// Each origin that is not superseded, with the id of a write that has its value.
+    current: BTreeMap<u64, Hash>,
+    superseded: BTreeSet<u64>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PolicyRegister {
     /// The record of each write, by its id. Of several attempts, the highest-ordered one prevails.
     writes: BTreeMap<Hash, (Record, PolicyWrite)>,
-    /// The sequence and the id of the head.
+    /// The sequence and the id of the highest-ordered write.
     head: (u64, Hash),
+    rules: [Origins; Policy::RULE_COUNT],
+    /// Every write is its own origin here, so the current ones are those that no write has observed.
+    tips: Origins,
+    /// The id prefixes of the writes without details, and the order of the highest one.
+    whole_prefixes: BTreeSet<u64>,
+    whole_head: Option<(u64, Hash)>,
+    policy: Option<Policy>,
+}
+
+impl Origins {
+    fn apply_write(&mut self, origin: u64, id: Hash, observed_prefixes: &BTreeSet<u64>) {
+        self.superseded.extend(observed_prefixes.iter().filter(|prefix| **prefix != origin));
+        let current_id = self.current.entry(origin).or_insert(id);
+        *current_id = id.max(*current_id);
+        self.current.retain(|origin, _| !self.superseded.contains(origin));
+    }
 }
 
 impl PolicyWrite {
@@ -38,16 +79,53 @@ impl PolicyWrite {
 impl PolicyRegister {
     pub(crate) fn apply_write(&mut self, record: &Record, write: PolicyWrite) {
         let (id, order) = (write.compute_id(), (write.sequence, record.get_sort_key()));
+        let observed_head = write.observed_head;
         self.head = self.head.max((write.sequence, id));
         let attempt = self.writes.get(&id);
         if attempt.is_none_or(|(other, it)| order > (it.sequence, other.get_sort_key())) {
             self.writes.insert(id, (record.clone(), write));
         }
+        let prefix = id.get_prefix();
+        let details = record.decode_policy_details().unwrap_or_else(|| {
+            self.whole_prefixes.insert(prefix);
+            self.whole_head = self.whole_head.max(Some((order.0, id)));
+            let observed_prefixes = [INITIAL_ORIGIN, observed_head.get_prefix()].into();
+            PolicyDetails { origins: [prefix; Policy::RULE_COUNT], observed_prefixes }
+        });
+        let origins = details.origins.into_iter().chain([prefix]);
+        for (register, origin) in self.rules.iter_mut().chain([&mut self.tips]).zip(origins) {
+            register.apply_write(origin, id, &details.observed_prefixes);
+        }
+        let values = self.rules.iter().enumerate().flat_map(|(index, rule)| {
+            let writes =
+                self.list_current_origins(rule).into_iter().map(|(_, id)| &self.writes[&id]);
+            writes.map(move |(_, write)| write.policy.split_rules()[index].clone())
+        });
+        self.policy = Some(values.fold(Policy::default(), Policy::combine_rules));
     }
 
-    /// Returns the head that the next write names. It is all zeros before the first write.
+    /// Lists the origins in effect, with a write of each. Only defective records supersede them all.
+    fn list_current_origins(&self, origins: &Origins) -> Vec<(u64, Hash)> {
+        let whole_head = self.whole_head.map(|(_, id)| id.get_prefix());
+        let current: Vec<_> = (origins.current.iter().map(|(origin, id)| (*origin, *id)))
+            .filter(|(it, _)| !self.whole_prefixes.contains(it) || Some(*it) == whole_head)
+            .collect();
+        if current.is_empty() { vec![(self.head.1.get_prefix(), self.head.1)] } else { current }
+    }
+
+    /// Returns the head that the next write names. It is all zeros before the first write, and
+    /// changes with each concurrent write, so that no write supersedes one that its client missed.
     pub fn get_head_id(&self) -> Hash {
-        self.head.1
+        match &self.list_current_origins(&self.tips)[..] {
+            [(_, id)] => *id,
+            tips => Hash::hash_parts(&Vec::from_iter(tips.iter().map(|(_, id)| &id.0[..]))),
+        }
+    }
+
+    /// Lists the records of the writes that no other has observed, which decide the policy.
+    pub fn list_deciding_records(&self) -> Vec<&Record> {
+        let tips = self.list_current_origins(&self.tips);
+        tips.iter().filter_map(|(_, id)| Some(&self.get_write(id)?.0)).collect()
     }
 
     pub fn get_write(&self, id: &Hash) -> Option<&(Record, PolicyWrite)> {
@@ -59,13 +137,12 @@ impl PolicyRegister {
     }
 
     pub fn get_policy(&self) -> Option<&Policy> {
-        self.get_head().map(|(_, write)| &write.policy)
+        self.policy.as_ref()
     }
 
-    /// Returns whether there are more writes than the head can have observed, so that it has
-    /// overridden a concurrent one.
+    /// Returns whether there are writes that the highest-ordered one has not observed.
     pub fn has_conflict(&self) -> bool {
-        self.writes.len() as u64 > self.head.0
+        self.writes.len() as u64 > self.head.0 || self.list_deciding_records().len() > 1
     }
 
     /// Returns the write that follows `observed_head` if that is the head.
@@ -78,5 +155,25 @@ impl PolicyRegister {
     ) -> PolicyWrite {
         let sequence = self.head.0.max(self.writes.len() as u64).saturating_add(1);
         PolicyWrite { pool_id, observed_head, sequence, team: team.to_owned(), policy }
+    }
+
+    /// Returns the details of a result of [`Self::create_write`].
+    pub fn create_details(&self, write: &PolicyWrite) -> PolicyDetails {
+        let previous_rules = self.policy.clone().unwrap_or_default().split_rules();
+        let (rules, prefix) = (write.policy.split_rules(), write.compute_id().get_prefix());
+        let origins =
+            std::array::from_fn(|index| match self.list_current_origins(&self.rules[index])[..] {
+                [(origin, _)] if rules[index] == previous_rules[index] => origin,
+                _ => prefix,
+            });
+        // The earlier writes are for a node that lacks one of the records between them and this one.
+        let mut earlier: Vec<_> =
+            self.writes.iter().map(|(id, (_, write))| (write.sequence, id.get_prefix())).collect();
+        earlier.sort_unstable();
+        let registers = [&self.tips].into_iter().chain(&self.rules);
+        let current = registers.flat_map(|it| self.list_current_origins(it)).map(|it| it.0);
+        let observed = current.chain(earlier.into_iter().rev().map(|(_, prefix)| prefix));
+        let observed_prefixes = observed.take(MAX_OBSERVED_COUNT).chain([INITIAL_ORIGIN]).collect();
+        PolicyDetails { origins, observed_prefixes }
     }
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
 use crate::{
-    BatchPrefix, Deletion, Keep, Pin, PolicyWrite, PoolFiles, Promotion, Purge, SlotBatchPart,
-    Stage,
+    BatchPrefix, Deletion, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
+    SlotBatchPart, Stage,
 };
 
 /// The largest encoded record that the wire and disk formats carry.
@@ -61,6 +61,7 @@ pub enum Operation {
     WriteSlots(SlotBatchPart),
     Keep(Keep),
     Promote(Promotion),
+    /// [`PolicyDetails`] follow it.
     SetPolicy(PolicyWrite),
     PurgeObserved(Purge),
 }
@@ -214,6 +215,11 @@ impl Record {
 
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {
         let decoded = postcard::from_bytes::<(u64, Operation, RetractionDetails)>(self.as_bytes());
+        decoded.ok().map(|(.., details)| details)
+    }
+
+    pub fn decode_policy_details(&self) -> Option<PolicyDetails> {
+        let decoded = postcard::from_bytes::<(u64, Operation, PolicyDetails)>(self.as_bytes());
         decoded.ok().map(|(.., details)| details)
     }
 

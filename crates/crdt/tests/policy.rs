@@ -1,6 +1,6 @@
-//! A policy is a register: one winner in any order of delivery, and the loss of a write is reported.
+//! A policy has one value in any order of delivery, and keeps every concurrent change.
 
-use mergemesh_crdt::{Operation, PolicyRegister, Pools, Record};
+use mergemesh_crdt::{MAX_RECORD_SIZE, Operation, PolicyRegister, Pools, Record};
 use mergemesh_types::{Hash, Policy};
 
 const POOL_ID: Hash = Hash([1; 32]);
@@ -11,12 +11,52 @@ fn apply_records(records: &[Record]) -> PolicyRegister {
     pools.get_pool(&POOL_ID).map(|pool| pool.policy.clone()).unwrap_or_default()
 }
 
-/// Returns the write of a node that has `records`. Its clock is further behind for a higher limit.
+/// Returns the register of `records`, which must not depend on their order or on duplicates.
+fn apply_in_any_order(records: &[Record]) -> PolicyRegister {
+    let (expected, mut records) = (apply_records(records), records.to_vec());
+    for _ in 0..records.len() {
+        records.rotate_left(1);
+        assert_eq!(apply_records(&records), expected);
+        assert_eq!(
+            apply_records(&Vec::from_iter(records.iter().rev().chain(&records).cloned())),
+            expected
+        );
+    }
+    expected
+}
+
+/// Returns the write of a node of release 1060378 that has `records`. Its clock is further behind
+/// for a higher limit.
 fn create_write(records: &[Record], max_live: u32) -> Record {
     let (register, policy) =
         (apply_records(records), Policy { max_live: Some(max_live), ..Policy::default() });
     let write = register.create_write(POOL_ID, register.get_head_id(), "admin", policy);
     Record::new(u64::from(100 - max_live), &Operation::SetPolicy(write))
+}
+
+/// Returns `records` and the write of a node that has them.
+fn append_change(records: &[Record], change: impl FnOnce(&mut Policy)) -> Vec<Record> {
+    let register = apply_records(records);
+    let mut policy = register.get_policy().cloned().unwrap_or_default();
+    change(&mut policy);
+    let write = register.create_write(POOL_ID, register.get_head_id(), "admin", policy);
+    let details = register.create_details(&write);
+    [records, &[Record::with_details(1, &Operation::SetPolicy(write), details)]].concat()
+}
+
+fn block_team(records: &[Record], team: &str) -> Vec<Record> {
+    append_change(records, |policy| _ = policy.block.insert(team.to_owned()))
+}
+
+fn limit_live_count(records: &[Record], max_live: u32) -> Vec<Record> {
+    append_change(records, |policy| policy.max_live = Some(max_live))
+}
+
+/// Returns the blocked teams, the limit and whether there is a conflict.
+fn summarize_policy(records: &[Record]) -> (String, Option<u32>, bool) {
+    let register = apply_in_any_order(records);
+    let policy = register.get_policy().unwrap();
+    (String::from_iter(policy.block.clone()), policy.max_live, register.has_conflict())
 }
 
 #[test]
@@ -28,20 +68,65 @@ fn the_side_with_more_writes_wins_and_the_next_write_clears_the_conflict() {
         !apply_records(&records[1..]).has_conflict()
             && !apply_records(&records[2..]).has_conflict()
     );
-    let expected = apply_records(&records);
-    assert_eq!((expected.get_policy().unwrap().max_live, expected.has_conflict()), (Some(3), true));
-    for _ in 0..records.len() {
-        records.rotate_left(1);
-        assert_eq!(apply_records(&records), expected);
-        assert_eq!(
-            apply_records(&Vec::from_iter(records.iter().rev().chain(&records).cloned())),
-            expected
-        );
-    }
+    assert_eq!(summarize_policy(&records), (String::new(), Some(3), true));
+    assert_eq!(summarize_policy(&block_team(&records, "a")), ("a".into(), Some(3), false));
     records.push(create_write(&records, 4));
-    let register = apply_records(&records);
-    assert_eq!(
-        (register.get_policy().unwrap().max_live, register.has_conflict()),
-        (Some(4), false)
-    );
+    assert_eq!(summarize_policy(&records), (String::new(), Some(4), false));
+}
+
+#[test]
+fn concurrent_changes_of_different_rules_all_hold() {
+    let other_side = limit_live_count(&limit_live_count(&[], 2), 3);
+    let records = [block_team(&[], "a"), other_side.clone()].concat();
+    assert_eq!(summarize_policy(&records), ("a".into(), Some(3), true));
+    assert_ne!(apply_records(&records).get_head_id(), apply_records(&other_side).get_head_id());
+    assert_eq!(apply_records(&records).list_deciding_records().len(), 2);
+
+    let unblocked = append_change(&records, |policy| policy.block.clear());
+    assert_eq!(summarize_policy(&unblocked), (String::new(), Some(3), false));
+    let records = [unblocked, limit_live_count(&limit_live_count(&records, 4), 5)].concat();
+    assert_eq!(summarize_policy(&records), (String::new(), Some(5), true));
+}
+
+#[test]
+fn concurrent_changes_of_one_rule_give_the_stricter_value() {
+    let first_side = block_team(&limit_live_count(&[], 2), "a");
+    let records = [first_side, limit_live_count(&block_team(&[], "b"), 7)].concat();
+    assert_eq!(summarize_policy(&records), ("ab".into(), Some(2), true));
+    assert_eq!(summarize_policy(&limit_live_count(&records, 9)), ("ab".into(), Some(9), false));
+}
+
+#[test]
+fn a_missing_record_restores_no_earlier_rule() {
+    let unblocked = append_change(&block_team(&[], "a"), |policy| policy.block.clear());
+    let mut records = limit_live_count(&unblocked, 2);
+    records.remove(1);
+    assert_eq!(summarize_policy(&records), (String::new(), Some(2), false));
+}
+
+#[test]
+fn changes_on_both_sides_of_an_upgrade_hold() {
+    let mut records = vec![create_write(&[], 1)];
+    let upgraded_side = block_team(&records, "a");
+    records.push(create_write(&records, 5));
+    assert_eq!(summarize_policy(&[records, upgraded_side].concat()), ("a".into(), Some(5), true));
+}
+
+#[test]
+fn the_largest_policy_fits_in_a_record_after_many_writes() {
+    let mut pools = Pools::default();
+    let teams = std::collections::BTreeSet::from_iter((0..300).map(|it| format!("{it:064}")));
+    for max_live in 0..600 {
+        let register = pools.get_pool(&POOL_ID).map(|it| it.policy.clone()).unwrap_or_default();
+        let mut policy = Policy { max_live: Some(max_live), ..Policy::default() };
+        if max_live == 599 {
+            (policy.writers, policy.promoters) = (Some(teams.clone()), Some(teams.clone()));
+            policy.block = teams.clone();
+        }
+        let write = register.create_write(POOL_ID, register.get_head_id(), &"a".repeat(64), policy);
+        let details = register.create_details(&write);
+        let record = Record::with_details(u64::MAX, &Operation::SetPolicy(write), details);
+        assert!(record.as_bytes().len() <= MAX_RECORD_SIZE);
+        pools.apply(&record);
+    }
 }

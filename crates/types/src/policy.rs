@@ -75,7 +75,54 @@ pub struct Policy {
     pub freeze: bool,
 }
 
+/// Returns the only one of two limits, or their combination.
+fn combine_limits<T>(first: Option<T>, second: Option<T>, combine: fn(T, T) -> T) -> Option<T> {
+    first.into_iter().chain(second).reduce(combine)
+}
+
 impl Policy {
+    pub const RULE_COUNT: usize = 8;
+
+    /// Returns a policy for each rule, which has only that rule. Records depend on the order.
+    pub fn split_rules(&self) -> [Self; Self::RULE_COUNT] {
+        let Self {
+            writers,
+            promoters,
+            block,
+            max_weight,
+            max_live,
+            max_norm,
+            require_stage,
+            freeze,
+        } = self.clone();
+        [
+            Self { writers, ..Self::default() },
+            Self { promoters, ..Self::default() },
+            Self { block, ..Self::default() },
+            Self { max_weight, ..Self::default() },
+            Self { max_live, ..Self::default() },
+            Self { max_norm, ..Self::default() },
+            Self { require_stage, ..Self::default() },
+            Self { freeze, ..Self::default() },
+        ]
+    }
+
+    /// Returns the policy that has the stricter value of each rule.
+    pub fn combine_rules(self, other: Self) -> Self {
+        Self {
+            writers: combine_limits(self.writers, other.writers, |a, b| &a & &b),
+            promoters: combine_limits(self.promoters, other.promoters, |a, b| &a & &b),
+            block: &self.block | &other.block,
+            max_weight: combine_limits(self.max_weight, other.max_weight, |a, b| {
+                if a.to_f32() <= b.to_f32() { a } else { b }
+            }),
+            max_live: combine_limits(self.max_live, other.max_live, u32::min),
+            max_norm: combine_limits(self.max_norm, other.max_norm, |a, b| Norm(a.0.min(b.0))),
+            require_stage: self.require_stage || other.require_stage,
+            freeze: self.freeze || other.freeze,
+        }
+    }
+
     pub fn is_promoter(&self, team: &str) -> bool {
         self.promoters.as_ref().is_some_and(|teams| teams.contains(team))
     }

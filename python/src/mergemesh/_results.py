@@ -102,7 +102,7 @@ class Policy(_Result):
     changed_by: str | None
     changed_at_ms: int | None
     conflict: bool
-    """Whether this policy has overridden a concurrent change."""
+    """Whether this policy combines concurrent changes."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:

@@ -37,7 +37,7 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
     };
     match topic {
         Topic::PoolName(_) => Vec::new(),
-        Topic::Policy => Vec::from_iter(pool.policy.get_head().map(|(record, _)| record)),
+        Topic::Policy => pool.policy.list_deciding_records(),
         Topic::Files => Vec::from_iter(pool.get_files().map(|(record, _)| record)),
         Topic::VersionName(name) => {
             let pins = pool.pins.iter_named(name).flat_map(|element| {

@@ -31,7 +31,35 @@ fn get_policies(write: &Write) -> Option<(&Policy, &Policy)> {
     write.response.may_take_effect().then_some((observed, policy))
 }
 
-/// Lists the policies that can be in effect once the writes for which `is_known` holds are.
+fn is_as_strict(rule: &Policy, other: &Policy) -> bool {
+    rule.clone().combine_rules(other.clone()) == *rule
+}
+
+/// Returns whether each rule of `policy` is the combination of some of its values in `policies`.
+fn is_combination(policy: &Policy, policies: &[Policy]) -> bool {
+    policy.split_rules().into_iter().enumerate().all(|(index, rule)| {
+        let values = policies.iter().map(|other| other.split_rules()[index].clone());
+        values.filter(|value| is_as_strict(&rule, value)).reduce(Policy::combine_rules)
+            == Some(rule)
+    })
+}
+
+/// Returns whether `policy` lacks a rule that `write` has set, and that no other write has relaxed.
+fn has_lost_rule(policy: &Policy, write: &Write, writes: &[&Write]) -> bool {
+    let split_policies = |write: &Write| {
+        get_policies(write).map(|(observed, new)| (observed.split_rules(), new.split_rules()))
+    };
+    let Some((observed, new)) = split_policies(write) else { return false };
+    policy.split_rules().iter().enumerate().any(|(index, rule)| {
+        let keeps_rule = |rules: &[Policy]| is_as_strict(&rules[index], &new[index]);
+        let mut changes = writes.iter().filter_map(|other| split_policies(other));
+        observed[index] != new[index]
+            && !is_as_strict(rule, &new[index])
+            && !changes.any(|(before, after)| keeps_rule(&before) && !keeps_rule(&after))
+    })
+}
+
+/// Lists the policies whose rules can be in effect once the writes for which `is_known` holds are.
 fn list_possible_policies(writes: &[&Write], is_known: impl Fn(&Write) -> bool) -> Vec<Policy> {
     let changes: Vec<_> = writes.iter().filter_map(|write| get_policies(write)).collect();
     let mut policies: Vec<_> = changes.iter().map(|(_, policy)| (*policy).clone()).collect();
@@ -39,12 +67,16 @@ fn list_possible_policies(writes: &[&Write], is_known: impl Fn(&Write) -> bool) 
     for (observed, _) in
         writes.iter().filter(|write| is_known(write)).filter_map(|write| get_policies(write))
     {
+        // An observed policy may combine several, and then has the lowest of their unique limits.
+        let is_included = |policy: &Policy, observed: &Policy| {
+            policy == observed || policy.max_live.is_some() && policy.max_live == observed.max_live
+        };
         let find_observed =
-            |policy: &&Policy| changes.iter().find(|it| it.1 == *policy).map(|it| it.0);
+            |policy: &&Policy| changes.iter().find(|it| is_included(it.1, policy)).map(|it| it.0);
         for superseded in
             std::iter::successors(Some(observed), find_observed).take(changes.len() + 1)
         {
-            policies.retain(|policy| policy != superseded);
+            policies.retain(|policy| !is_included(policy, superseded));
         }
     }
     policies
@@ -104,8 +136,13 @@ impl Checker<'_> {
         let started: Vec<_> =
             writes.iter().copied().filter(|other| other.time <= end + self.tolerance).collect();
         let policies = list_possible_policies(&started, |earlier| self.has_stored(write, earlier));
-        let is_explained =
-            policies.iter().any(|policy| permits_push(policy, team, *weight) == is_permitted);
+        let permits_rule = |index: usize| {
+            policies.iter().map(move |it| permits_push(&it.split_rules()[index], team, *weight))
+        };
+        let is_explained = match is_permitted {
+            true => (0..Policy::RULE_COUNT).all(|index| permits_rule(index).any(|it| it)),
+            false => policies.iter().any(|policy| !permits_push(policy, team, *weight)),
+        };
         self.require(Check::PolicyIsEnforced, is_explained, || {
             format!("{}, under one of {policies:?}", describe())
         });
@@ -121,9 +158,14 @@ impl Checker<'_> {
             });
         };
         let policies = list_possible_policies(writes, |write| write.response.is_acknowledged());
-        self.require(Check::PolicyIsEnforced, policies.contains(policy), || {
-            format!("pool {pool} ends with {policy:?}, not one of {policies:?}")
+        self.require(Check::PolicyIsEnforced, is_combination(policy, &policies), || {
+            format!("pool {pool} ends with {policy:?}, not with rules of {policies:?}")
         });
+        for write in writes.iter().filter(|write| write.response.is_acknowledged()) {
+            self.require(Check::PolicyIsEnforced, !has_lost_rule(policy, write, writes), || {
+                format!("pool {pool} ends with {policy:?}, despite {}", describe_write(write))
+            });
+        }
         let added_ids = writes.iter().flat_map(|write| match &write.action {
             GovernedAction::Push { contribution_id, .. } => std::slice::from_ref(contribution_id),
             GovernedAction::Fork { contribution_ids } => contribution_ids,

@@ -178,7 +178,9 @@ impl Subject {
                 let version = index.and_then(|index| channel.get_pinned(id, index));
                 version.map_or([None; 2], |version| version.get_blobs().map(|blob| Some(blob.hash)))
             }
-            Self::Policy { id, .. } if ledger.iter_policies(&pool_id).any(|it| it.0 == id) => {
+            Self::Policy { id, .. }
+                if ledger.get_policies(&pool_id).is_some_and(|it| it.has_write(&id)) =>
+            {
                 return Ok([None; 3]);
             }
             Self::Unpin(tag) | Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],

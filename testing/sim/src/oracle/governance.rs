@@ -12,7 +12,7 @@ use crate::Check;
 type Failure = (Check, &'static str);
 
 fn get_policy<'a>(ledger: &'a Ledger, pool_id: &Hash) -> Option<&'a Policy> {
-    ledger.iter_policies(pool_id).next().map(|(_, write)| &write.policy)
+    ledger.get_policies(pool_id)?.get_policy()
 }
 
 pub(super) fn is_promoter(ledger: &Ledger, pool_id: &Hash, team: &str) -> bool {
@@ -248,9 +248,9 @@ impl Oracle {
     ) -> Option<Result<(), Failure>> {
         Some(match (request, operation) {
             (WriteRequest::SetPolicy { pool_id, .. }, Operation::SetPolicy(write)) => {
-                let head = ledger.iter_policies(pool_id).next();
+                let head = ledger.get_policies(pool_id);
                 let (head_id, sequence) =
-                    head.map(|(id, head)| (id, head.sequence)).unwrap_or_default();
+                    head.map(|it| (it.compute_head_id(), it.get_sequence())).unwrap_or_default();
                 let follows_head = write.observed_head == head_id && write.sequence > sequence;
                 follows_head.then_some(()).ok_or((Check::DelayedRequest, "the policy has changed"))
             }

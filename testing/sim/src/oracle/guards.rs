@@ -49,7 +49,7 @@ fn check_operation(
             head_id != promotion.observed_head
         }
         Operation::SetPolicy(write) => {
-            known.iter_policies(&pool_id).next().unzip().0.unwrap_or_default()
+            known.get_policies(&pool_id).map(|it| it.compute_head_id()).unwrap_or_default()
                 != write.observed_head
         }
         Operation::Pin(pin) => known.pins.is_removed(PinTag::from_pin(pin)),

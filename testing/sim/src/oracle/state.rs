@@ -28,7 +28,7 @@ fn check_registers(ledger: &Ledger, pool_id: Hash, pool: &Pool) -> Result<(), St
     if let Some(head) = heads.find(|head| set.get_slot_head(&head.content.slot) != head.id) {
         return Err(format!("reports another head than {head:?}"));
     }
-    if pool.policy.get_policy() != ledger.iter_policies(&pool_id).next().map(|it| &it.1.policy) {
+    if pool.policy.get_policy() != ledger.get_policies(&pool_id).and_then(|it| it.get_policy()) {
         return Err(format!("reports another policy of pool {pool_id:?} than its records have"));
     }
     let channels = pool.channels.iter_channels();

@@ -112,7 +112,7 @@ fn format_entry(
         rows.extend(format_fields!("changed" => format!("{} by {team}", format_time(time_ms))));
     }
     if *conflict {
-        rows.extend(format_fields!("conflict" => "this policy has overridden a concurrent change"));
+        rows.extend(format_fields!("conflict" => "this policy combines concurrent changes"));
     }
     rows
 }

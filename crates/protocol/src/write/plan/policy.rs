@@ -1,6 +1,6 @@
 //! The plan that sets a pool's policy, and the check of other plans against it.
 
-use mergemesh_crdt::{Operation, Pools, SlotKey};
+use mergemesh_crdt::{Operation, Pools, Record, SlotKey};
 use mergemesh_types::{Hash, Policy};
 
 use super::{Plan, Planner};
@@ -67,10 +67,17 @@ impl Planner<'_> {
             return Err(PoolError::PolicyChanged { head, current_head }.into());
         }
         // A retry confirms the head too, so that a sole survivor does not go back to this write.
-        let record = attempt
-            .map_or_else(|| self.create_record(&Operation::SetPolicy(write)), |it| it.0.clone());
-        let later_head = attempt.and(register.get_head()).filter(|(other, _)| *other != record);
-        plan.records.extend(later_head.map(|(record, _)| record.clone()));
+        let record = match attempt {
+            Some((record, _)) => {
+                let heads = register.list_deciding_records().into_iter();
+                plan.records.extend(heads.filter(|other| *other != record).cloned());
+                record.clone()
+            }
+            None => {
+                let details = register.create_details(&write);
+                Record::with_details(self.unix_ms, &Operation::SetPolicy(write), details)
+            }
+        };
         plan.records.push(record);
         Ok(Plan { subject_id, is_duplicate: attempt.is_some(), ..plan })
     }

@@ -126,3 +126,21 @@ fn detects_a_wrong_final_pool() {
         builder.history.final_pools[3].content = None
     });
 }
+
+#[test]
+fn detects_the_loss_of_a_concurrent_policy_change() {
+    let limit = Policy { max_live: Some(9), ..block_team("c") };
+    let combined = Policy { max_live: Some(9), ..block_team("a") };
+    for (expected, final_policy) in [
+        (&[][..], combined),
+        (&[PolicyIsEnforced], limit.clone()),
+        (&[PolicyIsEnforced], block_team("a")),
+    ] {
+        assert_governance_failures(expected, |builder| {
+            let action =
+                GovernedAction::SetPolicy { observed: block_team("c"), policy: limit.clone() };
+            builder.add_governed("source", 7.0, action, build_acknowledgement(&[0, 1, 2]));
+            builder.set_final_pool("source", Some((final_policy, &[2, 3])));
+        });
+    }
+}

@@ -3,6 +3,7 @@
 mod channels;
 mod lifecycle;
 mod pins;
+mod policies;
 mod pushes;
 mod slots;
 
@@ -11,9 +12,10 @@ use std::{
     sync::Arc,
 };
 
+use self::policies::PolicyLedger;
 use mergemesh_crdt::{
-    Add, Keep, Operation, Pin, PolicyWrite, PoolDefinition, PoolFiles, Promotion, Purge, Record,
-    RevokedTokens, SlotBatchPart, SlotName, Stage,
+    Add, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Purge, Record, RevokedTokens,
+    SlotBatchPart, SlotName, Stage,
 };
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 
@@ -46,8 +48,7 @@ struct PoolEntry {
     channels: BTreeMap<Hash, ChannelLedger>,
     /// The hashes of the bundles of config files, by their records' sort keys.
     bundles: BTreeMap<(u64, Hash), Hash>,
-    /// By sequence and id, so the last is in effect.
-    policies: BTreeMap<(u64, Hash), Arc<PolicyWrite>>,
+    policies: PolicyLedger,
 }
 
 #[derive(Clone, Default)]
@@ -169,7 +170,8 @@ impl Ledger {
             }
             Some(Operation::SetPolicy(write)) => {
                 let policies = &mut self.pools.entry(write.pool_id).or_default().policies;
-                policies.insert((write.sequence, write.compute_id()), write.into());
+                policies
+                    .apply_write(write, record.decode_policy_details().expect("it has details"));
             }
             Some(Operation::Pin(pin)) => self.pins.apply_pin(&pin),
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
@@ -210,14 +212,8 @@ impl Ledger {
         Some(&self.pools.get(pool_id)?.slots)
     }
 
-    /// Iterates over the id and the content of each write of a policy, the one in effect first.
-    pub fn iter_policies(
-        &self,
-        pool_id: &Hash,
-    ) -> impl Iterator<Item = (Hash, &PolicyWrite)> + use<'_> {
-        let policies =
-            self.pools.get(pool_id).into_iter().flat_map(|pool| pool.policies.iter().rev());
-        policies.map(|((_, id), write)| (*id, &**write))
+    pub fn get_policies(&self, pool_id: &Hash) -> Option<&PolicyLedger> {
+        Some(&self.pools.get(pool_id)?.policies)
     }
 
     pub fn get_channel(&self, pool_id: &Hash, name_hash: &Hash) -> Option<&ChannelLedger> {

@@ -1,0 +1,55 @@
+//! The policy that a pool's records give, by comparing every pair of them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use mergemesh_crdt::{PolicyDetails, PolicyWrite};
+use mergemesh_types::{Hash, Policy};
+
+#[derive(Clone, Default)]
+pub struct PolicyLedger {
+    attempts: Vec<Arc<(Hash, PolicyWrite, PolicyDetails)>>,
+    policy: Option<Arc<Policy>>,
+}
+
+impl PolicyLedger {
+    pub(super) fn apply_write(&mut self, write: PolicyWrite, details: PolicyDetails) {
+        self.attempts.push(Arc::new((write.compute_id(), write, details)));
+        let mut policy = Policy::default();
+        for (_, write, details) in self.attempts.iter().map(Arc::as_ref) {
+            for (index, rule) in write.policy.split_rules().into_iter().enumerate() {
+                let origin = details.origins[index];
+                let is_superseded = self.attempts.iter().map(|it| &it.2).any(|other| {
+                    other.observed_prefixes.contains(&origin) && other.origins[index] != origin
+                });
+                if !is_superseded {
+                    policy = policy.combine_rules(rule);
+                }
+            }
+        }
+        self.policy = Some(policy.into());
+    }
+
+    pub fn get_policy(&self) -> Option<&Policy> {
+        self.policy.as_deref()
+    }
+
+    pub fn has_write(&self, id: &Hash) -> bool {
+        self.attempts.iter().any(|attempt| attempt.0 == *id)
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        self.attempts.iter().map(|attempt| attempt.1.sequence).max().unwrap_or(0)
+    }
+
+    /// Returns the head that a write must name if it has observed all of these records.
+    pub fn compute_head_id(&self) -> Hash {
+        let is_observed =
+            |prefix| self.attempts.iter().any(|it| it.2.observed_prefixes.contains(&prefix));
+        let ids = self.attempts.iter().map(|attempt| (attempt.0.get_prefix(), attempt.0));
+        let tips: BTreeSet<_> = ids.filter(|(prefix, _)| !is_observed(*prefix)).collect();
+        match Vec::from_iter(tips.iter().map(|(_, id)| &id.0[..]))[..] {
+            [] | [_] => tips.first().map(|(_, id)| *id).unwrap_or_default(),
+            ref ids => Hash::hash_parts(ids),
+        }
+    }
+}
