@@ -11,7 +11,7 @@ use axum::{
     response::Response,
 };
 use http_body_util::BodyExt;
-use mergemesh_api::Principal;
+use mergemesh_api::TokenClaims;
 use mergemesh_quota::Account;
 
 use crate::{
@@ -35,14 +35,14 @@ pub(crate) async fn admit_request(
     mut request: Request,
     next: Next,
 ) -> HttpResult<Response> {
-    let Some(principal) = request.extensions().get::<Principal>() else {
+    let Some(claims) = request.extensions().get::<TokenClaims>().cloned() else {
         return Ok(next.run(request).await);
     };
-    let account = Account::new(principal, is_removal(&request));
+    let account = Account::new(&claims.principal, is_removal(&request));
     // Before the limit, so that a refused request's connection counts as its team's.
     let active_request = activity.start_request(account.clone());
     let guards = (active_request, server.request_limit.acquire_permit(&account)?);
-    request.extensions_mut().insert(RequestState::new(server, account));
+    request.extensions_mut().insert(RequestState::new(server, account, claims));
     let hold_guards = move |error| {
         let _guards = &guards;
         error

@@ -31,7 +31,7 @@ fn is_diagnostic(request: &Request) -> bool {
         || request.method() == Method::HEAD && path.starts_with("/v1/payloads/")
 }
 
-/// Verifies the bearer token and adds its `Principal` to the request's extensions.
+/// Verifies the bearer token and adds its claims and its `Principal` to the request's extensions.
 pub(crate) async fn authenticate_request(
     State(state): SharedState,
     mut request: Request,
@@ -52,6 +52,17 @@ pub(crate) async fn authenticate_request(
         return Err(HttpError::new(ErrorCode::CatchingUp, message));
     }
     request.extensions_mut().insert(claims.principal.clone());
+    request.extensions_mut().insert(claims.clone());
+    // A write can outlive its connection and its entry node, and then has no entry for its end.
+    if !request.method().is_safe() {
+        tracing::info!(
+            method = request.method().as_str(),
+            path = request.uri().path(),
+            team = claims.principal.team,
+            token_id = claims.token_id,
+            "started a write",
+        );
+    }
 
     let wait_until_invalid = || Box::pin(wait_until_invalid(state.clone(), claims.clone()));
     if !request.body().is_end_stream() {

@@ -4,7 +4,7 @@ use axum::{
     extract::{FromRequestParts, State},
     http::request::Parts,
 };
-use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_api::{ApiError, ErrorCode, TokenClaims};
 use mergemesh_auth::TokenAuthority;
 use mergemesh_node::Node;
 use mergemesh_quota::{Account, FairLimit, Permit};
@@ -97,8 +97,8 @@ impl<S: Sync> FromRequestParts<S> for RequestState {
 }
 
 impl RequestState {
-    pub fn new(server: Arc<ServerState>, account: Account) -> Self {
-        Self { node: server.node.clone_for_account(account), server }
+    pub fn new(server: Arc<ServerState>, account: Account, claims: TokenClaims) -> Self {
+        Self { node: server.node.clone_for_account(account).with_token(claims), server }
     }
 
     pub fn acquire_permit(&self, limit: &FairLimit) -> Result<Permit, ApiError> {

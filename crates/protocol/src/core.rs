@@ -217,7 +217,7 @@ impl Core {
             Event::FileUploaded { file, is_durable, upload_key } => {
                 self.handle_file_uploaded(file, is_durable, upload_key)
             }
-            Event::Write { request_id, request, upload_time } => {
+            Event::Write { request_id, request, upload_time, token } => {
                 let output = self.coordinator.start_write(
                     context,
                     write_view!(self),
@@ -225,6 +225,7 @@ impl Core {
                     request,
                     upload_time,
                 );
+                self.coordinator.set_token(request_id, token.map(|token| *token));
                 self.route_write_output(request_id, Some(output));
             }
 

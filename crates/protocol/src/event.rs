@@ -167,6 +167,7 @@ pub enum Event {
         request: WriteRequest,
         /// How long the client has been sending the request's body.
         upload_time: Duration,
+        token: Option<Box<crate::WriteToken>>,
     },
     /// Asks the peers for records that this node lacks. Answered by `RefreshFinished`.
     Refresh {

@@ -72,7 +72,7 @@ pub use self::{
     write::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,
         PinError, PolicyError, PoolError, PromoteRequest, Requester, SlotAck, SlotError, SlotGuard,
-        SlotPush, SlotTarget, TeamRequest, WriteAck, WriteError, WriteRequest,
+        SlotPush, SlotTarget, TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken,
     },
 };
 

@@ -31,6 +31,7 @@ def check_revocation(is_control):
         pusher = threading.Thread(target=push, daemon=True)
         pusher.start()
         pusher.join(None if is_control else 1)
+        assert is_control or not responses, "the push ended before the procedure"
         cluster.run_checked([0], "token", "revoke", token)
         revocation_time = get_time()
         assert wait_until(
@@ -43,7 +44,6 @@ def check_revocation(is_control):
             sum(f'token_id="{token_id}"' in cluster.read_log(node) for node in cluster.nodes),
         )
         print("retract --team:", cluster.run_checked([0], "retract", "chat", "--team", "vision")["contribution_ids"])
-        assert is_control or not responses, "the push ended before the procedure"
         pusher.join()
         print(
             f"{get_time() - revocation_time:.1f} s after the revocation, the push has the status {responses[0].status}"

@@ -105,7 +105,7 @@ impl World {
         self.corrupt_slot_request(node, &mut request);
         self.corrupt_promotion(&mut request);
         self.observe_write(request_id, attempt);
-        self.deliver_event(node, Event::Write { request_id, request, upload_time });
+        self.deliver_event(node, Event::Write { request_id, request, upload_time, token: None });
     }
 
     pub fn finish_write(&mut self, request_id: RequestId, result: Result<WriteAck, WriteError>) {

@@ -18,6 +18,9 @@ pub(super) const MIN_PREFIX_LENGTH: usize = 4;
 /// A shorter prefix may well match a contribution whose record a full disk has refused.
 const MIN_UNCONFIRMED_PREFIX_LENGTH: usize = 12;
 
+/// A shorter name, such as a step number, may well start some digest. For a read, it prevails.
+const MIN_AMBIGUOUS_NAME_LENGTH: usize = 8;
+
 const MAX_LISTED_MATCHES: usize = 5;
 
 /// Runs `look_up`, and again at a node that has synchronized with its peers if a prefix has no match.
@@ -101,7 +104,8 @@ pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &st
     .await
 }
 
-/// Expands a prefix of a digest that is pinned or in the node's history. A name prevails.
+/// Expands a prefix of a digest that is pinned or in the node's history. It fails for a text that is
+/// both a name and a prefix of another version's digest, since any team can choose such a name.
 pub async fn resolve_version(client: &Client, pool: &PoolAddress, text: String) -> Result<String> {
     if !(MIN_PREFIX_LENGTH..64).contains(&text.len())
         || !text.bytes().all(|byte| byte.is_ascii_hexdigit())
@@ -115,7 +119,12 @@ async fn expand_digest(client: &Client, pool: &PoolAddress, text: String) -> Res
     let mut pins = client.list_pins(pool).await?.pins;
     pins.retain(|pin| pin.state != PinState::Unpinned);
     let channels = client.list_channels(pool).await?.channels;
-    if pins.iter().any(|pin| pin.name == text) || channels.iter().any(|entry| entry.name == text) {
+    let named_digests: Vec<_> = (pins.iter().map(|pin| (&pin.name, pin.set_digest)))
+        .chain(channels.iter().map(|entry| (&entry.name, entry.set_digest)))
+        .filter_map(|(name, set_digest)| (*name == text).then_some(set_digest))
+        .collect();
+    let is_read = matches!(client.get_freshness(), Freshness::Local | Freshness::Preferred);
+    if !named_digests.is_empty() && is_read && text.len() < MIN_AMBIGUOUS_NAME_LENGTH {
         return Ok(text);
     }
     let parameters = LogParameters { prefix: Some(text.clone()), ..Default::default() };
@@ -124,6 +133,17 @@ async fn expand_digest(client: &Client, pool: &PoolAddress, text: String) -> Res
     let digests: BTreeSet<_> = (published.chain(pins.iter().map(|pin| pin.set_digest)))
         .chain(channels.iter().flat_map(ChannelEntry::iter_digests))
         .collect();
+    if let Some(named_digest) = named_digests.first() {
+        let prefix = text.to_ascii_lowercase();
+        let mut others = digests.iter().filter(|digest| !named_digests.contains(digest));
+        let Some(other) = others.find(|digest| digest.to_string().starts_with(&prefix)) else {
+            return Ok(text);
+        };
+        let message = format!(
+            "{text} is both the name of version {named_digest} and a prefix of {other}; give the whole digest"
+        );
+        return Err(ApiError::new(ErrorCode::Conflict, message).into());
+    }
     let kind = "set digest of this node";
     Ok(find_unique_match(kind, &text, digests.into_iter(), ErrorCode::VersionNotFound)?.to_string())
 }

@@ -240,3 +240,27 @@ fn a_removed_pin_is_no_hub_tag() {
     cluster.run_json("unpin chat paper");
     wait_until_equal(list_tags, 0);
 }
+
+#[test]
+fn refuses_a_name_that_is_a_prefix_of_another_version() {
+    let cluster = TestCluster::start_with_pool();
+    let get_digest = || cluster.get_json(0, "/v1/pools/chat/version")["set_digest"].clone();
+    let base_digest = get_digest();
+    cluster.push_as_team("vision", 2.0, "");
+    for (length, is_read_ambiguous) in [(12, true), (4, false)] {
+        let name = &get_text(&base_digest)[..length];
+        cluster.run_json(&format!("pin chat {name}"));
+        let mut rollback = cluster.build_command(&format!("rollback chat {name}"));
+        assert_command_fails(&mut rollback, "give the whole digest");
+        let pull = format!("pull chat --version {name} --output model.safetensors");
+        if is_read_ambiguous {
+            assert_command_fails(&mut cluster.build_command(&pull), "give the whole digest");
+        } else {
+            assert_eq!(cluster.run_json(&pull)["set_digest"], get_digest());
+        }
+    }
+    let latest_digest = get_digest();
+    let name = &get_text(&latest_digest)[..12];
+    cluster.run_json(&format!("pin chat {name}"));
+    assert_eq!(cluster.run_json(&format!("rollback chat {name}"))["set_digest"], latest_digest);
+}

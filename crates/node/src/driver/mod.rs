@@ -32,7 +32,10 @@ use tokio::{
     sync::{Notify, oneshot, watch},
 };
 
-pub(crate) use self::{conditions::StateCondition, requests::WriteResult};
+pub(crate) use self::{
+    conditions::StateCondition,
+    requests::{WriteGuard, WriteResult},
+};
 use self::{
     hosts::DriverHandle,
     waiters::{Signal, Waiters},

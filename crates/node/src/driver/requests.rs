@@ -3,7 +3,7 @@
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{
-    BaseProblem, Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest,
+    BaseProblem, Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest, WriteToken,
 };
 use mergemesh_tensor::Layout;
 use mergemesh_types::{BlobFile, Hash, PayloadId, UploadKey};
@@ -15,7 +15,7 @@ use crate::storage::StagedBlob;
 pub(crate) type WriteResult = oneshot::Receiver<Result<WriteAck, WriteError>>;
 
 /// Adds uploads and starts a write under one lock, so that no upload is collected in between.
-pub(crate) struct WriteGuard<'a>(StateGuard<'a>);
+pub(crate) struct WriteGuard<'a>(StateGuard<'a>, Option<WriteToken>);
 
 impl WriteGuard<'_> {
     pub fn has_any_file(&self, payload_id: &PayloadId) -> bool {
@@ -50,7 +50,12 @@ impl WriteGuard<'_> {
         if !self.0.driver.components.tasks.is_shut_down() {
             self.0.write_waiters.insert(request_id, sender);
         }
-        self.0.handle_event(Event::Write { request_id, request, upload_time });
+        self.0.handle_event(Event::Write {
+            request_id,
+            request,
+            upload_time,
+            token: self.1.map(Box::new),
+        });
         receiver
     }
 }
@@ -61,8 +66,8 @@ impl Driver {
         self.lock_state()
     }
 
-    pub fn prepare_write(&self) -> WriteGuard<'_> {
-        WriteGuard(self.lock_state())
+    pub fn prepare_write(&self, token: Option<WriteToken>) -> WriteGuard<'_> {
+        WriteGuard(self.lock_state(), token)
     }
 
     /// Fetches the records that the peers have and this node lacks.

@@ -34,6 +34,7 @@ use crate::driver::State;
 fn convert_write_error(error: WriteError) -> ApiError {
     let code = match error {
         WriteError::CatchingUp => ErrorCode::CatchingUp,
+        WriteError::TokenRevoked => ErrorCode::Unauthenticated,
         WriteError::Refused { .. }
         | WriteError::RecordNotStored
         | WriteError::BaseUnavailable

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use mergemesh_api::TokenClaims;
 use mergemesh_protocol::Identity;
 use mergemesh_quota::Account;
 use mergemesh_store::DataDirectory;
@@ -32,8 +33,9 @@ pub(super) struct NodeContext {
 }
 
 /// A handle to a running node, and the account that its use of the node's limits counts for.
+/// The revocation of its token stops its writes.
 #[derive(Clone)]
-pub struct Node(pub(super) Arc<NodeContext>, Account);
+pub struct Node(pub(super) Arc<NodeContext>, Account, pub(super) Option<Arc<TokenClaims>>);
 
 impl Node {
     /// Opens the data directory and starts the node on the current runtime. It returns before the
@@ -75,7 +77,7 @@ impl Node {
         let weak_context = Arc::downgrade(&context);
         context.driver.set_query_handler(Box::new(move |query_id, question| {
             if let Some(context) = weak_context.upgrade() {
-                Self(context, Account::default()).start_answer(query_id, question);
+                Self(context, Account::default(), None).start_answer(query_id, question);
             }
         }));
         context.components.storage.start_record_log(
@@ -85,13 +87,17 @@ impl Node {
         )?;
         context.driver.start_tasks(listener, &config);
         context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
-        let node = Self(context, Account::default());
+        let node = Self(context, Account::default(), None);
         node.0.components.tasks.spawn_task(node.clone().copy_initial_history());
         Ok(node)
     }
 
     pub fn clone_for_account(&self, account: Account) -> Self {
-        Self(self.0.clone(), account)
+        Self(self.0.clone(), account, self.2.clone())
+    }
+
+    pub fn with_token(self, claims: TokenClaims) -> Self {
+        Self(self.0, self.1, Some(claims.into()))
     }
 
     pub fn get_account(&self) -> &Account {

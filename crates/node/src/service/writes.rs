@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use mergemesh_api::{ApiError, ErrorCode, Principal, Role};
-use mergemesh_protocol::{BaseProblem, Requester, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{BaseProblem, Requester, WriteAck, WriteError, WriteRequest, WriteToken};
 
 use super::{
     convert_write_error,
     upload::{UploadedFile, convert_disk_error},
 };
-use crate::{Node, driver::WriteResult, threads::run_and_wait};
+use crate::{
+    Node,
+    driver::{WriteGuard, WriteResult},
+    threads::run_and_wait,
+};
 
 pub(super) fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
@@ -25,8 +29,16 @@ pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiErr
 }
 
 impl Node {
+    pub(super) fn prepare_write(&self) -> WriteGuard<'_> {
+        self.0.driver.prepare_write(self.2.as_ref().map(|claims| WriteToken {
+            token_id: claims.token_id.clone(),
+            team: claims.principal.team.clone(),
+            issued_at_ms: claims.issued_at_ms,
+        }))
+    }
+
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
-        let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+        let result = self.prepare_write().start_write(request, Duration::ZERO);
         wait_for_ack(result).await
     }
 
@@ -41,7 +53,7 @@ impl Node {
         };
         let result = loop {
             {
-                let mut write = self.0.driver.prepare_write();
+                let mut write = self.prepare_write();
                 match write.check_base(file) {
                     Ok(()) => {}
                     // The held file of this payload stays, since the upload's base needs it.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::Record;
+use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::{Contribution, Hash};
 
 use super::Core;
@@ -80,6 +80,14 @@ impl Core {
             backlogs.iter().flat_map(|backlog| backlog.list_blocking_records(&self.get_urgency())),
         );
         self.publishers.set_unstored_removals(&mut self.context, &removals);
+    }
+
+    /// Lists the removals in a pool that the disk has refused, or has not stored in time.
+    pub fn list_overdue_removals(&self, pool_id: &Hash) -> Vec<Operation> {
+        let backlogs = [self.records.get_backlog(), self.records.get_slow_stores().get_overdue()];
+        let records = backlogs.into_iter().flat_map(|backlog| backlog.iter_removal_records());
+        let operations = records.filter_map(Record::decode_operation);
+        operations.filter(|operation| operation.get_pool_id() == Some(*pool_id)).collect()
     }
 
     pub(super) fn tick_backlog(&mut self) {

@@ -133,7 +133,7 @@ fn a_node_that_is_outnumbered_by_outdated_peers_takes_no_part_in_writes() {
         base: create_payload(1),
         deletion_count: None,
     };
-    let write = Event::Write { request_id: 2, request, upload_time: Duration::ZERO };
+    let write = Event::Write { request_id: 2, request, upload_time: Duration::ZERO, token: None };
     fixture.core.handle_event(fixture.now, write);
     let effects = fixture.run_for(Duration::ZERO);
     let is_refusal = |effect: &Effect| {

@@ -75,6 +75,10 @@ impl Backlog {
         self.records.values()
     }
 
+    pub fn iter_removal_records(&self) -> impl Iterator<Item = &Record> {
+        self.removals.keys().map(|id| &self.records[id])
+    }
+
     pub fn lacks_space(&self) -> bool {
         self.is_disk_full && !self.is_empty()
     }

@@ -34,6 +34,8 @@ pub enum WriteError {
         "this node has not stored a record that the write depends on, since its disk is slow or failing; nothing was changed"
     )]
     RecordNotStored,
+    #[error("the token was revoked during the request; nothing was changed")]
+    TokenRevoked,
     #[error("the pool does not exist")]
     PoolNotFound,
     #[error("a pool of this name exists with another recipe, {recipe_hash}")]

@@ -32,7 +32,7 @@ pub use self::{
     policy::{Action, ActionKind, PolicyError},
     request::{
         ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush, SlotTarget,
-        TeamRequest, WriteAck, WriteRequest,
+        TeamRequest, WriteAck, WriteRequest, WriteToken,
     },
     tuning::GONE_TIMEOUT,
 };

@@ -14,6 +14,14 @@ pub struct Requester {
     pub is_admin: bool,
 }
 
+/// What a revocation can name of the token that started a write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteToken {
+    pub token_id: String,
+    pub team: String,
+    pub issued_at_ms: u64,
+}
+
 /// What a client fixes before its first attempt, so that no attempt undoes a later write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SlotGuard {

@@ -50,6 +50,33 @@ fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
     core.get_pools().get_pool(&pool_id).map(|pool| &pool.pins)
 }
 
+/// Returns the version of a pin or a channel. Concurrent writes can give one name to several.
+pub(super) fn find_named_digest(core: &Core, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
+    let channel = find_channel(core, pool_id, name).ok();
+    let channel_digest = channel.map(|channel| channel.get_head().1.current.version.set_digest);
+    let elements = get_pins(core, pool_id).into_iter().flat_map(|pins| pins.iter_named(name));
+    let mut digests: Vec<_> =
+        elements.filter_map(PinElement::get_live).map(|pin| pin.set_digest).collect();
+    digests.retain(|digest| Some(*digest) != channel_digest);
+    let listing = || Vec::from_iter(digests.iter().map(Hash::to_string)).join(", ");
+    let message = match (channel_digest, &digests[..]) {
+        (Some(set_digest), []) | (None, &[set_digest]) => return Ok(set_digest),
+        (None, []) => {
+            let message = format!("the pool has no pin named {name}, and no such channel");
+            return Err(ApiError::new(ErrorCode::VersionNotFound, message));
+        }
+        (None, _) => format!(
+            "several versions were pinned as {name}; use a digest, or unpin all but one of {}",
+            listing()
+        ),
+        (Some(set_digest), _) => format!(
+            "{name} is both a channel with version {set_digest} and a pin of {}; use a digest, or unpin it",
+            listing()
+        ),
+    };
+    Err(ApiError::new(ErrorCode::Conflict, message))
+}
+
 fn create_entry(
     core: &Core,
     pins: &PinSet,
@@ -117,11 +144,11 @@ impl Node {
         request: WriteRequest,
     ) -> Result<WriteAck, WriteError> {
         let Some(StagedVersion { blobs, loan, hold: _hold }) = staged else {
-            let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+            let result = self.prepare_write().start_write(request, Duration::ZERO);
             return wait_for_result(result).await;
         };
         let result = {
-            let mut write = self.0.driver.prepare_write();
+            let mut write = self.prepare_write();
             let _unused: Vec<_> = blobs.into_iter().map(|it| write.add_staged_blob(it)).collect();
             write.start_write(request, Duration::ZERO)
         };
@@ -198,32 +225,9 @@ impl Node {
         Ok(PinList { pins: entries.collect() })
     }
 
-    /// A channel prevails over a pin that got its name concurrently, since it must always resolve.
     pub(crate) async fn resolve_name(&self, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
-        let pinned_digest = self.look_up_with_refresh(|core| {
-            if let Ok(channel) = find_channel(core, pool_id, name) {
-                return Ok(channel.get_head().1.current.version.set_digest);
-            }
-            let elements = get_pins(core, pool_id).into_iter().flat_map(|pins| pins.iter_named(name));
-            let digests: Vec<_> =
-                elements.filter_map(PinElement::get_live).map(|pin| pin.set_digest).collect();
-            match digests[..] {
-                [set_digest] => Ok(set_digest),
-                [] => {
-                    let message = format!("the pool has no pin named {name}, and no such channel");
-                    Err(ApiError::new(ErrorCode::VersionNotFound, message))
-                }
-                _ => {
-                    let digests: Vec<_> = digests.iter().map(Hash::to_string).collect();
-                    let message = format!(
-                        "several versions were pinned as {name}; use a digest, or unpin all but one of {}",
-                        digests.join(", ")
-                    );
-                    Err(ApiError::new(ErrorCode::Conflict, message))
-                }
-            }
-        })
-        .await?;
+        let pinned_digest =
+            self.look_up_with_refresh(|core| find_named_digest(core, pool_id, name)).await?;
         Ok(self.resolve_channel(pool_id, name).await.unwrap_or(pinned_digest))
     }
 

@@ -15,7 +15,10 @@ use tokio::time::{Instant, timeout};
 use crate::{
     Node,
     driver::StateCondition,
-    service::{channels::rollback_states::RollbackStates, list_pool_addresses},
+    service::{
+        channels::{pins::find_named_digest, rollback_states::RollbackStates},
+        list_pool_addresses,
+    },
     versions::create_event,
 };
 
@@ -25,8 +28,8 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A pool's deletion publishes nothing, which would wake a subscriber.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A set digest, and the pool's count of retractions.
-type RetractionKey = (Hash, usize);
+/// A set digest, and the pool's counts of stored and of overdue retractions.
+type RetractionKey = (Hash, usize, usize);
 
 /// Each channel's retracted contributions by its pool id and name, so that a scrape of the metrics
 /// reads no manifest.
@@ -112,10 +115,9 @@ impl Node {
         } else if let VersionSelector::Name(name) = selector {
             let pool_id = self.resolve_pool(address).await?;
             self.refresh_heads().await?;
-            if let Ok(channel) = find_channel(&self.read_state().core, pool_id, name) {
-                return Ok(VersionParameters::for_digest(
-                    channel.get_head().1.current.version.set_digest,
-                ));
+            let core = &self.read_state().core;
+            if find_channel(core, pool_id, name).is_ok() {
+                return find_named_digest(core, pool_id, name).map(VersionParameters::for_digest);
             }
         }
         Ok(VersionParameters { version, ..Default::default() })
@@ -125,8 +127,9 @@ impl Node {
     async fn add_retractions(&self, pool_id: Hash, entry: ChannelEntry) -> ChannelEntry {
         let retraction_count = (self.read_state().core.get_pools().get_pool(&pool_id))
             .map_or(0, |pool| pool.contributions.get_counts().retracted);
+        let overdue_count = self.list_overdue_retracted_ids(pool_id).len();
         let (cache, name) = (&self.0.channel_retractions, (pool_id, entry.name.clone()));
-        let key = (entry.set_digest, retraction_count);
+        let key = (entry.set_digest, retraction_count, overdue_count);
         if let Some((_, ids)) = cache.lock().get(&name).filter(|cached| cached.0 == key) {
             return ChannelEntry { retracted: ids.clone(), ..entry };
         }

@@ -114,7 +114,7 @@ impl Node {
         // If this is the last copy and it is damaged, only an upload can repair it.
         let is_intact = run_and_wait(move || storage.verify_held_file(&payload_id)).await;
         let result = {
-            let write = self.0.driver.prepare_write();
+            let write = self.prepare_write();
             if !is_intact || !write.is_held(&payload_id) {
                 return Err(describe_unknown_payload(payload.hash));
             }

@@ -269,7 +269,7 @@ impl Node {
             .map_or_else(|| heads.iter().flat_map(|head| head.0).collect(), String::into_bytes);
         let request_id = Hash::hash_parts(&[&set_digest.0, &request_bytes]);
         let request = WriteRequest::Rollback { pool_id, contributions, heads, request_id };
-        let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+        let result = self.prepare_write().start_write(request, Duration::ZERO);
         let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } =
             wait_for_result(result)
                 .await

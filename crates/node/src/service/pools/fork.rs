@@ -77,7 +77,7 @@ impl Node {
         let (plan, request) = self.prepare_fork(address, parameters).await?;
         let request = WriteRequest::Fork(request);
         self.check_pool_space(&request).await?;
-        let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+        let result = self.prepare_write().start_write(request, Duration::ZERO);
         let ack = wait_for_result(result)
             .await
             .map_err(|error| convert_version_error(plan.source_digest, error))?;

@@ -149,7 +149,7 @@ impl Node {
                 skipped_blobs: skipped_blobs.clone(),
             };
             self.check_pool_space(&request).await?;
-            let result = self.0.driver.prepare_write().start_write(request, Duration::ZERO);
+            let result = self.prepare_write().start_write(request, Duration::ZERO);
             match wait_for_result(result).await {
                 Ok(ack) => break ack,
                 Err(WriteError::PayloadsGone(gone)) if allow_missing => {

@@ -67,12 +67,15 @@ impl Node {
     }
 
     pub(crate) async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
+        let overdue_ids = self.list_overdue_retracted_ids(description.pool_id);
         self.map_in_batches(
             description.pool_id,
             &description.contributions.to_vec(),
             |_, set, entry| {
-                let tag = set.get_tag(&entry.contribution_id)?;
-                set.is_removed(&tag.payload_hash, tag.revision).then_some(entry.contribution_id)
+                let (id, tag) = (entry.contribution_id, set.get_tag(&entry.contribution_id));
+                let is_removed =
+                    tag.is_some_and(|it| set.is_removed(&it.payload_hash, it.revision));
+                (is_removed || overdue_ids.contains(&id)).then_some(id)
             },
         )
         .await

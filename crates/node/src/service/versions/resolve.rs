@@ -53,6 +53,9 @@ impl Node {
         parameters: &VersionParameters,
     ) -> Result<Target, ApiError> {
         let origin = self.find_origin(address, parameters).await?;
+        if let Target::Digest { pool_id, set_digest } = origin {
+            self.check_overdue_removals(pool_id, set_digest)?;
+        }
         if !parameters.is_variant() {
             return Ok(origin);
         }

@@ -24,7 +24,7 @@ use super::{
     WriteView,
     error::WriteError,
     plan::{Plan, Planner},
-    request::{WriteAck, WriteRequest},
+    request::{WriteAck, WriteRequest, WriteToken},
     tuning::{NOMINAL_DISK_BYTES_PER_SECOND, QUORUM_TIMEOUT},
 };
 use crate::{
@@ -69,6 +69,7 @@ pub(crate) struct FinishedWrite {
 struct Write {
     id: RequestId,
     request: WriteRequest,
+    token: Option<WriteToken>,
     phase: Phase,
     plan: Plan,
     replicas: Vec<Replica>,
@@ -122,6 +123,7 @@ impl Write {
         Self {
             id,
             request,
+            token: None,
             phase: Phase::Refreshing,
             plan: Plan::default(),
             replicas: Vec::new(),
@@ -137,6 +139,13 @@ impl Write {
     fn has_finished_phase(&self, replica: &Replica) -> bool {
         replica.status == ReplicaStatus::Committed
             || replica.status == ReplicaStatus::Prepared && self.phase == Phase::Preparing
+    }
+
+    /// A write in phase two cannot be stopped, since a replica may have stored it.
+    fn is_revoked(&self, view: WriteView) -> bool {
+        let revocations = view.records.get_received_revocations();
+        let token = self.token.as_ref().filter(|_| self.phase != Phase::Committing);
+        token.is_some_and(|it| revocations.is_revoked(&it.token_id, &it.team, it.issued_at_ms))
     }
 
     fn get_disk_time(&self) -> Duration {
@@ -211,6 +220,13 @@ impl Coordinator {
             return WriteOutput::NeedsRefresh;
         }
         self.start_preparing(context, view, write, plan)
+    }
+
+    /// Makes a write that has just started fail if `token` is revoked before phase two.
+    pub fn set_token(&mut self, write_id: RequestId, token: Option<WriteToken>) {
+        if let Some(write) = self.writes.get_mut(&write_id) {
+            write.token = token;
+        }
     }
 
     /// Continues a write after `answer_count` peers have answered its refresh.
@@ -299,7 +315,8 @@ impl Coordinator {
             Phase::Refreshing | Phase::Committing => PendingCommits::default(),
         };
         let write = self.writes.get_mut(&write_id)?;
-        if let Some(result) = write.check_result(context, view, &commits) {
+        let refusal = write.is_revoked(view).then_some(Err(WriteError::TokenRevoked));
+        if let Some(result) = refusal.or_else(|| write.check_result(context, view, &commits)) {
             return Some(self.writes.remove(&write_id)?.finish_write(context, view.links, result));
         } else if write.validation.refresh == RefreshState::Due {
             write.validation.refresh = RefreshState::Running;

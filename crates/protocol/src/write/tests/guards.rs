@@ -230,3 +230,24 @@ fn a_node_that_cannot_store_a_record_of_the_write_refuses_it() {
     let finished = node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
     assert_eq!(finished.unwrap().result, Err(WriteError::RecordNotStored));
 }
+
+#[test]
+fn a_revocation_stops_its_token_s_write_only_in_phase_one() {
+    use mergemesh_crdt::{Revocation, RevokedTokens};
+    for (token_id, is_committing) in [("leaked", false), ("leaked", true), ("other", false)] {
+        let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
+        let coordinator = &mut node.start_push(context);
+        let token =
+            crate::WriteToken { token_id: token_id.into(), team: "t".into(), issued_at_ms: 0 };
+        coordinator.set_token(WRITE_ID, Some(token));
+        if is_committing {
+            node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
+        }
+        let tokens = RevokedTokens::Token { token_id: "leaked".into() };
+        let operation = Operation::Revoke(Revocation { tokens, revoked_by: "admin".into() });
+        node.records.store_records(context, vec![Record::new(1, &operation)]);
+        let result = node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
+        let is_stopped = token_id == "leaked" && !is_committing;
+        assert_eq!((result.is_some(), has_sent_commit(context)), (is_stopped, !is_stopped));
+    }
+}
