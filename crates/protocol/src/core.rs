@@ -359,7 +359,7 @@ impl Core {
         self.tick_writes();
         self.tick_blobs();
         self.tick_backlog();
-        let expects_records = self.anti_entropy.expects_records(self.context.now);
-        self.publishers.handle_tick(&mut self.context, publish_view!(self), expects_records);
+        let sync_time = self.anti_entropy.get_sync_time(self.peers.get_links(), self.context.now);
+        self.publishers.handle_tick(&mut self.context, publish_view!(self), sync_time);
     }
 }

@@ -56,6 +56,14 @@ pub enum PoolProblem {
     RemovalNotStored,
     #[error("merges keep failing; the node's log has the error")]
     MergeFailing,
+    #[error(
+        "the node publishes no version until it has payload {0}, which does not arrive; check that it reaches 2 other nodes, or retract the payload"
+    )]
+    PayloadDelayed(PayloadId),
+    #[error(
+        "the node publishes no version until it has all records of a write, and cannot fetch its peers' records; check that it reaches 2 other nodes"
+    )]
+    RecordsDelayed,
     #[error("no reachable node supplies the base {0}; repeat `pool create` to upload it again")]
     BaseUnavailable(PayloadId),
     #[error(

@@ -61,16 +61,6 @@ fn the_first_seeds_keep_every_promise() {
     assert!(reports.iter().map(|report| report.decoding_count).sum::<u64>() > 1000);
 }
 
-/// These are expected failures; see the README's known issues. A change that merely reshuffles a seed
-/// has not fixed it.
-#[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    for (seed, check) in [(86_002_327, Check::Convergence), (86_002_756, Check::AtomicRollback)] {
-        let violation = run_scenario(Scenario::generate_from_seed(seed), None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
-    }
-}
-
 #[test]
 fn wrong_clocks_end_no_retention_period_at_a_restart() {
     let period = Duration::from_secs(3600);

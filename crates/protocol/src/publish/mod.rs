@@ -44,6 +44,8 @@ pub(crate) struct Publishers {
     /// The last published sets of the pools that have no publisher.
     last_versions: BTreeMap<Hash, ContributionSet>,
     last_job_number: u64,
+    /// See [`PoolView::sync_time`].
+    sync_time: Duration,
 }
 
 /// What publishers read.
@@ -146,13 +148,14 @@ impl Publishers {
         causes.any(|cause| cause == Some(PoolProblem::DiskFull))
     }
 
-    /// Lists what stops the pool's publication, and then its other blobs that no node supplies.
+    /// Lists what stops or pauses the pool's publication, and then its other blobs that no node supplies.
     pub fn list_pool_problems(&self, view: PublishView, pool_id: &Hash) -> Vec<PoolProblem> {
         let Some(pool) = view.pools.get_pool(pool_id) else { return Vec::new() };
         let blob_problems = (view.transfers.iter_unavailable())
             .filter(|payload_id| !view.transfers.is_disk_the_cause(payload_id))
             .filter_map(|payload_id| classify_unavailable_blob(pool, payload_id));
-        self.get_stop_cause(view, pool_id).into_iter().chain(blob_problems).collect()
+        let pause_cause = self.publishers.get(pool_id).and_then(Publisher::get_pause_cause);
+        self.get_stop_cause(view, pool_id).or(pause_cause).into_iter().chain(blob_problems).collect()
     }
 
     /// Returns the pools that this node does not serve because its peers contradict its model.
@@ -239,7 +242,7 @@ impl Publishers {
         pool_id: &Hash,
     ) -> Option<(&mut Publisher, PoolView<'a>)> {
         let set = &node.pools.get_pool(pool_id)?.contributions;
-        Some((self.publishers.get_mut(pool_id)?, PoolView { now, node, set }))
+        Some((self.publishers.get_mut(pool_id)?, PoolView { now, sync_time: self.sync_time, node, set }))
     }
 
     fn iter_with_views<'a>(
@@ -247,10 +250,11 @@ impl Publishers {
         now: Duration,
         node: PublishView<'a>,
     ) -> impl Iterator<Item = (&mut Publisher, PoolView<'a>, &'a Pool)> {
+        let sync_time = self.sync_time;
         self.publishers.iter_mut().filter_map(move |(pool_id, publisher)| {
             let pool =
                 node.pools.get_pool(pool_id).filter(|pool| pool.get_definition().is_some())?;
-            Some((publisher, PoolView { now, node, set: &pool.contributions }, pool))
+            Some((publisher, PoolView { now, sync_time, node, set: &pool.contributions }, pool))
         })
     }
 
@@ -314,10 +318,11 @@ impl Publishers {
         }
     }
 
-    /// `expects_records` is whether anti-entropy is fetching records.
-    pub fn handle_tick(&mut self, context: &mut Context, view: PublishView, expects_records: bool) {
+    /// `sync_time` is the latest time at which no peer had a record that this node lacks, if it knows one.
+    pub fn handle_tick(&mut self, context: &mut Context, view: PublishView, sync_time: Option<Duration>) {
+        self.sync_time = self.sync_time.max(sync_time.unwrap_or_default());
         self.iter_with_views(context.now, view).for_each(|(publisher, view, _)| {
-            publisher.check_timeouts(context, view, expects_records)
+            publisher.check_timeouts(context, view)
         });
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
     }

@@ -15,7 +15,12 @@ pub(super) struct Prerequisites {
 
 impl Prerequisites {
     pub fn is_waiting(&self) -> bool {
-        self.start_times.values().any(Option::is_some)
+        self.get_start_time().is_some()
+    }
+
+    /// Returns when the longest wait started.
+    pub fn get_start_time(&self) -> Option<Duration> {
+        self.start_times.values().flatten().min().copied()
     }
 
     /// Follows the missing batches of `set`. Returns whether one has arrived.
@@ -29,11 +34,10 @@ impl Prerequisites {
         has_arrival
     }
 
-    /// Anti-entropy fetches a batch that any reachable node has long before the timeout, unless it is
-    /// still running. So this must not be called while it is.
-    pub fn check_timeouts(&mut self, now: Duration) {
+    /// Ends the waits for the batches that no peer had at `sync_time`, if that is after their timeout.
+    pub fn check_timeouts(&mut self, sync_time: Duration) {
         for start_time in self.start_times.values_mut() {
-            start_time.take_if(|time| now > *time + UNAVAILABLE_TIMEOUT);
+            start_time.take_if(|time| sync_time > *time + UNAVAILABLE_TIMEOUT);
         }
     }
 }

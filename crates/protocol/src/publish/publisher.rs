@@ -16,7 +16,7 @@ use super::{
     ready_set::ReadySet,
     slots::{PoolView, Slots},
     tuning::{
-        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, SNAPSHOT_LOAD_TIMEOUT,
+        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY, SNAPSHOT_LOAD_TIMEOUT,
         TIMEOUT_CHECK_INTERVAL,
     },
 };
@@ -44,6 +44,7 @@ pub(super) struct Publisher {
     retraction_time: Option<Duration>,
     /// The base, while the node lacks it.
     missing_base: Option<PayloadId>,
+    pause_cause: Option<PoolProblem>,
     requires_upgrade: bool,
     /// By id, since when each record that removes something from the pool has been refused or overdue.
     unstored_removal_times: BTreeMap<Hash, Duration>,
@@ -65,7 +66,8 @@ impl Publisher {
     ) -> Option<Self> {
         let pool = node.pools.get_pool(&pool_id)?;
         let base_id = pool.get_definition()?.base.get_payload_id();
-        let view = PoolView { now: context.now, node, set: &pool.contributions };
+        // No wait of the new publisher ends at an earlier sync time.
+        let view = PoolView { now: context.now, sync_time: Duration::ZERO, node, set: &pool.contributions };
         let mut publisher = Self {
             pool_id,
             slots: Slots::new(view, last_version),
@@ -423,16 +425,36 @@ impl Publisher {
         })
     }
 
-    /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
-    pub fn check_timeouts(&mut self, context: &mut Context, view: PoolView, expects_records: bool) {
-        let now = context.now;
-        if !expects_records {
-            self.prerequisites.check_timeouts(now);
+    /// Returns why merges have paused for longer than any timeout.
+    pub fn get_pause_cause(&self) -> Option<PoolProblem> {
+        self.pause_cause
+    }
+
+    fn update_pause_cause(&mut self, view: PoolView) {
+        let PublishView { blobs, transfers, .. } = view.node;
+        let missing_records = self.prerequisites.get_start_time().map(|time| (None, time));
+        let mut waits = missing_records.into_iter().chain(self.slots.iter_blocking_payloads());
+        let cause = waits.find_map(|(payload_id, start_time)| match payload_id {
+            _ if view.now <= start_time + PAUSE_ALARM_DELAY => None,
+            Some(id) => (transfers.is_idle(blobs, view.now, &id, PAUSE_ALARM_DELAY))
+                .then_some(PoolProblem::PayloadDelayed(id)),
+            None => Some(PoolProblem::RecordsDelayed),
+        });
+        if let Some(cause) = cause.filter(|_| self.pause_cause.is_none()) {
+            tracing::error!(pool_id = %self.pool_id, "{cause}");
         }
+        self.pause_cause = cause;
+    }
+
+    /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
+    pub fn check_timeouts(&mut self, context: &mut Context, view: PoolView) {
+        let now = context.now;
+        self.prerequisites.check_timeouts(view.sync_time);
         if now >= self.next_timeout_check {
             self.next_timeout_check = now + TIMEOUT_CHECK_INTERVAL;
             self.slots.check_timeouts(view);
             self.update_ready_set(view);
+            self.update_pause_cause(view);
         }
         let is_stopped = self.get_stop_cause(view.node).is_some();
         self.delays_readiness &= !is_stopped;

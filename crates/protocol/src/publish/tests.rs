@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::{Change, Operation, Record, derive_rollback_id, split_batch};
 use mergemesh_types::{Hash, PayloadId};
@@ -172,9 +172,16 @@ impl Node {
 
     /// Returns the pool's stop cause after the tick.
     fn run_tick(&mut self) -> Option<PoolProblem> {
-        let view = get_view!(self);
-        self.publishers.handle_tick(&mut self.context, view, false);
+        let (view, sync_time) = (get_view!(self), Some(self.context.now));
+        self.publishers.handle_tick(&mut self.context, view, sync_time);
         self.publishers.get_stop_cause(view, &self.pool_id)
+    }
+
+    /// Lets `duration` pass without a comparison of records, and returns the pool's problems.
+    fn run_isolated_tick(&mut self, duration: Duration) -> Vec<PoolProblem> {
+        self.context.now += duration;
+        self.publishers.handle_tick(&mut self.context, get_view!(self), None);
+        self.publishers.list_pool_problems(get_view!(self), &self.pool_id)
     }
 }
 
@@ -256,7 +263,7 @@ fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
 }
 
 #[test]
-fn a_lost_payload_pauses_merges_until_a_search_finds_no_holder() {
+fn a_lost_payload_pauses_merges_with_an_alarm_until_a_search_finds_no_holder() {
     let (mut node, file, peers) = (Node::new(&[1, 2]), create_file(1, 1), create_peers(&[]));
     node.blobs.demote_file(file);
     let view = TransferView {
@@ -275,7 +282,8 @@ fn a_lost_payload_pauses_merges_until_a_search_finds_no_holder() {
     );
     node.run_tick();
     assert_eq!(node.start_merge(), None);
-    assert_eq!(node.publishers.list_pool_problems(get_view!(node), &node.pool_id), []);
+    let problems = node.publishers.list_pool_problems(get_view!(node), &node.pool_id);
+    assert_eq!(problems, [PoolProblem::PayloadDelayed(file.get_payload_id())]);
     node.report_absence(1);
     assert_eq!(node.start_merge(), Some(vec![2]));
     let problems = node.publishers.list_pool_problems(get_view!(node), &node.pool_id);

@@ -10,6 +10,9 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 pub const MAX_FAILURE_COUNT: u32 = 3;
 /// How often the timeouts of missing payloads are checked, which visits each of them.
 pub const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A pause of merges without progress raises an alarm after this long. With 2 responsive peers, a
+/// search or anti-entropy has ended it by then.
+pub const PAUSE_ALARM_DELAY: Duration = Duration::from_secs(30);
 /// A version with a retracted contribution is withdrawn if merges are blocked this long after the
 /// retraction. That allows the repair of a few chunks, which then ends no event stream.
 pub const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@
 //! A reconciliation borrows [`Records`] mutably only because the set sorts its keys on demand.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -26,7 +26,7 @@ use super::{
         SESSION_HEDGE_DELAY, STEP_TIMEOUT,
     },
 };
-use crate::{LinkId, Message, Summary, context::Context, peers::Links};
+use crate::{LinkId, Message, REPLICA_COUNT, Summary, context::Context, peers::Links};
 
 #[derive(Default)]
 pub(crate) struct AntiEntropy {
@@ -59,6 +59,8 @@ struct PeerState {
 pub(super) struct Coverage {
     pub probe_number: u64,
     pub was_caught_up: bool,
+    /// When the last summary arrived of which that holds.
+    summary_time: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +94,7 @@ impl Coverage {
     fn merge_with(&mut self, other: Self) {
         self.probe_number = self.probe_number.max(other.probe_number);
         self.was_caught_up |= other.was_caught_up;
+        self.summary_time = self.summary_time.max(other.summary_time);
     }
 }
 
@@ -113,6 +116,15 @@ impl AntiEntropy {
     /// Like [`Self::is_fetching`], but also true while waiting for a peer's bulk slot.
     pub fn expects_records(&self, now: Duration) -> bool {
         self.is_fetching(now) || now < self.rejection_end
+    }
+
+    /// Returns the latest time at which no responsive peer had a record that this node lacks now.
+    /// `None` unless 2 such peers have caught up, since fewer say nothing about the fleet.
+    pub fn get_sync_time(&self, links: &Links, now: Duration) -> Option<Duration> {
+        let peers = || links.iter().filter(|(_, it)| it.is_peer_caught_up() && !it.is_quiet(now));
+        let node_ids = BTreeSet::from_iter(peers().map(|(_, it)| it.get_peer().node_id));
+        let sync_time = peers().map(|(link, _)| self.get_coverage(*link).summary_time).min();
+        sync_time.filter(|_| node_ids.len() >= REPLICA_COUNT - 1)
     }
 
     fn get_session(&mut self, link: LinkId) -> Option<&mut Session> {
@@ -138,8 +150,11 @@ impl AntiEntropy {
         summary: &Summary,
     ) {
         let peer = self.peers.entry(link).or_default();
-        let coverage =
-            Coverage { probe_number: summary.probe_number, was_caught_up: summary.is_caught_up };
+        let coverage = Coverage {
+            probe_number: summary.probe_number,
+            was_caught_up: summary.is_caught_up,
+            summary_time: context.now,
+        };
         let delay = if summary.probe_number == 0 { COMPARISON_DELAY } else { Duration::ZERO };
         let target = Target { root: summary.record_root, coverage, due: context.now + delay };
         let is_contained = records.has_had_root(target.root);

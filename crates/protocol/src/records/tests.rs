@@ -184,3 +184,17 @@ fn a_refresh_whose_peers_are_silent_dials_other_members() {
     });
     assert_eq!(dial_counts, [0, 4, 0, 4]);
 }
+
+#[test]
+fn the_sync_time_needs_the_records_of_two_peers_and_of_every_other_responsive_one() {
+    let (context, own, ahead) =
+        (&mut create_context(), create_records(&[]), create_records(&create_adds(1)));
+    let mut anti_entropy = AntiEntropy::default();
+    context.now = Duration::from_secs(1);
+    for (link, records) in [(1, &own), (2, &own), (3, &ahead)] {
+        anti_entropy.compare_record_roots(context, &own, LinkId(link), &create_summary(records, 1));
+    }
+    let sync_times = [&[1][..], &[1, 2], &[1, 2, 3]]
+        .map(|indexes| anti_entropy.get_sync_time(create_peers(indexes).get_links(), context.now));
+    assert_eq!(sync_times, [None, Some(context.now), Some(Duration::ZERO)]);
+}

@@ -127,6 +127,13 @@ impl Transfers {
                 // A peer has one form at a time.
                 transfer.holders.remove(&link);
             }
+            let supplied =
+                transfer.holders.get(&link).map(|it| it.select_chunks(&transfer.requested));
+            let is_missing = |index| !supplied.as_ref().is_some_and(|it| it.contains(index));
+            let payload_id = blob.get_payload_id();
+            for key in self.requests.withdraw_refused_requests(link, payload_id, is_missing) {
+                self.reopen_chunk(key);
+            }
         }
     }
 

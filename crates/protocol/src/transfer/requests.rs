@@ -117,6 +117,21 @@ impl Requests {
         true
     }
 
+    /// Withdraws the requests on `link` for the payload's chunks that the peer has reported missing, and
+    /// returns them. The peer has answered, so they count as no timeout.
+    pub fn withdraw_refused_requests(
+        &mut self,
+        link: LinkId,
+        payload_id: PayloadId,
+        is_missing: impl Fn(u32) -> bool,
+    ) -> Vec<ChunkKey> {
+        let Some(source) = self.sources.get_mut(&link) else { return Vec::new() };
+        let requests = source.requests.range((payload_id, 0)..=(payload_id, u32::MAX));
+        let keys = Vec::from_iter(requests.map(|(key, _)| *key).filter(|key| is_missing(key.1)));
+        keys.iter().for_each(|key| _ = source.remove_request(key));
+        keys
+    }
+
     /// Withdraws all requests of each link that has a late one, and returns their chunks.
     pub fn withdraw_late_requests(&mut self, links: &Links, now: Duration) -> Vec<ChunkKey> {
         let mut withdrawn = Vec::new();

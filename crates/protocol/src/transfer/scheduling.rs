@@ -86,7 +86,7 @@ impl Transfers {
     }
 
     /// Notes that the chunk is no longer requested from any peer.
-    fn reopen_chunk(&mut self, (payload_id, index): ChunkKey) -> Option<&mut Transfer> {
+    pub(super) fn reopen_chunk(&mut self, (payload_id, index): ChunkKey) -> Option<&mut Transfer> {
         let transfer = self.table.get_mut(&payload_id)?;
         transfer.requested.remove(index);
         self.queue.insert(transfer);

@@ -119,6 +119,35 @@ fn a_late_or_corrupt_chunk_is_requested_from_another_holder() {
     }
 }
 
+/// A peer does not announce its evictions, so each of its blobs costs a request.
+#[test]
+fn a_peer_that_has_evicted_many_announced_blobs_is_asked_for_all_without_a_timeout() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+    let evicted = Vec::from_iter((1..=20).map(|number| create_file(number, 3).blob));
+    for blob in &evicted {
+        transfers.fetch_blob(context, view, blob.get_payload());
+        transfers.handle_have(context, view, LinkId(1), vec![(*blob, Availability::Complete)]);
+    }
+    for _ in 0..=evicted.len() {
+        transfers.schedule_transfers(context, view, |_| false);
+        for effect in take_effects(context) {
+            match effect {
+                Effect::CreateFile(file) => _ = transfers.handle_file_created(context, file),
+                Effect::Send { link, message: Message::RequestChunks { blob, .. } } => {
+                    let refusal = (blob, Availability::Partial(ChunkSet::new()));
+                    transfers.handle_have(context, view, link, vec![refusal]);
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(!evicted.iter().any(|blob| transfers.has_holder(&blob.get_payload_id())));
+    context.now += 2 * MIN_REQUEST_TIMEOUT;
+    transfers.handle_tick(context, view);
+    assert_eq!(context.counters.hedged_chunks, 0);
+}
+
 #[test]
 fn a_repair_fetches_only_the_damaged_chunks() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());

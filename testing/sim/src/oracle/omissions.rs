@@ -363,7 +363,7 @@ impl World {
                 || process.observation.has_unstored_removal(pool_id, self.now)
                 || (is_stuck
                     || self.is_outpaced(process, pool_id)
-                    || process.observation.may_wait_for_batch(pool_id, self.now))
+                    || self.may_wait_for_batch(node, pool_id))
                     && self.has_pending_retraction(process, pool_id);
         if !is_justified {
             let message = format!("node{node} withdrew pool {pool_id:?}, which it can serve");

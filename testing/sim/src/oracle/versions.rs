@@ -306,7 +306,7 @@ impl World {
             let Some(served) = served.map(|version| &version.contributions) else { continue };
             let Some(slots) = ledger.get_slots(&pool_id) else { continue };
             let (mut ready, mut is_blocked) = (Vec::new(), !host.disk.has_intact_copy(base.hash));
-            is_blocked |= process.observation.may_wait_for_batch(pool_id, self.now);
+            is_blocked |= self.may_wait_for_batch(node, pool_id);
             let mut waiting_ids = BTreeSet::new();
             let is_waiting = |head: &Write| self.is_batch_waiting(node, pool_id, head);
             for (_, entry, status) in ledger.iter_saved(pool_id) {

@@ -7,6 +7,10 @@ use mergemesh_protocol::UNAVAILABLE_TIMEOUT;
 use mergemesh_types::Hash;
 
 use super::Observation;
+use crate::{driver::Process, world::World};
+
+/// A node has compared its records with every peer's within a few heartbeats and one retried session.
+const SYNC_TIME: Duration = Duration::from_secs(10);
 
 impl Observation {
     /// Notes records that the ledger has applied.
@@ -44,11 +48,18 @@ impl Observation {
     pub(super) fn must_wait_for_batch(&self, pool_id: Hash, now: Duration) -> bool {
         self.find_last_wait_start(pool_id).is_some_and(|time| now <= time + UNAVAILABLE_TIMEOUT)
     }
+}
 
-    /// The wait starts no earlier than the catch-up, and is extended while records are being fetched.
-    pub(super) fn may_wait_for_batch(&self, pool_id: Hash, now: Duration) -> bool {
-        self.find_last_wait_start(pool_id).is_some_and(|time| {
-            now <= time.max(self.catch_up_time.unwrap_or(now)) + 2 * UNAVAILABLE_TIMEOUT
+impl World {
+    /// The timeout starts no earlier than the catch-up. The node must then compare its records with its
+    /// peers', which an outage delays.
+    pub(super) fn may_wait_for_batch(&self, node: usize, pool_id: Hash) -> bool {
+        let Some(Process { observation, .. }) = self.hosts[node].process.as_deref() else {
+            return false;
+        };
+        observation.find_last_wait_start(pool_id).is_some_and(|time| {
+            let start_time = time.max(observation.catch_up_time.unwrap_or(self.now));
+            self.now <= (start_time + UNAVAILABLE_TIMEOUT).max(self.get_last_outage(node)) + SYNC_TIME
         })
     }
 }

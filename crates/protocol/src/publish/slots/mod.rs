@@ -454,6 +454,19 @@ impl Slots {
         })
     }
 
+    /// Iterates over the pending payloads without which no version is permitted, each with when its
+    /// slot's timeout started. A payload is `None` until its add arrives.
+    pub fn iter_blocking_payloads(&self) -> impl Iterator<Item = (Option<PayloadId>, Duration)> {
+        let has_rollback = (self.blockers.values())
+            .any(|(blocker, _)| matches!(blocker, Blocker::Rollback | Blocker::InitialRollback));
+        let rollback_keys = self.rollback_blockers.iter().filter(move |_| has_rollback);
+        self.blockers.keys().chain(rollback_keys).flat_map(|key| {
+            let slot = &self.unsettled[key];
+            let pending = slot.missing.iter().filter(|it| it.state == ContributionState::Pending);
+            pending.map(|missing| (missing.payload_id, slot.start_time))
+        })
+    }
+
     fn find_refused_rollback_payload(&self) -> Option<PayloadId> {
         (self.rollback_blockers.iter())
             .flat_map(|key| &self.unsettled[key].missing)

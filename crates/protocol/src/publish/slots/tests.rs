@@ -232,6 +232,7 @@ macro_rules! get_view {
     ($node:ident) => {
         PoolView {
             now: $node.now,
+            sync_time: $node.now,
             node: &$node.model.states,
             set: &$node.pools.get_pool(&$node.pool_id).unwrap().contributions,
         }

@@ -21,6 +21,9 @@ pub(in crate::publish) trait Payloads: Copy {
 #[derive(Clone, Copy)]
 pub(in crate::publish) struct PoolView<'a, P = PublishView<'a>> {
     pub now: Duration,
+    /// The latest time at which no peer had a record that this node lacks. The timeout of a missing
+    /// record is measured against it, so a record that a reachable node has never times out.
+    pub sync_time: Duration,
     pub node: P,
     pub set: &'a OrSet,
 }
@@ -102,9 +105,10 @@ impl<P: Payloads> PoolView<'_, P> {
         payload_id: Option<PayloadId>,
         start_time: Option<Duration>,
     ) -> ContributionState {
+        let time = if payload_id.is_some() { self.now } else { self.sync_time };
         match payload_id.map(|payload_id| self.node.get_state(self.now, &payload_id)) {
             Some(ContributionState::Held) => ContributionState::Held,
-            _ if start_time.is_some_and(|time| self.now <= time + UNAVAILABLE_TIMEOUT) => {
+            _ if start_time.is_some_and(|start_time| time <= start_time + UNAVAILABLE_TIMEOUT) => {
                 ContributionState::Pending
             }
             _ if payload_id.is_some_and(|id| self.is_oversized(&id)) => {

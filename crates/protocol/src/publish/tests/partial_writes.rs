@@ -1,6 +1,7 @@
 //! The records of planned writes reach another node in an unfavorable order.
 
 use mergemesh_crdt::SlotBatchPart;
+use mergemesh_types::{Contribution, Weight};
 
 use super::*;
 use crate::write::{ForkRequest, Requester, TeamRequest, WriteRequest, list_planned_records};
@@ -52,13 +53,39 @@ fn a_team_retraction_is_one_version_and_withdraws_the_previous_one_while_it_is_i
 }
 
 #[test]
-fn the_wait_for_a_lost_batch_ends_once_no_records_are_being_fetched() {
+fn the_wait_for_a_lost_batch_ends_once_the_node_has_the_records_of_its_peers() {
     let (mut node, _) = receive_part_of_team_retraction();
-    node.context.now += 2 * UNAVAILABLE_TIMEOUT;
-    node.publishers.handle_tick(&mut node.context, get_view!(node), true);
+    assert_eq!(node.run_isolated_tick(UNAVAILABLE_TIMEOUT), []);
+    assert_eq!(node.run_isolated_tick(UNAVAILABLE_TIMEOUT), [PoolProblem::RecordsDelayed]);
     assert_eq!(node.start_merge(), None);
     node.run_tick();
     assert_eq!(node.publish_version().map(|payloads| payloads.len()), Some(1));
+    assert_eq!(node.run_isolated_tick(UNAVAILABLE_TIMEOUT), []);
+}
+
+#[test]
+fn a_rollback_waits_for_a_late_add_until_the_node_has_the_records_of_its_peers() {
+    for is_add_lost in [false, true] {
+        let (mut node, mut writer) = (Node::with_slots(), Node::with_slots());
+        writer.push_payload(3);
+        let set = &writer.records.get_pools().get_pool(&node.pool_id).unwrap().contributions;
+        let entry = set.get_saved_by_id(&get_id(3)).unwrap().contribution;
+        let target = [Contribution { weight: Weight::try_from(2.0).unwrap(), ..entry }];
+        let writes = set.plan_rollback(&target.into_iter().collect());
+        for part in split_batch(node.pool_id, derive_rollback_id(Hash::default()), writes) {
+            node.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
+        }
+        node.run_isolated_tick(2 * UNAVAILABLE_TIMEOUT);
+        assert_eq!(node.start_merge(), None);
+        if is_add_lost {
+            node.context.now += UNAVAILABLE_TIMEOUT;
+            node.run_tick();
+            assert_eq!(node.publish_version(), Some(vec![]));
+        } else {
+            node.push_payload(3);
+            assert_eq!(node.publish_version(), Some(vec![3]));
+        }
+    }
 }
 
 #[test]
