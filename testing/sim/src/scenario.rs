@@ -145,6 +145,8 @@ pub enum Defect {
     DropReplacedEarly,
     /// Leaves a replaced contribution out once its successor is unavailable.
     EmptyUnavailableSlot,
+    /// Leaves a replaced contribution out once it is deactivated, before its successor is held.
+    DropKeptEarly,
     MergeStaged,
     /// Merges a slot's previous contribution again after its successor was published.
     RestorePredecessor,

@@ -160,6 +160,7 @@ fn the_oracle_reports_each_deliberate_defect_of_slots_and_channels() {
     let cases = [
         (Defect::KeepReplaced, Check::OnePerSlot, "another contribution", &[][..]),
         (Defect::DropReplacedEarly, Check::NoSlotGap, "nor its successor", withheld),
+        (Defect::DropKeptEarly, Check::NoSlotGap, "nor its successor", withheld),
         (Defect::MergeStaged, Check::InactiveExcluded, "no head has selected", &[]),
         (Defect::RestorePredecessor, Check::SlotOrder, "after a version with its successor", &[]),
         (Defect::ReviveRetracted, Check::RetractionIsFinal, "which is retracted", &[]),

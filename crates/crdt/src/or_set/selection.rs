@@ -263,11 +263,18 @@ impl OrSet {
         slot: &SlotKey,
     ) -> impl Iterator<Item = (Selection, BatchKey)> {
         let tags = self.slots.iter_older_id_ranges(slot).flat_map(|range| self.tags.range(range));
-        tags.filter_map(move |(&contribution_id, _)| {
-            let write = self.slots.get_history(&contribution_id)?.get_last_write(slot)?;
-            let selection = Selection { contribution_id, weight: write.weight, order: write.order };
-            (write.action == SlotAction::Select).then(|| (selection, write.get_batch()))
-        })
+        tags.filter_map(move |(id, _)| self.get_last_selection(*id, slot))
+    }
+
+    /// Returns the last write of `slot` to the contribution and its batch, if that is a selection.
+    pub fn get_last_selection(
+        &self,
+        contribution_id: Hash,
+        slot: &SlotKey,
+    ) -> Option<(Selection, BatchKey)> {
+        let write = self.slots.get_history(&contribution_id)?.get_last_write(slot)?;
+        let selection = Selection { contribution_id, weight: write.weight, order: write.order };
+        (write.action == SlotAction::Select).then(|| (selection, write.get_batch()))
     }
 
     /// Returns whether the contribution was made inactive after it had left `slot`.

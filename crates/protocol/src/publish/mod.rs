@@ -155,7 +155,11 @@ impl Publishers {
             .filter(|payload_id| !view.transfers.is_disk_the_cause(payload_id))
             .filter_map(|payload_id| classify_unavailable_blob(pool, payload_id));
         let pause_cause = self.publishers.get(pool_id).and_then(Publisher::get_pause_cause);
-        self.get_stop_cause(view, pool_id).or(pause_cause).into_iter().chain(blob_problems).collect()
+        self.get_stop_cause(view, pool_id)
+            .or(pause_cause)
+            .into_iter()
+            .chain(blob_problems)
+            .collect()
     }
 
     /// Returns the pools that this node does not serve because its peers contradict its model.
@@ -242,7 +246,10 @@ impl Publishers {
         pool_id: &Hash,
     ) -> Option<(&mut Publisher, PoolView<'a>)> {
         let set = &node.pools.get_pool(pool_id)?.contributions;
-        Some((self.publishers.get_mut(pool_id)?, PoolView { now, sync_time: self.sync_time, node, set }))
+        Some((
+            self.publishers.get_mut(pool_id)?,
+            PoolView { now, sync_time: self.sync_time, node, set },
+        ))
     }
 
     fn iter_with_views<'a>(
@@ -319,11 +326,15 @@ impl Publishers {
     }
 
     /// `sync_time` is the latest time at which no peer had a record that this node lacks, if it knows one.
-    pub fn handle_tick(&mut self, context: &mut Context, view: PublishView, sync_time: Option<Duration>) {
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        view: PublishView,
+        sync_time: Option<Duration>,
+    ) {
         self.sync_time = self.sync_time.max(sync_time.unwrap_or_default());
-        self.iter_with_views(context.now, view).for_each(|(publisher, view, _)| {
-            publisher.check_timeouts(context, view)
-        });
+        self.iter_with_views(context.now, view)
+            .for_each(|(publisher, view, _)| publisher.check_timeouts(context, view));
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));
     }
 }

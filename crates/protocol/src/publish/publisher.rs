@@ -16,8 +16,8 @@ use super::{
     ready_set::ReadySet,
     slots::{PoolView, Slots},
     tuning::{
-        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY, SNAPSHOT_LOAD_TIMEOUT,
-        TIMEOUT_CHECK_INTERVAL,
+        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY,
+        SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
     },
 };
 use crate::{
@@ -67,7 +67,12 @@ impl Publisher {
         let pool = node.pools.get_pool(&pool_id)?;
         let base_id = pool.get_definition()?.base.get_payload_id();
         // No wait of the new publisher ends at an earlier sync time.
-        let view = PoolView { now: context.now, sync_time: Duration::ZERO, node, set: &pool.contributions };
+        let view = PoolView {
+            now: context.now,
+            sync_time: Duration::ZERO,
+            node,
+            set: &pool.contributions,
+        };
         let mut publisher = Self {
             pool_id,
             slots: Slots::new(view, last_version),

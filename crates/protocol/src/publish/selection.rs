@@ -8,7 +8,8 @@ use mergemesh_crdt::SlotOrder;
 /// What a node can do with a contribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ContributionState {
-    /// It is retracted, or was deactivated after its replacement.
+    /// It is retracted, or was deactivated after its replacement. The latter counts for the served
+    /// contribution only if the winner is unavailable.
     Retracted,
     /// The node has verified its payload.
     Held,

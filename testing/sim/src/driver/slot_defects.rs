@@ -51,6 +51,10 @@ impl World {
             Defect::DropReplacedEarly => {
                 set.retain(|entry| slots.get_weight(entry.contribution_id).is_some())
             }
+            Defect::DropKeptEarly => set.retain(|&Contribution { contribution_id: id, .. }| {
+                let is_kept = |slot| slots.is_kept(slot, id);
+                slots.get_weight(id).is_some() || !slots.list_slots(&id).into_iter().any(is_kept)
+            }),
             Defect::EmptyUnavailableSlot => {
                 let problems = process.core.list_pool_problems(&pool_id);
                 let unavailable_ids: Vec<_> = (problems.iter())

@@ -82,8 +82,27 @@ impl<'a> JobCheck<'a> {
         value.write.is_some_and(|write| self.slots.is_head(write))
     }
 
+    /// Returns whether the contribution was deactivated after its replacement, and the node's last
+    /// version lacks it. It must not enter the slot.
+    fn is_excluded(&self, slot: &SlotKey, value: &SlotValue) -> bool {
+        let last_version = self.world.hosts[self.node].disk.last_versions.get(&self.job.pool_id);
+        value.selected_id.is_some_and(|id| {
+            self.slots.is_kept(slot, id) && !last_version.is_some_and(|set| set.contains_id(&id))
+        })
+    }
+
+    /// Returns whether such a deactivation lets the slot skip the contribution. One that is served
+    /// through this slot stays until its successor arrives or is unavailable.
     fn is_kept(&self, slot: &SlotKey, value: &SlotValue) -> bool {
-        value.selected_id.is_some_and(|id| self.slots.is_kept(slot, id))
+        let is_served = |id| {
+            self.process.get_latest(&self.job.pool_id).is_some()
+                && self.previous_ids.contains(&id)
+                && self.slots.get_plain_weight(id).is_none()
+                && self.slots.list_slots(&id).len() == 1
+        };
+        value.selected_id.is_some_and(|id| {
+            self.slots.is_kept(slot, id) && (!is_served(id) || self.has_unavailable_winner(slot))
+        })
     }
 
     /// Returns whether the node may take the payload that `head` selects for unavailable.
@@ -145,7 +164,7 @@ impl<'a> JobCheck<'a> {
 
     fn find_value(&self, slot: &SlotKey, id: Hash) -> Option<&SlotValue<'a>> {
         let value = self.values[slot].iter().find(|value| value.selected_id == Some(id));
-        value.filter(|value| !self.is_kept(slot, value))
+        value.filter(|value| !self.is_excluded(slot, value))
     }
 
     fn list_candidate_slots(&self, id: Hash) -> Vec<&'a SlotKey> {
@@ -216,7 +235,7 @@ impl<'a> JobCheck<'a> {
         let is_successor = |value: &SlotValue| {
             Some(value.order) >= own_order
                 && value.selected_id.is_none_or(|id| {
-                    self.is_in_job(value) && !self.is_kept(slot, value)
+                    self.is_in_job(value) && !self.is_excluded(slot, value)
                         || self.is_winner(value) && self.is_retracted(id)
                 })
         };
@@ -245,9 +264,10 @@ impl<'a> JobCheck<'a> {
             .take_while(|it| it.selected_id.is_some());
         let has_held_value =
             earlier.filter(is_due).any(|it| it.selected_id.is_some_and(|id| self.is_held(id)));
+        let is_kept = self.find_value(slot, id).is_some_and(|value| self.is_kept(slot, value));
         possible.iter().any(is_successor)
             || is_lost && (is_shown || !has_held_value)
-            || self.is_retracted(id) && (!has_predecessor || is_shown)
+            || (self.is_retracted(id) || is_kept) && (!has_predecessor || is_shown)
             || self.world.is_omitted_for_own_disk(self.node, self.job, id)
     }
 
@@ -328,7 +348,7 @@ impl<'a> JobCheck<'a> {
         history.emptied_order = history.emptied_order.min(history.order);
         match possible
             .iter()
-            .filter(|value| self.is_in_job(value) && !self.is_kept(slot, value))
+            .filter(|value| self.is_in_job(value) && !self.is_excluded(slot, value))
             .count()
         {
             0 => (history.emptied_order, history.served_ids) = (history.order, BTreeSet::new()),

@@ -59,7 +59,8 @@ impl World {
         };
         observation.find_last_wait_start(pool_id).is_some_and(|time| {
             let start_time = time.max(observation.catch_up_time.unwrap_or(self.now));
-            self.now <= (start_time + UNAVAILABLE_TIMEOUT).max(self.get_last_outage(node)) + SYNC_TIME
+            self.now
+                <= (start_time + UNAVAILABLE_TIMEOUT).max(self.get_last_outage(node)) + SYNC_TIME
         })
     }
 }

@@ -4,6 +4,7 @@
 //! deactivation. Only the other slots have an entry here, and an event reevaluates only those that it
 //! concerns. So the cost follows the writes in progress, and not the pool's size or history.
 
+mod older;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -17,7 +18,10 @@ use mergemesh_crdt::{AppliedWrite, OrSet, Selection, SlotChange, SlotKey, SlotOr
 use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::Defect};
 
 pub(super) use self::view::PoolView;
-use self::view::{Payloads, Value};
+use self::{
+    older::OlderValues,
+    view::{Payloads, Value},
+};
 use super::selection::{
     Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback,
     list_fetched_predecessors, select_value,
@@ -68,11 +72,14 @@ struct UnsettledSlot {
     precedes_rollback: bool,
     /// The contributions that the node fetches for the slot, even if they have been replaced.
     missing: Vec<MissingContribution>,
+    /// `None` until the slot may have to go back past its recent writes.
+    older_values: Option<Box<OlderValues>>,
 }
 
 #[derive(Clone)]
 struct MissingContribution {
     id: Hash,
+    order: SlotOrder,
     /// `None` until its add arrives.
     payload_id: Option<PayloadId>,
     is_winner: bool,
@@ -120,7 +127,7 @@ impl Slots {
                 slot.published.selection.is_none()
                     || value.order < slot.published.order && !value.get_id().is_some_and(is_held)
             };
-            let values = view.list_values(key, slot.iter_known_values());
+            let values = view.list_all_values(key, slot.iter_known_values());
             let value = values.into_iter().map(|(value, _)| value).find(may_have_been_empty)?;
             Some((key.clone(), Value { selection: None, ..value }))
         }));
@@ -149,8 +156,10 @@ impl Slots {
         if !is_previous {
             return;
         }
-        let values =
-            view.list_values(&key, slot.iter_known_values()).into_iter().map(|(value, _)| value);
+        let values = view
+            .list_all_values(&key, slot.iter_known_values())
+            .into_iter()
+            .map(|(value, _)| value);
         let selecting = values.filter(|value| value.get_id() == Some(contribution_id));
         let recent = selecting.max_by_key(|value| {
             (value.selection.is_some_and(|selection| selection.weight == weight), value.order)
@@ -295,6 +304,12 @@ impl Slots {
             }
         }
         keys.retain(|key| self.unsettled.contains_key(key));
+        for key in &keys {
+            if let Some(older) = self.unsettled.get_mut(key).and_then(|it| it.older_values.as_mut())
+            {
+                older.update_contribution(view, key, *id);
+            }
+        }
         keys
     }
 
@@ -344,15 +359,32 @@ impl Slots {
         key: &SlotKey,
         is_rollback_blocked: bool,
     ) {
+        let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
+        let winner_id = view.get_winner(key).get_id();
+        let is_winner_unavailable = winner_id.is_some_and(|id| {
+            view.get_state(&id, Some(slot.start_time)) == ContributionState::Unavailable
+        });
+        let history = view.list_values(key, slot.iter_known_values(), || {
+            let older = slot.older_values.get_or_insert_with(|| OlderValues::new(view, key).into());
+            let tracked_orders = slot.missing.iter().map(|it| it.order).chain(slot.initial_order);
+            older.list_values(view, key, tracked_orders, is_winner_unavailable)
+        });
         let slot = &self.unsettled[key];
-        let history = view.list_values(key, slot.iter_known_values());
+        // A deactivation after a replacement keeps a payload, so it ends no wait for the successor.
+        let get_state = |id, start_time| {
+            if slot.published.get_id() == Some(id) && !is_winner_unavailable {
+                view.get_state(&id, start_time)
+            } else {
+                view.get_state_in_slot(key, &id, start_time)
+            }
+        };
         let values =
             Vec::from_iter(history.iter().enumerate().map(|(index, (value, is_rollback))| {
                 let start_time = (index == 0).then_some(slot.start_time);
                 let is_initial = !self.is_serving && slot.initial_order == Some(value.order);
                 SlotValue {
                     order: value.order,
-                    state: value.get_id().map(|id| view.get_state_in_slot(key, &id, start_time)),
+                    state: value.get_id().map(|id| get_state(id, start_time)),
                     is_required: value.get_id().map_or(is_initial, |id| self.is_required(&id))
                         && !Defect::DropBeforeFetch.is_active(),
                     is_pending_rollback: *is_rollback
@@ -393,8 +425,16 @@ impl Slots {
             let (state, id) = (values.get(index)?.state?, get_id(index)?);
             let (payload_id, is_winner) = (view.get_payload_id(&id), index == 0);
             let is_predecessor = predecessor_indexes.contains(&index) && !values[index].is_required;
-            (!matches!(state, ContributionState::Held | ContributionState::Retracted))
-                .then_some(MissingContribution { id, payload_id, is_winner, is_predecessor, state })
+            (!matches!(state, ContributionState::Held | ContributionState::Retracted)).then_some(
+                MissingContribution {
+                    id,
+                    order: values[index].order,
+                    payload_id,
+                    is_winner,
+                    is_predecessor,
+                    state,
+                },
+            )
         });
 
         if let Some(blocker) = decision.blocker {

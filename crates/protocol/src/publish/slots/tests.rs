@@ -1,5 +1,7 @@
 //! Compares the selection with a simple model, on every short history of a pool with two slots.
 
+use std::cell::Cell;
+
 use mergemesh_crdt::{
     Change, Keep, Operation, Pools, Record, SlotAction, SlotName, derive_rollback_id, split_batch,
 };
@@ -201,8 +203,13 @@ impl Model {
     }
 }
 
+thread_local! {
+    static STATE_READ_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
 impl Payloads for &States {
     fn get_state(self, _: Duration, payload_id: &PayloadId) -> ContributionState {
+        STATE_READ_COUNT.set(STATE_READ_COUNT.get() + 1);
         self[&payload_id.0.0[0]]
     }
 
@@ -457,15 +464,61 @@ fn a_retraction_uncovers_a_held_contribution_after_any_number_of_replacements() 
     assert_eq!(node.run_events(&[set_state(200, Retracted)]), Some(vec![1, 2]));
 }
 
-#[test]
-fn a_contribution_that_was_deactivated_after_its_replacement_does_not_return() {
+/// Returns a node that serves contribution 3, which was deactivated after 4 had replaced it.
+fn create_node_with_kept_contribution() -> Node {
     let mut node = Node::new();
     node.run_events(&[PUSH, set_state(0, Held), PUSH]);
     let memberships = get_view!(node).set.list_memberships(&get_id(3));
     let heads = vec![memberships[0].compute_own_head()];
     let keep = Keep { pool_id: node.pool_id, contribution_id: get_id(3), heads };
     node.apply_record(&Record::new(1, &Operation::Keep(keep)));
-    assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1, 2]));
+    node
+}
+
+#[test]
+fn a_contribution_that_was_deactivated_after_its_replacement_stays_until_its_successor_is_held() {
+    let mut node = create_node_with_kept_contribution();
+    assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![2, 3]));
+    assert_eq!(node.run_events(&[Event::Restart, set_state(0, RefusedByDisk)]), Some(vec![2, 3]));
+    assert_eq!(node.run_events(&[set_state(0, Held)]), Some(vec![2, 4]));
+}
+
+#[test]
+fn a_contribution_that_was_deactivated_after_its_replacement_does_not_return() {
+    let mut node = create_node_with_kept_contribution();
+    for state in [Unavailable, Pending] {
+        node.apply_event(set_state(0, state));
+        assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1, 2]));
+    }
+}
+
+#[test]
+fn the_cost_of_a_record_does_not_grow_with_the_history_of_its_slot() {
+    for events in [&[PUSH][..], &[PUSH, set_state(0, Held)]] {
+        let mut node = Node::new();
+        let count_state_reads = |node: &mut Node, push_count| {
+            for _ in 0..push_count {
+                node.run_events(events);
+            }
+            node.run_events(&[PUSH; 70]);
+            STATE_READ_COUNT.set(0);
+            node.run_events(&[PUSH]);
+            STATE_READ_COUNT.get()
+        };
+        assert_eq!(count_state_reads(&mut node, 10), count_state_reads(&mut node, 100));
+    }
+}
+
+#[test]
+fn the_predecessor_of_an_unavailable_winner_is_found_behind_any_number_of_unavailable_ones() {
+    let mut node = Node::new();
+    node.run_events(&[PUSH; 200]);
+    for age in 0..150 {
+        node.run_events(&[set_state(age, Unavailable)]);
+        let predecessor_id = get_id(201 - age as u8);
+        assert!(node.slots.is_fetching(get_view!(node).set, &predecessor_id), "age {age}");
+    }
+    assert_eq!(node.run_events(&[set_state(150, Held)]), Some(vec![2, 52]));
 }
 
 #[test]
@@ -531,6 +584,9 @@ fn a_slot_advances_under_replacements_that_are_faster_than_transfers() {
     let is_fetching = |number| node.slots.is_fetching(get_view!(node).set, &get_id(number));
     assert_eq!([3, 4, 5].map(is_fetching), [true, false, true]);
     assert_eq!(node.run_events(&[set_state(2, Held)]), Some(vec![2, 3]));
+    node.run_events(&[PUSH; 200]);
+    assert!(node.slots.is_fetching(get_view!(node).set, &get_id(4)));
+    assert_eq!(node.run_events(&[set_state(201, Held)]), Some(vec![2, 4]));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Reads a slot's values from the records, and their states from the node's blobs and transfers.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, time::Duration};
 
-use mergemesh_crdt::{AppliedWrite, OrSet, Selection, SlotKey, SlotOrder};
+use mergemesh_crdt::{BatchKey, OrSet, Selection, SlotKey, SlotOrder};
 use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, PayloadId, defects::Defect};
 
 use crate::{
@@ -79,7 +79,8 @@ impl<P: Payloads> PoolView<'_, P> {
         self.set.get_saved(payload_id).is_some_and(|saved| saved.payload_size > MAX_BLOB_SIZE)
     }
 
-    /// Returns the state of a contribution that a write to the slot `key` has selected.
+    /// Returns the state of a contribution that a write to the slot `key` has selected. One that was
+    /// deactivated after its replacement does not enter the slot.
     pub(super) fn get_state_in_slot(
         &self,
         key: &SlotKey,
@@ -129,39 +130,65 @@ impl<P: Payloads> PoolView<'_, P> {
         Value { order, selection: self.set.get_selection(key) }
     }
 
-    /// Lists the slot's values from the winner down, each with whether a rollback wrote it.
-    /// `known_values` are those that the node has seen, and that the recent writes may lack.
-    pub(super) fn list_values(
+    /// Returns the value of a write, and whether that is a rollback.
+    pub(super) fn create_value(&self, (selection, batch): (Selection, BatchKey)) -> (Value, bool) {
+        (Value { order: selection.order, selection: Some(selection) }, self.set.is_rollback(batch))
+    }
+
+    /// Returns whether the slot can show this value now, so that no earlier one matters.
+    pub(super) fn is_lower_bound(
+        &self,
+        key: &SlotKey,
+        (value, is_rollback): (Value, bool),
+    ) -> bool {
+        let is_held = |id| self.get_state_in_slot(key, &id, None) == ContributionState::Held;
+        !is_rollback && value.get_id().is_none_or(is_held)
+    }
+
+    /// Iterates over the values of [`OrSet::list_recent_writes`], each with whether a rollback wrote it.
+    pub(super) fn iter_recent_values(
+        &self,
+        key: &SlotKey,
+    ) -> impl ExactSizeIterator<Item = (Value, bool)> {
+        self.set.list_recent_writes(key).iter().map(|applied| {
+            let value = Value { order: applied.order, selection: applied.get_selection() };
+            (value, self.set.is_rollback(applied.batch))
+        })
+    }
+
+    /// Lists all the slot's values that can matter. It may read the slot's whole history.
+    pub(super) fn list_all_values(
         &self,
         key: &SlotKey,
         known_values: impl Iterator<Item = Value>,
     ) -> Vec<(Value, bool)> {
-        let writes = self.set.list_recent_writes(key);
-        let mut values = Vec::from_iter(writes.iter().map(|applied| {
-            let value = Value { order: applied.order, selection: applied.get_selection() };
-            (value, self.set.is_rollback(applied.batch))
-        }));
-        let initial =
-            Value { order: SlotOrder::default(), selection: self.set.get_initial_selection(key) };
-        // An implicit slot without writes has lost its push if another slot has absorbed it.
-        let older = known_values.filter(|_| !writes.is_empty()).chain([initial]);
-        values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
-        // Usually the slot cannot go back past a recent write, and its history need not be read.
-        let is_lower_bound = |applied: &Arc<AppliedWrite>| {
-            !self.set.is_rollback(applied.batch)
-                && applied.get_selection().is_none_or(|selection| {
-                    self.get_state_in_slot(key, &selection.contribution_id, None)
-                        == ContributionState::Held
-                })
-        };
+        self.list_values(key, known_values, || {
+            self.set.iter_older_selections(key).map(|write| self.create_value(write)).collect()
+        })
+    }
+
+    /// Lists the slot's values from the winner down, each with whether a rollback wrote it.
+    /// `known_values` are those that the node has seen, and that the recent writes may lack.
+    /// `list_older_values` is called only if the slot may go back past the recent writes.
+    pub(super) fn list_values(
+        &self,
+        key: &SlotKey,
+        known_values: impl Iterator<Item = Value>,
+        list_older_values: impl FnOnce() -> Vec<(Value, bool)>,
+    ) -> Vec<(Value, bool)> {
+        let mut values = Vec::from_iter(self.iter_recent_values(key));
         // The last one may be a deactivation that is older than the others.
-        if !writes.iter().rev().skip(1).rev().any(is_lower_bound) {
-            values.extend(self.set.iter_older_selections(key).map(|(selection, batch)| {
-                (
-                    Value { order: selection.order, selection: Some(selection) },
-                    self.set.is_rollback(batch),
-                )
-            }));
+        let consecutive = &values[..values.len().saturating_sub(1)];
+        let is_bounded = consecutive.iter().any(|value| self.is_lower_bound(key, *value));
+        let (initial, has_writes) = (
+            Value { order: SlotOrder::default(), selection: self.set.get_initial_selection(key) },
+            !values.is_empty(),
+        );
+        // An implicit slot without writes has lost its push if another slot has absorbed it.
+        let older = known_values.filter(|_| has_writes).chain([initial]);
+        values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
+        if !is_bounded && self.set.iter_older_selections(key).next().is_some() {
+            values.extend(list_older_values());
         }
         values.sort_by_key(|(value, _)| Reverse(value.order));
         values.dedup_by_key(|(value, _)| *value);
