@@ -133,7 +133,7 @@ fn a_peer_that_has_evicted_many_announced_blobs_is_asked_for_all_without_a_timeo
         transfers.schedule_transfers(context, view, |_| false);
         for effect in take_effects(context) {
             match effect {
-                Effect::CreateFile(file) => _ = transfers.handle_file_created(context, file),
+                Effect::CreateFile(file) => transfers.handle_file_created(context, file),
                 Effect::Send { link, message: Message::RequestChunks { blob, .. } } => {
                     let refusal = (blob, Availability::Partial(ChunkSet::new()));
                     transfers.handle_have(context, view, link, vec![refusal]);
