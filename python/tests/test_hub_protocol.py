@@ -6,7 +6,7 @@ import pytest
 import torch
 import transformers
 from huggingface_hub import HfApi, constants
-from huggingface_hub.errors import HfHubHTTPError, RepositoryNotFoundError
+from huggingface_hub.errors import HfHubHTTPError, RepositoryNotFoundError, RevisionNotFoundError
 
 from product import create_client, start_cluster
 from small_models import build_model, perturb_parameters
@@ -73,6 +73,17 @@ def test_checks_a_token(cluster, tmp_path):
         api.auth_check("mergemesh/absent")
     with pytest.raises(HfHubHTTPError, match="Invalid user token"):
         api.whoami(token="wrong")
+
+
+def test_a_refused_client_does_not_fall_back_to_its_cache(cluster, tmp_path):
+    api, repository = create_api(cluster.nodes[0]), "mergemesh/refused"
+    create_pool(cluster.nodes[0], "refused", tmp_path)
+    api.snapshot_download(repository, cache_dir=tmp_path / "hub")
+    options = {"cache_dir": tmp_path / "hub", "token": "invalid"}
+    with pytest.raises(RevisionNotFoundError, match="unauthenticated"):
+        api.snapshot_download(repository, **options)
+    with pytest.raises(RevisionNotFoundError, match="unauthenticated"):
+        api.hf_hub_download(repository, "model.safetensors", **options)
 
 
 @pytest.mark.parametrize(("name", "escaped"), [("a--b", "_a-_-_b"), ("a_.git", "_a__._git")])

@@ -21,6 +21,7 @@ mod state;
 mod striping;
 mod synchronization;
 mod tls;
+mod tracking;
 mod upload;
 mod write_timeout;
 

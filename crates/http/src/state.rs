@@ -14,7 +14,7 @@ use crate::{
     error::{HttpError, HttpResult},
     limits::Limits,
     metrics::Metrics,
-    routes::{ChecksumCache, FleetCache},
+    routes::{ChecksumCache, FleetCache, HubLoads},
     striping::StripedUploads,
 };
 
@@ -35,6 +35,7 @@ pub(crate) struct ServerState {
     pub metrics: Arc<Metrics>,
     pub fleet_cache: FleetCache,
     pub hub_checksums: ChecksumCache,
+    pub hub_loads: HubLoads,
     pub striped_uploads: StripedUploads,
     pub shutdown: CancellationToken,
     /// Cancelled when the requests in progress have outlasted the shutdown's timeout.
@@ -64,6 +65,7 @@ impl ServerState {
             metrics: Arc::default(),
             fleet_cache: FleetCache::default(),
             hub_checksums: ChecksumCache::default(),
+            hub_loads: HubLoads::default(),
             striped_uploads: StripedUploads::default(),
             shutdown,
             drain_deadline: CancellationToken::new(),

@@ -24,14 +24,17 @@ mod threads;
 mod transport;
 mod versions;
 
-pub use archive::{DEFAULT_VERSION_CACHE_SIZE, PatchChain, ResolvedVersion, VersionDescription};
+pub use archive::{
+    DEFAULT_VERSION_CACHE_SIZE, Download, DownloadResponse, PatchChain, ResolvedVersion,
+    VersionDescription,
+};
 pub use blob::{BlobPart, OpenBlob, SegmentRef};
 pub use config::{
     DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, NodeConfig,
 };
 pub use memory::limit_allocator_arenas;
-pub use mergemesh_checkpoint::{ModuleFile, WeightFiles};
+pub use mergemesh_checkpoint::{CONFIG_NAME, ModuleFile, WeightFiles};
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 pub use merger::MergeCounters;
 pub use service::{

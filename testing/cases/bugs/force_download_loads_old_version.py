@@ -1,13 +1,13 @@
-"""`force_download=True`, the documented protection against a Hub client's stale cache, loads a version with a
-retracted contribution.
+"""The documented protection against a Hub client's stale cache loads a version with a retracted contribution.
 
-Promise: docs/checkpoints.md: "Pass `force_download=True` ... where that must be an error."
+Promise: docs/checkpoints.md: a load by the commit from `model_info` gives the node's version or an error. No new
+download gets a retracted version, so the same holds for `force_download=True` with huggingface_hub 2.9.
 Trigger: a client has loaded `main` once. A contribution is then retracted with `--wait fleet`, and the first
-request of the next load loses its connection. The control loses no request. HUB_CLIENT_PYTHON names another
-interpreter for the client.
+request of the next load loses its connection. The control loses no request. HUB_CLIENT_PYTHON names a further
+interpreter for the load by commit. Its `snapshot_download` ignores `force_download` after a lost request, and sends
+no other one, so no node can make that flag safe there.
 Expected: the version without the contribution, or an error.
-With the bug: with huggingface_hub 2.9, `from_pretrained` resolves `main` from its cache, and the node serves that
-commit for 60 s. With 0.26, `snapshot_download` returns its cached directory.
+With the bug: `from_pretrained` resolves `main` from its cache, and the node serves that commit for 60 s.
 """
 
 from client_support import *
@@ -21,17 +21,16 @@ LOAD_PROGRAM = """
 import sys, huggingface_hub, transformers
 for line in sys.stdin:
     try:
-        name = "mergemesh/chat"
-        if huggingface_hub.__version__.startswith("0."):
-            name = huggingface_hub.snapshot_download(name, force_download=True)
-        print(transformers.AutoModelForCausalLM.from_pretrained(name, force_download=True).model.norm.weight[0].item(), flush=True)
+        name, options = "mergemesh/chat", {"force_download": True}
+        if sys.argv[1] == "commit":
+            options = {"revision": huggingface_hub.model_info(name).sha}
+        print(transformers.AutoModelForCausalLM.from_pretrained(name, **options).model.norm.weight[0].item(), flush=True)
     except Exception as error:
         print(type(error).__name__, flush=True)
 """
 
 
-def run_test(is_control):
-    interpreter = os.environ.get("HUB_CLIENT_PYTHON", sys.executable)
+def check_load(is_control, interpreter, method):
     with Cluster(3) as cluster:
         start_cluster(cluster)
         base_directory, delta_path = cluster.directory / "base", cluster.directory / "delta.safetensors"
@@ -50,7 +49,7 @@ def run_test(is_control):
             "HF_HOME": str(cluster.directory / "hub"),
         }
         with subprocess.Popen(
-            [interpreter, "-c", LOAD_PROGRAM],
+            [interpreter, "-c", LOAD_PROGRAM, method],
             env=environment,
             text=True,
             stdin=subprocess.PIPE,
@@ -68,7 +67,13 @@ def run_test(is_control):
                 lost_requests.release()
             value = load_norm_weight()
         print(f"after the retraction, the load gives {value}; the base has 1.0 and the retracted version 1.03125")
-        return ["force_download=True loaded the retracted contribution"] if value == "1.03125" else []
+        return [f"{method} loaded the retracted contribution"] if value == "1.03125" else []
+
+
+def run_test(is_control):
+    interpreters = {sys.executable, os.environ.get("HUB_CLIENT_PYTHON", sys.executable)}
+    cases = [(sys.executable, "force_download")] + [(interpreter, "commit") for interpreter in interpreters]
+    return [fault for case in cases for fault in check_load(is_control, *case)]
 
 
 run_script(run_test)

@@ -214,7 +214,8 @@ fn answers_hub_requests_with_commits_and_error_codes() {
     assert_eq!(response.headers()["x-repo-commit"], commit);
     assert_eq!(response.headers()["content-length"], CONFIG.len().to_string());
     for (path, expected_code) in [
-        ("/mergemesh/absent/resolve/main/config.json", "RepoNotFound"),
+        ("/api/models/mergemesh/absent", "RepoNotFound"),
+        ("/mergemesh/absent/resolve/main/config.json", "RevisionNotFound"),
         ("/mergemesh/chat/resolve/absent/config.json", "RevisionNotFound"),
         ("/mergemesh/chat/resolve/main/modeling.py", "EntryNotFound"),
         ("/mergemesh/chat/resolve/main/%0d%0aa:%20%C3%A9", "EntryNotFound"),
@@ -225,7 +226,7 @@ fn answers_hub_requests_with_commits_and_error_codes() {
     }
     let request =
         cluster.build_anonymous_request(0, "GET /mergemesh/chat/resolve/main/config.json");
-    assert_error(request, 401, "unauthenticated", "Bearer");
+    assert_hub_error(request, 401, "unauthenticated", "Bearer");
 }
 
 #[test]

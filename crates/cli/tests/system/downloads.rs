@@ -17,6 +17,7 @@ fn serves_a_file_only_if_it_matches_if_match() {
         let build_range_request = || build_request().header("range", "bytes=8-");
         assert_eq!(build_range_request().header("if-match", etag).send().unwrap().status(), 206);
         let stale_request = build_range_request().header("if-match", "\"other\"");
+        let assert_error = if path == hub_path { assert_hub_error } else { assert_error };
         assert_error(stale_request, 412, "precondition_failed", "If-Match");
     }
 }

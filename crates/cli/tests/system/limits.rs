@@ -237,12 +237,8 @@ fn counts_the_bodies_of_hub_requests_as_listings() {
         get_status_code(&cluster, request_line)
     };
     wait_until_equal(probe_limit, 429);
-    assert_error(
-        cluster.build_request(0, request_line),
-        429,
-        "overloaded",
-        "128 concurrent listings",
-    );
+    let request = cluster.build_request(0, request_line);
+    assert_hub_error(request, 429, "overloaded", "128 concurrent listings");
     drop(requests);
     wait_until_equal(|| get_status_code(&cluster, request_line), 200);
 }

@@ -85,14 +85,30 @@ fn readers_at_different_versions_share_one_patch_for_each_version() {
     assert_patched(&pull_model(&cluster, "late", ""));
     assert_eq!(count_encodings(&cluster), 3);
 
-    // Versions that nobody pulls cost nothing, and a patch leads past a retraction.
-    let (contribution_id, _) = push_sparse_delta(&cluster, 4);
+    // Versions that nobody pulls cost nothing.
+    push_sparse_delta(&cluster, 4);
     assert_patched(&pull_model(&cluster, "prompt", ""));
     (5..=7).for_each(|seed| drop(push_sparse_delta(&cluster, seed)));
-    cluster.run_json(&format!("retract chat {contribution_id} --wait fleet"));
     assert_patched(&pull_model(&cluster, "prompt", ""));
     assert_eq!(count_encodings(&cluster), 5);
     assert_eq!(pull_model(&cluster, "prompt", "")["transferred_size"], 0);
+}
+
+#[test]
+fn sends_no_patch_from_or_through_a_retracted_version() {
+    let cluster = start_with_mixed_pool();
+    ["early", "prompt"].iter().for_each(|name| drop(pull_model(&cluster, name, "")));
+    let (contribution_id, _) = push_sparse_delta(&cluster, 1);
+    assert_patched(&pull_model(&cluster, "prompt", ""));
+    push_sparse_delta(&cluster, 2);
+    cluster.run_json(&format!("retract chat {contribution_id} --wait fleet"));
+    assert_eq!(pull_model(&cluster, "prompt", "")["patched"], false);
+    let entries = fs::read_dir(cluster.get_path("data/node-0/models")).unwrap();
+    let names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
+    assert!(!names.iter().any(|name| name.to_string_lossy().starts_with("patch.")), "{names:?}");
+    // This reader gets one new patch from its cached model, instead of the chain.
+    assert_patched(&pull_model(&cluster, "early", ""));
+    assert_eq!(count_encodings(&cluster), 2);
 }
 
 #[test]

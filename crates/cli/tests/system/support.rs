@@ -100,6 +100,14 @@ pub fn assert_error(request: RequestBuilder, status: u16, code: &str, message_pa
     assert!(get_text(&body["error"]["message"]).contains(message_part), "{body}");
 }
 
+/// Like `assert_error`, for the Hub protocol.
+#[track_caller]
+pub fn assert_hub_error(request: RequestBuilder, status: u16, code: &str, message_part: &str) {
+    let (actual_status, body) = send_request(request);
+    assert_eq!((actual_status, body["code"].as_str()), (status, Some(code)), "{body}");
+    assert!(get_text(&body["error"]).contains(message_part), "{body}");
+}
+
 #[track_caller]
 pub fn get_text(value: &Value) -> &str {
     value.as_str().unwrap_or_else(|| panic!("expected a string, got {value}"))

@@ -27,7 +27,7 @@ use axum::{
     routing::get,
 };
 pub(crate) use fleet::FleetCache;
-pub(crate) use hub::ChecksumCache;
+pub(crate) use hub::{ChecksumCache, HubLoads};
 use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -114,6 +114,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .layer(from_fn(synchronize_request))
         .layer(from_fn_with_state(state.clone(), admit_request))
         .layer(from_fn_with_state(state.clone(), authenticate_request))
+        .layer(from_fn(hub::convert_hub_errors))
         .layer(from_fn_with_state(state.clone(), observe_request))
         .with_state(state)
 }

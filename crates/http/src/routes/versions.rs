@@ -1,12 +1,12 @@
 use axum::{
     Extension, Json,
-    http::{HeaderMap, header::IF_RANGE, request::Parts},
+    http::{HeaderMap, header::RANGE, request::Parts},
     response::{AppendHeaders, IntoResponse, IntoResponseParts, Response},
 };
 use mergemesh_api::{
-    MODEL_HASH_HEADER, Manifest, Principal, RETRACTED_COUNT_HEADER, RETRACTED_HEADER,
-    RecipeParameters, Role, SET_DIGEST_HEADER, SYNCHRONIZE_HEADER, VersionInfo, VersionParameters,
-    VersionSelector, parse_hash,
+    MODEL_FILE_NAME, MODEL_HASH_HEADER, Manifest, Principal, RETRACTED_COUNT_HEADER,
+    RETRACTED_HEADER, RecipeParameters, Role, SET_DIGEST_HEADER, SYNCHRONIZE_HEADER, VersionInfo,
+    VersionParameters, VersionSelector, parse_hash,
 };
 use mergemesh_node::{Access, VersionDescription};
 
@@ -16,7 +16,9 @@ use crate::{
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     patches::create_patch_response,
+    range::{Selection, create_etag, select_range},
     state::RequestState,
+    tracking::{has_file_content, hash_token, track_response},
 };
 
 /// Keeps the headers within the 4 KiB that some proxies buffer. The manifest lists every id.
@@ -101,14 +103,30 @@ pub async fn get_model(
     QueryParameters(parameters): QueryParameters<VersionParameters>,
     request: Parts,
 ) -> HttpResult<Response> {
-    let access = if request.headers.contains_key(IF_RANGE) { Access::Resumed } else { Access::New };
-    let version = state.node.resolve_version(&pool, &parameters, access).await?;
+    let token_hash = hash_token(&request.headers);
+    let access = match request.headers.contains_key(RANGE) {
+        true => Access::Resumed { token_hash, is_range: true },
+        false => Access::New,
+    };
+    let mut version = state.node.resolve_version(&pool, &parameters, access).await?;
+    let model = version.model.get_blob();
+    let selection = select_range(&request.headers, &create_etag(model.hash), model.size);
+    // A range that does not apply to this model continues no download of it.
+    if access != Access::New && selection == Selection::Complete {
+        version = state.node.resolve_version(&pool, &parameters, Access::New).await?;
+    }
     state.node.record_download(&pool, &version);
     let headers = create_version_headers(&version.description);
-    let response = match create_patch_response(&state, &request, &parameters, &version).await? {
+    let mut response = match create_patch_response(&state, &request, &parameters, &version).await? {
         Some(response) => response,
-        None => create_blob_response(&state, &request, version.model)?,
+        None => create_blob_response(&state, &request, version.model.clone())?,
     };
+    if has_file_content(&request, &response) {
+        let download =
+            state.node.track_download(token_hash, &version.description, Some(&version.model))?;
+        response =
+            track_response(response, download, MODEL_FILE_NAME, [MODEL_FILE_NAME.into()].into());
+    }
     Ok((headers, response).into_response())
 }
 

@@ -8,16 +8,16 @@ use std::{
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
 
-use super::{Archive, VersionDescription};
+use super::{Archive, ResolvedVersion, VersionDescription};
 use crate::{
     blob::{OpenBlob, WeakBlob},
     threads::run_and_wait,
 };
 
+/// Of one pool.
 const MAX_ENTRY_COUNT: usize = 8;
 const RETENTION: Duration = Duration::from_secs(600);
-/// For this long after its last use, an entry serves a download that has begun: even if its file
-/// alone exceeds the cache's size, and even after a retraction.
+/// For this long after its last use, one file is kept even if it alone exceeds the cache's size.
 const GRACE_PERIOD: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -31,7 +31,7 @@ pub(crate) struct CacheEntry {
 }
 
 impl CacheEntry {
-    pub fn is_in_grace_period(&self) -> bool {
+    fn is_in_grace_period(&self) -> bool {
         self.last_use.elapsed() < GRACE_PERIOD
     }
 
@@ -58,25 +58,24 @@ impl CacheState {
     /// Returns the models that exceed a limit of the cache, which no longer holds them.
     fn evict_models(&mut self, max_size: u64) -> Vec<OpenBlob> {
         let (mut evicted, mut total_size) = (Vec::new(), 0);
-        let is_expired = |index, entry: &CacheEntry| {
-            index >= MAX_ENTRY_COUNT || entry.last_use.elapsed() >= RETENTION
-        };
-        for (index, entry) in self.entries.iter_mut().enumerate() {
+        let mut entry_counts = HashMap::<Hash, usize>::new();
+        self.entries.retain_mut(|entry| {
             let VersionDescription { pool_id, set_digest, .. } = entry.description;
+            let entry_count = entry_counts.entry(pool_id).or_default();
+            *entry_count += 1;
+            let is_expired =
+                *entry_count > MAX_ENTRY_COUNT || entry.last_use.elapsed() >= RETENTION;
             let is_served = self.served_digests.get(&pool_id) == Some(&set_digest);
             let model = entry.model.as_ref().filter(|_| !is_served);
             let size = model.map_or(0, |model| model.get_blob().size);
             let fits = total_size + size <= max_size.max(total_size)
                 || total_size == 0 && entry.is_in_grace_period();
-            if fits && !is_expired(index, entry) {
+            if fits && !is_expired {
                 total_size += size;
             } else {
                 evicted.extend(entry.model.take());
             }
-        }
-        let mut indexes = 0..;
-        self.entries.retain(|entry| {
-            !is_expired(indexes.next().unwrap_or_default(), entry) || entry.open_model.is_open()
+            !is_expired || entry.open_model.is_open()
         });
         evicted
     }
@@ -101,11 +100,14 @@ impl VersionCache {
             .filter(|version| !version.has_other_recipe)
     }
 
-    pub(super) fn find_model(&self, pool_id: Hash, model_hash: Hash) -> Option<OpenBlob> {
+    pub fn find_model(&self, pool_id: Hash, model_hash: Hash) -> Option<ResolvedVersion> {
         let has_model = |entry: &&CacheEntry| {
             (entry.description.pool_id, entry.description.model_hash) == (pool_id, model_hash)
         };
-        self.state.lock().entries.iter().find(has_model)?.open_model.upgrade()
+        let state = self.state.lock();
+        let entry = state.entries.iter().find(has_model)?;
+        let model = entry.open_model.upgrade()?;
+        Some(ResolvedVersion { description: entry.description.clone(), model })
     }
 
     pub(super) fn set_served_digest(&self, pool_id: Hash, set_digest: Hash) {

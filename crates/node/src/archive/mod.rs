@@ -3,6 +3,7 @@
 
 mod cache;
 mod derive;
+mod downloads;
 mod history;
 mod history_copies;
 mod patches;
@@ -15,12 +16,19 @@ use mergemesh_merge::Recipe;
 use mergemesh_quota::Account;
 use mergemesh_types::{ContributionSet, Hash};
 
-pub use self::patches::PatchChain;
 use self::{
-    cache::VersionCache, derive::Deriver, history::History, patches::PatchCache,
-    single_flight::SingleFlight,
+    cache::VersionCache, derive::Deriver, downloads::DownloadTable, history::History,
+    patches::PatchCache, single_flight::SingleFlight,
 };
-pub(crate) use self::{history_copies::SegmentKey, patches::PatchRequest};
+pub use self::{
+    downloads::{Download, DownloadResponse},
+    patches::PatchChain,
+};
+pub(crate) use self::{
+    downloads::{ReaderKey, TrackedVersion},
+    history_copies::SegmentKey,
+    patches::PatchRequest,
+};
 use crate::{
     blob::OpenBlob,
     config::NodeConfig,
@@ -92,6 +100,7 @@ pub(crate) struct Archive {
     tasks: Tasks,
     history: History,
     pub cache: Arc<VersionCache>,
+    pub downloads: DownloadTable,
     pub patches: PatchCache,
     searches: SingleFlight<VersionDescription>,
     deriver: Deriver,
@@ -109,6 +118,7 @@ impl Archive {
         Arc::new(Self {
             history: History::new(disk.directory.get_path(HISTORY_DIRECTORY), disk.reserve.clone()),
             cache: Arc::new(VersionCache::new(config.version_cache_size)),
+            downloads: DownloadTable::default(),
             patches: PatchCache::new(config.merge_threads),
             searches: SingleFlight::new(MAX_CONCURRENT_SEARCHES, "searches for a manifest"),
             deriver: Deriver::new(config.merge_threads),
@@ -138,12 +148,14 @@ impl Archive {
     /// Blocks while it deletes files.
     pub fn clear_cache(&self) {
         self.cache.retain_entries(|_| false);
+        self.downloads.release_models(|_| true);
         self.patches.evict_pools(|_, _| true);
     }
 
     pub fn evict_pool(self: &Arc<Self>, pool_id: Hash) {
         self.tasks.run_blocking(self, move |archive| {
             archive.cache.retain_entries(|entry| entry.description.pool_id != pool_id);
+            archive.downloads.release_models(|other_id| other_id == pool_id);
             archive.patches.evict_pools(|other_id, _| *other_id == pool_id);
         });
     }

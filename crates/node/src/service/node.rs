@@ -89,6 +89,7 @@ impl Node {
         context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
         let node = Self(context, Account::default(), None);
         node.0.components.tasks.spawn_task(node.clone().copy_initial_history());
+        node.0.components.tasks.spawn_task(node.clone().expire_downloads());
         Ok(node)
     }
 

@@ -4,8 +4,8 @@ use axum::{Extension, Json};
 use mergemesh_api::{Principal, Role};
 use serde_json::{Value, json};
 
-use super::{HubError, HubPath};
-use crate::state::RequestState;
+use super::HubPath;
+use crate::{error::HttpError, state::RequestState};
 
 /// Hub protocol: get the token's team and role
 #[utoipa::path(
@@ -26,7 +26,7 @@ pub async fn get_hub_user(
     get, path = "/api/models/mergemesh/{pool}/auth-check", params(("pool" = String, Path)),
     responses((status = 200, description = "The token may read the pool")),
 )]
-pub async fn check_hub_access(state: RequestState, path: HubPath) -> Result<(), HubError> {
+pub async fn check_hub_access(state: RequestState, path: HubPath) -> Result<(), HttpError> {
     state.node.list_files(&path.pool).await?;
     Ok(())
 }

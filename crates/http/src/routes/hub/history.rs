@@ -7,8 +7,8 @@ use mergemesh_api::{LogParameters, VersionEntry};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Commit, HubError, HubPath, Snapshot};
-use crate::state::RequestState;
+use super::{Commit, HubPath, Snapshot};
+use crate::{error::HttpError, state::RequestState};
 
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "camelCase")]
@@ -45,7 +45,7 @@ pub struct HubCommit {
     get, path = "/api/models/mergemesh/{pool}/refs", params(("pool" = String, Path)),
     responses((status = 200, description = "The references", body = HubRefs)),
 )]
-pub async fn list_hub_refs(state: RequestState, path: HubPath) -> Result<Json<HubRefs>, HubError> {
+pub async fn list_hub_refs(state: RequestState, path: HubPath) -> Result<Json<HubRefs>, HttpError> {
     let _permit = state.acquire_permit(&state.listing_limit)?;
     let Snapshot { set_digest, files, .. } = path.resolve_snapshot(&state.node).await?;
     let create_ref = |kind: &str, name: String, set_digest| HubRef {
@@ -77,7 +77,7 @@ pub async fn list_hub_refs(state: RequestState, path: HubPath) -> Result<Json<Hu
 pub async fn list_hub_commits(
     state: RequestState,
     path: HubPath,
-) -> Result<Json<Vec<HubCommit>>, HubError> {
+) -> Result<Json<Vec<HubCommit>>, HttpError> {
     let _permit = state.acquire_permit(&state.listing_limit)?;
     let Snapshot { set_digest, files, .. } = path.resolve_snapshot(&state.node).await?;
     let create_commit = |set_digest, title, time_ms| HubCommit {

@@ -3,27 +3,31 @@
 pub(super) mod access;
 mod checksums;
 mod commit;
+mod errors;
 pub(super) mod history;
+mod loads;
 pub(super) mod tree;
 mod weights;
+
+use std::sync::Arc;
 
 use axum::{
     Json,
     extract::FromRequestParts,
-    http::{HeaderValue, request::Parts},
+    http::{header::RANGE, request::Parts},
     response::{IntoResponse, Redirect, Response},
 };
 use mergemesh_api::{
     ApiError, ErrorCode, FileEntry, MODEL_FILE_NAME, PoolAddress, VersionParameters, quote_text,
 };
-use mergemesh_node::{Access, Node, ResolvedVersion, WeightFiles};
+use mergemesh_node::{Access, CONFIG_NAME, Download, Node, ResolvedVersion, WeightFiles};
 use mergemesh_types::Hash;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub(crate) use self::checksums::ChecksumCache;
-use self::{commit::Commit, weights::list_weight_files};
+pub(crate) use self::{checksums::ChecksumCache, errors::convert_hub_errors, loads::HubLoads};
+use self::{commit::Commit, loads::Loader, weights::list_weight_files};
 use super::{
     base::{BinaryFile, create_file_response, join_segments},
     versions::create_version_headers,
@@ -33,39 +37,10 @@ use crate::{
     error::HttpError,
     extract::PathParameters,
     state::RequestState,
+    tracking::{has_file_content, hash_token, track_response},
 };
 
-/// An API error, with the headers from which Hub clients choose an exception and its message.
-pub struct HubError(ApiError);
-
-impl From<ApiError> for HubError {
-    fn from(error: ApiError) -> Self {
-        Self(error)
-    }
-}
-
-impl From<HttpError> for HubError {
-    fn from(error: HttpError) -> Self {
-        Self(error.0)
-    }
-}
-
-impl IntoResponse for HubError {
-    fn into_response(self) -> Response {
-        let hub_code = match self.0.code {
-            ErrorCode::PoolNotFound => Some("RepoNotFound"),
-            ErrorCode::VersionNotFound | ErrorCode::VersionGone => Some("RevisionNotFound"),
-            ErrorCode::NotFound => Some("EntryNotFound"),
-            _ => None,
-        };
-        // A response to HEAD has no body.
-        let is_printable = |character: char| character == ' ' || character.is_ascii_graphic();
-        let message = self.0.to_string().replace(|character| !is_printable(character), "?");
-        let message = HeaderValue::try_from(message).expect("the message is printable ASCII");
-        let code_header = hub_code.map(|code| [("x-error-code", code)]);
-        (code_header, [("x-error-message", message)], HttpError(self.0)).into_response()
-    }
-}
+const INDEX_SUFFIX: &str = ".index.json";
 
 #[derive(Deserialize)]
 struct RawPath {
@@ -76,13 +51,16 @@ struct RawPath {
     rest: Option<String>,
 }
 
-pub struct HubPath {
+#[derive(Clone)]
+pub(crate) struct HubPath {
     pool: PoolAddress,
     /// The pool's name as the client has written it.
     repository: String,
     /// `None` is `main`, the latest version.
     revision: Option<String>,
     path: String,
+    token_hash: Hash,
+    loader: Loader,
 }
 
 /// Clients refuse some pool names, such as `a--b`. In a name that starts with `_`, which no pool's
@@ -98,9 +76,9 @@ fn unescape_pool_name(name: &str) -> String {
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for HubPath {
-    type Rejection = HubError;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HubError> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
         let PathParameters(RawPath { pool, revision, path, rest }) =
             PathParameters::from_request_parts(parts, state).await?;
         let revision = revision.filter(|revision| revision != "main");
@@ -109,6 +87,8 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
             repository: pool,
             revision,
             path: join_segments(path, rest),
+            token_hash: hash_token(&parts.headers),
+            loader: Loader::from_headers(&parts.headers),
         })
     }
 }
@@ -129,7 +109,7 @@ impl HubPath {
         let parameters = select_version(self.revision.clone());
         if self.revision.is_none() {
             // This caches the model file, which the client then requests by its commit.
-            let version = node.resolve_version(&self.pool, &parameters, Access::Resumed).await?;
+            let version = node.resolve_version(&self.pool, &parameters, Access::New).await?;
             return Ok(version.description.set_digest);
         }
         Ok(node.describe_version(&self.pool, &parameters).await?.set_digest)
@@ -162,14 +142,59 @@ impl HubPath {
         &self,
         node: &Node,
         set_digest: Hash,
-    ) -> Result<ResolvedVersion, ApiError> {
+        is_range: bool,
+    ) -> Result<(ResolvedVersion, Arc<Download>), ApiError> {
         let parameters = select_version(Some(set_digest.to_string()));
-        let version = node.resolve_version(&self.pool, &parameters, Access::Resumed).await?;
+        let access = Access::Resumed { token_hash: self.token_hash, is_range };
+        let version = node.resolve_version(&self.pool, &parameters, access).await?;
         node.record_download(&self.pool, &version);
-        Ok(version)
+        let download =
+            node.track_download(self.token_hash, &version.description, Some(&version.model))?;
+        Ok((version, download))
     }
 
-    fn describe_absence(&self, kind: &str) -> HubError {
+    /// Counts a request without weights as a part of the token's download, since a load starts with
+    /// such requests. It needs no version, so it succeeds even if that is gone.
+    async fn track_request(&self, node: &Node, set_digest: Hash) {
+        let parameters = select_version(Some(set_digest.to_string()));
+        if let Ok(description) = node.describe_version(&self.pool, &parameters).await {
+            let _ = node.track_download(self.token_hash, &description, None);
+        }
+    }
+
+    /// Replaces the revision by the set digest of the load that the request continues, if any.
+    async fn continue_load(self, state: &RequestState) -> Result<Self, ApiError> {
+        let set_digest = self.find_load(state).await?;
+        Ok(Self { revision: set_digest.map(|digest| digest.to_string()).or(self.revision), ..self })
+    }
+
+    /// Resolves the revision of a request for a file, which may start or continue a load.
+    async fn resolve_file_snapshot(&self, state: &RequestState) -> Result<Snapshot, ApiError> {
+        let is_commit = self.revision.as_deref().and_then(Commit::parse).is_some();
+        let is_relevant = self.is_weights() || self.path == CONFIG_NAME;
+        if is_commit || !is_relevant || self.loader == Loader::Other {
+            return self.resolve_snapshot(&state.node).await;
+        }
+        let views = list_weight_files(state, &self.pool).await?.views;
+        let is_view = views.iter().any(|view| view.name == self.path);
+        if is_view && !self.path.ends_with(INDEX_SUFFIX) {
+            return self.clone().continue_load(state).await?.resolve_snapshot(&state.node).await;
+        }
+        let snapshot = self.resolve_snapshot(&state.node).await?;
+        if !views.is_empty() && self.loader != Loader::SentenceTransformers {
+            // Only a running download keeps a load.
+            self.track_request(&state.node, snapshot.set_digest).await;
+            let modules = views.into_iter().map(|view| view.name).filter(|name| name.contains('/'));
+            self.start_load(state, snapshot.set_digest, modules.collect());
+        }
+        Ok(snapshot)
+    }
+
+    fn is_weights(&self) -> bool {
+        self.path.trim_end_matches(INDEX_SUFFIX).ends_with(".safetensors")
+    }
+
+    fn describe_absence(&self, kind: &str) -> HttpError {
         let message = format!("pool {} has no {kind} {}", self.pool, quote_text(&self.path));
         ApiError::new(ErrorCode::NotFound, message).into()
     }
@@ -198,7 +223,11 @@ struct HubSibling {
 pub async fn get_hub_revision(
     state: RequestState,
     path: HubPath,
-) -> Result<Json<HubModel>, HubError> {
+) -> Result<Json<HubModel>, HttpError> {
+    let path = match path.loader {
+        Loader::SentenceTransformers => path.continue_load(&state).await?,
+        _ => path,
+    };
     let Snapshot { commit, files, .. } = path.resolve_snapshot(&state.node).await?;
     let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
     let names = (files.into_iter().map(|file| file.name))
@@ -219,7 +248,10 @@ pub async fn get_hub_revision(
     get, path = "/api/models/mergemesh/{pool}", params(("pool" = String, Path)),
     responses((status = 200, description = "The repository", body = HubModel)),
 )]
-pub async fn get_hub_model(state: RequestState, path: HubPath) -> Result<Json<HubModel>, HubError> {
+pub async fn get_hub_model(
+    state: RequestState,
+    path: HubPath,
+) -> Result<Json<HubModel>, HttpError> {
     get_hub_revision(state, path).await
 }
 
@@ -242,24 +274,27 @@ pub async fn get_hub_file(
     state: RequestState,
     path: HubPath,
     request: Parts,
-) -> Result<Response, HubError> {
+) -> Result<Response, HttpError> {
     // Clients take a set digest for a commit, and look for its files in a directory of that name.
     let (set_digest, commit) = match path.revision.as_deref().map(str::parse::<Hash>) {
         Some(Ok(set_digest)) => (path.resolve_digest(&state.node).await?, set_digest.to_string()),
         _ => {
-            let snapshot = path.resolve_snapshot(&state.node).await?;
+            let snapshot = path.resolve_file_snapshot(&state).await?;
             (snapshot.set_digest, snapshot.commit.to_string())
         }
     };
+    let is_redirected = path.revision.as_ref() != Some(&commit);
+    if is_redirected || !path.is_weights() {
+        path.track_request(&state.node, set_digest).await;
+    }
     // Clients send HEAD and then GET to the final URL, and cache the body under the first
     // response's commit. Only a URL with the commit gives the same version to both requests.
-    if path.revision.as_ref() != Some(&commit) {
+    if is_redirected {
         let name = utf8_percent_encode(&path.path, NON_ALPHANUMERIC);
         let location = format!("/mergemesh/{}/resolve/{commit}/{name}", path.pool);
         return Ok(Redirect::temporary(&location).into_response());
     }
-    let is_weights = path.path.trim_end_matches(".index.json").ends_with(".safetensors");
-    let response = if is_weights {
+    let response = if path.is_weights() {
         let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
         let view = views.iter().find(|view| view.name == path.path);
         // Every pool that is served as one file has it under the usual name too.
@@ -268,15 +303,24 @@ pub async fn get_hub_file(
         if view.is_none() && !is_unsharded_model {
             return Err(path.describe_absence("file"));
         }
-        let ResolvedVersion { description, model } =
-            path.open_version(&state.node, set_digest).await?;
-        match view {
+        let (ResolvedVersion { description, model }, download) =
+            path.open_version(&state.node, set_digest, request.headers.contains_key(RANGE)).await?;
+        let response = match view {
             Some(view) => create_module_response(&state, &request, model, view)?,
             None => (
                 create_version_headers(&description),
                 create_blob_response(&state, &request, model)?,
             )
                 .into_response(),
+        };
+        if has_file_content(&request, &response) {
+            path.record_module(&state, set_digest);
+            let file_names = (views.iter().map(|view| view.name.clone()))
+                .chain(whole_name.map(|_| MODEL_FILE_NAME.to_owned()));
+            let file_name = view.map_or(MODEL_FILE_NAME, |view| &view.name);
+            track_response(response, download, file_name, file_names.collect())
+        } else {
+            response
         }
     } else {
         // A 404 has no commit, so clients do not cache the absence of files that are stored later.

@@ -10,8 +10,8 @@ use mergemesh_types::Hash;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{HubError, HubPath, Snapshot, weights};
-use crate::{download::read_module, state::RequestState, upload::read_body};
+use super::{HubPath, Snapshot, weights};
+use crate::{download::read_module, error::HttpError, state::RequestState, upload::read_body};
 
 /// The bytes of a Git LFS pointer, without the digits of its file's size.
 const POINTER_SIZE: usize = 125;
@@ -44,7 +44,7 @@ async fn describe_paths(
     is_selected: impl Fn(&str) -> bool,
 ) -> Result<Vec<HubFile>, ApiError> {
     let Snapshot { set_digest, mut files, .. } = path.resolve_snapshot(&state.node).await?;
-    let model = path.open_version(&state.node, set_digest).await?.model;
+    let model = path.open_version(&state.node, set_digest, false).await?.0.model;
     let weights = weights::list_weight_files(state, &path.pool).await?;
     files.extend(weights::list_entries(&weights, &model));
 
@@ -100,7 +100,7 @@ pub async fn list_hub_files(
     state: RequestState,
     path: HubPath,
     RawQuery(query): RawQuery,
-) -> Result<Json<Vec<HubFile>>, HubError> {
+) -> Result<Json<Vec<HubFile>>, HttpError> {
     let is_recursive =
         form_urlencoded::parse(query.unwrap_or_default().as_bytes()).any(|(name, value)| {
             name == "recursive" && ["true", "1"].contains(&&*value.to_lowercase())
@@ -125,7 +125,7 @@ pub async fn describe_hub_paths(
     state: RequestState,
     path: HubPath,
     body: Body,
-) -> Result<Json<Vec<HubFile>>, HubError> {
+) -> Result<Json<Vec<HubFile>>, HttpError> {
     let _permit = state.acquire_permit(&state.listing_limit)?;
     let form = read_body(body, state.limits, "a request for paths").await?;
     let fields = form_urlencoded::parse(&form).filter(|(name, _)| name == "paths");

@@ -56,6 +56,10 @@ impl PatchFile {
         self.progress.borrow().size
     }
 
+    pub fn has_model(&self, model_hash: Hash) -> bool {
+        [self.reference_hash, self.target_hash].contains(&model_hash)
+    }
+
     pub fn is_discarded(&self) -> bool {
         self.progress.borrow().phase == Phase::Discarded
     }

@@ -4,6 +4,9 @@
 //! client pulls a newer one, the node encodes one patch from the head to it, and moves the head. So
 //! every earlier reader has a chain of patches to the head, however many readers there are. A
 //! version that nobody pulled costs nothing, and publishing does no work here.
+//!
+//! A patch and either of its two models give the other one. So no patch from or to a version may
+//! outlast that version.
 
 mod file;
 
@@ -25,7 +28,7 @@ use tokio::sync::Semaphore;
 
 pub use self::file::PatchChain;
 use self::file::PatchFile;
-use super::Archive;
+use super::{Archive, ResolvedVersion, TrackedVersion};
 use crate::{
     blob::OpenBlob,
     threads::{run_and_wait, spawn_thread},
@@ -46,8 +49,10 @@ pub(crate) struct PatchRequest {
     /// The hash of the model that the client has.
     pub reference_hash: Option<Hash>,
     /// That model, if it is pinned. One patch from it is smaller than a chain.
-    pub pinned_reference: Option<OpenBlob>,
-    pub target: OpenBlob,
+    pub pinned_reference: Option<ResolvedVersion>,
+    /// That model, if it is in the cache and not gone.
+    pub cached_reference: Option<ResolvedVersion>,
+    pub target: ResolvedVersion,
     /// Whether `target` is the pool's `latest`.
     pub moves_head: bool,
 }
@@ -56,10 +61,28 @@ struct PoolPatches {
     head: Option<OpenBlob>,
     /// Oldest first.
     files: VecDeque<Arc<PatchFile>>,
+    /// The versions of `head` and of both models of each file, by model hash.
+    versions: HashMap<Hash, Arc<TrackedVersion>>,
     last_use: Instant,
 }
 
 impl PoolPatches {
+    fn track_version(
+        &mut self,
+        ResolvedVersion { description, model }: ResolvedVersion,
+    ) -> OpenBlob {
+        let create_version = || Arc::new(TrackedVersion::new(description));
+        self.versions.entry(model.get_blob().hash).or_insert_with(create_version);
+        model
+    }
+
+    fn remove_unused_versions(&mut self) {
+        let head_hash = self.head.as_ref().map(|head| head.get_blob().hash);
+        self.versions.retain(|hash, _| {
+            head_hash == Some(*hash) || self.files.iter().any(|file| file.has_model(*hash))
+        });
+    }
+
     /// Returns the shortest chain between two models, which is empty if they are equal.
     fn find_chain(&self, reference_hash: Hash, target_hash: Hash) -> Option<Vec<Arc<PatchFile>>> {
         let (mut chains, mut index) = (vec![(reference_hash, Vec::new())], 0);
@@ -113,6 +136,30 @@ impl PatchCache {
         self.encoding_count.load(Ordering::Relaxed)
     }
 
+    pub fn list_pool_ids(&self) -> Vec<Hash> {
+        self.pools.lock().keys().copied().collect()
+    }
+
+    /// Returns the versions that the pool's head and patches reveal, by model hash.
+    pub fn list_versions(&self, pool_id: Hash) -> HashMap<Hash, Arc<TrackedVersion>> {
+        let mut pools = self.pools.lock();
+        let Some(pool) = pools.get_mut(&pool_id) else { return HashMap::new() };
+        pool.remove_unused_versions();
+        pool.versions.clone()
+    }
+
+    /// Deletes the patches from and to the model with `model_hash`, and the head if it is that
+    /// model. It blocks.
+    pub fn evict_model(&self, pool_id: Hash, model_hash: Hash) {
+        let mut pools = self.pools.lock();
+        let Some(pool) = pools.get_mut(&pool_id) else { return };
+        let _head = pool.head.take_if(|head| head.get_blob().hash == model_hash);
+        let evicted: VecDeque<_>;
+        (evicted, pool.files) = pool.files.drain(..).partition(|file| file.has_model(model_hash));
+        drop(pools);
+        evicted.iter().for_each(|file| file.discard());
+    }
+
     /// Deletes the head and the patches of each pool that `is_evicted` selects by its id and the
     /// time since its last pull. It blocks.
     pub(super) fn evict_pools(&self, is_evicted: impl Fn(&Hash, Duration) -> bool) {
@@ -129,13 +176,26 @@ impl Archive {
     /// Returns the patches from the client's model to the target, or `None` if it must download the
     /// whole model. They may still be being encoded.
     pub fn prepare_patches(self: &Arc<Self>, request: PatchRequest) -> Option<PatchChain> {
-        let PatchRequest { pool_id, reference_hash, pinned_reference, target, moves_head } =
-            request;
-        let (mut pools, target_hash) = (self.patches.pools.lock(), target.get_blob().hash);
-        let create_pool =
-            || PoolPatches { head: None, files: VecDeque::new(), last_use: Instant::now() };
+        let PatchRequest {
+            pool_id,
+            reference_hash,
+            pinned_reference,
+            cached_reference,
+            target,
+            moves_head,
+        } = request;
+        let (mut pools, target_hash) = (self.patches.pools.lock(), target.model.get_blob().hash);
+        let create_pool = || PoolPatches {
+            head: None,
+            files: VecDeque::new(),
+            versions: HashMap::new(),
+            last_use: Instant::now(),
+        };
         let pool = pools.entry(pool_id).or_insert_with(create_pool);
         pool.last_use = Instant::now();
+        let target = pool.track_version(target);
+        let [pinned_reference, cached_reference] = [pinned_reference, cached_reference]
+            .map(|reference| reference.map(|version| pool.track_version(version)));
         if moves_head && let Some(old_head) = pool.head.replace(target.clone()) {
             self.start_patch(pool, old_head, &target);
         }
@@ -147,9 +207,7 @@ impl Archive {
         };
         let start_model = match pool.find_chain(reference_hash, target_hash) {
             Some(_) => pinned_reference,
-            None => pinned_reference
-                .or_else(|| self.cache.find_model(pool_id, reference_hash))
-                .or_else(get_reachable_head),
+            None => pinned_reference.or(cached_reference).or_else(get_reachable_head),
         };
         if let Some(model) = start_model {
             self.start_patch(pool, model, &target);

@@ -1,6 +1,7 @@
 //! Versions: their selection, models, patches and history.
 
 pub(super) mod descriptions;
+pub(super) mod downloads;
 pub(super) mod log;
 mod overdue_removals;
 pub(super) mod patches;

@@ -6,7 +6,9 @@ use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters, Version
 use mergemesh_types::Hash;
 use tokio::time::Instant;
 
-use crate::{Node, ResolvedVersion, VersionDescription, service::fleet::Condition};
+use crate::{
+    Node, ResolvedVersion, VersionDescription, archive::ReaderKey, service::fleet::Condition,
+};
 
 /// How long a read waits for a version that reflects a write.
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,8 +17,8 @@ const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Access {
     /// An unpinned version with a retracted contribution is gone, unless it is still `latest`.
     New,
-    /// The request continues a download, which a retraction does not end while the file is cached.
-    Resumed,
+    /// The request may continue a running download of the token with `token_hash`. Otherwise it is new.
+    Resumed { token_hash: Hash, is_range: bool },
 }
 
 enum Target {
@@ -29,7 +31,7 @@ enum Target {
     OtherRecipe(VersionDescription),
 }
 
-fn describe_gone(set_digest: Hash, retracted: &[Hash]) -> ApiError {
+pub(super) fn describe_gone(set_digest: Hash, retracted: &[Hash]) -> ApiError {
     let mut message = format!(
         "version {set_digest} is not pinned and needs retracted contribution {}",
         retracted[0]
@@ -244,16 +246,21 @@ impl Node {
         let is_withdrawn = self.is_pool_withdrawn(pool_id);
         let is_complete = description.retracted.is_empty();
         let served = self.find_served(pool_id, set_digest).map(|version| version.model);
-        let cached =
-            self.0.components.archive.cache.get_entry(pool_id, set_digest).filter(|entry| {
-                is_complete || access == Access::Resumed && entry.is_in_grace_period()
-            });
-        let local = served.or(cached.and_then(|entry| entry.model)).filter(|model| {
+        let archive = &self.0.components.archive;
+        let cached = archive.cache.get_entry(pool_id, set_digest).filter(|_| is_complete);
+        let resumed = match access {
+            Access::New => None,
+            Access::Resumed { token_hash, is_range } => archive
+                .downloads
+                .find_download(ReaderKey { token_hash, pool_id }, set_digest)
+                .and_then(|download| download.find_model(is_range)),
+        };
+        let local = served.or(cached.and_then(|entry| entry.model)).or(resumed).filter(|model| {
             !is_pinned && !is_withdrawn && model.get_blob().hash == description.model_hash
         });
         if let Some(model) = local {
             if is_complete {
-                self.0.components.archive.cache_version(&description, Some(&model));
+                archive.cache_version(&description, Some(&model));
             }
             return Ok(ResolvedVersion { description, model });
         } else if is_withdrawn && self.find_pin(pool_id, set_digest).is_none() {

@@ -1,0 +1,87 @@
+//! Hub clients that resolve a name for each file, and those that a node refuses.
+
+use std::fs;
+
+use crate::support::*;
+
+const TENSOR_NAMES: [&str; 3] = ["first", "second", "2_Dense/model.safetensors:linear.bias"];
+const MODULE_AGENT: &str = "sentence-transformers/None; hf_hub/0.26.5";
+const REVISION_PATH: &str = "/api/models/mergemesh/chat/revision/main";
+
+fn write_tensors(cluster: &TestCluster, value: f32) {
+    let values = [value; 64];
+    let tensors = TENSOR_NAMES.map(|name| (name, &[64][..], &values[..]));
+    fs::write(cluster.get_path("tensors.safetensors"), serialize_tensors(&tensors)).unwrap();
+}
+
+/// Starts a cluster that serves the pool `chat` as shards and a module.
+fn start_with_shards() -> TestCluster {
+    let variables = [("MERGEMESH_HUB_FILE_LIMIT", "0")];
+    let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), &variables);
+    write_tensors(&cluster, 1.0);
+    cluster.run_json("pool create chat --base tensors.safetensors --strategy average");
+    cluster.wait_for_contribution_count(0);
+    cluster
+}
+
+fn push_delta(cluster: &TestCluster, value: f32) {
+    write_tensors(cluster, value);
+    cluster.run_json("push chat tensors.safetensors --force --wait fleet");
+}
+
+/// Downloads the file `name` at `main` as a process of transformers, and returns its commit.
+fn download_file(cluster: &TestCluster, session_id: u32, name: &str) -> String {
+    let request = cluster.build_request(0, &format!("GET /mergemesh/chat/resolve/main/{name}"));
+    let agent = format!("unknown/None; transformers/4.46.3; session_id/{session_id}");
+    let response = request.header("user-agent", agent).send().unwrap().error_for_status().unwrap();
+    response.headers()["x-repo-commit"].to_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_process_gets_all_shards_of_one_version() {
+    let cluster = start_with_shards();
+    let (index, shard) = ("model.safetensors.index.json", "model-00002-of-00003.safetensors");
+    let first_commit = download_file(&cluster, 1, index);
+    push_delta(&cluster, 0.25);
+    let second_commit = download_file(&cluster, 2, index);
+    assert_ne!(first_commit, second_commit);
+    assert_eq!(download_file(&cluster, 1, shard), first_commit);
+    assert_eq!(download_file(&cluster, 2, shard), second_commit);
+    for name in [index, shard] {
+        assert_eq!(download_file(&cluster, 1, name), second_commit);
+    }
+}
+
+#[test]
+fn a_module_is_of_its_transformers_version_or_is_refused() {
+    let cluster = start_with_shards();
+    let build_request = || {
+        cluster.build_request(0, &format!("GET {REVISION_PATH}")).header("user-agent", MODULE_AGENT)
+    };
+    let first_commit = download_file(&cluster, 1, "model.safetensors.index.json");
+    push_delta(&cluster, 0.25);
+    assert_eq!(send_request(build_request()).1["sha"], first_commit);
+    assert_ne!(cluster.get_json(0, REVISION_PATH)["sha"], first_commit);
+
+    let second_commit = download_file(&cluster, 2, "model.safetensors.index.json");
+    assert_hub_error(build_request(), 409, "conflict", "pass a commit as revision");
+    download_file(&cluster, 1, "2_Dense/model.safetensors");
+    assert_eq!(send_request(build_request()).1["sha"], second_commit);
+}
+
+#[test]
+fn a_refused_name_is_a_missing_revision_with_a_status_below_500() {
+    let cluster = TestCluster::start_with_pool();
+    let paths = [REVISION_PATH, "/mergemesh/chat/resolve/main/model.safetensors"];
+    for path in paths {
+        let request = cluster.build_anonymous_request(0, &format!("GET {path}"));
+        let response = request.bearer_auth("invalid").send().unwrap();
+        assert_eq!(response.status(), 401);
+        assert_eq!(response.headers()["x-error-code"], "RevisionNotFound");
+    }
+    // Without its peers, the node cannot confirm that a pool is absent.
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    let send_request = |path| send_request(cluster.build_request(0, &format!("GET {path}")));
+    let (status, body) = send_request("/api/models/mergemesh/absent");
+    assert_eq!((status, get_text(&body["code"])), (429, "catching_up"));
+}
