@@ -63,8 +63,11 @@ fn is_valid_segment(segment: &str) -> bool {
 /// Returns whether `path` can name a subdirectory of a model directory.
 pub fn is_valid_directory(path: &str) -> bool {
     // A directory with the name of a file could not be created beside that file.
-    let is_directory_name =
-        |name| is_valid_segment(name) && name != MODEL_FILE_NAME && !is_model_file_name(name);
+    let is_directory_name = |name| {
+        is_valid_segment(name)
+            && ![MODEL_FILE_NAME, DIFFUSERS_FILE_NAME].contains(&name)
+            && !is_model_file_name(name)
+    };
     path.split('/').count() <= MAX_DIRECTORY_DEPTH && path.split('/').all(is_directory_name)
 }
 
@@ -166,6 +169,7 @@ mod tests {
             "a/b/c/d/e/config.json",
             "config.json/config.json",
             "model.safetensors/config.json",
+            "diffusion_pytorch_model.safetensors/config.json",
             "2_Dense/model.safetensors",
             "a\n_config.json",
         ] {

@@ -3,8 +3,9 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, future::select_all, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use mergemesh_api::{ErrorResponse, NodeStatus, quote_text};
+use parking_lot::Mutex;
 use reqwest::{
     Body, Certificate, Method, RequestBuilder, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue},
@@ -15,18 +16,16 @@ use tokio::{
     fs::File,
     io::AsyncReadExt,
     sync::Notify,
-    time::{sleep, timeout},
+    time::{Instant, timeout},
 };
 use tokio_util::io::ReaderStream;
 use url::{Host, Url};
 
-use crate::{ClientConfig, ClientError, ProgressCallback, file_watch::FileWatch};
+use crate::{
+    ClientConfig, ClientError, ProgressCallback, file_watch::FileWatch, health::HealthProbe,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The interval of health checks while a response is awaited.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(750);
-const MAX_ALTERNATIVES: usize = 3;
 pub(crate) const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
 
 /// After the last byte of an upload, a node may still be replicating it. The timeout for the
@@ -51,8 +50,9 @@ pub(crate) struct Endpoint {
     authorization: HeaderValue,
     idle_timeout: Duration,
     progress_callback: Option<ProgressCallback>,
+    probe: HealthProbe,
     /// The nodes in whose favor a request is abandoned if this node stops answering.
-    alternatives: Vec<Endpoint>,
+    alternatives: Arc<[HealthProbe]>,
 }
 
 fn parse_url(text: &str) -> Result<Url, ClientError> {
@@ -62,6 +62,12 @@ fn parse_url(text: &str) -> Result<Url, ClientError> {
             ClientError::Configuration(format!("expected a URL like http://HOST:PORT, got {text}"))
         },
     )
+}
+
+fn build_url(base_url: &Url, segments: &[&str]) -> Url {
+    let mut url = base_url.clone();
+    url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
+    url
 }
 
 fn is_loopback(url: &Url) -> bool {
@@ -113,68 +119,36 @@ impl Endpoint {
             })
         };
         let (direct_client, proxy_client) = (build(false)?, build(true)?);
-        let create_endpoint = |url| Self {
-            http_client: if is_loopback(&url) { &direct_client } else { &proxy_client }.clone(),
-            url,
-            authorization: authorization.clone(),
-            idle_timeout: config.idle_timeout,
-            progress_callback: config.progress_callback.clone(),
-            alternatives: Vec::new(),
+        let create_endpoint = |url| {
+            let http_client = if is_loopback(&url) { &direct_client } else { &proxy_client };
+            Self {
+                http_client: http_client.clone(),
+                probe: HealthProbe::new(build_url(&url, &["healthz"]), http_client.clone()),
+                url,
+                authorization: authorization.clone(),
+                idle_timeout: config.idle_timeout,
+                progress_callback: config.progress_callback.clone(),
+                alternatives: Arc::default(),
+            }
         };
         Ok(urls.into_iter().map(create_endpoint).collect())
     }
 
-    /// Returns `endpoints`, each with the next few as its alternatives.
+    /// Returns `endpoints`, each with all others as its alternatives.
     pub fn link_alternatives(endpoints: &[Self]) -> Vec<Self> {
-        let link = |(index, endpoint): (usize, &Self)| {
-            let others = endpoints[index + 1..].iter().chain(&endpoints[..index]);
-            Self {
-                alternatives: others.take(MAX_ALTERNATIVES).cloned().collect(),
-                ..endpoint.clone()
-            }
-        };
-        endpoints.iter().enumerate().map(link).collect()
+        let probes: Arc<[_]> = endpoints.iter().map(|endpoint| endpoint.probe.clone()).collect();
+        let link = |endpoint: &Self| Self { alternatives: probes.clone(), ..endpoint.clone() };
+        endpoints.iter().map(link).collect()
     }
 
-    fn build_url(&self, segments: &[&str]) -> Url {
-        let mut url = self.url.clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
-        url
-    }
-
-    /// Returns whether the node answers at all.
-    async fn check_health(&self) -> bool {
-        self.http_client.get(self.build_url(&["healthz"])).send().await.is_ok()
-    }
-
-    /// Returns once a health check is overdue while an alternative answers one. The comparison
-    /// keeps a slow link at the client from counting against the node.
     async fn wait_until_unresponsive(&self) -> ClientError {
-        if self.alternatives.is_empty() {
-            return std::future::pending().await;
-        }
-        let wait_until_healthy = async |endpoint: &Self| {
-            sleep(HEALTH_CHECK_TIMEOUT).await;
-            while !endpoint.check_health().await {
-                sleep(HEALTH_CHECK_INTERVAL).await;
-            }
-        };
-        loop {
-            sleep(HEALTH_CHECK_INTERVAL).await;
-            let checks = self.alternatives.iter().map(|other| Box::pin(wait_until_healthy(other)));
-            tokio::select! {
-                biased;
-                _ = self.check_health() => {}
-                _ = select_all(checks) => {
-                    return self.create_transport_error("no answer to a health check");
-                }
-            }
-        }
+        self.probe.wait_until_silent(&self.alternatives).await;
+        self.create_transport_error("no answer to a health check")
     }
 
     /// Starts a request for `/v1/` followed by `segments`, each of which is percent-encoded.
     pub fn build_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
-        let url = self.build_url(&[&["v1"], segments].concat());
+        let url = build_url(&self.url, &[&["v1"], segments].concat());
         self.http_client.request(method, url).header(AUTHORIZATION, self.authorization.clone())
     }
 
@@ -226,15 +200,29 @@ impl Endpoint {
         let (http_client, request) = request.build_split();
         let request = request.map_err(|error| self.convert_error(error))?;
         let is_write = !request.method().is_safe();
+        let progress_time = Mutex::new(Instant::now());
         let wait_for_stall = async {
-            while timeout(stall_timeout, progress.notified()).await.is_ok()
-                || is_write && self.has_running_write().await
-            {}
+            loop {
+                if timeout(stall_timeout, progress.notified()).await.is_ok() {
+                    *progress_time.lock() = Instant::now();
+                } else if !is_write || !self.has_running_write().await {
+                    break;
+                }
+            }
+        };
+        // A node that takes more of the body is not silent, however long a check waits behind it.
+        let wait_for_silence = async {
+            loop {
+                let error = self.wait_until_unresponsive().await;
+                if progress_time.lock().elapsed() >= self.probe.get_silence_timeout() {
+                    return error;
+                }
+            }
         };
         tokio::select! {
             result = http_client.execute(request) => self.check_status(result).await,
             () = wait_for_stall => Err(self.create_timeout_error(stall_timeout)),
-            error = self.wait_until_unresponsive() => Err(error),
+            error = wait_for_silence => Err(error),
         }
     }
 
@@ -319,14 +307,18 @@ impl Endpoint {
         Err(error.into())
     }
 
-    /// Returns the body's chunks, with the idle timeout applied to each.
+    /// Returns the body's chunks, with the idle timeout and health checks applied to each.
     pub fn stream_body(
         &self,
         response: Response,
     ) -> impl Stream<Item = Result<Bytes, ClientError>> + use<> {
         stream::try_unfold((self.clone(), response), async |(endpoint, mut response)| {
-            let chunk = timeout(endpoint.idle_timeout, response.chunk())
-                .await
+            let result = tokio::select! {
+                biased;
+                result = timeout(endpoint.idle_timeout, response.chunk()) => result,
+                error = endpoint.wait_until_unresponsive() => return Err(error),
+            };
+            let chunk = result
                 .map_err(|_| endpoint.create_timeout_error(endpoint.idle_timeout))?
                 .map_err(|error| endpoint.convert_error(error))?;
             Ok(chunk.map(|chunk| (chunk, (endpoint, response))))

@@ -13,6 +13,7 @@ mod failover;
 mod file_watch;
 mod freshness;
 mod governance;
+mod health;
 mod operations;
 mod output;
 mod partial;

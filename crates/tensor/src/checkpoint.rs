@@ -144,7 +144,7 @@ fn read_file_header(file: &File) -> Result<FileHeader, IngestError> {
     if !metadata.is_file() {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file").into());
     }
-    let (mut reader, mut buffer) = (BufReader::new(file), HeaderBuffer::default());
+    let (mut reader, mut buffer) = (BufReader::new(file), HeaderBuffer::for_model());
     loop {
         let mut piece = reader.fill_buf()?;
         let piece_size = piece.len();

@@ -9,6 +9,8 @@ use crate::{Dtype, PayloadError, TensorSpec};
 
 /// The limit on a header's JSON text, in bytes: enough for about 100,000 tensors.
 pub const MAX_HEADER_SIZE: u64 = 16 << 20;
+/// The limit for a model, whose header has its base's tensors and also metadata.
+pub const MAX_MODEL_HEADER_SIZE: u64 = MAX_HEADER_SIZE + 4096;
 /// The limit on a tensor's name, in bytes.
 pub const MAX_NAME_SIZE: usize = 1024;
 /// The limit on a tensor's dimension count.
@@ -45,9 +47,14 @@ impl FileHeader {
 #[derive(Default)]
 pub(crate) struct HeaderBuffer {
     bytes: Vec<u8>,
+    may_be_model: bool,
 }
 
 impl HeaderBuffer {
+    pub fn for_model() -> Self {
+        Self { may_be_model: true, ..Self::default() }
+    }
+
     /// Consumes header bytes from the front of `input`. Returns the length prefix and the JSON text
     /// once both are complete.
     pub fn consume_bytes(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, PayloadError> {
@@ -58,7 +65,8 @@ impl HeaderBuffer {
         let size = u64::from_le_bytes(self.bytes.as_chunks().0[0]);
         let first_byte = self.bytes[LENGTH_SIZE];
         let is_json = size > 0 && (first_byte == b'{' || first_byte.is_ascii_whitespace());
-        if !is_json || size > MAX_HEADER_SIZE {
+        let max_size = if self.may_be_model { MAX_MODEL_HEADER_SIZE } else { MAX_HEADER_SIZE };
+        if !is_json || size > max_size {
             return Err(match identify_format(&self.bytes) {
                 Some(description) => PayloadError::NotSafetensors(description),
                 None if is_json => PayloadError::HeaderTooLarge { size },

@@ -174,7 +174,7 @@ impl Layout {
         source: &dyn ChunkSource,
         first_chunk: &[u8],
     ) -> Result<Vec<u8>, IngestError> {
-        let (mut header, mut buffer) = (HeaderBuffer::default(), Vec::new());
+        let (mut header, mut buffer) = (HeaderBuffer::for_model(), Vec::new());
         for index in 0..count_chunks(source.get_size()) {
             let mut chunk = if index == 0 {
                 first_chunk

@@ -22,7 +22,7 @@ pub use chunk::{ChunkSink, ChunkSource};
 pub use dtype::{Dtype, FloatDtype, TERM_LIMIT};
 pub use error::{IngestError, PayloadError};
 pub use file_source::FileSource;
-pub use header::{MAX_HEADER_SIZE, MAX_NAME_SIZE, MAX_RANK};
+pub use header::{MAX_HEADER_SIZE, MAX_MODEL_HEADER_SIZE, MAX_NAME_SIZE, MAX_RANK};
 pub use ingest::{ElementValidator, Ingest, IngestLimits};
 pub use layout::{Layout, Tensor, TensorSpec};
 pub use sink::{FileSink, MemorySink};

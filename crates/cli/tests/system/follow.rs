@@ -72,7 +72,8 @@ fn a_hundred_followers_cost_one_encoding_for_each_version() {
 fn waits_for_its_command_and_skips_the_versions_in_between() {
     let cluster = start_with_mixed_pool();
     let script = "echo $MERGEMESH_SET_DIGEST $MERGEMESH_MODEL_PATH >>log; read line";
-    let mut command = cluster.build_command("pull chat --follow --output served --exec");
+    let mut command =
+        cluster.build_command("pull chat --follow --output served/model.safetensors --exec");
     let mut follower = Follower::start(command.arg(script));
     let first = follower.read_update().unwrap();
     push_sparse_delta(&cluster, 1);
@@ -235,6 +236,39 @@ fn does_not_go_back_past_a_retraction_or_a_replacement() {
     assert_removal_is_kept(false, retract);
     assert_removal_is_kept(true, retract);
     assert_removal_is_kept(false, |side, _| drop(side.push_as_team("red", 3.0, "--slot math")));
+}
+
+#[test]
+fn does_not_go_back_after_a_restart() {
+    for (version, removal) in
+        [("latest", "retract chat ID --wait fleet"), ("live", "promote chat live")]
+    {
+        let [first, second] = start_two_sides();
+        let [id, _] = [&first, &second].map(|side| {
+            let id = side.push_as_team("red", 2.0, "");
+            side.run_json("promote chat live");
+            id
+        });
+        let arguments = format!("pull chat --follow --version {version} --output served");
+        let mut follower = Follower::start(&mut first.build_command(&arguments));
+        follower.read_update().unwrap();
+        if version == "live" {
+            first.push_as_team("blue", 4.0, "");
+        }
+        first.run_json(&removal.replace("ID", &id));
+        follower.read_update().unwrap();
+        follower.process.stop(Signal::TERM);
+
+        let expected = read_visible_files(&first.get_path("served"));
+        let mut command = first.build_command(&format!("{arguments} --url {}", second.get_url(0)));
+        let _follower =
+            Follower::start(command.stderr(fs::File::create(first.get_path("warnings")).unwrap()));
+        let is_refused = || {
+            assert!(read_visible_files(&first.get_path("served")) == expected, "{version}");
+            fs::read_to_string(first.get_path("warnings")).unwrap().contains("so its node lags")
+        };
+        wait_until_equal(is_refused, true);
+    }
 }
 
 #[test]

@@ -19,14 +19,14 @@ pub fn read_visible_files(directory: &Path) -> Files {
     paths.filter_map(read_file).collect()
 }
 
-/// Returns the hidden names and the links in `directory`, apart from the inventory.
+/// Returns the hidden names and the links in `directory`, apart from the inventory and a follower's log.
 pub fn list_temporary_files(directory: &Path) -> Vec<String> {
     let entries = WalkDir::new(directory).min_depth(1).into_iter().map(Result::unwrap);
     let names = entries.filter_map(|entry| {
         let name = entry.file_name().to_str().unwrap().to_owned();
         (name.starts_with('.') || entry.path_is_symlink()).then_some(name)
     });
-    names.filter(|name| name != ".mergemesh-files.json").collect()
+    names.filter(|name| name != ".mergemesh-files.json" && !name.ends_with(".follow")).collect()
 }
 
 /// Starts a cluster with the pools `first` and `second`, and returns the files of each.
@@ -91,6 +91,41 @@ fn pull_refuses_an_output_with_other_files_that_a_loader_reads() {
         assert_command_fails(&mut command, &format!("loaded: {name};"));
         assert!(read_visible_files(&output) == expected);
         fs::remove_file(output.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn pull_refuses_edited_weights_that_still_have_their_digest() {
+    let cluster = TestCluster::start_with_pool();
+    let path = cluster.get_path("output/model.safetensors");
+    // The inventory does not list weights that were pulled as a file.
+    cluster.run_json("pull chat --output output/model.safetensors");
+    cluster.push_as_team("red", 2.0, "");
+    cluster.run_json("pull chat --output output");
+    let mut edited = fs::read(&path).unwrap();
+    *edited.last_mut().unwrap() ^= 1;
+    fs::write(&path, &edited).unwrap();
+    let mut command = cluster.build_command("pull chat --output output");
+    assert_command_fails(&mut command, "loaded: model.safetensors;");
+    assert!(fs::read(&path).unwrap() == edited);
+}
+
+#[test]
+fn pulls_a_model_whose_base_has_the_largest_header() {
+    let cluster = TestCluster::start();
+    let serialize_base = |names: &[String]| {
+        serialize_tensors(&Vec::from_iter(names.iter().map(|name| (&**name, &[1][..], &[1.0][..]))))
+    };
+    let mut names: Vec<_> = (0..16_000).map(|index| format!("{index:0>980}")).collect();
+    let header_size = serialize_base(&names).len() - 8 - 4 * names.len();
+    for index in 0..(16 << 20) - 8 - header_size {
+        names[index % 16_000].push('x');
+    }
+    fs::write(cluster.get_path("base.safetensors"), serialize_base(&names)).unwrap();
+    cluster.run_json("pool create chat --base base.safetensors --strategy average");
+    cluster.run_json("pin chat paper");
+    for version in ["latest", "paper"] {
+        cluster.run_json(&format!("pull chat --version {version} --output {version}"));
     }
 }
 

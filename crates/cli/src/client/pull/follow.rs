@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Pull, PullArguments, removals::Removals};
+use super::{Pull, PullArguments, progress_log::ProgressLog, removals::Removals};
 use crate::{
     client::{parent::read_set_digest, prefix::resolve_generation},
     output::{Output, print_warning},
@@ -32,8 +32,8 @@ struct Follower<'a> {
     channel: Option<String>,
     /// The model in the output.
     current: Option<DownloadedModel>,
-    /// The channel's latest move that is known to have selected the output's model.
-    sequence: u64,
+    /// Has the removals, and the channel's latest move that is known to have selected the output's model.
+    log: ProgressLog,
     removals: Removals,
     /// Whether the last version was refused. The next one is then checked before its download too.
     is_node_lagging: bool,
@@ -65,9 +65,11 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let channel = arguments.version.clone().filter(|_| selector != VersionSelector::Latest);
     let pool = resolve_generation(client, &arguments.pool).await?;
     let pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
+    let has_output = pull.target.find_model_path().exists();
+    let log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;
     let removals = Removals::default();
     let mut follower =
-        Follower { pull, channel, current: None, sequence: 0, removals, is_node_lagging: false };
+        Follower { pull, channel, current: None, log, removals, is_node_lagging: false };
     // An error such as an unknown channel is final until the first pull has succeeded.
     repeat_request(is_transient, async || follower.load_output_set().await).await?;
     let mut model = repeat_request(is_transient, async || follower.wait_for_update().await).await?;
@@ -146,6 +148,10 @@ async fn run_shell_command(
     Ok(status.success())
 }
 
+fn format_channel_key(channel: &str) -> String {
+    format!("channel:{channel}")
+}
+
 impl Follower<'_> {
     /// Returns the next version that differs from the output's. A new stream starts with the served
     /// version, so the versions that were superseded during the last update are skipped.
@@ -157,13 +163,18 @@ impl Follower<'_> {
                 self.pull.client.subscribe_events(&self.pull.pool, &parameters).await?;
             while let Some(event) = events.try_next().await? {
                 // A channel's sequence is the same on every node, so a lagging one is recognized.
-                if self.channel.is_some() && event.sequence < self.sequence {
+                let key = self.channel.as_deref().map(format_channel_key);
+                if key.as_ref().and_then(|key| self.log.get_sequence(key)) > Some(event.sequence) {
+                    print_warning(&format!(
+                        "{:?} has a later move of the channel than move {}, so its node lags",
+                        self.log.path, event.sequence
+                    ));
                     continue;
                 } else if Some(event.set_digest) != current_digest {
                     return Ok(event);
                 }
                 // The channel may have moved away and back, and a lagging node still has that move.
-                self.sequence = event.sequence;
+                self.log.raise_sequences(Vec::from_iter(key.map(|key| (key, event.sequence))))?;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
@@ -188,16 +199,16 @@ impl Follower<'_> {
             (self.pull.client, &self.pull.pool, &VersionParameters::default());
         if self.is_node_lagging {
             self.removals
-                .check_version(client, pool, &client.get_manifest(pool, latest).await?)
+                .check_version(client, pool, &client.get_manifest(pool, latest).await?, &self.log)
                 .await?;
         }
         let check_model = async |model: &DownloadedModel| {
             let version = VersionParameters::for_digest(model.set_digest);
             let manifest = client.get_manifest(pool, &version).await?;
-            let result = self.removals.check_version(client, pool, &manifest).await;
+            let result = self.removals.check_version(client, pool, &manifest, &self.log).await;
             self.is_node_lagging = result.is_err();
             result?;
-            self.removals.add_removals(client, pool, &manifest).await?;
+            self.removals.add_removals(client, pool, &manifest, &mut self.log).await?;
             Ok(manifest)
         };
         let (model, manifest) = self.pull.update_output(latest, known_file, check_model).await?;
@@ -227,14 +238,16 @@ impl Follower<'_> {
                 .current
                 .as_ref()
                 .map(|model| BlobRef { hash: model.model_hash, size: model.size });
-            let model = if self.channel.is_some() {
+            let model = if let Some(channel) = &self.channel {
                 let version = VersionParameters::for_digest(event.set_digest);
-                self.pull.update_output(&version, known_file, async |_| Ok(())).await?.0
+                let entries = vec![(format_channel_key(channel), event.sequence)];
+                let record_move = async |_: &_| self.log.raise_sequences(entries);
+                self.pull.update_output(&version, known_file, record_move).await?.0
             } else {
                 self.pull_latest(known_file).await?
             };
             if known_file.is_none_or(|file| file.hash != model.model_hash) {
-                (self.current, self.sequence) = (Some(model.clone()), event.sequence);
+                self.current = Some(model.clone());
                 return Ok(Some(model));
             }
             // The event came from another node than the model, or its change was undone.

@@ -1,9 +1,11 @@
 //! `pull`.
 
 mod follow;
+mod progress_log;
 mod removals;
 mod stale_files;
 mod update;
+mod weights;
 
 use std::path::PathBuf;
 

@@ -1,20 +1,21 @@
 //! Keeps a follower of `latest` from going back past a removal that its output has had.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_api::{ApiError, ContributionState, ErrorCode, Manifest, PoolAddress};
 use mergemesh_client::{Client, ClientError};
 use mergemesh_types::Hash;
 
+use super::progress_log::ProgressLog;
+
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 
+/// The log has, for each contribution that a write has removed from the output, the `slot_sequence` of
+/// a node that had this write. No node reaches that of a retraction.
 #[derive(Default)]
 pub struct Removals {
     output_ids: HashSet<Hash>,
-    /// For each contribution that a write has removed from the output, the `slot_sequence` of a node
-    /// that had this write. No node reaches that of a retraction.
-    min_sequences: HashMap<Hash, u64>,
 }
 
 fn list_ids(manifest: &Manifest) -> HashSet<Hash> {
@@ -33,9 +34,10 @@ impl Removals {
         client: &Client,
         pool: &PoolAddress,
         manifest: &Manifest,
+        log: &ProgressLog,
     ) -> Result<(), ClientError> {
         for id in list_ids(manifest).difference(&self.output_ids) {
-            let Some(&min_sequence) = self.min_sequences.get(id) else { continue };
+            let Some(min_sequence) = log.get_sequence(&id.to_string()) else { continue };
             let entry = client.get_contribution(pool, id).await?;
             let is_selected = match entry.state {
                 ContributionState::Live | ContributionState::Pending => true,
@@ -45,8 +47,8 @@ impl Removals {
             };
             if !is_selected || entry.slot_sequence < Some(min_sequence) {
                 let message = format!(
-                    "version {} has contribution {id}, which was removed from the output, so its node lags",
-                    manifest.set_digest
+                    "version {} has contribution {id}, which {:?} lists as removed from the output, so its node lags",
+                    manifest.set_digest, log.path
                 );
                 return Err(ClientError::Api(ApiError::new(ErrorCode::CatchingUp, message)));
             }
@@ -56,11 +58,12 @@ impl Removals {
 
     /// Notes the contributions of the output that a write has removed from the version.
     pub async fn add_removals(
-        &mut self,
+        &self,
         client: &Client,
         pool: &PoolAddress,
         manifest: &Manifest,
-    ) -> Result<(), ClientError> {
+        log: &mut ProgressLog,
+    ) -> anyhow::Result<()> {
         let fetch_sequence = async |id: Hash| {
             let entry = match client.get_contribution(pool, &id).await {
                 // A node that lags has not removed it.
@@ -76,10 +79,7 @@ impl Removals {
         let requests = stream::iter(&self.output_ids - &list_ids(manifest)).map(fetch_sequence);
         let sequences: Vec<_> =
             requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
-        for (id, sequence) in sequences.into_iter().flatten() {
-            let min_sequence = self.min_sequences.entry(id).or_default();
-            *min_sequence = sequence.max(*min_sequence);
-        }
-        Ok(())
+        let entries = sequences.into_iter().flatten();
+        log.raise_sequences(entries.map(|(id, sequence)| (id.to_string(), sequence)).collect())
     }
 }

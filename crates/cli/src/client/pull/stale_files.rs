@@ -11,9 +11,7 @@ use mergemesh_api::{is_valid_directory, validate_file_name};
 use mergemesh_client::{StagedFile, hash_file};
 use mergemesh_types::Hash;
 
-use crate::client::parent::read_set_digest;
-
-/// Lists the files that pulls have written into its directory, apart from the weights.
+/// Lists the files that pulls have written into its directory.
 const INVENTORY_NAME: &str = ".mergemesh-files.json";
 /// `transformers` reads every template in this subdirectory.
 const TEMPLATE_DIRECTORY: &str = "additional_chat_templates";
@@ -83,6 +81,7 @@ fn list_files<'a>(root: &Path, names: impl Iterator<Item = &'a str>) -> Result<B
 pub async fn find_stale_files(
     directory: &Path,
     model_name: &str,
+    is_model_pulled: bool,
     expected: &Inventory,
 ) -> Result<BTreeSet<String>> {
     let pulled = read_inventory(directory);
@@ -98,8 +97,7 @@ pub async fn find_stale_files(
         let path = directory.join(&name);
         let is_expected = name == model_name || has_name(expected, &name);
         let is_pulled = if name == model_name {
-            // `save_pretrained` does not carry the digest over from the model that it loaded.
-            read_set_digest(&path).is_some()
+            is_model_pulled
         } else {
             (is_expected || has_name(&pulled, &name))
                 && hash_file(&path).await.is_some_and(|file| {

@@ -12,18 +12,22 @@ use mergemesh_client::{
     Client, DownloadedModel, FileChange, LockedDirectory, ModelRequest, StagedFile, StagedModel,
     hash_file,
 };
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobRef, Hash};
 
-use super::stale_files::{Inventory, find_stale_files, read_inventory, write_inventory};
+use super::{
+    stale_files::{Inventory, find_stale_files, read_inventory, write_inventory},
+    weights::PulledWeights,
+};
 use crate::{
     client::version_mark::{add_mark, remove_mark, replace_mark},
     module_files::read_module_files,
 };
 
 pub struct PullOutput {
-    model_path: PathBuf,
+    pub model_path: PathBuf,
     /// Whether the output is a model directory, which also gets the pool's config files.
     pub is_directory: bool,
+    weights: PulledWeights,
 }
 
 /// Returns the config among the pool's `files`, and replaces nothing in `directory`. If the config
@@ -59,6 +63,7 @@ impl PullOutput {
         Self {
             model_path: if is_directory { path.join(MODEL_FILE_NAME) } else { path },
             is_directory,
+            weights: PulledWeights::default(),
         }
     }
 
@@ -75,7 +80,7 @@ impl PullOutput {
     pub async fn update<T>(
         &self,
         client: &Client,
-        request: ModelRequest<'_>,
+        mut request: ModelRequest<'_>,
         check: impl AsyncFnOnce(&DownloadedModel, Option<Manifest>) -> Result<T>,
     ) -> Result<(DownloadedModel, T)> {
         let describe_failure = || format!("cannot write {:?}", self.model_path);
@@ -101,7 +106,10 @@ impl PullOutput {
                 fetch_config(client, request.pool, &pool_files, directory, &mut inventory).await?;
             model_name = config.as_deref().map_or(MODEL_FILE_NAME, select_weights_name);
             // A refusal should not wait for the download.
-            find_stale_files(directory, model_name, &inventory).await?;
+            request.known_file =
+                self.weights.verify_file(client, request.pool, directory, model_name).await?;
+            find_stale_files(directory, model_name, request.known_file.is_some(), &inventory)
+                .await?;
         }
         let model_path = self.model_path.with_file_name(model_name);
         let StagedModel { model, manifest, file } =
@@ -131,7 +139,11 @@ impl PullOutput {
             inventory.insert((name, hash));
         }
         if self.is_directory {
-            let stale_names = find_stale_files(directory, model_name, &inventory).await?;
+            let old_model =
+                self.weights.verify_file(client, request.pool, directory, model_name).await?;
+            let stale_names =
+                find_stale_files(directory, model_name, old_model.is_some(), &inventory).await?;
+            inventory.insert((model_name.to_owned(), model.model_hash));
             changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
@@ -142,6 +154,8 @@ impl PullOutput {
         }
         lock.apply_changes(changes, model_name).with_context(describe_failure)?;
         if self.is_directory {
+            self.weights
+                .record_file(&model_path, BlobRef { hash: model.model_hash, size: model.size });
             write_inventory(directory, &inventory)?;
         }
         Ok((model, value))

@@ -9,6 +9,8 @@ use mergemesh_tensor::{Dtype, Layout, TensorSpec};
 use mergemesh_types::{BlobRef, Hash};
 use serde::de::IgnoredAny;
 
+const BLOCK_SIZE: u64 = 512;
+
 fn describe_invalid_archive(cause: impl ToString) -> ApiError {
     let cause = quote_text(&cause.to_string());
     ApiError::new(ErrorCode::InvalidPayload, format!("the tar archive is invalid: {cause}"))
@@ -25,10 +27,23 @@ fn normalize_json(content: Vec<u8>) -> anyhow::Result<Vec<u8>> {
     Ok(text.into())
 }
 
+/// Checks the bytes after the last entry. Only the marker shows that no entry is missing, and an
+/// entry after it would be ignored.
+fn check_end_marker(rest: &[u8]) -> Result<(), ApiError> {
+    if (rest.len() as u64) < BLOCK_SIZE {
+        Err(describe_invalid_archive("it has no end marker, so it is truncated"))
+    } else if rest.iter().any(|byte| *byte != 0) {
+        Err(describe_invalid_archive("it has data after its end marker"))
+    } else {
+        Ok(())
+    }
+}
+
 fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
-    let mut files = BTreeMap::new();
+    let (mut files, mut end_offset) = (BTreeMap::new(), 0);
     for entry in tar::Archive::new(archive).entries().map_err(describe_invalid_archive)? {
         let mut entry = entry.map_err(describe_invalid_archive)?;
+        end_offset = entry.raw_file_position().saturating_add(entry.size());
         let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
         let name = path.strip_prefix("./").unwrap_or(&path);
         let entry_type = entry.header().entry_type();
@@ -65,6 +80,8 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
         let cause = format!("expected 1 to {MAX_FILE_COUNT} files, got {}", files.len());
         return Err(describe_invalid_archive(cause));
     }
+    let end_offset = end_offset.min(archive.len() as u64).next_multiple_of(BLOCK_SIZE);
+    check_end_marker(archive.get(end_offset as usize..).unwrap_or_default())?;
     Ok(files)
 }
 
@@ -86,4 +103,25 @@ pub(crate) fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFi
         pieces.push(bytes);
     }
     Ok((pieces, files))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_an_archive_that_may_lack_an_entry() {
+        let mut builder = tar::Builder::new(Vec::new());
+        for name in ["config.json", "vocab.txt"] {
+            let mut header = tar::Header::new_gnu();
+            header.set_size(2);
+            builder.append_data(&mut header, name, &b"{}"[..]).unwrap();
+        }
+        let archive = builder.into_inner().unwrap();
+        assert_eq!(parse_archive(&archive).unwrap().len(), 2);
+        for size in 0..5 * BLOCK_SIZE as usize {
+            assert!(parse_archive(&archive[..size]).is_err(), "size {size}");
+        }
+        assert!(parse_archive(&archive.repeat(2)).is_err());
+    }
 }

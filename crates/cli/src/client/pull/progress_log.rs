@@ -1,0 +1,96 @@
+//! What a follower must not go back past, in a file beside its output, so that a restart keeps it.
+//!
+//! The first line names the pool. Each other one has a key and a sequence, of which the highest counts.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use mergemesh_client::replace_file;
+
+pub struct ProgressLog {
+    pub path: PathBuf,
+    pool: String,
+    sequences: HashMap<String, u64>,
+}
+
+fn parse_line(line: &str) -> Option<(String, u64)> {
+    let (key, sequence) = line.split_once(' ')?;
+    Some((key.to_owned(), sequence.parse().ok()?))
+}
+
+impl ProgressLog {
+    /// Reads the log of the output at `model_path`. It is empty unless `has_output`, or if it is of
+    /// another pool.
+    pub fn open(model_path: &Path, has_output: bool, pool: String) -> Result<Self> {
+        let name = model_path.file_name().unwrap_or_default().to_string_lossy();
+        let path = model_path.with_file_name(format!(".mergemesh-{name}.follow"));
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read {path:?}"))?,
+        };
+        let text = String::from_utf8_lossy(&bytes);
+        let mut log = Self { path, pool, sequences: HashMap::new() };
+        if has_output && text.lines().next() == Some(&log.pool) {
+            // A line that a crash has truncated has a lower sequence, or none.
+            for (key, sequence) in text.lines().skip(1).filter_map(parse_line) {
+                let entry = log.sequences.entry(key).or_default();
+                *entry = sequence.max(*entry);
+            }
+        } else if !bytes.is_empty() {
+            fs::remove_file(&log.path).with_context(|| format!("cannot delete {:?}", log.path))?;
+        }
+        Ok(log)
+    }
+
+    pub fn get_sequence(&self, key: &str) -> Option<u64> {
+        self.sequences.get(key).copied()
+    }
+
+    /// Durably raises the sequence of each key in `entries`.
+    pub fn raise_sequences(&mut self, mut entries: Vec<(String, u64)>) -> Result<()> {
+        entries.retain(|(key, sequence)| self.get_sequence(key) < Some(*sequence));
+        if !entries.is_empty() {
+            self.append_entries(&entries)
+                .with_context(|| format!("cannot write {:?}", self.path))?;
+            self.sequences.extend(entries);
+        }
+        Ok(())
+    }
+
+    fn append_entries(&self, entries: &[(String, u64)]) -> io::Result<()> {
+        if !self.path.exists() {
+            replace_file(&self.path, self.pool.as_bytes(), 0o666)?;
+        }
+        // The line break comes first, and so ends a truncated line.
+        let lines = entries.iter().map(|(key, sequence)| format!("\n{key} {sequence}"));
+        let mut file = File::options().append(true).open(&self.path)?;
+        file.write_all(lines.collect::<String>().as_bytes())?;
+        file.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn belongs_to_one_output_of_one_pool() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |has_output, pool: &str| {
+            ProgressLog::open(&directory.path().join("model"), has_output, pool.into()).unwrap()
+        };
+        for (has_output, pool, expected) in
+            [(true, "chat", Some(7)), (false, "chat", None), (true, "other", None)]
+        {
+            for sequence in [5, 7, 6] {
+                open_log(true, "chat").raise_sequences(vec![("key".into(), sequence)]).unwrap();
+            }
+            assert_eq!(open_log(has_output, pool).get_sequence("key"), expected);
+        }
+    }
+}
