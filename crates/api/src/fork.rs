@@ -16,6 +16,9 @@ pub struct ForkParameters {
     pub version: Option<String>,
     /// From `GET fork`, so that a delayed request cannot create a deleted fork again.
     pub generation: Option<u32>,
+    /// From `GET fork`, so that a digest as `version` keeps the slots of the pin or the channel.
+    #[param(value_type = Option<String>)]
+    pub manifest_hash: Option<Hash>,
     #[serde(flatten)]
     #[param(ignore, value_type = Object)]
     pub recipe: RecipeParameters,
@@ -35,6 +38,10 @@ pub struct ForkPlan {
     #[schema(value_type = String)]
     pub set_digest: Hash,
     pub contribution_count: u64,
+    /// Identifies the slots of the pin or the channel that `version` named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub manifest_hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

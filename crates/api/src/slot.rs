@@ -121,6 +121,10 @@ pub struct RollbackPlan {
     pub set_digest: Option<Hash>,
     #[schema(value_type = Vec<String>)]
     pub heads: Vec<Hash>,
+    /// Identifies the slots of the pin or the channel that `version` named, for a request that gives its digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub manifest_hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -52,9 +52,10 @@ fn is_outcome_unknown(error: &ClientError) -> bool {
 }
 
 /// Returns true if `error` describes the request itself, and so holds for earlier attempts too.
+/// `Retracted` does not, since the retraction may have followed an attempt that took effect.
 fn is_conclusive(error: &ClientError) -> bool {
     use ErrorCode::*;
-    matches!(error.get_code(), Some(Retracted | InvalidPayload | InvalidParameter))
+    matches!(error.get_code(), Some(InvalidPayload | InvalidParameter))
 }
 
 impl Client {

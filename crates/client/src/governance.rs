@@ -62,6 +62,7 @@ impl Client {
             self.call_json(Operation::Read, Method::GET, &segments, &parameters, None).await?;
         (parameters.version, parameters.generation) =
             (Some(plan.source_digest.to_string()), Some(plan.generation));
+        parameters.manifest_hash = plan.manifest_hash;
         self.call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None).await
     }
 }

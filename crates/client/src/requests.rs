@@ -170,6 +170,7 @@ impl Client {
             let contribution_id = derive_contribution_id(payload_hash, revision);
             match self.get_contribution(pool, &contribution_id).await {
                 Ok(entry) if entry.state == ContributionState::Retracted => revision += 1,
+                Err(error) if error.get_code() == Some(ErrorCode::Retracted) => revision += 1,
                 Err(error) if error.get_code() != Some(ErrorCode::NotObserved) => {
                     return Err(error);
                 }

@@ -324,6 +324,8 @@ impl Client {
             if upload.may_be_duplicate(endpoint, pool).await? {
                 let request =
                     build_request().query(&[("duplicate_of", upload.compute_hash().await?)]);
+                // The hash may have been computed before the precondition was extended.
+                upload.read_source(|upload| (upload.precondition)()).await?;
                 match endpoint.send_duplicate(request, upload.source.get_size()).await {
                     Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}
                     result => return Ok((endpoint.read_json(result?).await?, 0)),

@@ -144,6 +144,17 @@ async fn reports_an_input_that_fails_during_its_upload() {
 }
 
 #[tokio::test]
+async fn offers_no_hash_without_the_approval_of_the_upload() {
+    let server = start_server([create_push_response()]).await;
+    let (client, (upload, _file, _)) =
+        (create_client(&[&server.url], Duration::from_secs(30)), create_upload());
+    upload.compute_hash().await.unwrap();
+    let (upload, _) = upload.require_approval();
+    let result = client.push_upload(&get_pool(), &Default::default(), &upload).await;
+    assert!(result.is_err() && server.requests.lock().unwrap().is_empty(), "{result:?}");
+}
+
+#[tokio::test]
 async fn retries_transient_errors_with_the_whole_body() {
     use ErrorCode::*;
     let (closed_url, _socket) = reserve_closed_port();
@@ -164,7 +175,8 @@ async fn reports_refused_only_if_no_attempt_can_have_taken_effect() {
         (Some(create_error_response(Refused)), Refused, Refused),
         (Some(create_error_response(OutcomeUnknown)), Refused, OutcomeUnknown),
         (Some(create_error_response(OutcomeUnknown)), PoolNotFound, OutcomeUnknown),
-        (Some(create_error_response(OutcomeUnknown)), Retracted, Retracted),
+        (Some(create_error_response(OutcomeUnknown)), Retracted, OutcomeUnknown),
+        (Some(create_error_response(Refused)), Retracted, Retracted),
         (Some(bad_gateway), Refused, OutcomeUnknown),
         (None, Refused, OutcomeUnknown),
     ] {

@@ -174,7 +174,7 @@ impl ChannelSet {
         let Some(channel) = self.get_channel(name) else { return first };
         let (_, head) = channel.get_head();
         let (sequence, minor) = match head.current {
-            current if current.version == version => {
+            current if current.version.has_same_model(&version) => {
                 (current.sequence, head.minor.saturating_add(1))
             }
             current => (current.sequence.saturating_add(1), 0),

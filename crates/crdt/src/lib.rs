@@ -22,8 +22,8 @@ pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
 pub use lifecycle::{Deletion, Lifecycle, Purge};
 pub use or_set::{
-    ContributionChange, ContributionCounts, LiveContribution, Membership, OrSet, SlotChange,
-    Status, Tag, TeamSummary,
+    Assignment, AssignmentError, ContributionChange, ContributionCounts, LiveContribution,
+    Membership, OrSet, SlotChange, Staging, Status, Tag, TeamSummary,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};

@@ -1,8 +1,11 @@
+mod assignment;
 mod defects;
 mod index;
 mod planning;
 mod selection;
 mod spared;
+mod staging;
+mod weight_conflicts;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -14,8 +17,10 @@ use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 
 use self::index::{Index, IndexEntry};
 pub use self::{
+    assignment::{Assignment, AssignmentError},
     index::{ContributionCounts, TeamSummary},
     selection::{Membership, Status},
+    staging::Staging,
 };
 use crate::{
     Add, AddDetails, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder,
@@ -23,7 +28,7 @@ use crate::{
 };
 
 /// Bounds the work for a record with an arbitrary revision.
-const SUPERSEDED_REVISION_COUNT: u32 = 8;
+const SUPERSEDED_REVISION_COUNT: u32 = 64;
 
 /// One pool's observed-remove set. The element is a payload hash, and its tags are its revisions.
 /// A contribution that is not retracted is **saved**, and one that a slot also selects is **live**.
@@ -34,6 +39,8 @@ pub struct OrSet {
     elements: HashMap<Hash, Element>,
     /// For each payload, the restriction of resubmission with the highest revision.
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
+    /// For each payload, the `RestrictActivation` with the highest sequence.
+    activation_restrictions: HashMap<Hash, Option<(u32, Record)>>,
     /// The contribution ids of the [`SUPERSEDED_REVISION_COUNT`] revisions before each resubmission.
     superseded_ids: BTreeSet<Hash>,
     /// By hash, the payloads that have a spared push.
@@ -214,6 +221,16 @@ impl OrSet {
         record.replace_if_prevailing(revision, self.restrictions.entry(payload_hash).or_default());
     }
 
+    pub(crate) fn apply_activation_restriction(
+        &mut self,
+        record: &Record,
+        payload_hash: Hash,
+        sequence: u32,
+    ) {
+        let current = self.activation_restrictions.entry(payload_hash).or_default();
+        record.replace_if_prevailing(sequence, current);
+    }
+
     fn insert_tag(&mut self, payload_hash: Hash, revision: u32) -> &mut Tag {
         let contribution_id = derive_contribution_id(&payload_hash, revision);
         let create_tag = || Tag { payload_hash, revision, add_records: Box::default() };
@@ -289,6 +306,16 @@ impl OrSet {
         (*restricted_revision >= revision).then_some(record)
     }
 
+    /// Returns the sequence and the record of the payload's prevailing `RestrictActivation`.
+    pub fn get_activation_restriction(&self, payload_hash: &Hash) -> Option<&(u32, Record)> {
+        self.activation_restrictions.get(payload_hash)?.as_ref()
+    }
+
+    /// Returns whether an admin has deactivated the payload, and none has made it live since.
+    pub fn is_activation_restricted(&self, payload_hash: &Hash) -> bool {
+        self.get_activation_restriction(payload_hash).is_some_and(|(sequence, _)| sequence % 2 == 1)
+    }
+
     /// Returns the lowest revision of the payload that has not been removed.
     pub fn get_open_revision(&self, payload_hash: &Hash) -> u32 {
         self.elements.get(payload_hash).map_or(0, |element| {
@@ -354,6 +381,11 @@ impl OrSet {
     /// Returns how many of the team's slots have a live contribution.
     pub fn count_live_slots(&self, team: &str) -> usize {
         self.index.live_slot_counts.get(team).copied().unwrap_or(0)
+    }
+
+    /// Iterates over the contributions that are live in a slot of `team`.
+    pub fn iter_team_live_ids(&self, team: &str) -> impl Iterator<Item = &Hash> {
+        self.index.team_live_ids.get(team).into_iter().flatten()
     }
 
     /// Returns whether the slot selects a contribution that is not retracted.

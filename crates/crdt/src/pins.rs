@@ -25,6 +25,11 @@ impl PinnedVersion {
         [self.manifest, self.model]
     }
 
+    /// The manifests of one model differ if its contributions had different slots.
+    pub fn has_same_model(&self, other: &Self) -> bool {
+        (self.set_digest, self.model) == (other.set_digest, other.model)
+    }
+
     pub fn has_blob(&self, blob_hash: &Hash) -> bool {
         self.get_blobs().iter().any(|blob| blob.hash == *blob_hash)
     }

@@ -136,6 +136,9 @@ impl Pool {
             Operation::RestrictResubmission { payload_hash, revision, .. } => {
                 self.contributions.apply_restriction(record, payload_hash, revision)
             }
+            Operation::RestrictActivation { payload_hash, sequence, .. } => {
+                self.contributions.apply_activation_restriction(record, payload_hash, sequence)
+            }
             Operation::Revoke(_) => {}
             Operation::SetPolicy(write) => self.policy.apply_write(record, write),
             Operation::Promote(promotion) => {

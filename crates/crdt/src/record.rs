@@ -64,6 +64,13 @@ pub enum Operation {
     /// [`PolicyDetails`] follow it.
     SetPolicy(PolicyWrite),
     PurgeObserved(Purge),
+    /// An admin's deactivation raises `sequence` to an odd number, and only an admin may then make the
+    /// payload live. That raises it to an even one.
+    RestrictActivation {
+        pool_id: Hash,
+        payload_hash: Hash,
+        sequence: u32,
+    },
 }
 
 impl Operation {
@@ -93,6 +100,7 @@ impl Operation {
             | Self::SoftDeletePool(Deletion { pool_id, .. })
             | Self::PurgeObserved(Purge { deletion: Deletion { pool_id, .. }, .. })
             | Self::RestorePool { pool_id, .. }
+            | Self::RestrictActivation { pool_id, .. }
             | Self::RestrictResubmission { pool_id, .. } => Some(*pool_id),
         }
     }

@@ -88,7 +88,8 @@ impl Replica {
         self.push_payloads(SLOT_COUNT);
         let (set, initial_count) = (self.get_set(), ALLOCATION_COUNT.load(Relaxed));
         let counts = [
-            set.plan_rollback(&version).len(),
+            set.plan_rollback(&version, &set.assign_slots(&version, &Default::default()).unwrap())
+                .len(),
             set.iter_live().count(),
             set.iter_required().count(),
         ];

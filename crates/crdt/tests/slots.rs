@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
-    Add, BlobUse, ContributionCounts, Keep, MAX_RECORD_SIZE, Operation, OrSet, PoolDefinition,
-    Pools, Record, SlotAction, SlotKey, SlotName, SlotWrite, Stage, Status, split_batch,
+    Add, AssignmentError, BlobUse, ContributionCounts, Keep, MAX_RECORD_SIZE, Operation, OrSet,
+    PoolDefinition, Pools, Record, SlotAction, SlotKey, SlotName, SlotWrite, Stage, Status,
+    split_batch,
 };
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Weight, derive_contribution_id};
+use mergemesh_types::{
+    BlobRef, ContributionSet, Hash, VersionSlots, Weight, derive_contribution_id,
+};
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
 
 const INACTIVE: Status = Status::Inactive { is_conflict: false };
@@ -47,6 +50,8 @@ fn create_add(payload: u32, team: &str) -> Add {
 fn create_slot(name: &str) -> SlotKey {
     SlotKey { team: "a".into(), name: SlotName::Named(name.into()) }
 }
+
+type Version = (ContributionSet, VersionSlots);
 
 /// A node, which derives each write from the records that it has.
 #[derive(Clone)]
@@ -127,8 +132,23 @@ impl Replica {
         });
     }
 
-    fn roll_back(&mut self, target: &ContributionSet) {
-        self.apply_writes(self.get_set().plan_rollback(target));
+    /// Returns `None` if the replica lacks a record of one of the version's slots.
+    fn plan_rollback(&self, (target, slots): &Version) -> Option<Vec<SlotWrite>> {
+        let set = self.get_set();
+        Some(set.plan_rollback(target, &set.assign_slots(target, slots).ok()?))
+    }
+
+    fn roll_back(&mut self, version: &Version) {
+        self.apply_writes(self.plan_rollback(version).unwrap_or_default());
+    }
+
+    fn get_version(&self) -> Version {
+        let (live_set, mut slots) = (self.get_live_set(), VersionSlots::default());
+        for id in live_set.iter().map(|entry| &entry.contribution_id) {
+            let live = self.get_set().list_memberships(id).into_iter().filter(|it| it.is_live());
+            slots.set_slots(id, live.map(|membership| membership.slot.compute_prefix()));
+        }
+        (live_set, slots)
     }
 
     fn get_live_set(&self) -> ContributionSet {
@@ -172,7 +192,7 @@ fn generate_action() -> impl Strategy<Value = SlotAction> {
 }
 
 /// Returns every record that 3 replicas wrote, and every live set that they had.
-fn generate_history() -> impl Strategy<Value = (Vec<Record>, Vec<ContributionSet>)> {
+fn generate_history() -> impl Strategy<Value = (Vec<Record>, Vec<Version>)> {
     let payload = || 0..PAYLOAD_COUNT;
     let step = prop_oneof![
         4 => (payload(), generate_team()).prop_map(|(payload, team)| Step::PushPlain(payload, team)),
@@ -186,7 +206,7 @@ fn generate_history() -> impl Strategy<Value = (Vec<Record>, Vec<ContributionSet
     ];
     vec((0..3usize, step), 1..40).prop_map(|steps| {
         let mut replicas = [(); 3].map(|()| Replica::new([]));
-        let mut versions = vec![ContributionSet::default()];
+        let mut versions = vec![Version::default()];
         for (index, step) in steps {
             let mut replica = replicas[index].clone();
             match step {
@@ -208,7 +228,7 @@ fn generate_history() -> impl Strategy<Value = (Vec<Record>, Vec<ContributionSet
                         .receive_records(records.filter(|record| !known.contains(record.get_id())));
                 }
             }
-            versions.push(replica.get_live_set());
+            versions.push(replica.get_version());
             replicas[index] = replica;
         }
         (replicas.into_iter().flat_map(|replica| replica.records).collect(), versions)
@@ -303,14 +323,18 @@ proptest! {
     }
 
     #[test]
-    fn a_rollback_gives_the_set_of_any_earlier_version_without_its_retracted_contributions(
+    fn a_rollback_gives_the_set_and_the_slots_of_any_earlier_version_without_its_retracted_contributions(
         (records, versions) in generate_history(), index in any::<Index>()
     ) {
-        let (mut replica, target) = (Replica::new(&records), index.get(&versions));
-        replica.roll_back(target);
+        let (mut replica, version @ (target, slots)) = (Replica::new(&records), index.get(&versions));
+        replica.roll_back(version);
         let saved = target.iter().filter(|entry| replica.get_set().get_saved(&entry.payload_hash).is_some());
         prop_assert_eq!(replica.get_live_set(), saved.copied().collect());
-        prop_assert_eq!(replica.get_set().plan_rollback(target), []);
+        let (live_set, live_slots) = replica.get_version();
+        for entry in live_set.iter() {
+            prop_assert_eq!(live_slots.list_slots(&entry.contribution_id), slots.list_slots(&entry.contribution_id));
+        }
+        prop_assert_eq!(replica.plan_rollback(version), Some(Vec::new()));
     }
 }
 
@@ -350,7 +374,7 @@ fn a_push_beats_concurrent_rollbacks_and_deactivations() {
     for payload in 10..40 {
         let (mut left, slot) = (Replica::new([]), create_slot("run"));
         left.push(1, &slot, 1);
-        let first_version = left.get_live_set();
+        let first_version = left.get_version();
         left.push(2, &slot, 1);
         let mut right = left.clone();
         left.empty_slot(slot.clone(), SlotAction::Deselect);
@@ -384,7 +408,7 @@ fn a_large_rollback_takes_effect_with_its_last_record() {
     let mut replica = Replica::new([]);
     (0..2000).for_each(|payload| replica.push_plain(payload, "a"));
     let mut receiver = replica.clone();
-    replica.roll_back(&ContributionSet::default());
+    replica.roll_back(&Version::default());
     let parts = &replica.records[receiver.records.len()..];
     assert!(parts.len() > 2 && parts.iter().all(|part| part.as_bytes().len() <= MAX_RECORD_SIZE));
     receiver.receive_records(&parts[1..]);
@@ -406,4 +430,23 @@ fn a_deletion_does_not_release_a_payload_whose_activation_it_had_not_observed() 
     let uses =
         [1, 2].map(|payload| left.join(&right).pools.get_blob_use(&create_blob(payload).hash));
     assert!(matches!(uses, [BlobUse::Kept, BlobUse::Retained { .. }]), "{uses:?}");
+}
+
+#[test]
+fn a_version_without_slots_gets_the_only_possible_ones_or_an_error() {
+    let (mut replica, [dev, release]) = (Replica::new([]), ["dev", "release"].map(create_slot));
+    replica.push(1, &dev, 1);
+    let ambiguous = replica.get_live_set();
+    replica.push(2, &dev, 1);
+    replica.push(1, &release, 1);
+    let unambiguous = replica.get_live_set();
+    replica.push(3, &release, 1);
+    let assign_slots = |replica: &Replica, target| {
+        replica.get_set().assign_slots(target, &VersionSlots::default())
+    };
+    let expected = [(get_id(1), [release].into()), (get_id(2), [dev.clone()].into())];
+    assert_eq!(assign_slots(&replica, &unambiguous), Ok(expected.into()));
+    assert_eq!(assign_slots(&replica, &ambiguous), Err(AssignmentError::Ambiguous(get_id(1))));
+    replica.push(1, &dev, 1);
+    assert_eq!(assign_slots(&replica, &ambiguous), Ok([(get_id(1), [dev].into())].into()));
 }

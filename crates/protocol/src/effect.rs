@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
-use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId, VersionSlots};
 
 use crate::{
     LinkId, Member, Message, QueryId, QueryResult, RequestId, RetentionAge, WriteAck, WriteError,
@@ -113,6 +113,9 @@ pub struct MergeJob {
     pub definition: PoolDefinition,
     /// [`Core::get_file`](crate::Core::get_file) locates the payloads.
     pub contributions: ContributionSet,
+    pub slots: VersionSlots,
+    /// The slots that the published version has by now. A write may change only those.
+    pub published_slots: Option<VersionSlots>,
     /// Discard all cached results and merge from verified payloads.
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.

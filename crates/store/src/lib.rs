@@ -19,4 +19,4 @@ pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use pack::MAX_PACKED_SIZE;
 pub use record_log::RecordLog;
 pub use reserve::{Purpose, Reserve, get_free_size, is_disk_full};
-pub use version_log::{LogEntry, Publication, VersionLog, sync_paths};
+pub use version_log::{EntrySlots, LogEntry, Publication, VersionLog, sync_paths};

@@ -2,6 +2,7 @@
 //! oldest can be deleted, and damage loses only the rest of one segment.
 
 mod exchange;
+mod slots;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,10 +12,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference};
+use mergemesh_types::{Contribution, ContributionSet, Hash, SetDifference, VersionSlots};
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
+pub use self::slots::EntrySlots;
+use self::slots::{SlotChanges, replay_slots};
 use crate::directory::{ignore_missing_file, read_optional_file};
 
 const MAX_SEGMENT_COUNT: usize = 16;
@@ -46,6 +49,9 @@ struct Frame {
     removed: Vec<Hash>,
     /// In the first frame of a segment, the whole set.
     added: Vec<Contribution>,
+    /// It follows the other fields, and the frames of earlier releases end before it.
+    #[serde(skip)]
+    slots: SlotChanges,
 }
 
 pub struct VersionLog {
@@ -56,6 +62,7 @@ pub struct VersionLog {
     open_size: Option<u64>,
     last_sequence: u64,
     last_set: ContributionSet,
+    last_slots: VersionSlots,
     unconfirmed: Option<WrittenVersion>,
     unsynced_paths: BTreeSet<PathBuf>,
 }
@@ -63,6 +70,7 @@ pub struct VersionLog {
 struct WrittenVersion {
     publication: Publication,
     contributions: ContributionSet,
+    slots: VersionSlots,
     segment: u64,
     /// The range of its frame in the segment.
     offset: u64,
@@ -78,7 +86,7 @@ pub fn sync_paths(root: &Path, paths: BTreeSet<PathBuf>) -> io::Result<()> {
 }
 
 fn encode_frame(frame: &Frame) -> Vec<u8> {
-    let body = postcard::to_stdvec(frame).expect("every frame is serializable");
+    let body = postcard::to_stdvec(&(frame, &frame.slots)).expect("every frame is serializable");
     let checksum = Hash::hash_bytes(&body).get_prefix();
     [&(body.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &body].concat()
 }
@@ -88,9 +96,9 @@ fn decode_frame(bytes: &mut &[u8]) -> Option<Frame> {
     let (checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
     (Hash::hash_bytes(body).get_prefix() == u64::from_le_bytes(*checksum)).then_some(())?;
-    let frame = postcard::from_bytes(body).ok()?;
+    let (frame, slots) = postcard::take_from_bytes(body).ok()?;
     *bytes = rest;
-    Some(frame)
+    Some(Frame { slots: postcard::from_bytes(slots).unwrap_or_default(), ..frame })
 }
 
 fn replay_frames(frames: &[Frame]) -> ContributionSet {
@@ -118,6 +126,7 @@ impl VersionLog {
             open_size: None,
             last_sequence: 0,
             last_set: ContributionSet::default(),
+            last_slots: VersionSlots::default(),
             unconfirmed: None,
             unsynced_paths: BTreeSet::new(),
         };
@@ -126,6 +135,7 @@ impl VersionLog {
             let last_sequence = frames.last().map(|frame| frame.entry.publication.sequence);
             log.last_sequence = last_sequence.unwrap_or(segment);
             log.last_set = replay_frames(&frames);
+            log.last_slots = replay_slots(&frames);
             log.open_size = intact_size.filter(|_| !frames.is_empty());
         }
         Ok(log)
@@ -166,8 +176,10 @@ impl VersionLog {
         &mut self,
         publication: Publication,
         contributions: ContributionSet,
+        slots: VersionSlots,
     ) -> io::Result<()> {
-        self.write_version(publication, contributions, |_, write| write())?;
+        let slots = EntrySlots { previous: None, current: slots };
+        self.write_version(publication, contributions, slots, |_, write| write())?;
         self.confirm_version(publication.sequence)
     }
 
@@ -177,6 +189,7 @@ impl VersionLog {
         &mut self,
         publication: Publication,
         contributions: ContributionSet,
+        slots: EntrySlots,
         allocate: impl FnOnce(u64, &mut dyn FnMut() -> io::Result<()>) -> io::Result<()>,
     ) -> io::Result<()> {
         let SetDifference { added, removed } = self.last_set.compute_difference(&contributions);
@@ -186,21 +199,29 @@ impl VersionLog {
             added_count: added.len() as u64,
             removed_count: removed.len() as u64,
         };
+        let changes = slots.compute_changes(&self.last_slots);
+        // Only a frame of the same segment can change the slots of the previous version.
+        let scale = 1 + usize::from(!changes.previous.is_empty());
         let open_segment = self.segments.last_key_value().zip(self.open_size).filter(
             |((segment, prefixes), size)| {
                 // Nothing could read a frame after a gap, as in a file that was deleted.
                 fs::metadata(self.get_segment_path(**segment)).is_ok_and(|file| file.len() >= *size)
-                    && *size < MAX_SEGMENT_SIZE
-                    && prefixes.as_ref().is_some_and(|list| list.len() < VERSIONS_PER_SEGMENT)
+                    && *size < MAX_SEGMENT_SIZE * scale as u64
+                    && prefixes
+                        .as_ref()
+                        .is_some_and(|list| list.len() < VERSIONS_PER_SEGMENT * scale)
             },
         );
         let (segment, offset, frame) = match open_segment {
             Some(((segment, _), size)) => {
                 let removed = removed.iter().map(|entry| entry.contribution_id).collect();
-                (*segment, size, Frame { entry, removed, added })
+                (*segment, size, Frame { entry, removed, added, slots: changes })
             }
             None => {
-                let frame = Frame { entry, removed: Vec::new(), added: contributions.to_vec() };
+                let slots =
+                    SlotChanges { previous: Vec::new(), current: slots.current.iter().collect() };
+                let frame =
+                    Frame { entry, removed: Vec::new(), added: contributions.to_vec(), slots };
                 (publication.sequence, 0, frame)
             }
         };
@@ -225,8 +246,14 @@ impl VersionLog {
         // The directories of a new segment may be new too.
         let name_count = if offset == 0 { usize::MAX } else { 1 };
         self.unsynced_paths.extend(path.ancestors().take(name_count).map(Path::to_owned));
-        self.unconfirmed =
-            Some(WrittenVersion { publication, contributions, segment, offset, end });
+        self.unconfirmed = Some(WrittenVersion {
+            publication,
+            contributions,
+            slots: slots.current,
+            segment,
+            offset,
+            end,
+        });
         Ok(())
     }
 
@@ -239,7 +266,8 @@ impl VersionLog {
     /// Adds the written version to the log, if it has `sequence`.
     pub fn confirm_version(&mut self, sequence: u64) -> io::Result<()> {
         let version = self.unconfirmed.take_if(|version| version.publication.sequence == sequence);
-        let Some(WrittenVersion { publication, contributions, segment, offset, end }) = version
+        let Some(WrittenVersion { publication, contributions, slots, segment, offset, end }) =
+            version
         else {
             return Ok(());
         };
@@ -248,6 +276,7 @@ impl VersionLog {
         // A read may have found damage in the segment since the write.
         self.open_size = Some(end).filter(|_| offset == 0 || self.open_size == Some(offset));
         (self.last_sequence, self.last_set) = (publication.sequence, contributions);
+        self.last_slots = slots;
         while self.segments.len() > MAX_SEGMENT_COUNT
             && let Some((oldest, _)) = self.segments.pop_first()
         {
@@ -359,12 +388,18 @@ mod tests {
         (sequence..sequence + 3).map(create_digest).map(create_contribution).collect()
     }
 
+    fn create_slots(sequence: u64) -> VersionSlots {
+        (sequence..sequence + 3)
+            .map(|id| (id.to_le_bytes(), (sequence / 2).to_le_bytes()))
+            .collect()
+    }
+
     fn append_versions(log: &mut VersionLog, count: u64) {
         for sequence in log.get_last_sequence() + 1..=log.get_last_sequence() + count {
             let set_digest = create_digest(sequence);
             let publication =
                 Publication { sequence, unix_ms: 0, set_digest, model_hash: set_digest };
-            log.append(publication, create_set(sequence)).unwrap();
+            log.append(publication, create_set(sequence), create_slots(sequence)).unwrap();
         }
     }
 
@@ -420,7 +455,13 @@ mod tests {
             let set_digest = create_digest(content);
             let publication =
                 Publication { sequence: 3, unix_ms: 0, set_digest, model_hash: set_digest };
-            log.write_version(publication, create_set(content), |_, write| write()).unwrap();
+            log.write_version(
+                publication,
+                create_set(content),
+                EntrySlots::default(),
+                |_, write| write(),
+            )
+            .unwrap();
             assert_eq!(log.list_entries(u64::MAX, 10, |_| true).unwrap().len(), 2);
             assert_eq!(open_log().get_last_set(), Some(&create_set(content)));
         }
@@ -441,6 +482,27 @@ mod tests {
         target.import_versions(&bytes, &mut [create_digest(5).get_prefix()].into()).unwrap();
         let found = (1..=12).filter(|sequence| has_version(&mut open_log("target"), *sequence));
         assert_eq!(found.collect::<Vec<_>>(), [1, 3, 7, 9, 11]);
+    }
+
+    #[test]
+    fn a_copy_has_the_last_slots_of_each_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |name| VersionLog::open(directory.path().join(name)).unwrap();
+        let mut source = open_log("source");
+        append_versions(&mut source, 3);
+        let set_digest = create_digest(4);
+        let publication =
+            Publication { sequence: 4, unix_ms: 0, set_digest, model_hash: set_digest };
+        let slots = EntrySlots { previous: Some(create_slots(30)), current: create_slots(4) };
+        source.write_version(publication, create_set(4), slots, |_, write| write()).unwrap();
+        append_versions(&mut open_log("source"), 1);
+        let bytes = open_log("source").export_versions(1, |index| index != 1).unwrap();
+        open_log("target").import_versions(&bytes, &mut Default::default()).unwrap();
+        for name in ["source", "target"] {
+            let found =
+                [1, 3, 4, 5].map(|it| open_log(name).read_slots(&create_digest(it)).unwrap());
+            assert_eq!(found, [1, 30, 4, 5].map(|sequence| Some(create_slots(sequence))));
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ pub mod defects;
 mod hash;
 mod payload;
 mod policy;
+mod version_slots;
 
 pub use blob::{
     BlobFile, BlobName, CHUNK_SIZE, MAX_BLOB_SIZE, StoredBlob, StoredForm, count_chunks,
@@ -17,3 +18,4 @@ pub use contribution_set::{ContributionSet, SetDifference};
 pub use hash::{Hash, ParseHashError};
 pub use payload::{BlobRef, PayloadId, UploadKey};
 pub use policy::{Norm, NormError, Policy};
+pub use version_slots::{SlotAssignment, SlotPrefix, VersionSlots};

@@ -151,7 +151,12 @@ impl World {
                 | WriteError::RecipeConflict { .. }
                 | WriteError::FilesConflict
                 | WriteError::ForeignTeam { .. }
-                | WriteError::Slot(SlotError::Replaced { .. } | SlotError::ReplacesItself { .. })
+                | WriteError::Slot(
+                    SlotError::Replaced { .. }
+                    | SlotError::ReplacesItself { .. }
+                    | SlotError::RetractedSinceAttempt { .. }
+                    | SlotError::DeactivatedByAdmin { .. },
+                )
                 | WriteError::Channel(
                     ChannelError::Forbidden { .. } | ChannelError::Retracted { .. },
                 )

@@ -42,7 +42,7 @@ fn limits_weights_also_when_they_are_inherited_or_activated() {
     }
     // The retry of a push that was saved before the policy is no new write.
     cluster.push_as_team("a", 2.0, "--slot run --weight 1000");
-    cluster.run_json(&format!("deactivate chat {heavy_id}"));
+    run_command(&mut cluster.build_team_command("a", &format!("deactivate chat {heavy_id}")));
     assert_refused(&cluster, "a", &format!("activate chat {heavy_id}"), expected_text);
     run_command(
         &mut cluster.build_team_command("a", &format!("activate chat {heavy_id} --weight 2")),

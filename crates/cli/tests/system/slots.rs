@@ -171,7 +171,9 @@ fn stages_activates_reweights_and_deactivates() {
     );
 
     let mut command = cluster.build_command("push chat delta.safetensors --weight 3 --wait fleet");
-    run_command(command.env("MERGEMESH_TOKEN", &token));
+    assert_command_fails(command.env("MERGEMESH_TOKEN", &token), "only an admin");
+    cluster.run_json(&format!("activate chat {staged_id} --wait fleet"));
+    run_command(&mut command);
     let entry = get_entry(&cluster, &staged_id);
     assert_eq!((&entry["state"], &entry["owners"][1]), (&json!("live"), &json!("other")));
     assert!(entry["pushed_at_ms"].as_u64() > Some(0));

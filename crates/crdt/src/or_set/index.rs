@@ -34,6 +34,8 @@ pub(super) struct Index {
     pub teams: BTreeMap<String, TeamSummary>,
     /// By team. A team without a live slot has no entry.
     pub live_slot_counts: BTreeMap<String, usize>,
+    /// The contributions that those slots select.
+    pub team_live_ids: BTreeMap<String, BTreeSet<Hash>>,
     /// The contribution ids of the latest adds, by the sort keys of their records.
     pub recent_adds: BTreeMap<(u64, Hash), Hash>,
 }
@@ -62,6 +64,7 @@ impl Index {
     pub fn insert_entry(&mut self, IndexEntry { id, status, add, live_slots }: IndexEntry) {
         *self.counts.get_count_mut(status) += 1;
         for slot in live_slots {
+            self.team_live_ids.entry(slot.team.clone()).or_default().insert(id);
             *self.live_slot_counts.entry(slot.team).or_default() += 1;
         }
         self.live_ids.extend((status == Status::Live).then_some(id));
@@ -77,9 +80,12 @@ impl Index {
     pub fn remove_entry(&mut self, IndexEntry { id, status, add, live_slots }: IndexEntry) {
         *self.counts.get_count_mut(status) -= 1;
         for slot in live_slots {
-            match self.live_slot_counts.get_mut(&slot.team) {
-                Some(count @ 2..) => *count -= 1,
-                _ => drop(self.live_slot_counts.remove(&slot.team)),
+            self.team_live_ids.get_mut(&slot.team).into_iter().for_each(|ids| _ = ids.remove(&id));
+            if let Some(count @ 2..) = self.live_slot_counts.get_mut(&slot.team) {
+                *count -= 1;
+            } else {
+                self.live_slot_counts.remove(&slot.team);
+                self.team_live_ids.remove(&slot.team);
             }
         }
         self.live_ids.remove(&id);

@@ -203,11 +203,16 @@ impl OrSet {
             let slots = self.list_added_memberships(contribution_id).into_iter().map(|it| it.slot);
             HashMap::<_, _>::from_iter(slots.map(|slot| (slot.team, slot.name)))
         });
-        let is_awaiting_activation = |Membership { slot, order, .. }: &Membership| {
-            order.is_none() && last_added_names.get(&slot.team) == Some(&slot.name)
+        let stagings = self.list_last_stagings(contribution_id);
+        // After a staging's activation, the slots of earlier stagings count least.
+        let rank_by_staging = |Membership { slot, order, .. }: &Membership| match stagings
+            .get(&slot.team)
+        {
+            Some(pending) => (pending.as_ref().is_some_and(|it| it.slot == *slot), order.is_some()),
+            None => (order.is_none() && last_added_names.get(&slot.team) == Some(&slot.name), true),
         };
         memberships.into_iter().rev().max_by_key(|membership| {
-            (membership.is_live(), is_awaiting_activation(membership), membership.get_precedence())
+            (membership.is_live(), rank_by_staging(membership), membership.get_precedence())
         })
     }
 
@@ -344,11 +349,13 @@ impl OrSet {
         self.slots.get_head(slot).map_or_else(|| slot.compute_initial_head(), |head| head.order.id)
     }
 
-    /// Returns the head that a write to a contribution names. It covers all the contribution's slots.
+    /// Returns the head that a write to a contribution names. It covers all the contribution's slots,
+    /// and those that its activation would take.
     pub fn get_contribution_head(&self, contribution_id: &Hash) -> Hash {
-        let memberships = self.list_memberships(contribution_id);
-        let heads: BTreeSet<_> =
-            memberships.iter().map(|membership| self.get_slot_head(&membership.slot)).collect();
+        let stagings = self.list_pending_stagings(contribution_id).into_iter();
+        let slots = (self.list_memberships(contribution_id).into_iter().map(|own| own.slot))
+            .chain(stagings.flat_map(|staging| self.list_staged_slots(staging)));
+        let heads: BTreeSet<_> = slots.map(|slot| self.get_slot_head(&slot)).collect();
         match heads.first() {
             Some(head) if heads.len() == 1 => *head,
             _ => Hash::hash_parts(&Vec::from_iter(heads.iter().map(|head| &head.0[..]))),

@@ -1,6 +1,6 @@
 //! The content of the records that concern slots.
 
-use mergemesh_types::{Hash, Weight};
+use mergemesh_types::{Hash, SlotPrefix, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::{Add, MAX_RECORD_SIZE};
@@ -28,7 +28,8 @@ pub struct Stage {
     pub slot: SlotName,
 }
 
-/// Makes a contribution inactive in the slots where it was replaced, or lost a conflict.
+/// Makes a contribution inactive in the slots where it was replaced, or lost a conflict. It also
+/// ends the report of the weight conflicts of `heads`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keep {
     pub pool_id: Hash,
@@ -99,6 +100,11 @@ impl SlotKey {
     /// Returns the head that the slot has before its first write.
     pub fn compute_initial_head(&self) -> Hash {
         Hash::hash_parts(&[b"mergemesh slot v1\0", &encode_value(self)])
+    }
+
+    /// Returns the value by which a version names the slot.
+    pub fn compute_prefix(&self) -> SlotPrefix {
+        self.compute_initial_head().get_prefix().to_le_bytes()
     }
 
     pub fn get_name(&self) -> Option<&str> {

@@ -124,8 +124,11 @@ impl Archive {
         let model = OpenBlob::for_model(reader, *pool_id, path.into());
         self.merger.add_unserved_model(&model);
         if expected_hash.is_none() && !description.has_other_recipe {
-            self.record_variant(&VersionDescription { model_hash, ..description.clone() })
-                .map_err(convert_io_error)?;
+            self.record_variant(
+                &VersionDescription { model_hash, ..description.clone() },
+                Default::default(),
+            )
+            .map_err(convert_io_error)?;
         }
         Ok(model)
     }

@@ -10,8 +10,10 @@ use std::{
 
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_quota::{Account, FairQueue};
-use mergemesh_store::{Publication, Purpose, Reserve, VersionLog, is_disk_full, sync_paths};
-use mergemesh_types::{ContributionSet, Hash};
+use mergemesh_store::{
+    EntrySlots, Publication, Purpose, Reserve, VersionLog, is_disk_full, sync_paths,
+};
+use mergemesh_types::{ContributionSet, Hash, VersionSlots};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -83,24 +85,28 @@ impl History {
         &self,
         (pool_id, kind): (Hash, LogKind),
         contributions: &ContributionSet,
+        slots: EntrySlots,
         create_publication: impl FnOnce(u64) -> Publication,
     ) -> io::Result<()> {
         // Each published version follows a stored record, so the records' shares bound these frames.
         let purpose = if kind == LogKind::Published { Purpose::Removal } else { Purpose::Record };
-        let paths = self.read_logs(|logs| {
-            let log = self.open_log(logs, pool_id, kind)?;
-            let publication = create_publication(log.get_last_sequence());
-            log.write_version(publication, contributions.clone(), |size, write| match write() {
-                Err(error) if is_disk_full(&error) => {
-                    self.reserve.allocate_space(purpose, size.max(MIN_CLAIMED_SIZE), write)
+        let paths =
+            self.read_logs(|logs| {
+                let log = self.open_log(logs, pool_id, kind)?;
+                let publication = create_publication(log.get_last_sequence());
+                log.write_version(publication, contributions.clone(), slots, |size, write| {
+                    match write() {
+                        Err(error) if is_disk_full(&error) => {
+                            self.reserve.allocate_space(purpose, size.max(MIN_CLAIMED_SIZE), write)
+                        }
+                        result => result,
+                    }
+                })?;
+                if kind != LogKind::Published {
+                    log.confirm_version(publication.sequence)?;
                 }
-                result => result,
+                io::Result::Ok(log.take_unsynced_paths())
             })?;
-            if kind != LogKind::Published {
-                log.confirm_version(publication.sequence)?;
-            }
-            io::Result::Ok(log.take_unsynced_paths())
-        })?;
         self.sync_paths(paths)
     }
 
@@ -137,6 +143,7 @@ impl Archive {
         &self,
         pool_id: Hash,
         version: &PublishedVersion,
+        slots: EntrySlots,
     ) -> io::Result<()> {
         let publication = Publication {
             sequence: version.sequence,
@@ -145,7 +152,7 @@ impl Archive {
             model_hash: version.get_model_hash(),
         };
         let key = (pool_id, LogKind::Published);
-        self.history.store_version(key, &version.contributions, |_| publication)
+        self.history.store_version(key, &version.contributions, slots, |_| publication)
     }
 
     /// Takes constant time, and does no I/O.
@@ -155,7 +162,11 @@ impl Archive {
     }
 
     /// It blocks.
-    pub(super) fn record_variant(&self, variant: &VersionDescription) -> io::Result<()> {
+    pub fn record_variant(
+        &self,
+        variant: &VersionDescription,
+        slots: VersionSlots,
+    ) -> io::Result<()> {
         let VersionDescription { pool_id, set_digest, model_hash, .. } = *variant;
         let create_publication = |last_sequence| Publication {
             sequence: last_sequence + 1,
@@ -164,7 +175,8 @@ impl Archive {
             model_hash,
         };
         let key = (pool_id, LogKind::Variants);
-        self.history.store_version(key, &variant.contributions, create_publication)
+        let slots = EntrySlots { previous: None, current: slots };
+        self.history.store_version(key, &variant.contributions, slots, create_publication)
     }
 
     /// Calls `read` with the log of the pool's published versions.

@@ -8,7 +8,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{Cell, Core, Event, EvictionScope, Identity, LinkId, NotReady};
-use mergemesh_store::get_file_size;
+use mergemesh_store::{EntrySlots, get_file_size};
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
 use super::{Driver, StateCondition};
@@ -251,9 +251,14 @@ impl MergerHost for DriverHandle {
         self.call_driver(|driver| driver.components.archive.read_last_sequence(pool_id))
     }
 
-    fn store_merged_version(&self, pool_id: Hash, version: &PublishedVersion) -> io::Result<()> {
+    fn store_merged_version(
+        &self,
+        pool_id: Hash,
+        version: &PublishedVersion,
+        slots: EntrySlots,
+    ) -> io::Result<()> {
         let driver = self.0.upgrade().ok_or(io::ErrorKind::Interrupted)?;
-        driver.components.archive.store_merged_version(pool_id, version)
+        driver.components.archive.store_merged_version(pool_id, version, slots)
     }
 
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>> {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use mergemesh_merge::{Engine, MergeError, Recipe};
 use mergemesh_protocol::{MergeFailure, MergeJob, MergeOutput};
-use mergemesh_store::{BlobWriter, is_disk_full};
+use mergemesh_store::{BlobWriter, EntrySlots, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
 
 use super::{Merger, PoolMerger, defects, describe_disk_failure, describe_failure};
@@ -64,7 +64,11 @@ impl Merger {
             model: OpenBlob::for_model(reader, job.pool_id, model_file),
         };
         if !is_repair {
-            self.host.store_merged_version(job.pool_id, &version).map_err(describe_disk_failure)?;
+            let slots =
+                EntrySlots { previous: job.published_slots.clone(), current: job.slots.clone() };
+            self.host
+                .store_merged_version(job.pool_id, &version, slots)
+                .map_err(describe_disk_failure)?;
         }
         let previous_set =
             previous.map(|previous| previous.contributions.clone()).unwrap_or_default();

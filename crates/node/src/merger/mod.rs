@@ -19,7 +19,7 @@ use mergemesh_merge::{
     CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, PayloadReader, Recipe,
 };
 use mergemesh_protocol::{Cell, Event, Identity, MergeFailure};
-use mergemesh_store::{BlobStore, is_disk_full};
+use mergemesh_store::{BlobStore, EntrySlots, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -88,7 +88,12 @@ pub(crate) trait MergerHost: EventSink {
     /// Returns the last sequence number in the pool's history, or 0. It blocks.
     fn read_last_sequence(&self, pool_id: Hash) -> u64;
     /// Makes the entry of a version in the pool's history durable. It blocks.
-    fn store_merged_version(&self, pool_id: Hash, version: &PublishedVersion) -> io::Result<()>;
+    fn store_merged_version(
+        &self,
+        pool_id: Hash,
+        version: &PublishedVersion,
+        slots: EntrySlots,
+    ) -> io::Result<()>;
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
     fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool;
     /// Returns the cell of this node, which is `own`.

@@ -40,7 +40,11 @@ fn convert_write_error(error: WriteError) -> ApiError {
         | WriteError::BaseUnavailable
         | WriteError::RequiresUpgrade => ErrorCode::Refused,
         WriteError::DiskFull { .. } => ErrorCode::DiskFull,
-        WriteError::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
+        WriteError::OutcomeUnknown { .. }
+        | WriteError::UnconfirmedDuplicate(_)
+        | WriteError::Slot(SlotError::RetractedSinceAttempt { .. }) => ErrorCode::OutcomeUnknown,
+        WriteError::Slot(SlotError::DeactivatedByAdmin { .. }) => ErrorCode::Forbidden,
+        WriteError::Slot(SlotError::SlotNotObserved { .. }) => ErrorCode::NotObserved,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
         WriteError::Pool(
             PoolError::TooManyBlobs { .. }

@@ -1,23 +1,33 @@
-//! Reads the manifests of pinned versions. A manifest is its version's contributions, in postcard.
+//! Reads the manifests of pinned versions. A manifest is its version's contributions and then
+//! its slots, in postcard. One of an earlier release has no slots.
 
 use std::{io, sync::Arc};
 
 use mergemesh_protocol::Event;
 use mergemesh_store::BlobStore;
 use mergemesh_tensor::ChunkSource;
-use mergemesh_types::{Contribution, Hash, PayloadId, count_chunks};
+use mergemesh_types::{Contribution, Hash, PayloadId, VersionSlots, count_chunks};
 
 use super::Storage;
+
+fn read_bytes(manifest: &dyn ChunkSource) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
+    for index in 0..count_chunks(manifest.get_size()) {
+        bytes.extend_from_slice(manifest.read_chunk(index, &mut buffer)?);
+    }
+    Ok(bytes)
+}
+
+pub(crate) fn read_slots(manifest: &dyn ChunkSource) -> io::Result<VersionSlots> {
+    let decoded = postcard::from_bytes::<(Vec<Contribution>, _)>(&read_bytes(manifest)?);
+    Ok(decoded.map(|(_, slots)| slots).unwrap_or_default())
+}
 
 /// The outer error is that of the file, and the inner one that of its content.
 pub(crate) fn read_contributions(
     manifest: &dyn ChunkSource,
 ) -> io::Result<postcard::Result<Vec<Contribution>>> {
-    let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
-    for index in 0..count_chunks(manifest.get_size()) {
-        bytes.extend_from_slice(manifest.read_chunk(index, &mut buffer)?);
-    }
-    Ok(postcard::from_bytes(&bytes))
+    Ok(postcard::from_bytes(&read_bytes(manifest)?))
 }
 
 impl Storage {

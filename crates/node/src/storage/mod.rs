@@ -31,7 +31,7 @@ pub(crate) use self::{
     decode_queue::{DecodeOwner, Decoding},
     holds::PayloadHold,
     local_models::StagedBlob,
-    manifests::read_contributions,
+    manifests::{read_contributions, read_slots},
 };
 use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 use crate::{

@@ -1,12 +1,17 @@
 //! Routes the changes of pools to their publishers and blobs, and the results of merges.
 
 use mergemesh_crdt::{BlobUse, Change, ContributionChange};
-use mergemesh_types::{Hash, PayloadId};
+use mergemesh_types::{Hash, PayloadId, VersionSlots};
 
 use super::Core;
 use crate::{MergeFailure, MergeOutput, publish::PublishOutput};
 
 impl Core {
+    /// Returns the slots of the last version that this process has published.
+    pub fn get_published_slots(&self, pool_id: &Hash) -> Option<VersionSlots> {
+        self.publishers.get_published_slots(pool_id)
+    }
+
     pub(super) fn start_existing_pools(&mut self) {
         let pools = self.records.get_pools().iter_existing();
         for pool_id in pools.map(|(pool_id, ..)| *pool_id).collect::<Vec<_>>() {

@@ -12,6 +12,7 @@
 //! both cases it is served until its version has a retracted contribution, and never affects another
 //! pool.
 
+mod assignments;
 mod channels;
 mod divergence;
 mod jobs;
@@ -28,7 +29,7 @@ mod tuning;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 
 pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
@@ -96,6 +97,10 @@ impl Publishers {
         (self.publishers.get(pool_id).zip(pools.get_pool(pool_id))).is_some_and(
             |(publisher, pool)| publisher.is_slot_write_published(&pool.contributions, write),
         )
+    }
+
+    pub fn get_published_slots(&self, pool_id: &Hash) -> Option<VersionSlots> {
+        self.publishers.get(pool_id)?.get_published_slots()
     }
 
     pub fn count_unpublished_contributions(&self, pool_id: &Hash) -> usize {

@@ -4,11 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
 use mergemesh_types::{
-    BlobRef, ContributionSet, Hash, PayloadId, defects::Defect, derive_contribution_id,
+    BlobRef, ContributionSet, Hash, PayloadId, VersionSlots, defects::Defect,
+    derive_contribution_id,
 };
 
 use super::{
     PublishOutput, PublishView,
+    assignments::Assignments,
     divergence::Divergence,
     jobs::Jobs,
     lag::UnpublishedWrites,
@@ -29,6 +31,7 @@ use crate::{
 pub(super) struct Publisher {
     pool_id: Hash,
     slots: Slots,
+    assignments: Assignments,
     next_timeout_check: Duration,
     prerequisites: Prerequisites,
     ready: ReadySet,
@@ -112,6 +115,7 @@ impl Publisher {
 
     fn update_ready_set(&mut self, view: PoolView) {
         for id in self.slots.take_affected_ids() {
+            self.assignments.update_contribution(&self.slots, view.set, &id);
             let Some(tag) = view.set.get_tag(&id) else { continue };
             let is_retracted = view.set.is_removed(&tag.payload_hash, tag.revision);
             if is_retracted && self.is_published(&id) {
@@ -190,6 +194,10 @@ impl Publisher {
                 && self.unpublished.has_write_until(self.rollback_time))
     }
 
+    pub fn get_published_slots(&self) -> Option<VersionSlots> {
+        self.assignments.get_published()
+    }
+
     pub fn count_unpublished_contributions(&self) -> usize {
         self.unpublished.count_live()
     }
@@ -259,6 +267,7 @@ impl Publisher {
         {
             // The writes have not changed the set, so no job will publish them.
             self.slots.record_job();
+            self.assignments.record_job();
             self.record_publication(view);
         }
         if !self.jobs.is_due(context.now, self.ready.has_changes())
@@ -280,6 +289,8 @@ impl Publisher {
             number: job_number,
             definition: definition.clone(),
             contributions: self.ready.get_merged().clone(),
+            slots: self.assignments.record_job(),
+            published_slots: self.assignments.get_published(),
             must_rebuild,
             has_removal,
             discarded_time: self.jobs.get_unpublished_time(),
@@ -327,6 +338,7 @@ impl Publisher {
 
     fn record_publication(&mut self, view: PoolView) {
         self.slots.record_publication(view, self.ready.get_merged());
+        self.assignments.record_publication();
         self.update_ready_set(view);
     }
 

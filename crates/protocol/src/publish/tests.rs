@@ -46,6 +46,13 @@ struct Node {
     pool_id: Hash,
 }
 
+fn plan_rollback(
+    set: &mergemesh_crdt::OrSet,
+    target: &mergemesh_types::ContributionSet,
+) -> Vec<mergemesh_crdt::SlotWrite> {
+    set.plan_rollback(target, &set.assign_slots(target, &Default::default()).unwrap())
+}
+
 impl Node {
     /// Returns a node that has published `payloads`.
     fn new(payloads: &[u8]) -> Self {
@@ -113,7 +120,7 @@ impl Node {
     fn write_rollback(&mut self, payloads: &[u8], write_id: Hash) {
         let set = &self.records.get_pools().get_pool(&self.pool_id).unwrap().contributions;
         let get_entry = |number: &u8| set.get_saved(&Hash([*number; 32])).unwrap().contribution;
-        let writes = set.plan_rollback(&payloads.iter().map(get_entry).collect());
+        let writes = plan_rollback(set, &payloads.iter().map(get_entry).collect());
         for part in split_batch(self.pool_id, write_id, writes) {
             self.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
         }
@@ -544,7 +551,7 @@ fn a_pool_that_starts_with_an_incomplete_rollback_does_not_show_only_its_deactiv
     let set = &source.records.get_pools().get_pool(&source.pool_id).unwrap().contributions;
     let version = [set.get_saved(&Hash([1; 32])).unwrap().contribution].into_iter().collect();
     let rollback_id = derive_rollback_id(Hash::default());
-    let rollback = split_batch(source.pool_id, rollback_id, set.plan_rollback(&version)).remove(0);
+    let rollback = split_batch(source.pool_id, rollback_id, plan_rollback(set, &version)).remove(0);
 
     let mut node = Node::new(&[]);
     node.publishers = Publishers::default();

@@ -23,6 +23,8 @@ pub enum Topic {
     Selections(Hash),
     /// The retractions, restrictions and resubmissions of this payload hash.
     Removals(Hash),
+    /// The records that make the slots of this team live, which `max-live` counts.
+    LiveSlots(String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

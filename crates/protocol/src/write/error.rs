@@ -2,14 +2,15 @@
 
 use std::fmt;
 
-use mergemesh_crdt::PinOwner;
+use mergemesh_crdt::{AssignmentError, PinOwner};
 use mergemesh_types::{Hash, PayloadId, Weight};
 
 use super::policy::PolicyError;
 use super::tuning::{MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
 use crate::REPLICA_COUNT;
 
-/// Only `OutcomeUnknown` may have changed anything.
+/// Only `OutcomeUnknown` may have changed anything. `UnconfirmedDuplicate` and
+/// [`SlotError::RetractedSinceAttempt`] report the change of an earlier attempt.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {
     #[error("this node has not caught up with 2 other nodes since it started")]
@@ -30,6 +31,10 @@ pub enum WriteError {
         "only {committed_count} of {REPLICA_COUNT} nodes confirmed the write, so it may or may not take effect; retry it"
     )]
     OutcomeUnknown { committed_count: usize },
+    #[error(
+        "an earlier request has made this write, which may lack {REPLICA_COUNT} copies; retry it. In this attempt, {0}"
+    )]
+    UnconfirmedDuplicate(Box<WriteError>),
     #[error(
         "this node has not stored a record that the write depends on, since its disk is slow or failing; nothing was changed"
     )]
@@ -87,6 +92,17 @@ pub enum WriteError {
 }
 
 impl WriteError {
+    /// Converts the error of a write whose records exist already, which must not read as a refusal.
+    pub(super) fn into_duplicate_error(self) -> Self {
+        match self {
+            Self::Refused { .. }
+            | Self::BaseUnavailable
+            | Self::DiskFull { .. }
+            | Self::RecordNotStored => Self::UnconfirmedDuplicate(Box::new(self)),
+            error => error,
+        }
+    }
+
     /// Returns whether records that this node has not received yet could make the request valid.
     pub(super) fn may_be_stale(&self) -> bool {
         matches!(
@@ -109,7 +125,13 @@ impl WriteError {
                         | PoolError::GenerationMismatch { .. }
                         | PoolError::PolicyChanged { .. }
                 )
-                | Self::Slot(SlotError::HeadMismatch { .. } | SlotError::Replaced { .. })
+                | Self::Slot(
+                    SlotError::HeadMismatch { .. }
+                        | SlotError::Replaced { .. }
+                        | SlotError::SlotNotObserved { .. }
+                        | SlotError::DeactivatedByAdmin { .. }
+                        | SlotError::ImplicitSlotTaken { .. }
+                )
                 | Self::Pin(PinError::NotObserved { .. } | PinError::NameConflict { .. })
         )
     }
@@ -208,6 +230,26 @@ pub enum SlotError {
     #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
         .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
     Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },
+    #[error(
+        "an admin has deactivated payload {payload_hash}, so only an admin may make it live again; nothing was changed"
+    )]
+    DeactivatedByAdmin { payload_hash: Hash },
+    #[error(
+        "a successor has taken the unnamed slot of contribution {contribution_id}, as in a fork of a pool that had replaced it; push it with --slot or --replaces"
+    )]
+    ImplicitSlotTaken { contribution_id: Hash },
+    #[error(
+        "an earlier attempt of this request has changed the slot, and contribution {contribution_id} was retracted since"
+    )]
+    RetractedSinceAttempt { contribution_id: Hash },
+    #[error(
+        "the version has contribution {contribution_id} in a slot whose records neither this node nor its peers have; nothing was changed"
+    )]
+    SlotNotObserved { contribution_id: Hash },
+    #[error(
+        "contribution {contribution_id} has been in several slots, and no reachable node has recorded which one it had in the version; make it live in the right slot with `push --slot` or `activate`, and repeat the command"
+    )]
+    AmbiguousSlot { contribution_id: Hash },
     #[error("the delta is contribution {contribution_id} itself, so nothing was replaced")]
     ReplacesItself { contribution_id: Hash },
     #[error(
@@ -222,6 +264,19 @@ pub enum SlotError {
         "the rollback changes {change_count} slots, whose records exceed {limit} bytes; roll back to a later version first"
     )]
     TooManyChanges { change_count: usize, limit: usize },
+}
+
+impl From<AssignmentError> for WriteError {
+    fn from(error: AssignmentError) -> Self {
+        Self::Slot(match error {
+            AssignmentError::NotObserved(contribution_id) => {
+                SlotError::SlotNotObserved { contribution_id }
+            }
+            AssignmentError::Ambiguous(contribution_id) => {
+                SlotError::AmbiguousSlot { contribution_id }
+            }
+        })
+    }
 }
 
 /// What a blob belongs to, in a client's terms.

@@ -53,10 +53,15 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
         }
         Topic::Pushes(id) => list_adds(id),
         Topic::Selections(id) => set.list_deciding_records(id),
+        Topic::LiveSlots(team) => (set.iter_team_live_ids(team))
+            .flat_map(|id| [set.list_deciding_records(id), list_adds(id)].concat())
+            .collect(),
         Topic::Removals(payload_hash) => {
             let revision = set.get_open_revision(payload_hash);
-            let Some(removed_revision) = revision.checked_sub(1) else { return Vec::new() };
-            let mut records = list_adds(&derive_contribution_id(payload_hash, revision));
+            let restriction = set.get_activation_restriction(payload_hash);
+            let mut records = Vec::from_iter(restriction.map(|(_, record)| record));
+            let Some(removed_revision) = revision.checked_sub(1) else { return records };
+            records.extend(list_adds(&derive_contribution_id(payload_hash, revision)));
             records.extend(set.get_restriction(payload_hash, removed_revision));
             records.extend(set.get_retraction(payload_hash, removed_revision));
             records
@@ -68,7 +73,8 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
 fn list_changed_topics(record: &Record, operation: Operation) -> Vec<Topic> {
     let list_slot_topics = |write: SlotWrite| {
         let ids = [write.contribution_id].into_iter().chain(write.previous_id);
-        ids.map(Topic::Selections).chain([Topic::Slot(write.slot)])
+        let team = Topic::LiveSlots(write.slot.team.clone());
+        ids.map(Topic::Selections).chain([team, Topic::Slot(write.slot)])
     };
     match operation {
         Operation::SetPolicy(_) => vec![Topic::Policy],
@@ -78,12 +84,15 @@ fn list_changed_topics(record: &Record, operation: Operation) -> Vec<Topic> {
         Operation::Promote(promotion) => vec![Topic::VersionName(promotion.name)],
         Operation::WriteSlots(part) => part.writes.into_iter().flat_map(list_slot_topics).collect(),
         Operation::Keep(keep) => vec![Topic::Selections(keep.contribution_id)],
-        Operation::RestrictResubmission { payload_hash, .. } => vec![Topic::Removals(payload_hash)],
+        Operation::RestrictResubmission { payload_hash, .. }
+        | Operation::RestrictActivation { payload_hash, .. } => vec![Topic::Removals(payload_hash)],
         operation => {
-            let id = (operation.into_add())
-                .map(|add| derive_contribution_id(&add.payload.hash, add.revision));
+            let add_topics = operation.into_add().into_iter().flat_map(|add| {
+                let id = derive_contribution_id(&add.payload.hash, add.revision);
+                [Topic::Pushes(id), Topic::LiveSlots(add.team)]
+            });
             let removal = decode_removal(record).map(|(_, hash, _)| Topic::Removals(hash));
-            id.map(Topic::Pushes).into_iter().chain(removal).collect()
+            add_topics.chain(removal).collect()
         }
     }
 }

@@ -46,8 +46,8 @@ pub struct Action {
     pub kind: ActionKind,
     pub weight: Option<Weight>,
     pub norm: Option<Norm>,
-    /// The slot that gets a live contribution, if that raises its team's count of them.
-    pub filled_slot: Option<SlotKey>,
+    /// The slots of one team that raise its count of live contributions.
+    pub filled_slots: Vec<SlotKey>,
 }
 
 fn check_listed(
@@ -63,18 +63,17 @@ fn check_listed(
     })
 }
 
-/// Fails unless the team has room for `slot` and for the `pending_slots` that are its own.
+/// Fails unless the team has room for `slots` and for the `pending_slots` that are its own.
 pub(super) fn check_live_count<'a>(
     pool: &Pool,
-    slot: &'a SlotKey,
+    slots: &'a [SlotKey],
     pending_slots: impl Iterator<Item = &'a SlotKey>,
 ) -> Result<(), PolicyError> {
-    let Some(limit) = pool.policy.get_policy().and_then(|policy| policy.max_live) else {
-        return Ok(());
-    };
+    let limit = pool.policy.get_policy().and_then(|policy| policy.max_live);
+    let Some((limit, slot)) = limit.zip(slots.first()) else { return Ok(()) };
     let set = &pool.contributions;
     let is_added = |other: &&SlotKey| other.team == slot.team && !set.is_slot_live(other);
-    let added_slots: BTreeSet<_> = pending_slots.filter(is_added).chain([slot]).collect();
+    let added_slots: BTreeSet<_> = pending_slots.filter(is_added).chain(slots).collect();
     let live_count = set.count_live_slots(&slot.team) + added_slots.len();
     if live_count > limit as usize {
         return Err(PolicyError::LiveCountExceeded { limit, team: slot.team.clone(), live_count });
@@ -84,15 +83,18 @@ pub(super) fn check_live_count<'a>(
 
 impl Action {
     pub fn new(kind: ActionKind) -> Self {
-        Self { kind, weight: None, norm: None, filled_slot: None }
+        Self { kind, weight: None, norm: None, filled_slots: Vec::new() }
     }
 
-    /// Returns `slot` unless it is live, or the contribution only moves there from an implicit one.
-    pub fn find_filled_slot(set: &OrSet, slot: SlotKey, contribution_id: &Hash) -> Option<SlotKey> {
-        let is_moved = (set.list_memberships(contribution_id).iter()).any(|own| {
-            own.is_live() && own.slot.team == slot.team && own.slot.get_name().is_none()
-        });
-        (!is_moved && !set.is_slot_live(&slot)).then_some(slot)
+    /// Lists those of `slots` that are not live, less one for each implicit slot from which the
+    /// contribution only moves there.
+    pub fn list_filled_slots(set: &OrSet, slots: &[SlotKey], id: &Hash) -> Vec<SlotKey> {
+        let Some(SlotKey { team, .. }) = slots.first() else { return Vec::new() };
+        let mut moved = set.list_memberships(id);
+        moved
+            .retain(|own| own.is_live() && own.slot.team == *team && own.slot.get_name().is_none());
+        moved.retain(|own| !slots.contains(&own.slot));
+        slots.iter().filter(|slot| !set.is_slot_live(slot)).skip(moved.len()).cloned().collect()
     }
 
     fn check_team(&self, policy: &Policy, team: &str) -> Result<(), PolicyError> {
@@ -128,6 +130,6 @@ impl Action {
         {
             return Err(PolicyError::NormExceeded { limit, norm });
         }
-        self.filled_slot.iter().try_for_each(|slot| check_live_count(pool, slot, [].into_iter()))
+        check_live_count(pool, &self.filled_slots, [].into_iter())
     }
 }

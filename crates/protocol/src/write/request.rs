@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{AddDetails, Membership, Pin, PinnedVersion, PoolDefinition, PoolFiles};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, Weight};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, VersionSlots, Weight};
 use serde::Serialize;
 
 use crate::REPLICA_COUNT;
@@ -132,6 +132,7 @@ pub enum WriteRequest {
     Rollback {
         pool_id: Hash,
         contributions: ContributionSet,
+        slots: VersionSlots,
         /// The observed heads of `OrSet::plan_rollback`. A slot with another head is left unchanged.
         heads: BTreeSet<Hash>,
         request_id: Hash,
@@ -191,6 +192,7 @@ pub struct ForkRequest {
     pub definition: PoolDefinition,
     /// The set of a version of the source.
     pub contributions: ContributionSet,
+    pub slots: VersionSlots,
 }
 
 #[derive(Clone, Debug)]

@@ -2,9 +2,11 @@
 
 use std::{collections::HashSet, io};
 
-use mergemesh_types::{ContributionSet, SetDifference};
+use mergemesh_types::{ContributionSet, SetDifference, VersionSlots};
 
-use super::{Frame, Publication, VersionLog, decode_frame, encode_frame};
+use super::{
+    EntrySlots, Frame, Publication, VersionLog, decode_frame, encode_frame, slots::amend_slots,
+};
 
 impl VersionLog {
     pub fn list_segments(&self) -> Vec<u64> {
@@ -31,13 +33,19 @@ impl VersionLog {
         }
         let (mut set, mut exported_set) = (ContributionSet::default(), ContributionSet::default());
         let mut bytes = Vec::new();
-        for (index, frame) in self.read_segment(segment)?.0.into_iter().enumerate() {
-            set.apply_changes(frame.removed, frame.added);
+        let (mut slots, mut exported_slots) = (VersionSlots::default(), VersionSlots::default());
+        let frames = self.read_segment(segment)?.0;
+        for (index, frame) in frames.iter().enumerate() {
+            set.apply_changes(frame.removed.iter().copied(), frame.added.iter().copied());
+            frame.slots.apply_to_slots(&mut slots);
             if is_selected(index) {
                 let SetDifference { added, removed } = exported_set.compute_difference(&set);
                 let removed = removed.iter().map(|entry| entry.contribution_id).collect();
-                bytes.extend(encode_frame(&Frame { entry: frame.entry, removed, added }));
-                exported_set = set.clone();
+                let current = amend_slots(slots.clone(), frames.get(index + 1));
+                let last_slots = EntrySlots { previous: None, current };
+                let slots = last_slots.compute_changes(&exported_slots);
+                bytes.extend(encode_frame(&Frame { entry: frame.entry, removed, added, slots }));
+                (exported_set, exported_slots) = (set.clone(), last_slots.current);
             }
         }
         Ok(bytes)
@@ -50,13 +58,14 @@ impl VersionLog {
         mut bytes: &[u8],
         known_prefixes: &mut HashSet<u64>,
     ) -> io::Result<()> {
-        let mut set = ContributionSet::default();
-        while let Some(Frame { entry, removed, added }) = decode_frame(&mut bytes) {
+        let (mut set, mut slots) = (ContributionSet::default(), VersionSlots::default());
+        while let Some(Frame { entry, removed, added, slots: changes }) = decode_frame(&mut bytes) {
+            changes.apply_to_slots(&mut slots);
             set.apply_changes(removed, added);
             if known_prefixes.insert(entry.publication.set_digest.get_prefix()) {
                 let publication =
                     Publication { sequence: self.last_sequence + 1, ..entry.publication };
-                self.append(publication, set.clone())?;
+                self.append(publication, set.clone(), slots.clone())?;
             }
         }
         Ok(())

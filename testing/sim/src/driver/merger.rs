@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Event, MergeFailure, MergeJob, MergeOutput};
-use mergemesh_types::{Contribution, Hash, PayloadId};
+use mergemesh_types::{Contribution, Hash, PayloadId, VersionSlots};
 use rand::RngExt;
 
 use super::sharing::SharingState;
@@ -48,6 +48,7 @@ pub(super) struct JobKey {
 pub(crate) struct Version {
     pub output: MergeOutput,
     pub contributions: Arc<[Contribution]>,
+    pub slots: VersionSlots,
     /// Whether a fault made the model wrong.
     pub is_faulty: bool,
     /// The error of each stripe, or one for the whole model. Correct bytes have the error 0.
@@ -65,6 +66,7 @@ impl Version {
         Self {
             output: MergeOutput { set_digest, model_hash, is_copy },
             contributions: job.contributions.to_vec().into(),
+            slots: job.slots.clone(),
             is_faulty: false,
             errors: errors.into(),
         }

@@ -194,7 +194,7 @@ impl Oracle {
         request: &ForkRequest,
         operation: &Operation,
     ) -> Result<(), Failure> {
-        let ForkRequest { source_id, definition, contributions } = request;
+        let ForkRequest { source_id, definition, contributions, slots: version_slots } = request;
         let pool_id = definition.compute_pool_id();
         if contributions
             .iter()
@@ -228,7 +228,12 @@ impl Oracle {
                         .filter(|it| it.weight == write.weight)
                         .copied()
                 });
+                let has_other_slot = |write: &SlotWrite| {
+                    let expected = version_slots.list_slots(&write.contribution_id);
+                    !expected.is_empty() && !expected.contains(&write.slot.compute_prefix())
+                };
                 if slots.len() < part.writes.len()
+                    || part.writes.iter().any(has_other_slot)
                     || selected.collect::<ContributionSet>() != *contributions
                 {
                     return Err((Check::ForkEqualsVersion, "its slots select another set"));

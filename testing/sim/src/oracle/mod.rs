@@ -16,6 +16,7 @@ mod reachability;
 mod readiness;
 mod replacements;
 mod restarts;
+mod restrictions;
 mod retractions;
 mod rights;
 mod settlement;

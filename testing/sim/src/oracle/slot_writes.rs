@@ -1,13 +1,13 @@
 //! What a request may write to slots, by what its client had read and its entry node had stored.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
-use mergemesh_crdt::{SlotAction, SlotBatchPart, SlotWrite};
+use mergemesh_crdt::{SlotAction, SlotBatchPart, SlotKey, SlotWrite};
 use mergemesh_protocol::{SlotGuard, WriteAck, WriteRequest};
-use mergemesh_types::{ContributionSet, Hash, derive_contribution_id};
+use mergemesh_types::{ContributionSet, Hash, VersionSlots, derive_contribution_id};
 
 use super::{Ledger, Oracle, durability::Subject, ledger::Write};
 use crate::{Check, world::World};
@@ -55,11 +55,11 @@ fn check_order(write: &SlotWrite, head: Option<&Write>, is_push: bool) -> Result
     }
 }
 
-/// Without concurrent writes, a rollback makes `target` the live set.
+/// Without concurrent writes, a rollback makes `target` the live set, in its slots.
 fn check_rollback(
     ledger: &Ledger,
     client_view: Option<&Ledger>,
-    target: &ContributionSet,
+    (target, slots): (&ContributionSet, &VersionSlots),
     part: &SlotBatchPart,
 ) -> Result<(), Failure> {
     if !client_view.is_some_and(|view| view.has_same_records(ledger)) {
@@ -68,6 +68,16 @@ fn check_rollback(
     let mut result = ledger.clone();
     result.get_slots_mut(part.pool_id).apply_part(part.clone());
     let live: ContributionSet = result.iter_live(part.pool_id).map(|(_, entry)| entry).collect();
+    let has_other_slots = |id: Hash| {
+        let selecting = result.get_slots(&part.pool_id).map(|it| it.list_selecting_slots(id));
+        let prefixes =
+            BTreeSet::from_iter(selecting.into_iter().flatten().map(SlotKey::compute_prefix));
+        let expected = slots.list_slots(&id);
+        !expected.is_empty() && !prefixes.iter().eq(&expected)
+    };
+    if live.iter().any(|entry| has_other_slots(entry.contribution_id)) {
+        return Err((Check::CorrectResponse, "it gives other slots than the version had"));
+    }
     (live == *target).then_some(()).ok_or((Check::CorrectResponse, "it gives another live set"))
 }
 
@@ -86,12 +96,12 @@ impl Oracle {
             | WriteRequest::Deactivate { requester, guard, .. } => {
                 (Some(requester), guard.request_id)
             }
-            WriteRequest::Rollback { request_id, contributions, .. } => {
+            WriteRequest::Rollback { request_id, contributions, slots, .. } => {
                 let mut ids = contributions.iter().map(|entry| &entry.contribution_id);
                 if ids.any(|id| self.is_removed(ledger, pool_id, id)) {
                     return Err((Check::RetractionIsFinal, "its version has a retracted entry"));
                 }
-                check_rollback(ledger, views.get(request_id), contributions, part)?;
+                check_rollback(ledger, views.get(request_id), (contributions, slots), part)?;
                 (None, Some(*request_id))
             }
             _ => return Ok(()),

@@ -120,11 +120,13 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         (_, Operation::WriteSlots(part)) => is_batch_origin(request, part),
         (WriteRequest::SlotPush(push), Operation::Keep(keep)) => {
             let id = push.revision.map(|it| derive_contribution_id(&push.payload.hash, it));
-            push.is_staged && (push.pool_id, id) == (keep.pool_id, Some(keep.contribution_id))
+            (push.pool_id, id) == (keep.pool_id, Some(keep.contribution_id))
         }
-        (&WriteRequest::Deactivate { pool_id, contribution_id, .. }, Operation::Keep(keep)) => {
-            (pool_id, contribution_id) == (keep.pool_id, keep.contribution_id)
-        }
+        (
+            &WriteRequest::Activate { pool_id, contribution_id, .. }
+            | &WriteRequest::Deactivate { pool_id, contribution_id, .. },
+            Operation::Keep(keep),
+        ) => (pool_id, contribution_id) == (keep.pool_id, keep.contribution_id),
         (WriteRequest::Promote(request), Operation::Promote(promotion)) => {
             (request.pool_id, &request.name, request.version, &request.requester.team)
                 == (promotion.pool_id, &promotion.name, promotion.current.version, &promotion.team)
@@ -159,11 +161,17 @@ impl World {
     /// Finds the writes behind a record that `node` is the first to send or store.
     pub(super) fn attribute_record(&mut self, node: usize, record: &Record) {
         let operation = record.decode_operation();
+        let restricting = self.oracle.writes.pending.iter().filter(|(_, write)| {
+            (operation.iter())
+                .any(|it| self.oracle.is_restriction_origin(&write.attempt.request, it))
+        });
+        let restricting_ids = BTreeSet::from_iter(restricting.map(|(request_id, _)| *request_id));
         let origins: BTreeSet<_> = (self.oracle.writes.pending.iter_mut())
             .filter(|(_, write)| write.attempt.node == node)
-            .filter(|(_, write)| {
+            .filter(|(request_id, write)| {
                 operation.as_ref().is_some_and(|operation| {
-                    is_origin(&write.attempt.request, operation)
+                    restricting_ids.contains(request_id)
+                        || is_origin(&write.attempt.request, operation)
                         || is_governance_origin(&write.attempt.request, operation)
                 })
             })
@@ -206,6 +214,9 @@ impl World {
         let results = origins.iter().map(|request_id| {
             let request = &oracle.writes.pending[request_id].attempt.request.clone();
             check_policy(ledger, request, operation)?;
+            if oracle.ignores_restriction(ledger, request, operation) {
+                return Err((Check::TeamRights, "an admin has deactivated these bytes"));
+            }
             if let Some(result) = oracle.check_governance_operation(ledger, request, operation) {
                 return result;
             }
@@ -253,6 +264,8 @@ impl World {
         }
         match result {
             Ok(ack) => self.check_success(&write, ack),
+            // The attempt itself has changed nothing, so it has the checks of a refusal.
+            Err(WriteError::UnconfirmedDuplicate(cause)) => self.check_error(&write, cause),
             Err(error) => self.check_error(&write, error),
         }
         Some(write.attempt)

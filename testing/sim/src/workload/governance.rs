@@ -115,6 +115,7 @@ impl World {
             source_id,
             definition,
             contributions,
+            slots: version.slots,
         }));
         if self.draw_bool(0.4) {
             let (delay, deleted_id) = (

@@ -166,10 +166,14 @@ impl World {
         let contributions: ContributionSet = (version.contributions.iter().copied())
             .filter(|entry| is_exact || set.get_saved_by_id(&entry.contribution_id).is_some())
             .collect();
-        let writes = set.plan_rollback(&contributions);
+        // A version of an earlier release has no slots.
+        let slots = Some(version.slots).filter(|_| request_id.0[0] >= 32).unwrap_or_default();
+        let assignment = set.assign_slots(&contributions, &slots);
+        let writes =
+            assignment.map(|it| set.plan_rollback(&contributions, &it)).unwrap_or_default();
         let heads = writes.iter().map(|write| write.observed_head).collect();
         self.observe_head_read(node, request_id);
-        let request = WriteRequest::Rollback { pool_id, contributions, heads, request_id };
+        let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
         self.send_guarded_request(request);
         if let Some(write) = writes.choose(&mut self.rng)
             && self.draw_bool(0.3)

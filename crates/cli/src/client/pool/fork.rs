@@ -32,10 +32,23 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
     let ForkArguments { pool, new: name, version, recipe, wait } = arguments;
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
-    let parameters = ForkParameters { name, version, generation: None, recipe: recipe.into() };
+    let parameters = ForkParameters {
+        name,
+        version,
+        generation: None,
+        manifest_hash: None,
+        recipe: recipe.into(),
+    };
     let response = client.fork_pool(&source, parameters).await?;
-    let ForkPlan { pool, recipe_hash, generation, source_digest, set_digest, contribution_count } =
-        &response.plan;
+    let ForkPlan {
+        pool,
+        recipe_hash,
+        generation,
+        source_digest,
+        set_digest,
+        contribution_count,
+        ..
+    } = &response.plan;
     let rows = format_fields!(
         "pool" => pool,
         "recipe hash" => recipe_hash,

@@ -1,4 +1,5 @@
-//! Writing, listing and reading pins. A pin's manifest blob is its contributions, in postcard.
+//! Writing, listing and reading pins. A pin's manifest blob is its contributions and their
+//! slots, in postcard.
 
 use std::{io, time::Duration};
 
@@ -8,7 +9,7 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{Pin, PinElement, PinSet, PinnedVersion};
 use mergemesh_protocol::{Action, ActionKind, Core, WriteAck, WriteError, WriteRequest};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 use tokio::time::Instant;
 
 use crate::{
@@ -37,8 +38,16 @@ pub(crate) struct StagedVersion {
     hold: PayloadHold,
 }
 
-pub(super) fn encode_manifest(contributions: &ContributionSet) -> io::Result<(BlobRef, Vec<u8>)> {
-    let bytes = postcard::to_stdvec(contributions).map_err(io::Error::other)?;
+pub(super) fn encode_manifest(
+    contributions: &ContributionSet,
+    slots: &VersionSlots,
+) -> io::Result<(BlobRef, Vec<u8>)> {
+    // Without slots, the bytes are those of earlier releases, whose channels compare equal to them.
+    let bytes = match slots.is_empty() {
+        true => postcard::to_stdvec(contributions),
+        false => postcard::to_stdvec(&(contributions, slots)),
+    };
+    let bytes = bytes.map_err(io::Error::other)?;
     Ok((BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 }, bytes))
 }
 
@@ -109,12 +118,13 @@ impl Node {
     pub(crate) async fn stage_version(
         &self,
         ResolvedVersion { description, model }: ResolvedVersion,
+        slots: VersionSlots,
     ) -> Result<(PinnedVersion, StagedVersion), ApiError> {
         let (storage, confirmed) = (self.0.components.storage.clone(), description.clone());
         let stage_files = move || {
             let payload_ids = description.contributions.iter().map(|entry| entry.get_payload_id());
             let (hold, loan) = (storage.hold_payloads(payload_ids), storage.create_loan());
-            let (manifest, bytes) = encode_manifest(&description.contributions)?;
+            let (manifest, bytes) = encode_manifest(&description.contributions, &slots)?;
             let version = PinnedVersion {
                 set_digest: description.set_digest,
                 model: model.get_blob(),
@@ -167,7 +177,7 @@ impl Node {
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
         let describe_action = |_: &_| Action::new(ActionKind::Pin);
         self.check_policy(self.resolve_pool(address).await?, principal, describe_action).await?;
-        let version = self.select_written_version(address, parameters.version).await?;
+        let version = self.select_written_version(address, parameters.version.clone()).await?;
         let revision = parameters.revision.unwrap_or(0);
         let create_request = |description: &VersionDescription, version: PinnedVersion| {
             let PinnedVersion { set_digest, model, manifest } = version;
@@ -181,7 +191,9 @@ impl Node {
         let resolved = self.resolve_written_version(address, &version, create_request).await?;
         let description = resolved.description.clone();
         let VersionDescription { set_digest, model_hash, .. } = description;
-        let (pinned_version, staged) = self.stage_version(resolved).await?;
+        let manifest_hash = self.find_named_manifest(&description, parameters.version.as_deref());
+        let slots = self.find_version_slots(&description, manifest_hash).await?;
+        let (pinned_version, staged) = self.stage_version(resolved, slots).await?;
         let request = create_request(&description, pinned_version);
         let ack = self.write_version(Some(staged), request).await.map_err(convert_write_error)?;
         Ok(PinCreated {
@@ -240,6 +252,13 @@ impl Node {
     pub(crate) fn find_held_pin(&self, pool_id: Hash, set_digest: Hash) -> Option<PinnedVersion> {
         self.find_pin(pool_id, set_digest)
             .filter(|version| has_files(&self.read_state().core, version))
+    }
+
+    /// Returns the pinned version with this manifest, if the node holds its files.
+    pub(super) fn find_held_manifest(&self, pool_id: Hash, hash: Hash) -> Option<PinnedVersion> {
+        let core = &self.read_state().core;
+        core.iter_pinned_versions(&pool_id)
+            .find(|it| it.manifest.hash == hash && has_files(core, it))
     }
 
     /// The client may have just pinned the version through another node.

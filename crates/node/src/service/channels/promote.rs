@@ -15,9 +15,13 @@ use mergemesh_types::{ContributionSet, Hash};
 use crate::{
     Node, VersionDescription,
     service::{
-        channels::{pins::StagedVersion, reads::find_channel},
+        channels::{
+            pins::{StagedVersion, encode_manifest},
+            reads::find_channel,
+        },
         contributions::slots::create_guard,
         convert_write_error,
+        upload::convert_disk_error,
         writes::create_requester,
     },
 };
@@ -77,16 +81,25 @@ impl Node {
     async fn prepare_version(
         &self,
         address: &PoolAddress,
+        name: &str,
         version: Option<String>,
         create_request: impl Fn(PinnedVersion, ContributionSet, bool) -> WriteRequest,
     ) -> Result<PreparedVersion, ApiError> {
-        let parameters = self.select_written_version(address, version).await?;
+        let parameters = self.select_written_version(address, version.clone()).await?;
         let description = self.describe_version(address, &parameters).await?;
-        let (set_digest, contributions) = (description.set_digest, description.contributions);
+        let (set_digest, contributions) =
+            (description.set_digest, description.contributions.clone());
         if let Some(&contribution_id) = description.retracted.first() {
             let error = ChannelError::Retracted { set_digest, contribution_id };
             return Err(convert_write_error(error.into()));
-        } else if let Some(version) = self.find_held_pin(description.pool_id, set_digest) {
+        }
+        // A version that the channel pins keeps its manifest, so that a repetition is no move.
+        let manifest_hash = (self.find_named_manifest(&description, Some(name)))
+            .or_else(|| self.find_named_manifest(&description, version.as_deref()));
+        let slots = self.find_version_slots(&description, manifest_hash).await?;
+        let (manifest, _) = encode_manifest(&contributions, &slots).map_err(convert_disk_error)?;
+        let manifest_hash = manifest_hash.unwrap_or(manifest.hash);
+        if let Some(version) = self.find_held_manifest(description.pool_id, manifest_hash) {
             return Ok(PreparedVersion { version, contributions, uploads: None });
         }
         let parameters = VersionParameters::for_digest(set_digest);
@@ -94,7 +107,7 @@ impl Node {
             create_request(version, description.contributions.clone(), true)
         };
         let resolved = self.resolve_written_version(address, &parameters, create_request).await?;
-        let (version, uploads) = self.stage_version(resolved).await?;
+        let (version, uploads) = self.stage_version(resolved, slots).await?;
         Ok(PreparedVersion { version, contributions, uploads: Some(uploads) })
     }
 
@@ -147,7 +160,7 @@ impl Node {
                 Some(version) => {
                     PreparedVersion { version, contributions: Default::default(), uploads: None }
                 }
-                None => self.prepare_version(address, version, create_request).await?,
+                None => self.prepare_version(address, name, version, create_request).await?,
             };
             version = Some(requested.set_digest.to_string());
             let request = create_request(requested, contributions, uploads.is_some());

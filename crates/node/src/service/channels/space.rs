@@ -36,8 +36,9 @@ impl Node {
         let Ok(latest) = self.get_version(address).await else { return Err(error) };
         let size = latest.model.get_blob().size;
         drop(latest);
-        let (manifest, _) =
-            encode_manifest(&description.contributions).map_err(convert_disk_error)?;
+        // No check of a write depends on its manifest's slots.
+        let (manifest, _) = encode_manifest(&description.contributions, &Default::default())
+            .map_err(convert_disk_error)?;
         let (set_digest, hash) = (description.set_digest, description.model_hash);
         let version = PinnedVersion { set_digest, model: BlobRef { hash, size }, manifest };
         let request = create_request(&description, version);

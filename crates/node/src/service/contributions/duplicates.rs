@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::Stream;
 use mergemesh_api::{
     ApiError, DuplicateParameters, DuplicateResponse, ErrorCode, PoolAddress, Principal, Role,
 };
@@ -102,6 +104,26 @@ impl Node {
             result => result.map_err(convert_ingest_error),
         };
         self.run_decoding(payload.size, validate).await.map(|norm| (payload, Some(norm)))
+    }
+
+    /// Hashes the body of a push that the policy refuses, without storing it. Returns its payload and
+    /// norm if the team has pushed that before, since the write's plan accepts a retry.
+    pub(super) async fn find_retried_payload(
+        &self,
+        pool_id: Hash,
+        principal: &Principal,
+        rules: &DeltaRules,
+        body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
+    ) -> Option<(BlobRef, Option<Norm>)> {
+        {
+            let state = self.read_state();
+            let set = &state.core.get_pools().get_pool(&pool_id)?.contributions;
+            let has_pushes = set.count_live_slots(&principal.team) > 0
+                || set.iter_teams().any(|(team, _)| *team == principal.team);
+            has_pushes.then_some(())?;
+        }
+        let payload = self.hash_plain_delta(rules, body).await?;
+        self.check_duplicate(pool_id, principal, payload.hash, rules).await.ok()
     }
 
     /// The write reads the payload back on 3 nodes, as that of any duplicate does.

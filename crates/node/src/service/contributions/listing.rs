@@ -2,7 +2,7 @@
 
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
-    PageParameters, PoolAddress,
+    ErrorCode, PageParameters, PoolAddress,
 };
 use mergemesh_crdt::{Add, Operation, OrSet, Status, Tag};
 use mergemesh_protocol::{Core, WriteError};
@@ -74,6 +74,7 @@ pub(crate) fn create_entry(
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || !set.list_tag_spared_pushes(tag).is_empty()
+            || set.has_weight_conflict(contribution_id)
             || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
     })
 }
@@ -89,6 +90,15 @@ impl Node {
             let entry = set
                 .get_tag(&contribution_id)
                 .and_then(|tag| create_entry(core, set, &contribution_id, tag));
+            // A fork has only the last revision of a payload, which shows that the others are retracted.
+            if entry.is_none()
+                && set.is_retracted(&contribution_id)
+                && set.get_tag(&contribution_id).is_none()
+            {
+                let message =
+                    format!("contribution {contribution_id} was retracted and resubmitted");
+                return Err(ApiError::new(ErrorCode::Retracted, message));
+            }
             let entry = entry
                 .ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))?;
             Ok(ContributionEntry {

@@ -7,3 +7,4 @@ mod plausibility;
 pub(super) mod push;
 pub(super) mod slots;
 pub(super) mod teams;
+pub(super) mod version_slots;

@@ -1,11 +1,11 @@
 //! Pushes and retractions.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::Stream;
 use mergemesh_api::{
-    ApiError, PoolAddress, Principal, PushParameters, PushResponse, RetractParameters,
+    ApiError, ErrorCode, PoolAddress, Principal, PushParameters, PushResponse, RetractParameters,
     RetractResponse, Revision,
 };
 use mergemesh_crdt::{AddDetails, Pool};
@@ -42,13 +42,21 @@ impl Node {
         // The slot's weight is known only at the commit, so the elements must fit with any.
         let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
         let rules = DeltaRules { base, base_layout, max_weight, trim_density };
-        let duplicate = match parameters.duplicate_of {
+        let mut duplicate = match parameters.duplicate_of {
             Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
             None => None,
         };
         // A known payload may be that of a retry, which only the write's plan recognizes.
-        if !matches!(duplicate, Some(Ok(_))) {
-            self.check_push_policy(pool_id, principal, &parameters).await?;
+        let mut body = pin!(body);
+        if !matches!(duplicate, Some(Ok(_)))
+            && let Err(refusal) = self.check_push_policy(pool_id, principal, &parameters).await
+        {
+            let may_be_retry = duplicate.is_none() && refusal.code == ErrorCode::Forbidden;
+            if !may_be_retry {
+                return Err(refusal);
+            }
+            let retried = self.find_retried_payload(pool_id, principal, &rules, &mut body).await;
+            duplicate = Some(Ok(retried.ok_or(refusal)?));
         }
         self.check_parent_slot(address, pool_id, &principal.team, &parameters).await?;
         let ((payload, norm), upload) = match duplicate {
@@ -95,7 +103,19 @@ impl Node {
         };
         let ack = match upload {
             Some(upload) => self.write_upload(upload, request).await?,
-            None => self.write_duplicate(payload, request).await?,
+            None => match self.write_duplicate(payload, request).await {
+                // The retry's body was not stored, and the client cannot fall back to an upload.
+                Err(error)
+                    if error.code == ErrorCode::NotFound && parameters.duplicate_of.is_none() =>
+                {
+                    let message = format!(
+                        "an earlier request has pushed payload {}, and this node holds no copy to confirm",
+                        payload.hash
+                    );
+                    return Err(ApiError::new(ErrorCode::OutcomeUnknown, message));
+                }
+                result => result?,
+            },
         };
         let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
         tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");

@@ -12,7 +12,7 @@ use mergemesh_protocol::{
     Action, ActionKind, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest,
 };
 use mergemesh_tensor::{Ingest, IngestError, IngestLimits};
-use mergemesh_types::{Hash, Norm, Weight, count_chunks};
+use mergemesh_types::{Hash, Norm, VersionSlots, Weight, count_chunks};
 
 use crate::{
     Node, OpenBlob, VersionDescription,
@@ -227,30 +227,38 @@ impl Node {
         &self,
         address: &PoolAddress,
         version: &VersionDescription,
+        slots: &VersionSlots,
     ) -> Result<Vec<Hash>, ApiError> {
         self.refresh_heads().await?;
-        let writes = self
-            .read_set(address, &version.pool_id, |set| set.plan_rollback(&version.contributions))?;
-        Ok(writes.iter().map(|write| write.observed_head).collect())
+        let writes = self.read_set(address, &version.pool_id, |set| {
+            let assignment = set.assign_slots(&version.contributions, slots)?;
+            Ok(set.plan_rollback(&version.contributions, &assignment))
+        })?;
+        Ok(writes.map_err(convert_write_error)?.iter().map(|write| write.observed_head).collect())
     }
 
     pub async fn plan_rollback(
         &self,
         address: &PoolAddress,
-        version: String,
+        selector: String,
     ) -> Result<RollbackPlan, ApiError> {
-        let version = self.describe_named_version(address, version).await?;
-        let heads = self.list_rollback_heads(address, &version).await?;
-        Ok(RollbackPlan { set_digest: Some(version.set_digest), heads })
+        let version = self.describe_named_version(address, selector.clone()).await?;
+        let manifest_hash = self.find_named_manifest(&version, Some(&selector));
+        let slots = self.find_version_slots(&version, manifest_hash).await?;
+        let heads = self.list_rollback_heads(address, &version, &slots).await?;
+        Ok(RollbackPlan { set_digest: Some(version.set_digest), heads, manifest_hash })
     }
 
     pub async fn roll_back_pool(
         &self,
         address: &PoolAddress,
-        RollbackParameters { version, request_id }: RollbackParameters,
+        RollbackParameters { version: selector, request_id }: RollbackParameters,
         plan: Option<RollbackPlan>,
     ) -> Result<RollbackResponse, ApiError> {
-        let version = self.describe_named_version(address, version).await?;
+        let version = self.describe_named_version(address, selector.clone()).await?;
+        let manifest_hash = (plan.as_ref().and_then(|plan| plan.manifest_hash))
+            .or_else(|| self.find_named_manifest(&version, Some(&selector)));
+        let slots = self.find_version_slots(&version, manifest_hash).await?;
         let heads = match plan {
             Some(RollbackPlan { set_digest: Some(planned), .. })
                 if planned != version.set_digest =>
@@ -260,7 +268,7 @@ impl Node {
                 return Err(ApiError::new(ErrorCode::Conflict, message));
             }
             Some(plan) => plan.heads,
-            None => self.list_rollback_heads(address, &version).await?,
+            None => self.list_rollback_heads(address, &version, &slots).await?,
         };
         let VersionDescription { pool_id, set_digest, contributions, .. } = version;
         let heads = BTreeSet::from_iter(heads);
@@ -268,7 +276,7 @@ impl Node {
         let request_bytes = request_id
             .map_or_else(|| heads.iter().flat_map(|head| head.0).collect(), String::into_bytes);
         let request_id = Hash::hash_parts(&[&set_digest.0, &request_bytes]);
-        let request = WriteRequest::Rollback { pool_id, contributions, heads, request_id };
+        let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } =
             wait_for_result(result)

@@ -7,6 +7,7 @@ mod manifest;
 mod model_confirmation;
 mod report;
 mod settled;
+mod slot_search;
 mod status;
 mod wait;
 
@@ -53,6 +54,7 @@ enum Question {
     },
     History(history_copy::HistoryQuestion),
     Model(model_confirmation::ModelQuestion),
+    Slots(slot_search::SlotQuestion),
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -98,6 +100,7 @@ impl Node {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
             Question::Model(question) => self.answer_model_question(question).await?,
+            Question::Slots(question) => self.answer_slot_question(question).await?,
             Question::History(question) => self.answer_history_question(question).await?,
             Question::HasManifest { pool_id, set_digest } => {
                 self.has_manifest(pool_id, set_digest).await.then(Vec::new)?

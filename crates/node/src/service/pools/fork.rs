@@ -23,11 +23,18 @@ impl Node {
         address: &PoolAddress,
         parameters: ForkParameters,
     ) -> Result<(ForkPlan, ForkRequest), ApiError> {
-        let ForkParameters { name, version, generation, recipe } = parameters;
+        let ForkParameters { name, version: selector, generation, manifest_hash, recipe } =
+            parameters;
         validate_pool_name(&name)?;
         let version = self
-            .describe_named_version(address, version.unwrap_or_else(|| "latest".to_owned()))
+            .describe_named_version(
+                address,
+                selector.clone().unwrap_or_else(|| "latest".to_owned()),
+            )
             .await?;
+        let manifest_hash =
+            self.find_named_manifest(&version, selector.as_deref()).or(manifest_hash);
+        let slots = self.find_version_slots(&version, manifest_hash).await?;
         let recipe = derive_recipe(&version.recipe, recipe)?;
         let definition = {
             let state = self.read_state();
@@ -45,6 +52,7 @@ impl Node {
             source_digest: version.set_digest,
             set_digest: hash_set(&recipe.compute_hash(), &version.contributions),
             contribution_count: version.contributions.len() as u64,
+            manifest_hash,
         };
         Ok((
             plan,
@@ -52,6 +60,7 @@ impl Node {
                 source_id: version.pool_id,
                 definition,
                 contributions: version.contributions,
+                slots,
             },
         ))
     }

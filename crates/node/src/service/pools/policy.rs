@@ -43,11 +43,12 @@ fn describe_push(set: &OrSet, team: &str, parameters: &PushParameters) -> Action
     let inherited_weight =
         slot.as_ref().and_then(|slot| set.get_head_contribution(slot)).map(|it| it.1);
     let slot = slot.unwrap_or_else(|| SlotKey::for_implicit(team.to_owned(), unknown_id));
+    let slots = Some(slot).filter(|_| !parameters.stage);
     Action {
         kind: if parameters.stage { ActionKind::Staging } else { ActionKind::Selection },
         weight: Some(parameters.weight.or(inherited_weight).unwrap_or(Weight::ONE)),
         norm: parameters.norm,
-        filled_slot: Action::find_filled_slot(set, slot, &unknown_id).filter(|_| !parameters.stage),
+        filled_slots: Action::list_filled_slots(set, slots.as_slice(), &unknown_id),
     }
 }
 

@@ -324,6 +324,18 @@ impl Node {
         .await
     }
 
+    /// Returns the payload of a valid safetensors delta, without storing it.
+    pub(super) async fn hash_plain_delta(
+        &self,
+        rules: &DeltaRules,
+        mut body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
+    ) -> Option<BlobRef> {
+        let first = read_first_batch(&mut body).await.ok().filter(|it| !is_encoded(&it.bytes))?;
+        let mut writer = CanonicalWriter::new(Progress::new(self), rules.create_ingest());
+        writer.is_discarding = true;
+        Some(write_body(self, writer, first, body).await.ok()?.file.blob.get_payload())
+    }
+
     async fn require_replicas(
         &self,
         upload: impl Future<Output = Result<UploadedFile, ApiError>>,

@@ -7,11 +7,12 @@ use mergemesh_api::{ApiError, ErrorCode, IdList, VersionParameters};
 use mergemesh_crdt::{OrSet, SlotKey};
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Core, WriteError};
-use mergemesh_types::{Contribution, ContributionSet, Hash};
+use mergemesh_types::{Contribution, ContributionSet, Hash, VersionSlots};
 
 use crate::{
     Node, VersionDescription,
-    service::{convert_write_error, derive_recipe},
+    service::{convert_write_error, derive_recipe, upload::convert_disk_error},
+    threads::run_and_wait,
 };
 
 /// The contributions that a variant adds, by the slot that each takes.
@@ -21,8 +22,12 @@ fn describe_unknown(contribution_id: Hash) -> ApiError {
     convert_write_error(WriteError::NotObserved { contribution_id })
 }
 
-/// Returns the slot and the entry that an activation by `team` would give the contribution.
-fn find_addition(set: &OrSet, id: Hash, team: &str) -> Result<(SlotKey, Contribution), ApiError> {
+/// Returns the slots and the entry that an activation by `team` would give the contribution.
+fn find_addition(
+    set: &OrSet,
+    id: Hash,
+    team: &str,
+) -> Result<(Vec<SlotKey>, Contribution), ApiError> {
     let tag = set.get_tag(&id).ok_or_else(|| describe_unknown(id))?;
     if set.is_removed(&tag.payload_hash, tag.revision) {
         let message = format!("with names contribution {id}, which was retracted");
@@ -32,7 +37,10 @@ fn find_addition(set: &OrSet, id: Hash, team: &str) -> Result<(SlotKey, Contribu
         set.select_activated_membership(&id, team).ok_or_else(|| describe_unknown(id))?;
     let weight = set.select_weight(id, |_| None).unwrap_or(membership.weight);
     let payload_hash = tag.payload_hash;
-    Ok((membership.slot, Contribution { contribution_id: id, payload_hash, weight }))
+    Ok((
+        set.list_activated_slots(&id, &membership),
+        Contribution { contribution_id: id, payload_hash, weight },
+    ))
 }
 
 fn list_additions(
@@ -47,11 +55,12 @@ fn list_additions(
     }
     let mut additions = Additions::new();
     for id in with {
-        let (slot, addition) = find_addition(set, *id, team)?;
-        let other = additions.insert(slot, addition).map(|other| other.contribution_id);
+        let (slots, addition) = find_addition(set, *id, team)?;
+        let others = slots.into_iter().filter_map(|slot| additions.insert(slot, addition));
+        let other = others.map(|other| other.contribution_id).find(|other_id| other_id != id);
         if without.contains(id) {
             return create_error(format!("with and without both name contribution {id}"));
-        } else if let Some(other_id) = other.filter(|other_id| other_id != id) {
+        } else if let Some(other_id) = other {
             return create_error(format!(
                 "with names contributions {other_id} and {id} of one slot, but a version has at most one"
             ));
@@ -85,7 +94,7 @@ impl Node {
         origin: &VersionDescription,
         with: &[Hash],
         without: &[Hash],
-    ) -> Result<ContributionSet, ApiError> {
+    ) -> Result<(ContributionSet, Additions), ApiError> {
         let look_up = |core: &Core| {
             let pool = core.get_pools().get_pool(&origin.pool_id);
             let pool = pool.ok_or_else(|| convert_write_error(WriteError::PoolNotFound))?;
@@ -103,7 +112,35 @@ impl Node {
             .await;
         let is_new =
             |entry: &Contribution| !origin.contributions.contains_id(&entry.contribution_id);
-        Ok(remaining.into_iter().chain(additions.into_values().filter(is_new)).collect())
+        let added = additions.values().copied().filter(is_new);
+        Ok((remaining.into_iter().chain(added).collect(), additions))
+    }
+
+    /// Records the slots of a new variant, so that a rollback or a fork to it can restore them.
+    async fn record_variant_slots(
+        &self,
+        origin: &VersionDescription,
+        variant: &VersionDescription,
+        additions: Additions,
+    ) -> Result<(), ApiError> {
+        // A read must not fail for them. A rollback then derives the missing ones, or refuses.
+        let origin_slots = self.find_version_slots(origin, None).await.unwrap_or_default();
+        let (archive, variant) = (self.0.components.archive.clone(), variant.clone());
+        run_and_wait(move || {
+            let mut slots = VersionSlots::default();
+            let added: BTreeMap<_, _> = additions
+                .iter()
+                .map(|(key, it)| (key.compute_prefix(), it.contribution_id))
+                .collect();
+            for id in variant.contributions.iter().map(|entry| &entry.contribution_id) {
+                let kept =
+                    origin_slots.list_slots(id).into_iter().filter(|it| !added.contains_key(it));
+                let taken = added.iter().filter(|(_, other)| *other == id).map(|(slot, _)| *slot);
+                slots.set_slots(id, kept.chain(taken));
+            }
+            archive.record_variant(&variant, slots).map_err(convert_disk_error)
+        })
+        .await
     }
 
     /// Returns the variant of `origin` that `parameters` select, and derives it unless it is known.
@@ -114,7 +151,7 @@ impl Node {
         parameters: &VersionParameters,
     ) -> Result<VersionDescription, ApiError> {
         let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
-        let contributions = self.select_variant(&origin, with, without).await?;
+        let (contributions, additions) = self.select_variant(&origin, with, without).await?;
         let mut recipe = origin.recipe.clone();
         if parameters.has_recipe() {
             recipe = derive_recipe(&recipe, parameters.recipe.clone())?;
@@ -141,7 +178,11 @@ impl Node {
                 retracted,
                 ..origin
             };
-            return self.derive_unpublished(variant).await;
+            let variant = self.derive_unpublished(variant).await?;
+            if !has_other_recipe {
+                self.record_variant_slots(&origin, &variant, additions).await?;
+            }
+            return Ok(variant);
         };
         Ok(VersionDescription { retracted: self.list_retracted(&variant).await, ..variant })
     }

@@ -41,6 +41,18 @@ impl Value {
     }
 }
 
+impl super::Slots {
+    /// Lists the slots in which the next version has the contribution.
+    pub fn list_next_slots(&self, set: &OrSet, id: &Hash) -> Vec<SlotKey> {
+        let is_selecting = |key: &SlotKey| {
+            let slot = self.unsettled.get(key);
+            let selection = slot.map_or_else(|| set.get_selection(key), |it| it.next.selection);
+            selection.is_some_and(|it| it.contribution_id == *id) && !set.is_retracted(id)
+        };
+        set.list_slots(id).into_iter().filter(is_selecting).collect()
+    }
+}
+
 impl Payloads for PublishView<'_> {
     fn get_state(self, now: Duration, payload_id: &PayloadId) -> ContributionState {
         let Self { pools, blobs, transfers } = self;

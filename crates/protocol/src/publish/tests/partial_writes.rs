@@ -71,7 +71,7 @@ fn a_rollback_waits_for_a_late_add_until_the_node_has_the_records_of_its_peers()
         let set = &writer.records.get_pools().get_pool(&node.pool_id).unwrap().contributions;
         let entry = set.get_saved_by_id(&get_id(3)).unwrap().contribution;
         let target = [Contribution { weight: Weight::try_from(2.0).unwrap(), ..entry }];
-        let writes = set.plan_rollback(&target.into_iter().collect());
+        let writes = plan_rollback(set, &target.into_iter().collect());
         for part in split_batch(node.pool_id, derive_rollback_id(Hash::default()), writes) {
             node.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
         }
@@ -123,7 +123,12 @@ fn a_fork_whose_creation_arrives_first_has_no_version_without_its_contributions(
     let live = pools.get_pool(&source.pool_id).unwrap().contributions.iter_live();
     let (pool_id, contributions) =
         (definition.compute_pool_id(), live.map(|it| it.contribution).collect());
-    let request = ForkRequest { source_id: source.pool_id, definition, contributions };
+    let request = ForkRequest {
+        source_id: source.pool_id,
+        definition,
+        contributions,
+        slots: Default::default(),
+    };
     let (batch, mut others) = plan_records(&source, &WriteRequest::Fork(request));
 
     let mut node = Node { pool_id, publishers: Publishers::default(), ..Node::new(&[]) };

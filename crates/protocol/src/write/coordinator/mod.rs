@@ -166,6 +166,9 @@ impl Write {
             }
         }
         let is_refused = result.is_err() && self.phase != Phase::Committing;
+        let result = result.map_err(|error| {
+            if self.plan.is_duplicate { error.into_duplicate_error() } else { error }
+        });
         WriteOutput::Finished(FinishedWrite {
             result,
             uploads: self.request.list_uploaded_blobs(),
@@ -298,7 +301,7 @@ impl Coordinator {
         let mut commits = PendingCommits::default();
         for write in self.writes.values().filter(|write| write.phase == Phase::Committing) {
             commits.records.extend_from_slice(&write.plan.records);
-            commits.slots.extend(write.plan.limited_slot.clone());
+            commits.slots.extend_from_slice(&write.plan.limited_slots);
         }
         commits
     }

@@ -16,7 +16,8 @@ fn find_duplicate<'a>(
     request: &PromoteRequest,
 ) -> Option<&'a (Record, Promotion)> {
     let head = channel.get_head();
-    let is_redundant = !request.is_guarded() && head.1.current.version == request.version;
+    let is_redundant =
+        !request.is_guarded() && head.1.current.version.has_same_model(&request.version);
     let repeated = request
         .compute_write_id()
         .and_then(|write_id| channel.find_promotion(&request.requester.team, write_id));

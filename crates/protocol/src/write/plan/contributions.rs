@@ -10,7 +10,7 @@ use mergemesh_crdt::{
 use mergemesh_types::{Hash, Weight, derive_contribution_id};
 
 use super::{Plan, slots::SlotPlanner};
-use crate::write::{error::WriteError, request::Requester};
+use crate::write::{error::WriteError, policy::Action, request::Requester};
 
 /// Keeps a retraction small, however many slots have had its contribution.
 const MAX_PREREQUISITE_COUNT: usize = 256;
@@ -74,10 +74,11 @@ impl SlotPlanner<'_> {
         Ok(add)
     }
 
-    /// A duplicate must not prevail, whatever this node's clock says.
+    /// A duplicate must not prevail, and a staging must follow the earlier ones, whatever this node's
+    /// clock says.
     pub(super) fn get_add_time_ms(&self, contribution_id: &Hash) -> u64 {
-        let prevailing = get_prevailing_add(self.set, contribution_id);
-        self.unix_ms.max(prevailing.map_or(0, |(record, _)| record.get_timestamp_ms() + 1))
+        let last_add = self.set.get_tag(contribution_id).and_then(|tag| tag.decode_adds().last());
+        self.unix_ms.max(last_add.map_or(0, |(record, _)| record.get_timestamp_ms() + 1))
     }
 
     pub(super) fn plan_push(
@@ -86,7 +87,7 @@ impl SlotPlanner<'_> {
         details: AddDetails,
         requester: &Requester,
     ) -> Result<Plan, WriteError> {
-        let (set, add) = (self.set, self.check_add(add, requester)?);
+        let (set, mut add) = (self.set, self.check_add(add, requester)?);
         let Add { payload, revision, weight, .. } = add;
         let contribution_id = derive_contribution_id(&payload.hash, revision);
         (self.plan.subject_id, self.plan.revision) = (contribution_id, revision);
@@ -105,15 +106,25 @@ impl SlotPlanner<'_> {
         if !is_plain && adds.iter().any(|(_, other)| other.team == add.team) {
             return Ok(self.confirm_contribution(contribution_id, None));
         }
+        self.check_implicit_slot(contribution_id, &add.team)?;
+        if !is_plain {
+            self.authorize_selection(payload.hash, requester)?;
+            self.plan.filled_slots =
+                Action::list_filled_slots(set, std::slice::from_ref(&slot), &contribution_id);
+        }
+        // Another owner's add gives the weight once the other slots have moved on.
+        let live = current.filter(Membership::is_live);
+        let weight = live.as_ref().map_or(weight, |live| live.weight);
+        add.weight = weight;
         // A survivor must not take a duplicate for the prevailing add.
         let prevailing = adds.first().filter(|(_, prevailing)| prevailing.team != add.team);
         self.plan.records.extend(prevailing.map(|(record, _)| (*record).clone()));
-        let own_add =
-            adds.iter().find(|(_, other)| other.team == add.team && other.weight == weight);
+        let own_add = adds.iter().find(|(record, other)| {
+            other.team == add.team && matches!(record.decode_operation(), Some(Operation::Add(_)))
+        });
         let timestamp_ms = self.get_add_time_ms(&contribution_id);
         let create_record = || Record::with_details(timestamp_ms, &Operation::Add(add), details);
         self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
-        let live = current.filter(Membership::is_live);
         self.plan.is_duplicate = live.is_some();
         let own =
             Membership { slot, status: Status::Live, weight, order: Some(SlotOrder::default()) };

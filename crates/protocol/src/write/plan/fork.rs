@@ -65,8 +65,10 @@ impl Planner<'_> {
                 self.create_record(&Operation::SetFiles(PoolFiles { pool_id, ..files.clone() })),
             );
         }
-        let (mut slots, mut writes) =
-            (source.contributions.assign_slots(&request.contributions), Vec::new());
+        let (mut slots, mut writes) = (
+            source.contributions.assign_slots(&request.contributions, &request.slots)?,
+            Vec::new(),
+        );
         for entry in request.contributions.iter() {
             let Contribution { contribution_id, weight, .. } = *entry;
             let slots = slots.remove(&contribution_id).unwrap_or_default();

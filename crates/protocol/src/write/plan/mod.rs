@@ -46,8 +46,10 @@ pub(super) struct Plan {
     pub revision: u32,
     pub is_duplicate: bool,
     pub slots: SlotAck,
-    /// The pool id and the slot that the write adds to those which a policy counts.
-    pub limited_slot: Option<(Hash, SlotKey)>,
+    /// The slots by which a push or an activation raises its team's count of live ones.
+    pub filled_slots: Vec<SlotKey>,
+    /// Those of `filled_slots` that a policy counts, each with the pool id.
+    pub limited_slots: Vec<(Hash, SlotKey)>,
 }
 
 impl Plan {
@@ -127,9 +129,9 @@ impl<'a> Planner<'a> {
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_deactivation(*contribution_id, requester, *guard)
                 })?,
-            WriteRequest::Rollback { pool_id, contributions, heads, request_id } => self
+            WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id } => self
                 .plan_slots(*pool_id, |planner| {
-                    planner.plan_rollback(contributions, heads, *request_id)
+                    planner.plan_rollback(contributions, slots, heads, *request_id)
                 })?,
             WriteRequest::Pin { pin, is_digest_explicit, contributions, .. } => {
                 let mut plan = self.plan_pin(pin, *is_digest_explicit)?;

@@ -18,7 +18,7 @@ impl Planner<'_> {
     ) -> Result<(), WriteError> {
         let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
         // The records hold these payloads, and a lost one must not keep a channel from moving back.
-        if pool.iter_pinned().any(|(.., pinned)| pinned.manifest == version.manifest) {
+        if pool.iter_pinned().any(|(.., pinned)| pinned.set_digest == version.set_digest) {
             return Ok(());
         }
         let set = &pool.contributions;

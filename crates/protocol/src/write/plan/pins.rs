@@ -5,7 +5,7 @@ use mergemesh_types::Hash;
 
 use super::{Plan, Planner};
 use crate::write::{
-    error::{PinError, WriteError},
+    error::{BlobOwner, PinError, WriteError},
     tuning::MAX_PINS_PER_POOL,
 };
 
@@ -34,8 +34,13 @@ impl Planner<'_> {
         let error = match (existing, live_pin_with_name) {
             _ if self.is_channel(&pin.pool_id, &name) => PinError::ChannelConflict { name },
             _ if pin.revision > open_revision => PinError::NotObserved { name },
-            // The blobs differ only if one node has computed a wrong model.
-            (Some((record, other)), _) if other.get_blobs() == pin.get_blobs() => {
+            // The models differ only if one node has computed a wrong one. The manifests differ if
+            // the slots have changed since an earlier attempt.
+            (Some((record, other)), _) if other.model == pin.model => {
+                let manifest = Some(other.manifest).filter(|manifest| *manifest != pin.manifest);
+                plan.lease_retained_blobs(
+                    manifest.map(|it| (it, BlobOwner::Pin(name))).into_iter(),
+                )?;
                 plan.records.push(record.clone());
                 return Ok(Plan { is_duplicate: true, revision: other.revision, ..plan });
             }

@@ -17,9 +17,11 @@ impl Plan {
         pools: &Pools,
         pending_slots: &[(Hash, SlotKey)],
     ) -> Result<(), PolicyError> {
-        let Some((pool_id, slot)) = &self.limited_slot else { return Ok(()) };
+        let Some((pool_id, _)) = self.limited_slots.first() else { return Ok(()) };
         let slots = pending_slots.iter().filter(|(id, _)| id == pool_id).map(|(_, slot)| slot);
-        pools.get_pool(pool_id).map_or(Ok(()), |pool| check_live_count(pool, slot, slots))
+        pools
+            .get_pool(pool_id)
+            .map_or(Ok(()), |pool| check_live_count(pool, &self.filled_slots, slots))
     }
 }
 
@@ -105,16 +107,10 @@ impl Planner<'_> {
             action.norm =
                 new_norms.find_map(|norm| norm).or_else(|| set.get_tag(&id)?.decode_details().norm);
             action.weight = Some(membership.weight);
-            // The membership of a plain push may be that of another team with the same bytes.
-            let slot = match request {
-                WriteRequest::Push { .. } => SlotKey::for_implicit(requester.team.clone(), id),
-                _ => membership.slot.clone(),
-            };
-            action.filled_slot =
-                Action::find_filled_slot(set, slot, &id).filter(|_| kind == ActionKind::Selection);
+            action.filled_slots.clone_from(&plan.filled_slots);
         }
         action.check_policy(pool, requester)?;
-        plan.limited_slot = action.filled_slot.map(|slot| (pool_id, slot));
+        plan.limited_slots = action.filled_slots.into_iter().map(|slot| (pool_id, slot)).collect();
         Ok(())
     }
 }

@@ -31,7 +31,10 @@ fn list_request_topics(set: &OrSet, request: &WriteRequest, subject_id: &Hash) -
         [list_contribution_topics(set, subject_id), vec![Topic::Removals(payload_hash)]].concat()
     };
     match request {
-        WriteRequest::Push { payload, .. } => list_push_topics(payload.hash),
+        WriteRequest::Push { payload, requester, .. } => {
+            let slot = SlotKey::for_implicit(requester.team.clone(), *subject_id);
+            [list_push_topics(payload.hash), vec![Topic::Slot(slot)]].concat()
+        }
         WriteRequest::SlotPush(push) => {
             let target_topics = match &push.target {
                 SlotTarget::Implicit => Vec::new(),
@@ -45,7 +48,9 @@ fn list_request_topics(set: &OrSet, request: &WriteRequest, subject_id: &Hash) -
         }
         WriteRequest::Activate { contribution_id, .. }
         | WriteRequest::Deactivate { contribution_id, .. } => {
-            list_contribution_topics(set, contribution_id)
+            let stagings = set.list_pending_stagings(contribution_id).into_iter();
+            let ids = stagings.filter_map(|staging| staging.replaced_id).chain([*contribution_id]);
+            ids.flat_map(|id| list_contribution_topics(set, &id)).collect()
         }
         WriteRequest::Retract { contribution_id, .. } => vec![Topic::Pushes(*contribution_id)],
         WriteRequest::RetractTeam(request) => {
@@ -109,6 +114,9 @@ impl Planner<'_> {
         if classify_request(request).is_some_and(|(_, requester, _)| !requester.is_admin) {
             topics.insert(Topic::Policy);
         }
+        let limit = pool.and_then(|pool| pool.policy.get_policy()?.max_live);
+        let limited_slot = limit.and(plan.limited_slots.first());
+        topics.extend(limited_slot.map(|(_, slot)| Topic::LiveSlots(slot.team.clone())));
         let blob_size = postcard::to_stdvec(&plan.blobs).expect("a blob is serializable").len();
         Guard::new(self.pools, pool_id, topics, MAX_PREPARE_SIZE.saturating_sub(blob_size))
     }

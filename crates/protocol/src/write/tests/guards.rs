@@ -83,7 +83,11 @@ fn list_stale_requests() -> Vec<(WriteRequest, Vec<Record>)> {
     let restore = Record::new(9, &Operation::RestorePool { pool_id, revision: 0 });
     let replacement =
         create_slot_records(node.records.get_pools(), pool_id, &[("run", create_payload(3))]);
+    let (payload_hash, sequence) = (create_payload(2).hash, 1);
+    let restriction =
+        Record::new(9, &Operation::RestrictActivation { pool_id, payload_hash, sequence });
     vec![
+        (create_slot_push(pool_id), vec![restriction]),
         (create_slot_push(pool_id), vec![create_retraction_record(pool_id, create_payload(2))]),
         (create_slot_push(pool_id), plan_records(&node, &deletion)),
         (create_slot_push(pool_id), replacement),
@@ -177,6 +181,29 @@ fn a_write_is_planned_again_with_the_records_that_a_replica_has_or_is_storing() 
             assert_write_fails(node, coordinator, context, &reported);
         }
     }
+}
+
+#[test]
+fn max_live_counts_the_slots_that_only_a_replica_has() {
+    let (context, mut node, mut replica) =
+        (&mut create_context(), Node::new(&[1, 2]), Node::new(&[1]));
+    let (pool_id, policy) = (node.pool_id, Policy { max_live: Some(1), ..Policy::default() });
+    let limit =
+        WriteRequest::SetPolicy { pool_id, head: Hash::default(), team: "admin".into(), policy };
+    for record in plan_records(&node, &limit) {
+        node.records.apply_record(&record, true);
+        replica.records.apply_record(&record, true);
+    }
+    for record in
+        create_slot_records(node.records.get_pools(), pool_id, &[("other", create_payload(3))])
+    {
+        replica.records.apply_record(&record, true);
+    }
+    let coordinator = &mut Coordinator::default();
+    start_write(&node, coordinator, context, WRITE_ID, create_slot_push(pool_id));
+    let reported = answer_prepare(&replica, context);
+    coordinator.add_reported_records(WRITE_ID, &reported);
+    assert_write_fails(node, coordinator, context, &reported);
 }
 
 #[test]

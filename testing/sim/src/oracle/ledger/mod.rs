@@ -44,6 +44,8 @@ struct PoolEntry {
     content_record_count: usize,
     elements: BTreeMap<Hash, Element>,
     slots: Arc<SlotLedger>,
+    /// By payload hash, the highest sequence of a `RestrictActivation`.
+    activation_sequences: BTreeMap<Hash, u32>,
     /// By the results of [`hash_name`].
     channels: BTreeMap<Hash, ChannelLedger>,
     /// The hashes of the bundles of config files, by their records' sort keys.
@@ -156,6 +158,11 @@ impl Ledger {
                 let element = self.get_element_mut(pool_id, payload_hash);
                 element.restricted_revision = element.restricted_revision.max(Some(revision));
             }
+            Some(Operation::RestrictActivation { pool_id, payload_hash, sequence }) => {
+                let sequences = &mut self.pools.entry(pool_id).or_default().activation_sequences;
+                let highest = sequences.entry(payload_hash).or_default();
+                *highest = sequence.max(*highest);
+            }
             Some(Operation::Retract { pool_id, payload_hash, revision, .. }) => {
                 let element = self.get_element_mut(pool_id, payload_hash);
                 element.retracted_revision = element.retracted_revision.max(Some(revision));
@@ -187,6 +194,12 @@ impl Ledger {
             }
         }
         true
+    }
+
+    pub fn is_deactivated_by_admin(&self, pool_id: &Hash, payload_hash: &Hash) -> bool {
+        let pool = self.pools.get(pool_id);
+        pool.and_then(|pool| pool.activation_sequences.get(payload_hash))
+            .is_some_and(|it| it % 2 == 1)
     }
 
     fn apply_add(&mut self, record: &Record, add: &Add, staged_slot: Option<SlotName>) {

@@ -20,12 +20,13 @@ impl SlotPlanner<'_> {
         requester: &Requester,
         guard: SlotGuard,
     ) -> Result<Plan, WriteError> {
-        let saved = self.get_saved(id)?;
-        let own_memberships = self.list_own_memberships(id, requester)?;
         let head = self.set.get_contribution_head(&id);
         let request = ("activate", &requester.team, id, requested_weight);
         let write_id =
             compute_write_id(&(request, guard.request_id.or(guard.head).unwrap_or(head)));
+        self.check_earlier_attempt(write_id, id)?;
+        let saved = self.get_saved(id)?;
+        let own_memberships = self.list_own_memberships(id, requester)?;
         if let Some(batch) = self.set.find_batch(write_id) {
             if self.set.is_required(&saved.contribution.payload_hash) {
                 self.recall_payloads(&[saved])?;
@@ -33,6 +34,7 @@ impl SlotPlanner<'_> {
             return Ok(self.confirm_contribution(id, Some(batch)));
         }
         guard.check_head(head)?;
+        self.authorize_selection(saved.contribution.payload_hash, requester)?;
         self.recall_payloads(&[saved])?;
 
         let own = self.set.select_membership(&id, own_memberships);
@@ -40,14 +42,19 @@ impl SlotPlanner<'_> {
         let live_weight = self.set.select_weight(id, |_| None);
         let weight = requested_weight.or(live_weight).unwrap_or(own.weight);
         self.check_shared_weight(id, weight, requester)?;
-        let is_weight_changed = live_weight != Some(weight);
+        let mut live = self.set.list_memberships(&id);
+        live.retain(Membership::is_live);
+        let is_weight_changed = live_weight != Some(weight)
+            || self.has_authority(&id, requester) && live.iter().any(|it| it.weight != weight);
         if own.is_live() && !is_weight_changed {
-            return Ok(self.confirm_contribution(id, None));
+            let is_duplicate = !self.resolve_weight_conflicts(id);
+            return Ok(Plan { is_duplicate, ..self.confirm_contribution(id, None) });
         }
         // The orders of different slots are unrelated, so each live one needs the new weight.
-        let others = (self.set.list_memberships(&id).into_iter())
-            .filter(|other| is_weight_changed && other.is_live() && other.slot != own.slot);
-        let slots = [own.slot.clone()].into_iter().chain(others.map(|other| other.slot)).collect();
+        let mut slots = self.set.list_activated_slots(&id, &own);
+        let own_slots = BTreeSet::from_iter(slots.clone());
+        let others = live.into_iter().map(|other| other.slot);
+        slots.extend(others.filter(|other| is_weight_changed && !own_slots.contains(other)));
         self.plan.subject_id = id;
         self.plan.records.extend(self.list_add_records(&id));
         Ok(self.select_contribution(write_id, id, weight, slots))
@@ -59,6 +66,11 @@ impl SlotPlanner<'_> {
         requester: &Requester,
         guard: SlotGuard,
     ) -> Result<Plan, WriteError> {
+        let head = self.set.get_contribution_head(&id);
+        let request = ("deactivate", &requester.team, id);
+        let write_id =
+            compute_write_id(&(request, guard.request_id.or(guard.head).unwrap_or(head)));
+        self.check_earlier_attempt(write_id, id)?;
         let saved = self.get_saved(id)?;
         let all_memberships = self.set.list_memberships(&id);
         let memberships = if self.has_authority(&id, requester) {
@@ -66,14 +78,14 @@ impl SlotPlanner<'_> {
         } else {
             self.list_own_memberships(id, requester)?
         };
-        let head = self.set.get_contribution_head(&id);
-        let request = ("deactivate", &requester.team, id);
-        let write_id =
-            compute_write_id(&(request, guard.request_id.or(guard.head).unwrap_or(head)));
         if let Some(batch) = self.set.find_batch(write_id) {
             return Ok(self.confirm_contribution(id, Some(batch)));
         }
         guard.check_head(head)?;
+        // The restriction is first, so that no node applies the deactivation without it.
+        if requester.is_admin {
+            self.set_restriction(saved.contribution.payload_hash, true);
+        }
         if !memberships.iter().any(Membership::is_live) {
             if !self.set.is_required(&saved.contribution.payload_hash) {
                 self.recall_payloads(&[saved])?;

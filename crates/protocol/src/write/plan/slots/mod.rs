@@ -7,6 +7,7 @@
 mod activation;
 mod confirmation;
 mod push;
+mod restrictions;
 mod rollback;
 mod team;
 #[cfg(test)]
@@ -15,8 +16,8 @@ mod tests;
 use std::collections::HashSet;
 
 use mergemesh_crdt::{
-    BatchKey, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
-    SlotOrder, SlotWrite, Status, split_batch,
+    BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
+    SlotOrder, SlotWrite, Staging, Status, split_batch,
 };
 use mergemesh_types::{Hash, Weight};
 use serde::Serialize;
@@ -24,6 +25,7 @@ use serde::Serialize;
 use super::Plan;
 use crate::write::{
     error::{BlobOwner, SlotError, WriteError},
+    policy::Action,
     request::{Requester, SlotAck, SlotGuard},
 };
 
@@ -61,6 +63,47 @@ impl SlotPlanner<'_> {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         }
         Ok(())
+    }
+
+    /// Fails with another error than `Retracted` if an earlier attempt of the request took effect.
+    fn check_earlier_attempt(
+        &self,
+        write_id: Hash,
+        contribution_id: Hash,
+    ) -> Result<(), SlotError> {
+        if self.set.is_retracted(&contribution_id) && self.set.find_batch(write_id).is_some() {
+            return Err(SlotError::RetractedSinceAttempt { contribution_id });
+        }
+        Ok(())
+    }
+
+    /// Fails if a slot write has preceded the first push of the contribution to its implicit slot.
+    pub(super) fn check_implicit_slot(&self, id: Hash, team: &str) -> Result<(), SlotError> {
+        let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
+        let slot = SlotKey::for_implicit(team.to_owned(), id);
+        if self.set.get_head_write(&slot).is_some() && adds.all(|(_, add)| add.team != team) {
+            return Err(SlotError::ImplicitSlotTaken { contribution_id: id });
+        }
+        Ok(())
+    }
+
+    /// Ends the report of the contribution's overridden weights, and returns whether there are any.
+    fn resolve_weight_conflicts(&mut self, contribution_id: Hash) -> bool {
+        let write_ids = self.set.list_overridden_writes(&contribution_id);
+        for heads in write_ids.chunks(Keep::MAX_HEAD_COUNT).map(<[_]>::to_vec) {
+            let keep = Keep { pool_id: self.pool_id, contribution_id, heads };
+            self.plan.records.push(self.create_record(&Operation::Keep(keep)));
+        }
+        !write_ids.is_empty()
+    }
+
+    /// Returns the implicit slot of a staged replacement, if the predecessor has moved out of it.
+    fn find_abandoned_slot(&self, contribution_id: &Hash, team: &str) -> Option<SlotKey> {
+        let Staging { slot, replaced_id } = self.set.find_pending_staging(contribution_id, team)?;
+        let is_abandoned = slot.get_name().is_none()
+            && self.set.get_head_contribution(&slot).is_none()
+            && self.set.list_memberships(&replaced_id?).iter().all(|other| other.slot != slot);
+        is_abandoned.then_some(slot)
     }
 
     pub(super) fn get_saved(&self, contribution_id: Hash) -> Result<LiveContribution, WriteError> {
@@ -163,14 +206,18 @@ impl SlotPlanner<'_> {
                 && slots.iter().any(|other| other.team == slot.team)
         };
         let absorbed = set.list_memberships(&contribution_id).into_iter().filter(is_absorbed);
+        let abandoned = self.find_abandoned_slot(&contribution_id, &slots[0].team);
+        let vacated = absorbed.map(|it| it.slot).chain(abandoned.filter(|it| !slots.contains(it)));
         let writes: Vec<_> = (slots.iter())
             .map(|slot| set.create_major_write(slot.clone(), contribution_id, weight))
-            .chain(absorbed.map(|Membership { slot, .. }| {
+            .chain(vacated.map(|slot| {
                 set.create_minor_write(slot, SlotAction::Vacate, contribution_id, weight)
             }))
             .collect();
         self.plan.slots.replaced_id = writes.first().and_then(|write| write.previous_id);
+        self.plan.filled_slots = Action::list_filled_slots(set, &slots, &contribution_id);
         self.add_batch(write_id, writes, Status::Live);
+        self.resolve_weight_conflicts(contribution_id);
         self.plan
     }
 
@@ -199,11 +246,13 @@ impl SlotPlanner<'_> {
         let own_head = head.filter(|head| head.write.contribution_id == contribution_id);
         let write =
             batch.and_then(|batch| set.iter_batch_writes(batch).next()).or(own_head.cloned());
+        let restriction = self.get_restriction_record(&contribution_id);
         // The adds are last, so that a node without the slot records never takes one for live.
         let slot_records = set.list_deciding_records(&contribution_id).into_iter();
         let batch_records = batch.into_iter().flat_map(|batch| set.iter_batch_records(batch));
         let mut ids: HashSet<_> = self.plan.records.iter().map(|record| *record.get_id()).collect();
-        let new_records = slot_records.chain(batch_records).filter(|it| ids.insert(*it.get_id()));
+        let records = restriction.iter().chain(slot_records).chain(batch_records);
+        let new_records = records.filter(|it| ids.insert(*it.get_id()));
         self.plan.records.extend(new_records.cloned());
         self.plan.records.extend(self.list_add_records(&contribution_id));
         let slots = SlotAck {

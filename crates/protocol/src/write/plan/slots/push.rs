@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
     Add, AddDetails, BatchKey, Keep, Membership, Operation, Record, SlotKey, SlotName, Stage,
-    Status,
+    Staging, Status,
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
+use serde::Serialize;
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
@@ -28,13 +29,20 @@ impl SlotPlanner<'_> {
             team,
             label,
         };
-        let add = self.check_add(add, requester)?;
         let id = derive_contribution_id(&payload.hash, revision);
+        let request = ("push", &requester.team, id, target, push.weight);
+        let write_id = compute_write_id(&(request, guard.request_id.or(guard.head)));
+        // Without a guard, a later request has the same write id.
+        if guard.request_id.or(guard.head).is_some() && !push.is_staged {
+            self.check_earlier_attempt(write_id, id)?;
+        }
+        let add = self.check_add(add, requester)?;
+        if *target == SlotTarget::Implicit {
+            self.check_implicit_slot(id, &add.team)?;
+        }
         (self.plan.subject_id, self.plan.revision) = (id, revision);
 
         let mut slots = self.list_target_slots(push, id, &add.team)?;
-        let request = ("push", &requester.team, id, target, push.weight);
-        let write_id = compute_write_id(&(request, guard.request_id.or(guard.head)));
         let batch = self.set.find_batch(write_id).filter(|_| !push.is_staged);
         let is_known = !push.is_staged
             && guard.head.is_none()
@@ -88,6 +96,7 @@ impl SlotPlanner<'_> {
         if is_redundant {
             return Ok(self.confirm_push(add, push.details, slots.swap_remove(0), None));
         }
+        self.authorize_selection(payload.hash, requester)?;
         self.plan.records.extend(self.list_add_records(&id));
         let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
         if adds.all(|(_, other)| other.team != add.team) {
@@ -217,8 +226,11 @@ impl SlotPlanner<'_> {
         let details = AddDetails { staging_id, ..push.details };
         let memberships = self.set.list_memberships(&contribution_id);
         let is_implicit = slot.name == SlotName::Implicit(contribution_id);
-        let existing = (memberships.iter())
-            .find(|other| other.slot == slot || is_implicit && other.slot.team == slot.team);
+        let mut team_memberships = memberships.clone();
+        team_memberships.retain(|other| other.slot.team == slot.team);
+        let activated = self.set.select_membership(&contribution_id, team_memberships.clone());
+        let existing = (activated.as_ref().filter(|_| is_implicit))
+            .or_else(|| memberships.iter().find(|other| other.slot == slot));
         let has_add = !self.list_add_records(&contribution_id).is_empty();
         let own = existing.cloned().unwrap_or_else(|| Membership {
             slot: slot.clone(),
@@ -227,8 +239,21 @@ impl SlotPlanner<'_> {
             order: None,
         });
         let is_vacated = existing.is_none() && self.set.has_slot_write(&contribution_id, &slot);
-        let stage = (!has_add || existing.is_none() && !is_vacated)
-            .then(|| self.create_stage(add, details, slot.name));
+        let is_new = !has_add || existing.is_none() && !is_vacated;
+        let replaced_id = if let SlotTarget::Replaces(id) = push.target { Some(id) } else { None };
+        let staging = Staging { slot: slot.clone(), replaced_id };
+        let is_target_changed = match self.set.find_pending_staging(&contribution_id, &slot.team) {
+            _ if activated.as_ref().is_some_and(Membership::is_live) => false,
+            Some(pending) => pending != staging,
+            None => replaced_id.is_some() || team_memberships.iter().any(|it| it.slot != slot),
+        };
+        let stage = match push.target {
+            SlotTarget::Implicit => is_new.then(|| self.create_stage(add, details, slot.name)),
+            _ => (is_new || is_target_changed).then(|| {
+                let target = self.set.create_staging_details(&contribution_id, &staging);
+                self.create_stage(add, (details, target), slot.name)
+            }),
+        };
         let is_replaced = |own: &&Membership| matches!(own.status, Status::Replaced { .. });
         let replaced: Vec<_> = memberships.iter().filter(is_replaced).cloned().collect();
         let is_required = memberships.iter().any(|other| !is_replaced(&other));
@@ -248,7 +273,7 @@ impl SlotPlanner<'_> {
         check_weight(plan, push.weight)
     }
 
-    fn create_stage(&self, add: Add, details: AddDetails, slot: SlotName) -> Record {
+    fn create_stage(&self, add: Add, details: impl Serialize, slot: SlotName) -> Record {
         let timestamp_ms = self.get_add_time_ms(&self.plan.subject_id);
         Record::with_details(timestamp_ms, &Operation::Stage(Stage { add, slot }), details)
     }

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use mergemesh_crdt::{BatchKey, Record, SlotAction, SlotWrite, derive_rollback_id};
-use mergemesh_types::{ContributionSet, Hash, defects::Defect};
+use mergemesh_types::{ContributionSet, Hash, VersionSlots, defects::Defect};
 
 use super::{SlotPlanner, compute_write_id};
 use crate::write::{
@@ -16,16 +16,20 @@ impl SlotPlanner<'_> {
     pub(in crate::write) fn plan_rollback(
         mut self,
         target: &ContributionSet,
+        slots: &VersionSlots,
         heads: &BTreeSet<Hash>,
         request_id: Hash,
     ) -> Result<Plan, WriteError> {
         let write_id = derive_rollback_id(compute_write_id(&("rollback", request_id)));
         let batch = self.set.find_batch(write_id);
-        let mut writes = self.set.plan_rollback(target);
-        let difference_count = writes.len();
         if batch.is_none() {
             target.iter().try_for_each(|entry| self.check_saved(entry.contribution_id))?;
         }
+        let mut writes = match self.set.assign_slots(target, slots) {
+            Err(_) if batch.is_some() => Vec::new(),
+            assignment => self.set.plan_rollback(target, &assignment?),
+        };
+        let difference_count = writes.len();
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
         self.plan.subject_id = self.pool_id;
         self.plan.slots.concurrent_count = difference_count - writes.len();
@@ -43,6 +47,11 @@ impl SlotPlanner<'_> {
             return Err(SlotError::TooManyChanges { change_count, limit }.into());
         }
         (self.plan.slots.write_id, self.plan.slots.changed_count) = (Some(write_id), change_count);
+        let selected = writes.iter().filter(|write| write.action == SlotAction::Select);
+        let entries = selected.filter_map(|write| target.find_contribution(&write.contribution_id));
+        for payload_hash in BTreeSet::from_iter(entries.map(|entry| entry.payload_hash)) {
+            self.set_restriction(payload_hash, false);
+        }
         self.add_rollback_records(records, writes.iter())?;
         Ok(self.plan)
     }

@@ -1,6 +1,8 @@
 //! Writes to all the contributions of one team. Each empties their slots in one batch, which nodes
 //! publish as one version.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{Membership, SlotAction};
 use mergemesh_types::Hash;
 
@@ -33,6 +35,7 @@ impl SlotPlanner<'_> {
         write_id: Hash,
         ids: &[Hash],
         is_observed: impl Fn(&Hash) -> bool,
+        is_restricting: bool,
     ) {
         let set = self.set;
         if let Some(batch) = set.find_batch(write_id) {
@@ -48,6 +51,11 @@ impl SlotPlanner<'_> {
             }));
         }
         writes.retain(|write| is_observed(&write.observed_head));
+        let restricted = writes.iter().filter(|_| is_restricting);
+        let tags = restricted.filter_map(|write| set.get_tag(&write.contribution_id));
+        for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
+            self.set_restriction(payload_hash, true);
+        }
         if !writes.is_empty() {
             self.add_batch(write_id, writes, INACTIVE);
         }
@@ -74,7 +82,7 @@ impl SlotPlanner<'_> {
         let (set, ids) = (self.set, self.select_team_ids(request)?);
         let write_id =
             compute_write_id(&("retract team", &request.team, &request.contribution_ids));
-        self.add_deselections(write_id, &ids, |_| true);
+        self.add_deselections(write_id, &ids, |_| true, false);
         let mut is_duplicate = true;
         for tag in ids.iter().filter_map(|id| set.get_tag(id)) {
             is_duplicate &= self.add_retraction(tag, &request.requester);
@@ -90,9 +98,21 @@ impl SlotPlanner<'_> {
         let ids = self.select_team_ids(request)?;
         let TeamRequest { team, contribution_ids, heads, .. } = request;
         let write_id = compute_write_id(&("deactivate team", team, contribution_ids, heads));
-        self.add_deselections(write_id, &ids, |head| heads.contains(head));
+        self.add_deselections(
+            write_id,
+            &ids,
+            |head| heads.contains(head),
+            request.requester.is_admin,
+        );
         let is_duplicate = self.plan.slots.changed_count == 0;
         self.confirm_heads(|head| head.write.slot.team == *team && head.get_selection().is_none());
+        if is_duplicate {
+            let ids = self.set.iter_slot_contributions(team);
+            let restrictions = ids.filter_map(|id| self.get_restriction_record(&id));
+            let records = limit_record_size(self.plan.records.iter().cloned().chain(restrictions));
+            let confirmed = Vec::from_iter(records.skip(self.plan.records.len()));
+            self.plan.records.extend(confirmed);
+        }
         // The add of a plain push would make it live on a node without the write that emptied its slot.
         let is_deselected = |id: &Hash| {
             self.set

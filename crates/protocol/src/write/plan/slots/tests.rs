@@ -262,10 +262,11 @@ fn a_rollback_skips_the_slots_whose_heads_have_changed_and_applies_once() {
     let version = node.get_live_set();
     node.push(create_run_push(3)).unwrap();
     node.push(create_push(4, "a", SlotTarget::Replaces(get_id(2)))).unwrap();
-    let writes = node.get_set().plan_rollback(&version);
+    let (set, slots) = (node.get_set(), Default::default());
+    let writes = set.plan_rollback(&version, &set.assign_slots(&version, &slots).unwrap());
     let heads: BTreeSet<_> = writes.iter().map(|write| write.observed_head).collect();
     let roll_back = |node: &mut Node| {
-        node.write(|planner| planner.plan_rollback(&version, &heads, Hash::default()))
+        node.write(|planner| planner.plan_rollback(&version, &slots, &heads, Hash::default()))
     };
     node.push(create_run_push(5)).unwrap();
 
@@ -286,7 +287,9 @@ fn nothing_brings_back_a_retracted_contribution() {
     node.push(create_run_push(2)).unwrap();
     node.store_retraction(1);
     let results = [
-        node.write(|planner| planner.plan_rollback(&version, &BTreeSet::new(), Hash::default())),
+        node.write(|planner| {
+            planner.plan_rollback(&version, &Default::default(), &BTreeSet::new(), Hash::default())
+        }),
         node.activate(1, "admin", None),
         node.push(node.guard_push(create_run_push(1), 1)),
     ];
@@ -347,8 +350,9 @@ fn a_rollback_without_changes_awaits_no_retracted_contribution() {
     let version = node.get_live_set();
     node.push(create_run_push(1)).unwrap();
     node.store_retraction(1);
-    let plan =
-        node.write(|planner| planner.plan_rollback(&version, &BTreeSet::new(), Hash::default()));
+    let plan = node.write(|planner| {
+        planner.plan_rollback(&version, &Default::default(), &BTreeSet::new(), Hash::default())
+    });
     assert_eq!(plan.unwrap().slots.write_id, None);
 }
 
@@ -458,4 +462,36 @@ fn replacing_an_inactive_contribution_of_many_slots_is_not_cubic() {
     // It takes some milliseconds, and in cubic time some minutes.
     assert!(start_time.elapsed().as_secs() < 20);
     assert_eq!(node.get_set().count_live_slots("a"), 4000);
+}
+
+#[test]
+fn concurrent_weights_are_a_conflict_until_an_activation() {
+    for other_slot in ["run", "other"] {
+        let (mut node, mut other_side) = (Node::new(), Node::new());
+        node.push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }).unwrap();
+        node.activate(1, "a", create_weight(3.0)).unwrap();
+        assert!(!node.get_set().has_weight_conflict(&get_id(1)));
+        let push = create_push(1, "a", SlotTarget::Named(other_slot.into()));
+        node.store_records(&other_side.push(push).unwrap().records);
+        assert!(node.get_set().has_weight_conflict(&get_id(1)));
+        node.activate(1, "a", None).unwrap();
+        assert!(!node.get_set().has_weight_conflict(&get_id(1)));
+        assert_eq!(node.get_weight(1), create_weight(3.0));
+    }
+}
+
+#[test]
+fn a_delayed_activation_of_a_staged_replacement_undoes_no_write_to_its_new_slot() {
+    let mut node = Node::new();
+    node.push_plain(1, "a");
+    node.push(SlotPush { is_staged: true, ..create_push(2, "a", SlotTarget::Replaces(get_id(1))) })
+        .unwrap();
+    node.push(create_run_push(1)).unwrap();
+    let head = Some(node.get_set().get_contribution_head(&get_id(2)));
+    node.push(create_run_push(3)).unwrap();
+    let (requester, guard) = (create_requester("a"), SlotGuard { head, request_id: None });
+    let result = node.write(|planner| planner.plan_activation(get_id(2), None, &requester, guard));
+    assert!(matches!(result, Err(WriteError::Slot(SlotError::HeadMismatch { .. }))));
+    node.activate(2, "a", None).unwrap();
+    assert_eq!(node.list_statuses([1, 2, 3]), [REPLACED, Status::Live, REPLACED]);
 }

@@ -1,0 +1,96 @@
+//! The slots that the activation of a staged contribution takes.
+
+use std::collections::HashMap;
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::OrSet;
+use crate::{AddDetails, Membership, Operation, Record, SlotKey};
+
+/// Follows the [`AddDetails`] of a `Stage` record whose push named a slot or a predecessor.
+#[derive(Serialize, Deserialize)]
+struct StagingDetails {
+    replaced_id: Option<Hash>,
+    /// The result of [`OrSet::hash_last_writes`]. It changes once the contribution takes a slot.
+    write_hash: u64,
+}
+
+/// The target that a staged push has named.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Staging {
+    pub slot: SlotKey,
+    /// The contribution of `--replaces`, which may have other slots than `slot`.
+    pub replaced_id: Option<Hash>,
+}
+
+impl OrSet {
+    /// Hashes the ids of the contribution's last writes in the slots that `staging` may take.
+    fn hash_last_writes(&self, contribution_id: &Hash, staging: &Staging) -> u64 {
+        let mut slots = staging.replaced_id.map(|id| self.list_slots(&id)).unwrap_or_default();
+        slots.retain(|slot| slot.team == staging.slot.team);
+        slots.insert(staging.slot.clone());
+        let history = self.slots.get_history(contribution_id);
+        let writes = slots.iter().filter_map(|slot| history?.get_last_write(slot));
+        Hash::hash_parts(&Vec::from_iter(writes.map(|write| &write.order.id.0[..]))).get_prefix()
+    }
+
+    /// Returns what follows the [`AddDetails`] in the `Stage` record of `staging`.
+    pub fn create_staging_details(&self, id: &Hash, staging: &Staging) -> impl Serialize + use<> {
+        let write_hash = self.hash_last_writes(id, staging);
+        StagingDetails { replaced_id: staging.replaced_id, write_hash }
+    }
+
+    /// Returns each team's last staging with a target, or `None` if that has been activated.
+    pub(super) fn list_last_stagings(&self, id: &Hash) -> HashMap<String, Option<Staging>> {
+        let decode_staging = |record: &Record| {
+            let decoded = postcard::from_bytes(record.as_bytes()).ok()?;
+            let (_, operation, _, details): (u64, _, AddDetails, StagingDetails) = decoded;
+            let Operation::Stage(stage) = operation else { return None };
+            let slot = SlotKey { team: stage.add.team.clone(), name: stage.slot };
+            let staging = Staging { slot, replaced_id: details.replaced_id };
+            Some((stage.add.team, (staging, details.write_hash)))
+        };
+        let records = self.get_tag(id).into_iter().flat_map(|tag| &tag.add_records);
+        let stagings: HashMap<_, _> = records.filter_map(decode_staging).collect();
+        let keep_pending = |(team, (staging, write_hash)): (String, (Staging, u64))| {
+            (team, Some(staging).filter(|staging| self.hash_last_writes(id, staging) == write_hash))
+        };
+        stagings.into_iter().map(keep_pending).collect()
+    }
+
+    pub fn find_pending_staging(&self, contribution_id: &Hash, team: &str) -> Option<Staging> {
+        self.list_last_stagings(contribution_id).remove(team)?
+    }
+
+    /// Lists the stagings of all teams that have not been activated.
+    pub fn list_pending_stagings(&self, contribution_id: &Hash) -> Vec<Staging> {
+        self.list_last_stagings(contribution_id).into_values().flatten().collect()
+    }
+
+    /// Lists the team's slots that have the predecessor now, or else the one that had it last.
+    pub(super) fn list_staged_slots(&self, Staging { slot, replaced_id }: Staging) -> Vec<SlotKey> {
+        let Some(replaced_id) = replaced_id else { return vec![slot] };
+        let mut memberships = self.list_memberships(&replaced_id);
+        memberships.retain(|membership| membership.slot.team == slot.team);
+        let slots = || memberships.iter().map(|membership| &membership.slot);
+        let has_predecessor = |slot: &&SlotKey| {
+            self.get_head_contribution(slot).is_some_and(|(id, _)| id == replaced_id)
+        };
+        let current_slots = Vec::from_iter(slots().filter(has_predecessor).cloned());
+        if !current_slots.is_empty() {
+            return current_slots;
+        } else if slots().any(|other| *other == slot) {
+            return vec![slot];
+        }
+        vec![self.select_membership(&replaced_id, memberships).map_or(slot, |last| last.slot)]
+    }
+
+    /// Lists the slots that an activation takes, given the result of [`Self::select_membership`].
+    pub fn list_activated_slots(&self, id: &Hash, membership: &Membership) -> Vec<SlotKey> {
+        match self.find_pending_staging(id, &membership.slot.team) {
+            Some(staging) if !membership.is_live() => self.list_staged_slots(staging),
+            _ => vec![membership.slot.clone()],
+        }
+    }
+}

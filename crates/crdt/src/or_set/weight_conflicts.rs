@@ -1,0 +1,37 @@
+//! Weights that a concurrent write to the same contribution has overridden.
+
+use mergemesh_types::Hash;
+
+use super::OrSet;
+use crate::{Membership, Status};
+
+impl OrSet {
+    /// Lists the ids of the writes that selected the contribution with another weight than their
+    /// slot's head, and that neither a later write has observed nor a `Keep` names.
+    pub fn list_overridden_writes(&self, contribution_id: &Hash) -> Vec<Hash> {
+        let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };
+        let mut write_ids = Vec::new();
+        for (slot, _) in &history.slots {
+            let writes = self.list_recent_writes(slot);
+            let selections = writes.iter().map_while(|applied| {
+                applied.get_selection().filter(|it| it.contribution_id == *contribution_id)
+            });
+            let overridden = selections.filter(|selection| {
+                selection.weight != writes[0].write.weight
+                    && writes.iter().all(|other| other.write.observed_head != selection.order.id)
+            });
+            write_ids.extend(overridden.map(|selection| selection.order.id));
+        }
+        write_ids.retain(|write_id| !history.is_kept(write_id));
+        write_ids
+    }
+
+    /// Returns whether the contribution is live, and a write to it has named another weight.
+    pub fn has_weight_conflict(&self, contribution_id: &Hash) -> bool {
+        let mut live = self.list_memberships(contribution_id);
+        live.retain(Membership::is_live);
+        let has_conflict = live.iter().any(|membership| membership.weight != live[0].weight)
+            || !self.list_overridden_writes(contribution_id).is_empty();
+        has_conflict && self.get_status(contribution_id) == Some(Status::Live)
+    }
+}

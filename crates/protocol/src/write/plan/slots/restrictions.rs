@@ -1,0 +1,42 @@
+//! After an admin's deactivation, only an admin makes the payload live again.
+//!
+//! The restriction belongs to the payload, so it covers every slot, team and revision.
+
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_types::Hash;
+
+use super::SlotPlanner;
+use crate::write::{error::SlotError, request::Requester};
+
+impl SlotPlanner<'_> {
+    /// Returns the record that has set or lifted the restriction of the contribution's payload.
+    pub(super) fn get_restriction_record(&self, contribution_id: &Hash) -> Option<Record> {
+        let payload_hash = &self.set.get_tag(contribution_id)?.payload_hash;
+        Some(self.set.get_activation_restriction(payload_hash)?.1.clone())
+    }
+
+    /// Adds the record that gives the payload's restriction the state `is_restricted`.
+    pub(super) fn set_restriction(&mut self, payload_hash: Hash, is_restricted: bool) {
+        let current = self.set.get_activation_restriction(&payload_hash);
+        if self.set.is_activation_restricted(&payload_hash) == is_restricted {
+            return self.plan.records.extend(current.map(|(_, record)| record.clone()));
+        }
+        let sequence = current.map_or(0, |(sequence, _)| *sequence).saturating_add(1);
+        let restriction =
+            Operation::RestrictActivation { pool_id: self.pool_id, payload_hash, sequence };
+        self.plan.records.push(self.create_record(&restriction));
+    }
+
+    /// Must precede each write that makes the payload live. An admin's write lifts the restriction.
+    pub(in crate::write::plan) fn authorize_selection(
+        &mut self,
+        payload_hash: Hash,
+        requester: &Requester,
+    ) -> Result<(), SlotError> {
+        if !requester.is_admin && self.set.is_activation_restricted(&payload_hash) {
+            return Err(SlotError::DeactivatedByAdmin { payload_hash });
+        }
+        self.set_restriction(payload_hash, false);
+        Ok(())
+    }
+}
