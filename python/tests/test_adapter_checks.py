@@ -145,3 +145,53 @@ def test_scales_or_refuses_an_adapter_of_a_diffusers_base(
     run_merge(tmp_path)
     merged = load_file(tmp_path / "output/model.safetensors")["attn.to_q.weight"]
     torch.testing.assert_close(merged, weight + expected * factor_b @ factor_a)
+
+
+@pytest.mark.parametrize(
+    ("bias", "fragment"),
+    [
+        ("lora_only", ".bias"),
+        ("all", ".bias"),
+        ("all", "o_proj.bias"),
+        ("lora_only", "o_proj.bias"),
+    ],
+)
+def test_refuses_an_adapter_that_lacks_its_trained_biases(bias, fragment, tmp_path):
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(**TEXT, attention_bias=True))
+    model.save_pretrained(tmp_path / "base")
+    check_merge(tmp_path, save_adapter(tmp_path, model, target_modules=["v_proj"], bias=bias))
+    remove_factors(tmp_path, fragment)
+    if (bias, fragment) == ("lora_only", "o_proj.bias"):
+        run_merge(tmp_path)
+    else:
+        assert "_proj.bias" in get_refusal(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "tensor_name", "is_accepted"),
+    [
+        ("model_head.safetensors", "lm_head.weight", False),
+        ("model_head.bin", "base_model.model.lm_head.weight", False),
+        ("adapter_model_head.bin", "lm_head.weight", False),
+        ("pytorch_model.bin", "lm_head.weight", False),
+        ("pytorch_model.bin", "base_model.model.lm_head.weight", True),
+        ("pytorch_model-00002-of-00002.bin", "base_model.model.lm_head.weight", True),
+        ("adapter_model.bin", "lm_head.weight", True),
+    ],
+)
+def test_accepts_only_copies_beside_an_adapter(file_name, tensor_name, is_accepted, tmp_path):
+    save_adapter(tmp_path, save_llama(tmp_path), target_modules=["q_proj"])
+    save_tensors = torch.save if file_name.endswith(".bin") else save_file
+    save_tensors({tensor_name: torch.ones(64, 16)}, tmp_path / "input" / file_name)
+    if is_accepted:
+        run_merge(tmp_path)
+    else:
+        assert file_name in get_refusal(tmp_path)
+
+
+def test_refuses_a_model_beside_a_pickled_adapter(tmp_path):
+    model = perturb_parameters(save_llama(tmp_path))
+    model.save_pretrained(tmp_path / "input")
+    model = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["q_proj"]))
+    model.save_pretrained(tmp_path / "input", safe_serialization=False)
+    assert "adapter_model.bin" in get_refusal(tmp_path)

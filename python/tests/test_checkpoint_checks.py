@@ -3,15 +3,17 @@
 import contextlib
 import json
 import socket
+import subprocess
 import threading
 
 import pytest
 import torch
+import transformers
 from safetensors.torch import load_file, save, save_file
 
 import mergemesh
-from product import TIMEOUT_SECONDS, create_client, run_command
-from test_input_forms import get_refusal, run_merge
+from product import BINARY_PATH, TIMEOUT_SECONDS, create_client, run_command
+from test_input_forms import edit_json, get_refusal, run_merge
 
 DIFFUSERS_STEM = "diffusion_pytorch_model"
 
@@ -64,6 +66,62 @@ def test_reads_the_file_that_the_config_names(tmp_path):
     (tmp_path / "input/config.json").write_text('{"transformers_weights": "ema.safetensors"}')
     run_merge(tmp_path)
     assert load_file(tmp_path / "output/model.safetensors")["weight"] == 1.5
+
+
+def test_takes_no_other_file_for_the_one_that_the_config_names(tmp_path):
+    save_scalar(tmp_path / "base/model.safetensors", 1.0)
+    save_scalar(tmp_path / "input/model.safetensors", 1.25)
+    save_scalar(tmp_path / "input/ema/model.safetensors", 1.5)
+    (tmp_path / "input/config.json").write_text('{"transformers_weights": "ema/model.safetensors"}')
+    assert "transformers_weights" in get_refusal(tmp_path)
+
+
+def test_creates_no_pool_whose_config_names_a_file_that_pull_does_not_write(client, tmp_path):
+    save_scalar(tmp_path / "weights.safetensors", 1.0)
+    (tmp_path / "config.json").write_text('{"transformers_weights": "weights.safetensors"}')
+    with pytest.raises(mergemesh.InvalidInputError, match="transformers_weights"):
+        client.create_pool("named-weights", tmp_path, strategy="average")
+    with pytest.raises(mergemesh.NotFoundError):
+        client.get_pool("named-weights")
+
+
+@pytest.mark.parametrize(
+    ("base_labels", "labels", "is_accepted"),
+    [
+        (["negative", "positive"], ["positive", "negative"], False),
+        (["negative", "positive"], ["sports", "politics"], False),
+        (["LABEL_0", "LABEL_1"], ["LABEL_1", "LABEL_0"], False),
+        (["negative", "positive"], ["NEGATIVE", "POSITIVE"], True),
+        (["negative", "positive"], ["LABEL_0", "LABEL_1"], True),
+        (["LABEL_0", "LABEL_1"], ["negative", "positive"], True),
+    ],
+)
+def test_refuses_a_head_whose_outputs_have_other_labels(base_labels, labels, is_accepted, tmp_path):
+    for name, value, entries in [("base", 1.0, base_labels), ("input", 1.25, labels)]:
+        save_scalar(tmp_path / name / "model.safetensors", value)
+        config = {"model_type": "bert", "id2label": dict(enumerate(entries))}
+        (tmp_path / name / "config.json").write_text(json.dumps(config))
+    if not is_accepted:
+        assert "at index 0" in get_refusal(tmp_path)
+        label2id = {label: index for index, label in enumerate(labels)}
+        edit_json(tmp_path / "input/config.json", id2label=None, label2id=label2id)
+        assert "at index 0" in get_refusal(tmp_path)
+    run_merge(tmp_path, *["--force"] * (not is_accepted))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_ignores_only_the_computed_position_embeddings_of_marian(dtype, tmp_path):
+    sizes = {"d_model": 32, "encoder_layers": 1, "decoder_layers": 1, "pad_token_id": 0}
+    config = transformers.MarianConfig(vocab_size=64, decoder_vocab_size=64, **sizes)
+    transformers.MarianMTModel(config).save_pretrained(tmp_path / "base")
+    model = transformers.MarianMTModel.from_pretrained(tmp_path / "base", dtype=dtype)
+    tensors = {name: value.clone() for name, value in model.state_dict().items()}
+    tensors["model.encoder.layers.0.fc1.weight"] += 0.001
+    save_tensors(tmp_path / "input/model.safetensors", tensors)
+    run_merge(tmp_path)
+    tensors["model.encoder.embed_positions.weight"][3, 5] += 0.01
+    save_tensors(tmp_path / "input/model.safetensors", tensors)
+    assert "encoder.embed_positions" in get_refusal(tmp_path)
 
 
 def test_matches_the_attention_names_of_early_diffusers_files(tmp_path):
@@ -199,6 +257,85 @@ def test_reproduces_a_lockfile_of_the_unrounded_difference(start_dtype, tmp_path
     for expected in [unrounded_manifest, manifest]:
         (tmp_path / "lock.json").write_text(json.dumps(expected))
         assert run_merge(tmp_path, f"--lockfile={tmp_path / 'lock.json'}") == expected
+
+
+@pytest.mark.parametrize("update_size", [1e-5, 1e-4, 1e-3])
+@pytest.mark.parametrize("start_dtype", [torch.float32, torch.bfloat16])
+def test_tells_a_bf16_save_from_a_bf16_load_after_a_short_run(start_dtype, update_size, tmp_path):
+    base = {f"layers.{index}.weight": torch.randn(4096) for index in range(8)}
+    starts = {name: value.to(start_dtype).float() for name, value in base.items()}
+    trained = {
+        name: (it + update_size * torch.randn(4096)).bfloat16() for name, it in starts.items()
+    }
+    delta = {name: trained[name].float() - start for name, start in starts.items()}
+    changed_names = [name for name in base if not torch.equal(trained[name], base[name].bfloat16())]
+    save_tensors(tmp_path / "base/model.safetensors", base)
+    save_tensors(tmp_path / "input/model.safetensors", trained)
+    save_tensors(tmp_path / "delta.safetensors", {name: delta[name] for name in changed_names})
+    flags = [f"--base={tmp_path / 'base'}", f"--output={tmp_path / 'merged'}", "--strategy=average"]
+    assert run_merge(tmp_path) == run_command("merge", *flags, tmp_path / "delta.safetensors")
+
+
+@pytest.mark.parametrize("saved_dtype", [torch.half, torch.float32])
+def test_rounds_the_base_only_in_the_modules_that_were_loaded_in_16_bits(saved_dtype, tmp_path):
+    base = {f"block.0.{name}.weight": torch.randn(64, 64) for name in ("q", "k", "v", "up", "wo")}
+    # `wo` stays in F32, and `up` is converted to F32 after it was loaded.
+    starts = {name: it if ".wo." in name else it.half().float() for name, it in base.items()}
+    trained = {name: start + 1e-5 * torch.randn(64, 64) for name, start in starts.items()}
+    trained |= {name: trained[name].to(saved_dtype) for name in list(base)[:3]}
+    save_tensors(tmp_path / "base/model.safetensors", base)
+    save_tensors(tmp_path / "input/model.safetensors", trained)
+    run_merge(tmp_path)
+    expected = {name: value + (trained[name] - starts[name]) for name, value in base.items()}
+    merged = load_file(tmp_path / "output/model.safetensors")
+    torch.testing.assert_close(merged, expected, rtol=0, atol=5e-5)
+
+
+def test_a_lockfile_selects_among_deltas_checkpoints_and_invalid_inputs(tmp_path):
+    base = {"matrix": torch.randn(4096), "norm": torch.ones(64)}
+    trained = base["matrix"] + 0.01 * torch.randn(4096)
+    files = {
+        "base": base,
+        "matrix-delta": {"matrix": trained - base["matrix"]},
+        "norm-delta": {"norm": 0.01 * torch.randn(64)},
+        "checkpoint": base | {"matrix": trained},
+        "diverged": base | {"matrix": torch.full([4096], torch.nan)},
+        "other-model": {"other": torch.ones(2)},
+    }
+    for name, tensors in files.items():
+        save_tensors(tmp_path / name, tensors)
+
+    def merge_files(flag, *names, **options):
+        flags = [f"--base={tmp_path / 'base'}", f"--output={tmp_path / 'merged'}", *flag.split()]
+        return run_command("merge", *flags, *(tmp_path / name for name in names), **options)
+
+    expected = merge_files("--strategy=average", "matrix-delta", "norm-delta")
+    (tmp_path / "lock").write_text(json.dumps(expected))
+    flags, unlisted = (
+        f"--checkpoint --lockfile={tmp_path / 'lock'}",
+        ["diverged", "other-model", "base"],
+    )
+    result = merge_files(flags, *unlisted, "checkpoint", "norm-delta")
+    assert result == expected | {"skipped_deltas": [str(tmp_path / name) for name in unlisted]}
+    message = merge_files(flags, "other-model", "norm-delta", expected_status=1)["error"]["message"]
+    assert "no delta file matches 1" in message
+    assert "other-model" in message
+
+
+def test_merges_more_checkpoints_than_the_soft_limit_of_open_files(tmp_path):
+    save_scalar(tmp_path / "base", 1.0)
+    paths = [tmp_path / str(index) for index in range(100)]
+    for index, path in enumerate(paths):
+        save_scalar(path, 1.125 + index / 1024)
+    flags = [f"--base={tmp_path / 'base'}", f"--output={tmp_path / 'merged'}", "--strategy=average"]
+
+    def merge_files(limit_flag):
+        prefix = ["sh", "-c", f'ulimit {limit_flag} 64 && exec "$@"', "sh", BINARY_PATH, "merge"]
+        command = [*prefix, *flags, "--checkpoint", *paths]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    assert merge_files("-Sn").returncode == 0
+    assert "open files" in merge_files("-n").stderr
 
 
 def test_averages_the_running_statistics_of_a_second_round(cluster, client, tmp_path):

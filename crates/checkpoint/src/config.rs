@@ -10,17 +10,20 @@ use crate::{
     CheckpointError,
     directory::{FilePaths, MODULES_NAME},
     error::{Result, describe_unreadable},
+    labels::describe_label_conflict,
     model_types::{self, LoadedConfig},
 };
 
 pub const CONFIG_NAME: &str = "config.json";
+/// The key of a config that names the file from which `transformers` loads the weights.
+pub(crate) const WEIGHTS_KEY: &str = "transformers_weights";
 const TYING_KEY: &str = "tie_word_embeddings";
 const MAX_LISTED_KEYS: usize = 6;
 /// Longer values, such as a chat template or a vocabulary, are not quoted in a message.
 const MAX_QUOTED_LENGTH: usize = 40;
 
 /// Keys that record how a model was saved or loaded. So do those that start with `_`.
-const METADATA_KEYS: [&str; 8] = [
+const METADATA_KEYS: [&str; 9] = [
     "dtype",
     "torch_dtype",
     "use_cache",
@@ -29,9 +32,10 @@ const METADATA_KEYS: [&str; 8] = [
     "local_files_only",
     "gradient_checkpointing",
     "transformers_version",
+    WEIGHTS_KEY,
 ];
-/// A key of `config.json` that contains one of these affects only training, generation or labels,
-/// or is checked through the tensors. Any other key is taken to define the architecture.
+/// A key of `config.json` that contains one of these affects only training or generation, or is
+/// checked separately. Any other key is taken to define the architecture.
 const SETTING_FRAGMENTS: [&str; 30] = [
     "architectures",
     "auto_map",
@@ -233,24 +237,42 @@ fn is_rope_scaling(key: &str, configs: [&BTreeMap<String, Value>; 2]) -> bool {
     })
 }
 
-fn compare_file(name: &str, base_content: &[u8], content: &[u8]) -> Option<(String, bool)> {
+fn compare_file(
+    name: &str,
+    base_content: &[u8],
+    content: &[u8],
+    is_adapter: bool,
+) -> Option<(String, bool)> {
     let (Some(base), Some(input)) = (load_file(name, base_content), load_file(name, content))
     else {
         return Some(("the content differs".into(), false));
     };
-    let (base, LoadedConfig { values: input, assignments }) = (base.values, input);
+    // An adapter may be of a submodel, such as the text model of a multimodal base.
+    let submodels = if is_adapter { base.list_submodels(&input) } else { Vec::new() };
+    let candidates = if submodels.is_empty() { vec![base.values] } else { submodels };
+    let differences = candidates.iter().map(|base| compare_values(name, base, &input));
+    differences
+        .min_by_key(|it| it.as_ref().map(|(_, changes_architecture)| *changes_architecture))?
+}
+
+fn compare_values(
+    name: &str,
+    base: &BTreeMap<String, Value>,
+    LoadedConfig { values: input, assignments }: &LoadedConfig,
+) -> Option<(String, bool)> {
     let mut changes = Vec::new();
+    changes.extend(describe_label_conflict(base, input).map(|text| (false, false, text)));
     for key in input.keys().chain(base.keys().filter(|key| !input.contains_key(*key))) {
         let values = [base.get(key), input.get(key)];
         let resolve_value =
             |file: &BTreeMap<_, Value>| file.get(key).cloned().or_else(|| find_default(file, key));
         let is_assigned = |(name, value): &(String, Value)| name == key && values[1] == Some(value);
-        if resolve_value(&base) != resolve_value(&input) && !assignments.iter().any(is_assigned) {
+        if resolve_value(base) != resolve_value(input) && !assignments.iter().any(is_assigned) {
             // The default of such a key is not known, except that positions are not scaled.
             let is_set_in_both = !values.contains(&None);
             let is_architecture = (is_config(name) || name == MODULES_NAME)
                 && !is_setting(key)
-                && (is_set_in_both || is_rope_scaling(key, [&base, &input]));
+                && (is_set_in_both || is_rope_scaling(key, [base, input]));
             changes.push((!is_architecture, !is_set_in_both, describe_change(key, values)));
         }
     }
@@ -307,13 +329,13 @@ impl ModelFiles {
     }
 
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.
-    pub(crate) fn list_differences(&self, base: &Self) -> Vec<FileDifference> {
+    pub(crate) fn list_differences(&self, base: &Self, is_adapter: bool) -> Vec<FileDifference> {
         let find_difference = |(name, content): (&String, &Vec<u8>)| {
             let (description, changes_architecture) = match base.0.get(name) {
                 None if base.0.is_empty() => return None,
                 None => ("the base has no such file".into(), false),
                 Some(base_content) if base_content == content => return None,
-                Some(base_content) => compare_file(name, base_content, content)?,
+                Some(base_content) => compare_file(name, base_content, content, is_adapter)?,
             };
             Some(FileDifference { file: name.clone(), description, changes_architecture })
         };
@@ -350,7 +372,7 @@ mod tests {
             (base.replace('}', r#", "mlp_bias": true}"#), Some(false)),
             (base.replace('}', r#", "sliding_window": 64}"#), Some(false)),
         ] {
-            let difference = compare_file(CONFIG_NAME, base.as_bytes(), config.as_bytes());
+            let difference = compare_file(CONFIG_NAME, base.as_bytes(), config.as_bytes(), false);
             assert_eq!(
                 difference.map(|(_, is_architecture)| is_architecture),
                 expected,
@@ -364,8 +386,9 @@ mod tests {
         let base = r#"{"decoder": {"type": "ByteLevel"}, "model": {"merges": ["a b"]}}"#;
         let resaved = r#"{"decoder": {"type": "ByteLevel", "use_regex": true},
             "model": {"type": "BPE", "byte_fallback": false, "merges": [["a", "b"]]}}"#;
-        let differs =
-            |text: &str| compare_file("tokenizer.json", base.as_bytes(), text.as_bytes()).is_some();
+        let differs = |text: &str| {
+            compare_file("tokenizer.json", base.as_bytes(), text.as_bytes(), false).is_some()
+        };
         assert!(!differs(resaved));
         assert!(differs(&resaved.replace("true", "false")));
         assert!(differs(&resaved.replace(r#""b""#, r#""c""#)));

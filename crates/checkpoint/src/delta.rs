@@ -20,7 +20,7 @@ use crate::{
     adapter::{DoraFactors, Product},
     conversion::Update,
     error::Result,
-    rounding::{find_origin, is_roundable},
+    rounding::find_origin,
     tensors::{FloatTensor, Part, find_overlaps},
 };
 
@@ -93,12 +93,7 @@ fn find_exact_rows(update: &Update) -> Option<Range<u64>> {
 
 impl Change {
     /// `cache_indexes` numbers the distinct factors of a delta.
-    fn new(
-        update: Update,
-        start_dtype: Option<FloatDtype>,
-        cache_indexes: &mut BTreeMap<[u64; 4], usize>,
-    ) -> Self {
-        let rounding_dtype = start_dtype.filter(|&dtype| is_roundable(&update, dtype));
+    fn new(update: Update, cache_indexes: &mut BTreeMap<[u64; 4], usize>) -> Self {
         let exact_rows = find_exact_rows(&update);
         let create_term = |Part { range, source: product, offset }: Part<Product>| {
             let [row_count, column_count] = product.update.get_matrix_shape();
@@ -114,7 +109,7 @@ impl Change {
         Self {
             base: update.base,
             replacement: update.replacement,
-            rounding_dtype,
+            rounding_dtype: update.start_dtype,
             terms,
             is_low_rank: exact_rows.is_some(),
         }
@@ -232,7 +227,7 @@ impl Change {
 }
 
 impl Delta {
-    pub(crate) fn new(mut updates: Vec<Update>, start_dtype: Option<FloatDtype>) -> Result<Self> {
+    pub(crate) fn new(mut updates: Vec<Update>) -> Result<Self> {
         let create_spec = |Update { base, .. }: &Update| TensorSpec {
             name: base.get_tensor().name.clone(),
             dtype: Dtype::F32,
@@ -242,10 +237,8 @@ impl Delta {
         updates
             .sort_by_cached_key(|update| layout.find_tensor_index(&update.base.get_tensor().name));
         let (mut cache_indexes, factors) = (BTreeMap::new(), FactorCache::default());
-        let mut changes: Vec<_> = updates
-            .into_iter()
-            .map(|update| Change::new(update, start_dtype, &mut cache_indexes))
-            .collect();
+        let mut changes: Vec<_> =
+            updates.into_iter().map(|update| Change::new(update, &mut cache_indexes)).collect();
         changes.par_iter_mut().try_for_each(|change| change.compute_norms(&factors))?;
         if changes.iter().all(Change::is_untrained_dora) {
             return Err(PayloadError::ZeroDelta.into());

@@ -11,6 +11,7 @@ mod conversion;
 mod delta;
 mod directory;
 mod error;
+mod labels;
 mod lineage;
 mod loading;
 mod mapping;

@@ -1,21 +1,30 @@
 //! Finds whether a checkpoint was trained from the base in a lower precision. The base's rounding
 //! error is then no update, and each contribution would add it again.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use mergemesh_tensor::FloatDtype;
 
-use crate::{conversion::Update, names::is_running_statistic, tensors::round_value};
+use crate::{
+    conversion::Update,
+    names::{is_running_statistic, remove_numbers},
+    tensors::round_value,
+};
 
 const SAMPLE_LENGTH: u64 = 4096;
 /// The rounded base must be closer by this many standard errors.
 const MIN_SIGNIFICANCE: f64 = 6.0;
 /// An error below 1% of the update is kept, and so is the contribution's id.
 const MIN_RELATIVE_GAIN: f64 = 1e-4;
+/// The changes must follow the base's rounding errors by this many standard errors.
+const MIN_ALIGNMENT_SIGNIFICANCE: f64 = 4.0;
+/// The sum of the ratios in [`Evidence`], over that of their squares, is about 2 after a short run
+/// from the stored base and 0 after one from the rounded base.
+const MIN_RELATIVE_ALIGNMENT: f64 = 0.5;
 
 /// Returns whether loading in `dtype` can explain a part of `update`. A running statistic is exempt,
 /// since only the exact difference keeps an averaged variance positive.
-pub(crate) fn is_roundable(Update { base, replacement, .. }: &Update, dtype: FloatDtype) -> bool {
+fn is_roundable(Update { base, replacement, .. }: &Update, dtype: FloatDtype) -> bool {
     replacement.as_ref().is_some_and(|t| [dtype, FloatDtype::F32].contains(&t.get_saved_dtype()))
         && base.dtype != dtype
         && !is_running_statistic(&base.get_tensor().name)
@@ -28,11 +37,20 @@ pub(crate) fn find_origin(value: f32, base: f32, dtype: FloatDtype) -> f32 {
     if value != base && base.is_finite() && rounded.is_finite() { rounded } else { base }
 }
 
-/// Returns by how much rounding the base to `dtype` lowers the delta's squared norm, if that is
-/// significant. The sums are sequential, so the result is the same on every machine.
-fn estimate_gain(updates: &[Update], dtype: FloatDtype) -> io::Result<Option<f64>> {
-    let (mut gain, mut variance, mut square_sum) = (0.0, 0.0, 0.0);
-    for update in updates.iter().filter(|update| is_roundable(update, dtype)) {
+/// Sums over the samples of some tensors. They are sequential, and so the same on every machine.
+#[derive(Default)]
+struct Evidence {
+    /// By how much rounding the base lowers the delta's squared norm.
+    gain: f64,
+    gain_variance: f64,
+    square_sum: f64,
+    /// The sum of the base's rounding error divided by the change from the rounded base.
+    alignment: f64,
+    alignment_variance: f64,
+}
+
+impl Evidence {
+    fn add_sample(&mut self, update: &Update, dtype: FloatDtype) -> io::Result<()> {
         let (base, replacement) =
             (&update.base, update.replacement.as_ref().expect("it is roundable"));
         let count = base.get_tensor().count_elements();
@@ -42,27 +60,84 @@ fn estimate_gain(updates: &[Update], dtype: FloatDtype) -> io::Result<Option<f64
         let pairs =
             replacement.read_values(range.clone())?.into_iter().zip(base.read_values(range)?);
         for (value, base) in pairs.filter(|(value, base)| value.is_finite() && base.is_finite()) {
-            let [square, rounded_square] = [base, find_origin(value, base, dtype)].map(|origin| {
-                let difference = f64::from(value) - f64::from(origin);
-                weight * difference * difference
-            });
-            gain += square - rounded_square;
-            variance += (square - rounded_square) * (square - rounded_square);
-            square_sum += square;
+            let [difference, change] = [base, find_origin(value, base, dtype)]
+                .map(|origin| f64::from(value) - f64::from(origin));
+            let gain = weight * (difference * difference - change * change);
+            self.gain += gain;
+            self.gain_variance += gain * gain;
+            self.square_sum += weight * difference * difference;
+            if change != 0.0 && round_value(value, dtype) == value {
+                let ratio = (change - difference) / change;
+                self.alignment += ratio;
+                self.alignment_variance += ratio * ratio;
+            }
         }
+        Ok(())
     }
-    let min_gain = (MIN_SIGNIFICANCE * f64::sqrt(variance)).max(MIN_RELATIVE_GAIN * square_sum);
-    Ok((gain > min_gain).then_some(gain))
+
+    fn add_evidence(mut self, other: &Self) -> Self {
+        self.gain += other.gain;
+        self.gain_variance += other.gain_variance;
+        self.square_sum += other.square_sum;
+        self.alignment += other.alignment;
+        self.alignment_variance += other.alignment_variance;
+        self
+    }
+
+    /// Returns whether the values were rounded only after their training. A small update then moves
+    /// just the elements that were near a rounding boundary, in the direction of their error. A
+    /// training that starts from the rounded base cannot depend on that error.
+    fn is_rounded_after_training(&self) -> bool {
+        self.alignment > MIN_ALIGNMENT_SIGNIFICANCE * self.alignment_variance.sqrt()
+            && self.alignment > MIN_RELATIVE_ALIGNMENT * self.alignment_variance
+    }
+
+    fn is_rounded_before_training(&self) -> bool {
+        self.gain > MIN_SIGNIFICANCE * self.gain_variance.sqrt()
+            && self.gain > MIN_RELATIVE_GAIN * self.square_sum
+            && !self.is_rounded_after_training()
+    }
 }
 
-/// Returns the dtype in which the base is evidently closer to the checkpoint than as it is stored.
-pub(crate) fn find_start_dtype(updates: &[Update]) -> io::Result<Option<FloatDtype>> {
-    // `None` is less than any gain.
-    let [bf16_gain, f16_gain] =
-        [estimate_gain(updates, FloatDtype::BF16)?, estimate_gain(updates, FloatDtype::F16)?];
-    Ok(if f16_gain > bf16_gain {
-        Some(FloatDtype::F16)
-    } else {
-        bf16_gain.map(|_| FloatDtype::BF16)
-    })
+/// Returns the gain from rounding the base to `dtype` and the indexes of the `updates` that have it,
+/// if their training evidently started from that rounded base.
+fn find_rounded_updates(
+    updates: &[Update],
+    dtype: FloatDtype,
+) -> io::Result<Option<(f64, Vec<usize>)>> {
+    // A loader can keep the modules of one name in F32, as `_keep_in_fp32_modules` does. So the
+    // F32 tensors have one group for each name, and the others share the group `None`.
+    let mut groups = BTreeMap::<Option<String>, (Evidence, Vec<usize>)>::new();
+    for (index, update) in updates.iter().enumerate().filter(|(_, it)| is_roundable(it, dtype)) {
+        let is_f32 = update.replacement.as_ref().is_some_and(|it| it.get_saved_dtype() != dtype);
+        let name = is_f32.then(|| remove_numbers(&update.base.get_tensor().name));
+        let (evidence, indexes) = groups.entry(name).or_default();
+        evidence.add_sample(update, dtype)?;
+        indexes.push(index);
+    }
+    let is_evident = [false, true].into_iter().any(|is_f32| {
+        let selected = groups.iter().filter(|(name, _)| name.is_some() == is_f32);
+        (selected.map(|(_, (evidence, _))| evidence))
+            .fold(Evidence::default(), Evidence::add_evidence)
+            .is_rounded_before_training()
+    });
+    groups.retain(|_, (evidence, _)| evidence.gain >= 0.0 && !evidence.is_rounded_after_training());
+    let gain = groups.values().map(|(evidence, _)| evidence.gain).sum();
+    Ok(is_evident.then(|| (gain, groups.into_values().flat_map(|(_, indexes)| indexes).collect())))
+}
+
+/// Sets `start_dtype` in those `updates` whose base was rounded before the training. Returns whether
+/// there are any.
+pub(crate) fn assign_start_dtypes(updates: &mut [Update]) -> io::Result<bool> {
+    let (mut max_gain, mut selection) = (0.0, None);
+    for dtype in [FloatDtype::BF16, FloatDtype::F16] {
+        if let Some((gain, indexes)) = find_rounded_updates(updates, dtype)?
+            && gain > max_gain
+        {
+            (max_gain, selection) = (gain, Some((dtype, indexes)));
+        }
+    }
+    let Some((dtype, indexes)) = selection else { return Ok(false) };
+    indexes.into_iter().for_each(|index| updates[index].start_dtype = Some(dtype));
+    Ok(true)
 }

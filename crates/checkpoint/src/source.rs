@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::{
     ModelFiles,
     adapter::{DIFFUSERS_ADAPTER_NAME, is_adapter_tensor, list_sidecar_files},
-    config::{CONFIG_NAME, parse_json},
+    config::{CONFIG_NAME, WEIGHTS_KEY, parse_json},
     directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
     error::{Result, describe_invalid, describe_unreadable, list_names},
     module_file::format_tensor_prefix,
@@ -26,6 +26,7 @@ const WEIGHTS_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
 const INDEX_SUFFIX: &str = ".index.json";
 pub(crate) const ADAPTER_WEIGHTS_NAME: &str = "adapter_model.safetensors";
+const ADAPTER_PICKLE_NAME: &str = "adapter_model.bin";
 const ADAPTER_CONFIG_NAME: &str = "adapter_config.json";
 /// A directory's file with one of these names is its model, whatever else it holds.
 const CONVENTIONAL_NAMES: [&str; 6] = [
@@ -76,7 +77,7 @@ fn has_weights(directory: &Path) -> Result<bool> {
 /// Returns the name of the file that a config tells `transformers` to load, if it has one.
 fn read_weights_name(directory: &Path) -> Option<String> {
     let config = parse_json(&fs::read(directory.join(CONFIG_NAME)).ok()?)?;
-    config["transformers_weights"].as_str().map(str::to_owned)
+    config[WEIGHTS_KEY].as_str().map(str::to_owned)
 }
 
 /// Returns the weights file or the shard index of a model directory.
@@ -90,8 +91,18 @@ fn find_weights(directory: &Path) -> Result<PathBuf> {
     if candidates.len() > 1 && !names.iter().any(|name| is_numbered_shard(name)) {
         candidates.retain(|name| !name.ends_with(INDEX_SUFFIX));
     }
+    let has_file = |name: &str| names.iter().any(|other| other == name);
     if let Some(name) = read_weights_name(directory) {
-        candidates = select_names(&|other| other == name);
+        // The config beside an adapter is its base's, whose weights are elsewhere.
+        candidates.retain(|other| *other == ADAPTER_WEIGHTS_NAME);
+        candidates.extend(select_names(&|other| other == name));
+        if candidates.is_empty() {
+            let cause = format!(
+                "{WEIGHTS_KEY:?} in its {CONFIG_NAME} is {name:?}, which is no file in this \
+                 directory; pass the path of the weights"
+            );
+            return Err(describe_invalid(directory, cause));
+        }
     }
     let pickles = select_names(&|name| [".bin", ".pt", ".pth"].iter().any(|s| name.ends_with(s)));
     let has_stem = |name: &str| PICKLE_STEMS.iter().any(|stem| name.starts_with(stem));
@@ -107,6 +118,10 @@ fn find_weights(directory: &Path) -> Result<PathBuf> {
         if candidates.is_empty() {
             candidates = select_names(&|name| name.ends_with(suffix) && may_be_model(name));
         }
+    }
+    // `transformers` loads an adapter on top of the model beside it.
+    if !candidates.is_empty() && has_file(ADAPTER_CONFIG_NAME) && !has_file(ADAPTER_WEIGHTS_NAME) {
+        candidates.extend(select_names(&|name| name == ADAPTER_PICKLE_NAME));
     }
     let cause = match candidates[..] {
         [name] => return Ok(directory.join(name)),
@@ -204,7 +219,11 @@ impl Source {
             reader: Arc::new(reader),
             shards,
             adapter_config_path: is_adapter.then(|| root.join(ADAPTER_CONFIG_NAME)),
-            sidecar_files: if is_peft_directory { list_sidecar_files(&root)? } else { Vec::new() },
+            sidecar_files: if is_peft_directory {
+                list_sidecar_files(&root, path.is_dir())?
+            } else {
+                Vec::new()
+            },
             directory: has_config.then_some(root),
             is_whole_directory,
         })
@@ -241,6 +260,23 @@ impl Source {
     pub fn list_model_files(&self) -> Result<FilePaths> {
         let directory = self.directory.as_deref().filter(|_| self.is_whole_directory);
         directory.map_or(Ok(FilePaths::new()), list_model_files)
+    }
+
+    /// Like [`Self::list_model_files`], and fails if a pulled directory with them would not load.
+    pub fn list_pool_files(&self) -> Result<FilePaths> {
+        let files = self.list_model_files()?;
+        for path in files.values().filter(|path| path.ends_with(CONFIG_NAME)) {
+            if let Some(name) = path.parent().and_then(read_weights_name)
+                && name != WEIGHTS_NAME
+            {
+                let cause = format!(
+                    "{WEIGHTS_KEY:?} is {name:?}, but a pool serves its weights as {WEIGHTS_NAME}. \
+                     Load the model and call save_pretrained, which removes that key"
+                );
+                return Err(describe_invalid(path, cause));
+            }
+        }
+        Ok(files)
     }
 
     /// Reads the config and tokenizer files, also those beside a file with a conventional name.

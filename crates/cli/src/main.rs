@@ -5,6 +5,7 @@ mod cluster;
 mod credentials;
 mod defects;
 mod demo;
+mod locked_inputs;
 mod merge;
 mod module_files;
 mod node;

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
-    CheckpointError, Conversion, Source, check_delta_content, check_delta_values, check_named_base,
-    read_json_file, sample_base,
+    Conversion, Source, check_delta_content, check_delta_values, check_named_base, read_json_file,
+    sample_base,
 };
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineError, OfflineMerge, Recipe, RecipeOptions,
@@ -19,10 +19,12 @@ use mergemesh_types::Weight;
 use serde_json::json;
 
 use crate::{
-    client::{lockfile::describe_origin, parent::Parent, version_mark::read_mark},
+    client::{lockfile::describe_origin, parent::Parent},
+    locked_inputs::LockedInputs,
     module_files::write_module_files,
     output::{Output, format_fields},
     prepare::{InputArguments, PayloadFile, format_omissions},
+    process::raise_open_file_limit,
     recipe::RecipeArguments,
 };
 
@@ -82,34 +84,40 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     weights.resize(deltas.len(), Weight::ONE);
     let thread_count = threads.map_or(0, NonZeroUsize::get);
     let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    // Each converted input is an open file until the merge ends.
+    raise_open_file_limit();
     let base = Source::open_base(&base)?;
     let open_parent = |path: &PathBuf| {
-        let (parent, model_path) = Parent::open_pulled(path)?;
-        check_output_differs(&Source::open(&model_path)?, &output_path).map(|()| parent)
+        let parent = Parent::open_pulled(path)?;
+        check_output_differs(&Source::open(&parent.path)?, &output_path).map(|()| parent)
     };
     let parents = parents.iter().map(open_parent).collect::<Result<Vec<_>>>()?;
-    let inputs = thread_pool.install(|| {
-        prepare_inputs(&base, &parents, &deltas, input, lockfile.is_some(), &output_path)
-    })?;
-    let (base, _joined_base) = list_merge_paths(&base, &output_path)?;
-    let deltas = inputs.iter().map(|input| input.delta_paths.clone());
-    let OfflineMerge { manifest, skipped_deltas } = match lockfile {
+    let (base_paths, _joined_base) = list_merge_paths(&base, &output_path)?;
+    let (manifest, inputs, skipped_paths) = match lockfile {
         Some(path) => {
             let manifest: Manifest = read_json_file(&path).context("cannot read lockfile")?;
             check_recipe_flags(options, &manifest.recipe)?;
-            merge_locked_files(
-                &manifest,
-                &base,
-                &Vec::from_iter(deltas),
-                thread_count,
-                &output_path,
-            )
-            .map_err(|error| add_origin(error, &path))?
+            let locked_inputs = LockedInputs::new(&manifest, &base, thread_count)?;
+            let Selection { inputs, skipped_paths, first_error } = thread_pool
+                .install(|| select_inputs(locked_inputs, &parents, &deltas, input, &output_path))?;
+            let paths = Vec::from_iter(inputs.iter().map(|input| input.delta_paths.clone()));
+            let merge =
+                merge_locked_files(&manifest, &base_paths, &paths, thread_count, &output_path)
+                    .map_err(|error| explain_missing_input(error, &path, first_error))?;
+            (merge.manifest, inputs, skipped_paths)
         }
         None => {
-            let deltas: Vec<_> =
-                deltas.zip(weights).map(|(paths, weight)| DeltaFile { paths, weight }).collect();
-            merge_files(&options, &base, &deltas, thread_count, &output_path)?
+            let inputs =
+                thread_pool.install(|| prepare_inputs(&base, &deltas, input, &output_path))?;
+            let files: Vec<_> = (inputs.iter().zip(weights))
+                .map(|(input, weight)| DeltaFile { paths: input.delta_paths.clone(), weight })
+                .collect();
+            let OfflineMerge { manifest, skipped_deltas } =
+                merge_files(&options, &base_paths, &files, thread_count, &output_path)?;
+            let skipped_paths = (skipped_deltas.iter())
+                .filter_map(|paths| Some(inputs.iter().find(|it| it.delta_paths == *paths)?.path))
+                .collect();
+            (manifest, inputs, skipped_paths)
         }
     };
     write_module_files(&output_path)?;
@@ -119,20 +127,8 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         "contributions" => manifest.contributions.len(),
         "output" => output_path.display(),
     );
-    let is_skipped = |input: &MergeInput| skipped_deltas.contains(&input.delta_paths);
-    // An input with several conversions is used if one is.
-    let is_unused = |input: &&MergeInput| {
-        inputs.iter().filter(|other| std::ptr::eq(other.path, input.path)).all(is_skipped)
-    };
-    let mut skipped_inputs: Vec<_> = (skipped_deltas.iter())
-        .filter_map(|paths| inputs.iter().find(|input| input.delta_paths == *paths))
-        .filter(is_unused)
-        .collect();
-    skipped_inputs.dedup_by(|left, right| {
-        std::ptr::eq(left.path, right.path) && left.delta_paths != right.delta_paths
-    });
     let skipped_deltas: Vec<_> =
-        skipped_inputs.iter().map(|input| input.path.display().to_string()).collect();
+        skipped_paths.iter().map(|path| path.display().to_string()).collect();
     for path in &skipped_deltas {
         rows.extend(
             format_fields!("skipped" => format!("{path} (duplicate, or not in the lockfile)")),
@@ -166,6 +162,27 @@ struct MergeInput<'a> {
     generated_file: Option<PayloadFile>,
 }
 
+impl<'a> MergeInput<'a> {
+    fn from_conversion(path: &'a Path, file: PayloadFile) -> Self {
+        let delta_paths = CheckpointPaths(vec![file.path.clone()]);
+        Self { path, delta_paths, generated_file: Some(file) }
+    }
+
+    fn from_delta(path: &'a Path, source: &Source, output_path: &Path) -> Result<Self> {
+        let (delta_paths, generated_file) = list_merge_paths(source, output_path)?;
+        Ok(Self { path, delta_paths, generated_file })
+    }
+}
+
+/// The inputs that a lockfile lists, and the paths of the others.
+#[derive(Default)]
+struct Selection<'a> {
+    inputs: Vec<MergeInput<'a>>,
+    skipped_paths: Vec<&'a Path>,
+    /// The first failed conversion of a skipped input.
+    first_error: Option<anyhow::Error>,
+}
+
 /// The merge sees only a generated file, so it cannot protect the original.
 fn check_output_differs(source: &Source, output_path: &Path) -> Result<()> {
     let Ok(output_path) = output_path.canonicalize() else { return Ok(()) };
@@ -193,89 +210,86 @@ fn list_merge_paths(
 
 fn prepare_inputs<'a>(
     base: &Source,
-    parents: &[Parent],
     paths: &'a [PathBuf],
     arguments: InputArguments,
-    has_lockfile: bool,
     output_path: &Path,
 ) -> Result<Vec<MergeInput<'a>>> {
-    let sample = sample_base(&**base.get_reader(), base.get_reader().get_layout())?;
-    let base_files = base.read_model_files()?;
-    let (reader, is_checked) = (base.get_reader(), !arguments.force && !has_lockfile);
-    let convert_source = |source: &Source| -> Result<Vec<PayloadFile>> {
-        let mut conversion = Conversion::new(reader, &base_files, source)?;
-        if is_checked {
+    let (reader, base_files) = (base.get_reader(), base.read_model_files()?);
+    let sample = sample_base(&**reader, reader.get_layout())?;
+    let convert_source = |source: &Source| -> Result<PayloadFile> {
+        let conversion = Conversion::new(reader, &base_files, source)?;
+        if !arguments.force {
             check_named_base(source, &sample)?;
         }
-        let mut files = vec![arguments.convert_source(&conversion, has_lockfile)?];
-        // A lockfile may name the contribution that an earlier release made of this input.
-        if has_lockfile && conversion.disable_base_rounding()? {
-            files.push(arguments.convert_source(&conversion, has_lockfile)?);
-        }
-        Ok(files)
+        let (delta, report) = arguments.create_delta(&conversion)?;
+        PayloadFile::write_delta(&delta, report)
     };
-    // The lockfile's hashes select among the conversions, so one that fails is only a wrong guess.
-    let subtract_parents = |source: &Source, path: &Path| {
-        let marked_parent =
-            read_mark(path).filter(|mark| parents.iter().any(|it| it.set_digest == *mark));
-        let mut files = Vec::new();
-        for parent in
-            parents.iter().filter(|it| marked_parent.is_none_or(|mark| mark == it.set_digest))
-        {
-            let mut conversion = Conversion::new(&parent.model, &base_files, source)?;
-            if conversion.has_running_statistics() {
-                conversion.set_original_base(reader.clone());
-            }
-            match arguments.convert_source(&conversion, true) {
-                Err(error)
-                    if matches!(error.downcast_ref(), Some(CheckpointError::Mismatch(_))) => {}
-                result => files.push(result?),
-            }
-        }
-        anyhow::Ok(files)
-    };
-    let prepare_input = |path: &'a PathBuf| -> Result<Vec<_>> {
+    let prepare_input = |path: &'a PathBuf| {
         let source = Source::open(path)?;
         if arguments.needs_conversion(&source) {
             check_output_differs(&source, output_path)?;
-            // A version may mix checkpoints and deltas. The lockfile's hashes reject a wrong guess.
-            let is_delta = |error: &anyhow::Error| {
-                matches!(error.downcast_ref(), Some(CheckpointError::NotACheckpoint(_)))
-            };
-            let create_input = |file: PayloadFile| MergeInput {
-                path,
-                delta_paths: CheckpointPaths(vec![file.path.clone()]),
-                generated_file: Some(file),
-            };
-            match convert_source(&source) {
-                Ok(mut files) => {
-                    files.extend(subtract_parents(&source, path)?);
-                    return Ok(files.into_iter().map(create_input).collect());
-                }
-                Err(error) if has_lockfile && is_delta(&error) => {}
-                Err(error) => return Err(error.context(format!("cannot convert {path:?}"))),
-            }
-        } else if is_checked {
+            let file =
+                convert_source(&source).with_context(|| format!("cannot convert {path:?}"))?;
+            return Ok(MergeInput::from_conversion(path, file));
+        } else if !arguments.force {
             let delta = source.get_reader();
             check_delta_values((&**delta, delta.get_layout()), (&**reader, reader.get_layout()))
                 .and_then(|()| check_delta_content(&**delta, reader.get_layout()))
                 .with_context(|| format!("{path:?}"))?;
         }
-        let (delta_paths, generated_file) = list_merge_paths(&source, output_path)?;
-        Ok(vec![MergeInput { path, delta_paths, generated_file }])
+        MergeInput::from_delta(path, &source, output_path)
     };
-    let inputs = paths.iter().map(prepare_input).collect::<Result<Vec<_>>>()?;
-    Ok(inputs.into_iter().flatten().collect())
+    paths.iter().map(prepare_input).collect()
 }
 
-/// Says who pushed the input that a lockfile lacks.
-fn add_origin(error: OfflineError, lockfile: &Path) -> anyhow::Error {
-    let OfflineError::MissingDeltas { first, .. } = &error else { return error.into() };
-    match describe_origin(lockfile, first.contribution_id) {
-        Some(origin) => {
-            anyhow::Error::from(error).context(format!("the input of {origin} is missing"))
+fn select_inputs<'a>(
+    mut locked_inputs: LockedInputs,
+    parents: &[Parent],
+    paths: &'a [PathBuf],
+    arguments: InputArguments,
+    output_path: &Path,
+) -> Result<Selection<'a>> {
+    let mut selection = Selection::default();
+    for path in paths {
+        let source = Source::open(path)?;
+        check_output_differs(&source, output_path)?;
+        // A version may mix checkpoints and deltas.
+        let is_delta = !source.is_adapter()
+            && (locked_inputs.claim_payload(&**source.get_reader()))
+                .with_context(|| format!("cannot read {path:?}"))?;
+        if is_delta {
+            selection.inputs.push(MergeInput::from_delta(path, &source, output_path)?);
+            continue;
         }
+        let (files, error) = match arguments.needs_conversion(&source) {
+            true => locked_inputs.list_conversions(&source, parents),
+            false => (Vec::new(), None),
+        };
+        if files.is_empty() {
+            let error = error.map(|error| error.context(format!("cannot convert {path:?}")));
+            selection.first_error = selection.first_error.or(error);
+            selection.skipped_paths.push(path);
+        }
+        selection.inputs.extend(files.into_iter().map(|it| MergeInput::from_conversion(path, it)));
+    }
+    Ok(selection)
+}
+
+/// Says who pushed the input that a lockfile lacks, and which failed conversion may be the cause.
+fn explain_missing_input(
+    error: OfflineError,
+    lockfile: &Path,
+    conversion_error: Option<anyhow::Error>,
+) -> anyhow::Error {
+    let OfflineError::MissingDeltas { first, .. } = &error else { return error.into() };
+    let origin = describe_origin(lockfile, first.contribution_id);
+    let error = match conversion_error {
+        Some(cause) => cause.context(error),
         None => error.into(),
+    };
+    match origin {
+        Some(origin) => error.context(format!("the input of {origin} is missing")),
+        None => error,
     }
 }
 

@@ -12,6 +12,7 @@ use clap::Args;
 use mergemesh_checkpoint::{
     CheckpointError, Conversion, ConversionReport, Delta, Source, check_delta_content,
 };
+use rustix::io::Errno;
 
 #[derive(Args, Clone, Copy)]
 pub struct InputArguments {
@@ -68,11 +69,20 @@ pub fn format_omissions(report: &ConversionReport, prefix: &str) -> Vec<Vec<Stri
 impl PayloadFile {
     fn generate(write: impl FnOnce(&File) -> Result<Option<ConversionReport>>) -> Result<Self> {
         let directory = create_cache_directory()?;
-        let file = tempfile::tempfile_in(&directory)
-            .with_context(|| format!("cannot write to {directory:?}; set MERGEMESH_CACHE_DIR"))?;
+        let file = tempfile::tempfile_in(&directory).map_err(|error| {
+            let advice = match Errno::from_io_error(&error) {
+                Some(Errno::MFILE) => "each converted input is an open file, so raise `ulimit -Hn`",
+                _ => "set MERGEMESH_CACHE_DIR",
+            };
+            anyhow::Error::from(error).context(format!("cannot write to {directory:?}; {advice}"))
+        })?;
         let report = write(&file)?;
         let path = format!("/proc/self/fd/{}", file.as_raw_fd()).into();
         Ok(Self { path, report, _unnamed_file: Some(file) })
+    }
+
+    pub fn write_delta(delta: &Delta, report: ConversionReport) -> Result<Self> {
+        Self::generate(|file| Ok(delta.write_file(file).map(|()| Some(report))?))
     }
 
     /// Returns the tensors of `source` unchanged, with its shards joined.
@@ -94,29 +104,17 @@ impl InputArguments {
         self.checkpoint || source.is_adapter()
     }
 
-    /// Returns the delta of a checkpoint or an adapter. If `is_locked`, a lockfile's hashes decide
-    /// whether it is the expected one.
+    /// Returns the delta of a checkpoint or an adapter.
     pub fn create_delta(
         self,
         conversion: &Conversion,
-        is_locked: bool,
     ) -> Result<(Delta, ConversionReport), CheckpointError> {
         if !self.force {
             conversion.check_plausibility()?;
-        }
-        if !self.force && !is_locked {
             conversion.check_compatibility()?;
         }
         let (delta, report) = conversion.create_delta()?;
-        if !is_locked {
-            check_delta_content(&delta, conversion.get_base_layout())?;
-        }
+        check_delta_content(&delta, conversion.get_base_layout())?;
         Ok((delta, report))
-    }
-
-    /// Like [`Self::create_delta`], and writes the delta to a file.
-    pub fn convert_source(self, conversion: &Conversion, is_locked: bool) -> Result<PayloadFile> {
-        let (delta, report) = self.create_delta(conversion, is_locked)?;
-        PayloadFile::generate(|file| Ok(delta.write_file(file).map(|()| Some(report))?))
     }
 }

@@ -51,6 +51,7 @@ pub(crate) struct TargetOptions {
     target_parameters: Option<OneOrMany<String>>,
     modules_to_save: Option<OneOrMany<String>>,
     ensure_weight_tying: Option<bool>,
+    bias: Option<String>,
     layers_to_transform: Option<OneOrMany<i64>>,
     layers_pattern: Option<OneOrMany<String>>,
 }
@@ -93,6 +94,8 @@ pub(crate) struct AdapterTargets {
     exclusions: Selector,
     parameters: Vec<String>,
     saved_modules: Vec<String>,
+    /// Which biases PEFT trains: `none`, `lora_only` or `all`.
+    bias: Option<String>,
     layer_indexes: Vec<i64>,
     /// Matches the name of the list that holds the layers.
     layer_list: Regex,
@@ -114,6 +117,7 @@ impl AdapterTargets {
             exclusions: Selector::new(options.exclude_modules)?,
             parameters: remove_wrappers(list_items(options.target_parameters)),
             saved_modules: remove_wrappers(list_items(options.modules_to_save)),
+            bias: options.bias,
             layer_indexes: list_items(options.layers_to_transform),
             layer_list: compile_pattern(r"(.*\.)?", layer_lists)?,
         })
@@ -172,6 +176,15 @@ impl AdapterTargets {
             (None, Some(module)) if dimension_count > 1 => self.find_target_entry(module),
             (entry, _) => Ok(entry),
         }
+    }
+
+    /// Returns whether PEFT trains the bias of `module`.
+    pub fn is_bias_trained(&self, module: &str) -> Result<bool> {
+        Ok(match self.bias.as_deref() {
+            Some("all") => true,
+            Some("lora_only") => self.find_target_entry(module)?.is_some(),
+            _ => false,
+        })
     }
 
     /// Returns the entry of `modules_to_save` that names a module which has the tensor `name`.

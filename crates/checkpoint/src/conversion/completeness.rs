@@ -42,9 +42,19 @@ impl Conversion<'_> {
         let layer_count = find_text_setting(&self.model_config, "num_hidden_layers").as_u64();
         let shared_layer_count =
             find_text_setting(&self.model_config, "num_kv_shared_layers").as_u64().unwrap_or(0);
+        let matched_modules: BTreeSet<_> = (targets.iter().filter(|target| target.is_matched))
+            .filter_map(|target| target.input_name.strip_suffix(".weight"))
+            .collect();
         let mut absent_targets = Vec::new();
         for target in targets.iter().filter(|target| !target.is_matched) {
-            let Some(entry) = find_entry(target)? else { continue };
+            // This decides for a target that is not in a list of layers which the model had.
+            let is_expected = match (find_entry(target)?, target.input_name.strip_suffix(".bias")) {
+                (Some(entry), _) => !entries.contains(entry),
+                (None, Some(module)) if config.targets.is_bias_trained(module)? => {
+                    matched_modules.contains(module)
+                }
+                _ => continue,
+            };
             let is_adapted_elsewhere = templates.contains(&remove_numbers(&target.input_name));
             let is_required = match split_layer_index(&target.input_name) {
                 // The loaded model may have fused these experts, which are then no modules.
@@ -63,7 +73,7 @@ impl Conversion<'_> {
                     layer_count.is_none_or(|count| layer_index < count.saturating_sub(unused_count))
                 }
                 Some((list, ..)) if config.has_decoder && list.contains("decoder") => true,
-                _ => !entries.contains(entry),
+                _ => is_expected,
             };
             absent_targets.push((target, is_required));
         }

@@ -3,6 +3,7 @@
 mod completeness;
 mod omitted;
 mod sharing;
+mod sinusoidal;
 mod ties;
 mod unmatched;
 mod update;
@@ -26,7 +27,7 @@ use crate::{
     error::Result,
     mapping::{Content, Mapper, Operand, list_operands},
     names::is_running_statistic,
-    rounding::find_start_dtype,
+    rounding::assign_start_dtypes,
     sample::check_checkpoint,
     tensors::FloatTensor,
 };
@@ -79,7 +80,7 @@ impl<'a> Conversion<'a> {
             base_files.parse_config().or_else(|| files.parse_config()).unwrap_or_default();
         let adapter_config =
             source.is_adapter().then(|| AdapterConfig::read(source, &model_config)).transpose()?;
-        let mut file_differences = files.list_differences(base_files);
+        let mut file_differences = files.list_differences(base_files, source.is_adapter());
         file_differences.extend(source.sidecar_files.iter().map(|file| FileDifference {
             file: file.clone(),
             description: "its weights are not merged".to_owned(),
@@ -202,7 +203,7 @@ impl<'a> Conversion<'a> {
     /// that changes the delta.
     pub fn disable_base_rounding(&mut self) -> Result<bool> {
         self.rounds_base = false;
-        Ok(find_start_dtype(&self.list_changes()?)?.is_some())
+        Ok(assign_start_dtypes(&mut self.list_changes()?)?)
     }
 
     /// Returns the original base's tensor, if that is subtracted instead of `tensor`.
@@ -241,7 +242,7 @@ impl<'a> Conversion<'a> {
 
     /// No element of the delta is computed yet.
     pub fn create_delta(&self) -> Result<(Delta, ConversionReport)> {
-        let changes = self.list_changes()?;
+        let mut changes = self.list_changes()?;
         if changes.is_empty() {
             let message = "no tensor of the input differs from the base's, so the delta is empty";
             return Err(CheckpointError::Mismatch(message.to_owned()));
@@ -253,7 +254,9 @@ impl<'a> Conversion<'a> {
             ignored_tensors: self.ignored_tensors.clone(),
             file_differences: self.file_differences.clone(),
         };
-        let start_dtype = if self.rounds_base { find_start_dtype(&changes)? } else { None };
-        Ok((Delta::new(changes, start_dtype)?, report))
+        if self.rounds_base {
+            assign_start_dtypes(&mut changes)?;
+        }
+        Ok((Delta::new(changes)?, report))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Conversion, Update, ties::UNTYING_HINT};
+use super::{Conversion, Update, sinusoidal::is_computed_position_table, ties::UNTYING_HINT};
 use crate::{
     CheckpointError,
     error::{Result, list_names},
@@ -33,7 +33,10 @@ impl Conversion<'_> {
         // `transformers` fills a bias that the files omit with zeros.
         let is_zero_bias =
             name.ends_with("bias") && tensor.read_all()?.iter().all(|&value| value == 0.0);
-        Ok(is_buffer(name) || is_training_parameter(name) || is_zero_bias)
+        Ok(is_buffer(name)
+            || is_training_parameter(name)
+            || is_zero_bias
+            || is_computed_position_table(&tensor)?)
     }
 
     /// Returns whether the operand at `index` needs no tensor of its name in the base.

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use mergemesh_tensor::FloatDtype;
+
 use super::Conversion;
 use crate::{
     CheckpointError,
@@ -20,11 +22,19 @@ pub(crate) struct Update {
     pub products: Vec<Part<Product>>,
     /// Whether `trainable_token_indices` has replaced rows, which PEFT does in tied layers too.
     pub(super) has_token_rows: bool,
+    /// The dtype that `base` was rounded to before the training.
+    pub start_dtype: Option<FloatDtype>,
 }
 
 impl Update {
     pub fn create_empty(base: FloatTensor) -> Self {
-        Self { base, replacement: None, products: Vec::new(), has_token_rows: false }
+        Self {
+            base,
+            replacement: None,
+            products: Vec::new(),
+            has_token_rows: false,
+            start_dtype: None,
+        }
     }
 
     pub fn is_only_token_rows(&self) -> bool {
@@ -180,6 +190,6 @@ impl Conversion<'_> {
             false => Some(tensor.as_ref().unwrap_or(&base).replace_parts(parts)),
         };
         let replacement = [values, token_rows].into_iter().fold(None, replace_parts);
-        Ok(Update { base, replacement, products, has_token_rows })
+        Ok(Update { base, replacement, products, has_token_rows, start_dtype: None })
     }
 }

@@ -73,6 +73,23 @@ impl LoadedConfig {
         loaded
     }
 
+    /// Returns the values of each nested config that has the `model_type` of `other`, unless this
+    /// config has that type itself.
+    pub fn list_submodels(&self, other: &Self) -> Vec<BTreeMap<String, Value>> {
+        let model_type = other.values.get("model_type");
+        if self.values.get("model_type") == model_type {
+            return Vec::new();
+        }
+        let select_values = |prefix: &str| {
+            let strip_prefix = |(key, value): (&String, &Value)| {
+                Some((key.strip_prefix(prefix)?.strip_prefix('.')?.to_owned(), value.clone()))
+            };
+            self.values.iter().filter_map(strip_prefix).collect()
+        };
+        let entries = self.values.iter().filter(|(_, value)| Some(*value) == model_type);
+        entries.filter_map(|(key, _)| key.strip_suffix(".model_type")).map(select_values).collect()
+    }
+
     fn list_keys(&self, prefix: &str) -> Vec<String> {
         self.values.keys().filter(|key| key.starts_with(prefix)).cloned().collect()
     }

@@ -14,6 +14,7 @@ mod progress;
 mod pull;
 mod resubmission;
 mod slots;
+mod start_model;
 mod teams;
 mod upload;
 pub mod version_mark;
@@ -57,6 +58,9 @@ pub enum ClientCommand {
     Pool(pool::PoolCommand),
     /// Add a delta, a fine-tuned checkpoint or a LoRA adapter to a pool
     Push(contributions::PushArguments),
+    /// Print the path of a local copy of the model that a push subtracts
+    #[command(hide = true)]
+    FetchStart(start_model::StartArguments),
     /// Remove a contribution, or all of a team, from a pool for good
     Retract {
         pool: String,
@@ -107,6 +111,9 @@ pub async fn run_command(
         ClientCommand::Pool(command) => pool::run_command(client, command, output).await,
         ClientCommand::Push(arguments) => {
             contributions::push_delta(client, arguments, output).await
+        }
+        ClientCommand::FetchStart(arguments) => {
+            start_model::fetch_start(client, arguments, output).await
         }
         ClientCommand::Retract { pool, target, wait } => match target.into() {
             Target::Contribution(id) => {

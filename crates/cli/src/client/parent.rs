@@ -33,6 +33,7 @@ const PARENT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 pub struct Parent {
     pub set_digest: Hash,
     pub model: Arc<CheckpointReader>,
+    pub path: PathBuf,
 }
 
 /// Returns the set digest in the metadata of a model that a node has served.
@@ -107,7 +108,7 @@ async fn open_pulled_parent(
     needs_evidence: bool,
 ) -> Result<Parent> {
     let create_error = |cause: String| CheckpointError::InvalidFile { path: path.into(), cause };
-    let (parent, model_path) = Parent::open_pulled(path)?;
+    let parent = Parent::open_pulled(path)?;
     let set_digest = parent.set_digest;
     let model_hash = match find_model_hash(client, pool, set_digest).await? {
         Ok(model_hash) => model_hash,
@@ -118,7 +119,7 @@ async fn open_pulled_parent(
         Err(_) => return Ok(parent),
     };
     ensure!(
-        hash_file(&model_path).await.is_some_and(|file| file.hash == model_hash),
+        hash_file(&parent.path).await.is_some_and(|file| file.hash == model_hash),
         create_error(format!("it has changed since `pull` wrote it; pass --parent {set_digest}"))
     );
     Ok(parent)
@@ -196,16 +197,20 @@ fn is_digest_prefix(text: &str, set_digest: Hash) -> bool {
 
 impl Parent {
     fn open(set_digest: Hash, path: &Path) -> Result<Self> {
-        Ok(Self { set_digest, model: Arc::new(CheckpointReader::open(&[path])?) })
+        Ok(Self {
+            set_digest,
+            model: Arc::new(CheckpointReader::open(&[path])?),
+            path: path.into(),
+        })
     }
 
-    /// Opens the output of a `pull`, and returns the path of its weights too.
-    pub fn open_pulled(path: &Path) -> Result<(Self, PathBuf)> {
+    /// Opens the output of a `pull`.
+    pub fn open_pulled(path: &Path) -> Result<Self> {
         let (set_digest, model_path) = find_pulled_model(path).ok_or_else(|| {
             let cause = "--parent needs exactly one model that `pull` wrote, with its set digest; saving a model again removes that";
             CheckpointError::InvalidFile { path: path.into(), cause: cause.to_owned() }
         })?;
-        Ok((Self::open(set_digest, &model_path)?, model_path))
+        Self::open(set_digest, &model_path)
     }
 
     /// `text` is the output of a `pull` if that path exists, and otherwise a version. Unless

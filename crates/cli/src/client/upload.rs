@@ -23,7 +23,7 @@ use crate::{
     prepare::{InputArguments, create_cache_directory, find_cache_directory, format_omissions},
 };
 
-const BASE_DIRECTORY: &str = "bases";
+pub(super) const BASE_DIRECTORY: &str = "bases";
 const FILE_DIRECTORY: &str = "files";
 /// For a delta this much smaller than the base, verifying the base takes longer than it saves.
 const MAX_BASE_RATIO: u64 = 4;
@@ -128,14 +128,14 @@ impl Pusher<'_> {
         }
         let source = self.source.clone();
         let create_delta = |base: &Arc<CheckpointReader>| {
-            arguments.create_delta(&Conversion::new(base, &base_files, &source)?, false)
+            arguments.create_delta(&Conversion::new(base, &base_files, &source)?)
         };
         if let Some(parent) = self.input.parent.as_ref().map(|parent| parent.model.clone()) {
             let mut conversion = Conversion::new(&parent, &base_files, &source)?;
             if conversion.has_running_statistics() {
                 conversion.set_original_base(self.open_base(&directory).await?.reader.clone());
             }
-            let (delta, report) = arguments.create_delta(&conversion, false)?;
+            let (delta, report) = arguments.create_delta(&conversion)?;
             let layout = client.fetch_base_layout(&self.reference).await?;
             let base = Base::without_elements(self.reference.hash, Arc::new(layout));
             return Ok((self.create_upload(Arc::new(delta), base), report));

@@ -1,19 +1,33 @@
-//! The set digest that `pull` adds to a `transformers` config. `save_pretrained` copies it to every
-//! checkpoint, so it shows the version that the training process loaded.
+//! The set digest that `pull` adds to a config of `transformers` or diffusers. `save_pretrained`
+//! copies it to every checkpoint, so it shows the version that the training process loaded.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
+use mergemesh_api::DIFFUSERS_FILE_NAME;
 use mergemesh_checkpoint::CONFIG_NAME;
 use mergemesh_types::Hash;
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 
 /// The comparison of configs ignores a key that starts with `_`.
 pub const VERSION_KEY: &str = "_mergemesh_version";
 
+/// Replaces what Python writes and JSON lacks, and keeps every offset.
+fn normalize_json(config: &[u8]) -> Option<String> {
+    let text = str::from_utf8(config).ok()?.replace("Infinity", "0       ").replace("NaN", "0  ");
+    Some(text.replace('\u{feff}', "   "))
+}
+
 fn parse_config(config: &[u8]) -> Option<Value> {
-    // Python writes these two, which JSON lacks.
-    let text = str::from_utf8(config).ok()?.replace("Infinity", "0").replace("NaN", "0");
-    serde_json::from_str(text.trim_start_matches('\u{feff}')).ok()
+    serde_json::from_str(&normalize_json(config)?).ok()
+}
+
+/// Returns the offset of the closing brace of `text_config`, if that has entries.
+fn find_text_config_end(config: &[u8]) -> Option<usize> {
+    let text = normalize_json(config)?;
+    let entries: BTreeMap<String, &RawValue> = serde_json::from_str(&text).ok()?;
+    let nested = entries.get("text_config")?.get();
+    let has_entries = nested.starts_with('{') && nested.contains('"');
+    has_entries.then(|| nested.as_ptr().addr() - text.as_ptr().addr() + nested.len() - 1)
 }
 
 fn format_mark(set_digest: Hash) -> String {
@@ -26,35 +40,38 @@ pub fn find_mark(config: &[u8]) -> Option<Hash> {
 
 /// Returns the mark of the model directory `path`, or of the directory whose weights `path` is.
 pub fn read_mark(path: &Path) -> Option<Hash> {
-    let is_weights =
-        ["model.safetensors", "model.safetensors.index.json", "adapter_model.safetensors"]
-            .iter()
-            .any(|name| path.ends_with(name));
+    let is_weights = ["model.safetensors", DIFFUSERS_FILE_NAME, "adapter_model.safetensors"]
+        .iter()
+        .any(|name| path.ends_with(name) || path.ends_with(format!("{name}.index.json")));
     let config_path =
         if is_weights { path.with_file_name(CONFIG_NAME) } else { path.join(CONFIG_NAME) };
     find_mark(&fs::read(config_path).ok()?)
 }
 
-/// Returns `None` unless `config` is one of `transformers`. The key comes last, so that it overrides
-/// the mark of a base that was itself pulled.
+/// Returns `None` unless `config` is one of `transformers` or diffusers. The key comes last, so that
+/// it overrides the mark of a base that was itself pulled. `text_config` gets it too, since a text
+/// model loads only that.
 pub fn add_mark(config: &[u8], set_digest: Hash) -> Option<Vec<u8>> {
-    parse_config(config)?.get("model_type")?;
-    let text = str::from_utf8(config).ok()?;
-    let (entries, end) = text.split_at(text[..text.rfind('}')?].trim_end().len());
-    Some(format!("{entries}{}{end}", format_mark(set_digest)).into_bytes())
+    let values = parse_config(config)?;
+    values.get("model_type").or(values.get("_diffusers_version"))?;
+    let mut text = str::from_utf8(config).ok()?.to_owned();
+    for end in [text.rfind('}'), find_text_config_end(config)].into_iter().flatten() {
+        text.insert_str(text[..end].trim_end().len(), &format_mark(set_digest));
+    }
+    Some(text.into_bytes())
 }
 
 /// Undoes [`add_mark`].
 pub fn remove_mark(config: &[u8]) -> Option<Vec<u8>> {
-    let (entries, end) =
-        str::from_utf8(config).ok()?.rsplit_once(&format_mark(find_mark(config)?))?;
-    Some(format!("{entries}{end}").into_bytes())
+    let (text, mark) = (str::from_utf8(config).ok()?, format_mark(find_mark(config)?));
+    text.contains(&mark).then(|| text.replace(&mark, "").into_bytes())
 }
 
 /// Returns `None` if `config` has no mark.
 pub fn replace_mark(config: &[u8], set_digest: Hash) -> Option<Vec<u8>> {
-    let (start, end) = str::from_utf8(config).ok()?.rsplit_once(&find_mark(config)?.to_string())?;
-    Some(format!("{start}{set_digest}{end}").into_bytes())
+    let [old_entry, new_entry] =
+        [find_mark(config)?, set_digest].map(|digest| format!("\"{digest}\""));
+    Some(str::from_utf8(config).ok()?.replace(&old_entry, &new_entry).into_bytes())
 }
 
 #[cfg(test)]
@@ -72,5 +89,20 @@ mod tests {
         assert_eq!(remove_mark(&marked).unwrap(), config);
         assert_eq!(replace_mark(&marked, second), add_mark(config, second));
         assert_eq!(add_mark(b"{}", first), None);
+    }
+
+    #[test]
+    fn marks_a_text_config_and_a_diffusers_config() {
+        let [first, second] = [b"1", b"2"].map(|bytes| Hash::hash_bytes(bytes));
+        let config = br#"{"limit": NaN, "text_config": {"a": {"b": "}"}}, "model_type": "x"}"#;
+        let marked = add_mark(config, first).unwrap();
+        assert_eq!(parse_config(&marked).unwrap()["text_config"][VERSION_KEY], first.to_string());
+        assert_eq!(remove_mark(&marked).unwrap(), config);
+        assert_eq!(replace_mark(&marked, second), add_mark(config, second));
+        for config in
+            [r#"{"_diffusers_version": "1"}"#, r#"{"model_type": "x", "text_config": {}}"#]
+        {
+            assert_eq!(find_mark(&add_mark(config.as_bytes(), first).unwrap()), Some(first));
+        }
     }
 }

@@ -99,7 +99,7 @@ async fn create_pool(
     output: Output,
 ) -> Result<()> {
     let source = Source::open_base(base_path)?;
-    let file_paths = source.list_model_files()?;
+    let file_paths = source.list_pool_files()?;
     let base = PayloadFile::join_shards(&source)?;
     let created = client.create_pool(name, &recipe.into(), &base.path).await?;
     let mut rows = format_fields!(
