@@ -5,4 +5,4 @@
 - **Cause.** Frozen tensors were compared with the directory's current files.
 - **Fix.** A pulled model is compared only if its digest is the one in the loaded config. See [the design](pushing-what-was-trained.md#a-model-with-an-adapter).
 - **Test.** `test_saves_no_frozen_tensor_after_a_second_pull` in `python/tests/test_training.py`.
-- **Cost.** A parameter that was trained and then frozen is omitted in that case, as in earlier releases.
+- **Cost.** The loaded version is downloaded again. If it is gone, `Client.push` refuses.

@@ -1,7 +1,9 @@
 """What a `PeftModel` and a `Trainer` push, and which version they subtract."""
 
+import json
 import re
 import resource
+import shutil
 from pathlib import Path
 
 import peft
@@ -16,6 +18,7 @@ from torch.testing._internal.distributed.fake_pg import FakeStore
 from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, TrainingArguments
 
 import mergemesh
+from mergemesh._changed_tensors import PushTarget
 from mergemesh._errors import create_error
 from mergemesh._parent import select_parent
 from mergemesh._state_dict import provide_path
@@ -91,7 +94,7 @@ def test_pushes_parameters_that_were_frozen_after_their_training(source, client,
     assert_pool_has(client, pool, pushed, model)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue; see README.md")
+@pytest.mark.filterwarnings("ignore:3 frozen tensors")
 def test_pushes_refrozen_parameters_without_the_source_files(client, pool):
     model = unfreeze_norms(create_adapter(build_model()))
     perturb_parameters(model).requires_grad_(False)
@@ -119,50 +122,141 @@ def test_saves_no_frozen_tensor_that_the_loader_generates(model_type, tmp_path):
         assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
 
 
-def assert_saves_only_factors(model):
-    with provide_path(create_adapter(model)) as path:
+def assert_saves_only_factors(model, target=None):
+    with provide_path(create_adapter(model), target) as path:
         assert all(".lora_" in name for name in load_file(f"{path}/adapter_model.safetensors"))
 
 
-def test_saves_no_frozen_tensor_without_its_source_files():
-    assert_saves_only_factors(build_model())
+def push_other_delta(client, pool, name="lm_head.weight", shape=(64, 16), value=0.03125):
+    """Return the digest of the new version, which is pulled to `start`."""
+    client.push(pool, {name: torch.full(shape, value)}, wait="fleet")
+    return client.pull(pool, "start").set_digest
 
 
-def test_saves_no_frozen_tensor_of_another_hub_revision(tmp_path):
-    repository = tmp_path / "models--team--chat"
-    for commit in "a" * 40, "b" * 40:
-        perturb_parameters(build_model(), ord(commit[0])).save_pretrained(
-            repository / "snapshots" / commit
-        )
-    (repository / "refs").mkdir()
-    (repository / "refs/main").write_text("b" * 40)
-    model = load_model(repository / "snapshots" / ("a" * 40))
-    model.config._name_or_path = "team/chat"
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
-        assert_saves_only_factors(model)
+def train_and_freeze_norms(model):
+    return perturb_parameters(unfreeze_norms(create_adapter(model))).requires_grad_(False)
+
+
+def cache_hub_revision(client, pool, commit, monkeypatch):
+    """Store the served version as a Hub client does: with its digest, and without a mark."""
+    repository = Path("hub/models--mergemesh--chat").absolute()
+    snapshot = shutil.copytree("base", repository / "snapshots" / commit)
+    shutil.copy(client.pull(pool, "served.safetensors").path, snapshot / "model.safetensors")
+    (repository / "refs").mkdir(exist_ok=True)
+    (repository / "refs/main").write_text(commit)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(repository.parent))
+    model = load_model(snapshot)
+    model.config._name_or_path = "mergemesh/chat"
+    return model
+
+
+def test_saves_no_frozen_tensor_without_its_source_files(client, pool):
+    push_other_delta(client, pool)
+    assert_saves_only_factors(build_model(), PushTarget(client, pool))
+
+
+def test_saves_no_frozen_tensor_of_another_hub_revision(client, pool, monkeypatch):
+    push_other_delta(client, pool)
+    model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
+    push_other_delta(client, pool, value=0.0625)
+    cache_hub_revision(client, pool, "b" * 40, monkeypatch)
+    assert_saves_only_factors(model, PushTarget(client, pool))
 
 
 def test_saves_no_frozen_tensor_after_a_second_pull(client, pool):
-    model = load_model(client.pull(pool, "start").path.parent)
-    client.push(pool, {"lm_head.weight": torch.full((64, 16), 0.03125)}, wait="fleet")
-    client.pull(pool, "start")
-    assert_saves_only_factors(model)
+    push_other_delta(client, pool)
+    model = load_model("start")
+    push_other_delta(client, pool, value=0.0625)
+    assert_saves_only_factors(model, PushTarget(client, pool))
 
 
-def test_saves_no_frozen_experts_that_the_loader_fuses(tmp_path):
+@pytest.mark.filterwarnings("ignore:3 frozen tensors")
+@pytest.mark.parametrize("source", ["hub", "deleted", "pulled again"])
+def test_compares_refrozen_parameters_with_the_parent(source, client, pool, monkeypatch):
+    digest = push_other_delta(client, pool)
+    if source == "hub":
+        model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
+    else:
+        model = load_model("start")
+        shutil.rmtree("start")
+    if source == "deleted":
+        del model.config._mergemesh_version
+    elif source == "pulled again":
+        client.pin(pool, "first")
+        other = client.push(pool, {"lm_head.weight": torch.full((64, 16), 0.25)}, wait="fleet")
+        client.pull(pool, "start")
+        client.retract(pool, other.contribution_id, wait="fleet")
+    model = train_and_freeze_norms(model)
+    if source != "pulled again":
+        with pytest.raises(mergemesh.InvalidInputError, match="digest as parent"):
+            client.push(pool, model)
+    assert_pool_has(client, pool, client.push(pool, model, parent=digest), model)
+
+
+def test_takes_no_difference_from_an_unconfirmed_directory_for_training(client, pool):
+    push_other_delta(client, pool)
+    model = load_model("start")
+    del model.config._mergemesh_version
+    push_other_delta(client, pool, value=0.0625)
+    with pytest.raises(mergemesh.InvalidInputError, match="digest as parent"):
+        client.push(pool, perturb_parameters(create_adapter(model)), parent="start")
+
+
+@pytest.mark.filterwarnings("ignore:2 frozen tensors")
+def test_compares_frozen_experts_that_the_loader_fuses(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1}
-    transformers.MixtralForCausalLM(transformers.MixtralConfig(**sizes)).save_pretrained(tmp_path)
-    assert_saves_only_factors(load_model(tmp_path))
+    transformers.MixtralForCausalLM(transformers.MixtralConfig(**sizes)).save_pretrained("base")
+    assert_saves_only_factors(load_model())
+    client.create_pool("fused-experts", "base", strategy="average")
+    model = create_adapter()
+    model.get_base_model().model.layers[0].mlp.experts.requires_grad_(True)
+    client.push("fused-experts", perturb_parameters(model).requires_grad_(False), wait="fleet")
+    client.pull("fused-experts", "merged")
+    expected = model.merge_and_unload().state_dict()
+    torch.testing.assert_close(load_model("merged").state_dict(), expected)
 
 
-def test_saves_no_config_of_a_submodel(tmp_path):
-    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
-    config = transformers.CLIPConfig(text_config=sizes, vision_config=sizes)
-    transformers.CLIPModel(config).save_pretrained(tmp_path)
-    for model_class in transformers.CLIPModel, transformers.CLIPVisionModel:
-        with provide_path(create_adapter(model_class.from_pretrained(tmp_path))) as path:
-            assert Path(path, "config.json").exists() == (model_class is transformers.CLIPModel)
+def create_multimodal_pool(client, pool):
+    text = {"vocab_size": 64, "hidden_size": 16, "intermediate_size": 32, "num_hidden_layers": 2}
+    vision = {"hidden_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+    config = transformers.CLIPConfig(text_config=vision | text, vision_config=vision)
+    transformers.CLIPModel(config).save_pretrained("base")
+    client.create_pool(f"{pool}-clip", "base", strategy="task_arithmetic")
+    return f"{pool}-clip"
+
+
+def test_compares_the_config_of_a_submodel(client, pool):
+    pool = create_multimodal_pool(client, pool)
+
+    def push_adapter(**options):
+        model = transformers.CLIPTextModel.from_pretrained("base", **options)
+        config = peft.LoraConfig(r=2, target_modules=["fc1"])
+        return client.push(pool, perturb_parameters(peft.get_peft_model(model, config)))
+
+    assert push_adapter().file_differences == []
+    with pytest.raises(mergemesh.InvalidInputError, match="hidden_act"):
+        push_adapter(hidden_act="relu")
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_a_text_model_names_the_version_that_it_loaded(client, pool):
+    pool, name = create_multimodal_pool(client, pool), "text_model.final_layer_norm.weight"
+    push_other_delta(client, pool, name, (16,))
+    model = train_and_freeze_norms(transformers.CLIPTextModel.from_pretrained("start"))
+    pushed = client.push(pool, model, parent="start")
+    actual = load_file(client.pull(pool, "out.safetensors", includes=pushed.contribution_id).path)
+    (expected,) = (it for key, it in model.named_parameters() if key.endswith(name[11:]))
+    torch.testing.assert_close(actual[name], expected.data)
+    client.pull(pool, "start")
+    with pytest.raises(mergemesh.InvalidInputError, match="_mergemesh_version"):
+        client.push(pool, model, parent="start")
+
+
+def test_compares_the_config_of_another_class_with_the_whole_config(client, pool):
+    model = transformers.MistralForCausalLM.from_pretrained("base")
+    with provide_path(create_adapter(model)) as path:
+        assert json.loads(Path(path, "config.json").read_text())["model_type"] == "llama"
 
 
 def test_pushes_the_base_weights_that_an_initialization_has_changed(client, pool):
@@ -332,3 +426,65 @@ def test_the_callback_subtracts_the_version_at_the_start(parent, resumed_directo
     expected.get_parameter(NORM_NAME).data += 0.03125
     assert_pool_has(client, pool, callback.results[step], expected)
     assert not list(Path("run").glob(".mergemesh-*"))
+
+
+def test_the_callback_pushes_refrozen_parameters_after_its_source_is_gone(client, pool):
+    push_other_delta(client, pool)
+    model = unfreeze_norms(create_adapter(load_model("start")))
+
+    def freeze_norms():
+        shutil.rmtree("start")
+        for name, value in model.named_parameters():
+            value.requires_grad_("lora_" in name)
+
+    callback = PushCallback(pool, "run", client=client, parent="start")
+    with pytest.warns(UserWarning, match="3 frozen tensors"):
+        create_trainer(model, callback, StepCallback(1, freeze_norms)).train()
+    assert_pool_has(client, pool, callback.results[4], model)
+
+
+def test_a_resumed_adapter_trains_other_tensors_only_from_its_parent(client, pool):
+    def train_model(model, checkpoint=None):
+        callback = PushCallback(pool, "run", client=client, parent="start", stage=True)
+        create_trainer(model, callback, max_steps=4 if checkpoint else 2).train(checkpoint)
+        return callback
+
+    push_other_delta(client, pool)
+    train_model(unfreeze_norms(create_adapter(load_model("start"))))
+    assert train_model(
+        unfreeze_norms(create_adapter(load_model("start"))), "run/checkpoint-2"
+    ).results
+    push_other_delta(client, pool, NORM_NAME, (16,))
+    with pytest.raises(mergemesh.InvalidInputError, match="has not restored it"):
+        train_model(unfreeze_norms(create_adapter(load_model("start"))), "run/checkpoint-2")
+    # The optimizer of that checkpoint has the norms, so factors alone need their own run.
+    train_model(create_adapter(load_model("start")))
+    push_other_delta(client, pool, NORM_NAME, (16,), 0.0625)
+    assert train_model(create_adapter(load_model("start")), "run/checkpoint-2").results
+
+
+def test_a_resumed_run_without_a_recorded_parent_needs_a_digest(client, pool):
+    def resume_training(parent):
+        callback = PushCallback(pool, "run", client=client, parent=parent)
+        create_trainer(load_model("start"), callback).train("run/checkpoint-2")
+        return callback.results[4]
+
+    digest = push_other_delta(client, pool)
+    create_trainer(load_model("start"), max_steps=2).train()
+    push_other_delta(client, pool, NORM_NAME, (16,))
+    client.promote(pool, "production")
+    for parent in "start", "production":
+        with pytest.raises(mergemesh.InvalidInputError, match="no record of its parent"):
+            resume_training(parent)
+    pushed, expected = resume_training(digest), load_model("run/checkpoint-4")
+    expected.get_parameter(NORM_NAME).data += 0.03125
+    assert_pool_has(client, pool, pushed, expected)
+
+
+def test_a_resumed_run_keeps_its_recorded_parent_without_the_argument(client, pool):
+    push_other_delta(client, pool)
+    callback = PushCallback(pool, "run", client=client, parent="start")
+    create_trainer(load_model("start"), callback, max_steps=2).train()
+    callback = PushCallback(pool, "run", client=client)
+    create_trainer(load_model(), callback).train("run/checkpoint-2")
+    assert_pool_has(client, pool, callback.results[4], load_model("run/checkpoint-4"))

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
+from mergemesh._changed_tensors import PushTarget
 from mergemesh._command import format_arguments, stream_command
 from mergemesh._errors import UnavailableError
 from mergemesh._results import (
@@ -235,7 +236,7 @@ class Client:
         `base` is the path of a local copy of the pool's base, which saves downloading it.
         `parent` is the version that the training started from, or the output of its `pull`.
         """
-        with provide_path(tensors) as path:
+        with provide_path(tensors, PushTarget(self, pool, parent, base)) as path:
             result = self._run_command(
                 "push",
                 pool,

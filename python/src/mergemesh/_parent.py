@@ -6,12 +6,22 @@ from typing import Any
 
 from mergemesh._errors import InvalidInputError
 from mergemesh._peft import find_adapted_model, get_base_model
-from mergemesh._pretrained import VERSION_KEY, find_source_directory, read_set_digest
+from mergemesh._pretrained import (
+    VERSION_KEY,
+    find_source_directory,
+    is_hub_snapshot,
+    read_set_digest,
+)
 from mergemesh._state_dict import StrPath
 
 PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
 DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+
+
+def _list_marked_configs(model: Any) -> list[Any]:
+    configs = (getattr(module, "config", None) for module in model.modules())
+    return [config for config in configs if hasattr(config, VERSION_KEY)]
 
 
 def select_parent(
@@ -22,16 +32,24 @@ def select_parent(
     `resumed_digest` is the parent that the resumed checkpoint has recorded.
     """
     path = Path(parent) if Path(parent).exists() else None
-    if is_resumed:
+    if is_resumed and resumed_digest is not None:
         # The restarted job may have pulled and loaded a later version.
-        if path is not None and resumed_digest in (None, read_set_digest(path)):
-            return path
-        return resumed_digest or str(parent)
+        return path if path and read_set_digest(path) == resumed_digest else resumed_digest
     if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
         return str(parent)
+    if is_resumed:
+        # Without a mark, `push` accepts only a name that has never had another version.
+        if path is None and not _list_marked_configs(model):
+            return str(parent)
+        message = (
+            f"the resumed checkpoint has no record of its parent, and {parent} may have a later "
+            "version. Pass as parent the whole digest of the version that the first run loaded, "
+            f"which is {VERSION_KEY} in the config.json of that run's checkpoints"
+        )
+        raise InvalidInputError("invalid_parameter", message)
     source = find_source_directory(get_base_model(find_adapted_model(model) or model))
     # The Hub's cache does not tell which of its revisions was loaded.
-    is_local = source is not None and source.parent.name != "snapshots"
+    is_local = source is not None and not is_hub_snapshot(source)
     source_digest = read_set_digest(source) if source is not None and is_local else None
     if path is None:
         return source if source is not None and source_digest else str(parent)
@@ -43,6 +61,5 @@ def select_parent(
 
 def replace_version_mark(model: Any, set_digest: str) -> None:
     """Correct the version that `pull` has written into the config, once a checkpoint is resumed."""
-    for module in model.modules():
-        if hasattr(config := getattr(module, "config", None), VERSION_KEY):
-            setattr(config, VERSION_KEY, set_digest)
+    for config in _list_marked_configs(model):
+        setattr(config, VERSION_KEY, set_digest)

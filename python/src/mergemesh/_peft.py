@@ -2,12 +2,10 @@
 
 import math
 import re
-import warnings
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from mergemesh._errors import InvalidInputError
-from mergemesh._pretrained import open_source_tensors
 
 _ADAPTER_NAME_FRAGMENTS = (".lora_", ".modules_to_save.", ".trainable_tokens_")
 _WRAPPER_PATTERN = re.compile(r"\b(_orig_mod|_(fsdp|checkpoint)_wrapped_module|token_adapter)\.")
@@ -74,7 +72,7 @@ def _is_float(value: Any) -> bool:
     return str(value.dtype) in _FLOAT_DTYPES and not (is_wrapper or hasattr(value, "quant_state"))
 
 
-def _iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
+def iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
     """Yield the tensors outside the adapters that can be trained, with their names in its file."""
     prefix = "" if is_peft_model(model) else "base_model.model"
     for module_name, module in model.named_modules(prefix=prefix, remove_duplicate=False):
@@ -92,43 +90,3 @@ def _iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
                     name = _WRAPPER_PATTERN.sub("", f"{module_name}.{part_name}")
                     if not any(fragment in name for fragment in _ADAPTER_NAME_FRAGMENTS):
                         yield name, value
-
-
-def list_changed_tensors(model: Any, saved_names: Container[str]) -> dict[str, Any]:
-    """Return the tensors beyond `saved_names` that were trained.
-
-    A trained parameter can be frozen again, so a frozen tensor counts if it differs from its stored
-    value. Without that value it is omitted: the push subtracts the base from the result, so an
-    unchanged tensor of a merged version would repeat other teams' contributions.
-    """
-    candidates, changed_ids = {}, set()
-    # A model computes these when it is loaded, as Marian does its position embeddings.
-    unsaved_names = tuple(getattr(get_base_model(model), "_keys_to_ignore_on_save", None) or ())
-    with open_source_tensors(get_base_model(model)) as source:
-        for name, value in _iterate_base_tensors(model):
-            is_readable = not (value.is_meta or is_sharded(value))
-            if name in saved_names or not (is_readable or value.requires_grad):
-                continue
-            if not is_readable:
-                message = (
-                    f"{name!r} is trained outside the adapter, but is sharded or offloaded; "
-                    "list its module in modules_to_save"
-                )
-                raise InvalidInputError("invalid_payload", message)
-            candidates[name] = value
-            if not value.requires_grad and (
-                name.endswith(unsaved_names) or not source.has_name(name, tuple(value.shape))
-            ):
-                continue
-            local_value = value.to_local() if hasattr(value, "to_local") else value
-            if not source.has_tensor(local_value.detach()):
-                changed_ids.add(id(value))
-    # A tied tensor has several names, of which the files have one.
-    tensors = {name: value for name, value in candidates.items() if id(value) in changed_ids}
-    if names := [name for name, value in tensors.items() if not value.requires_grad]:
-        message = (
-            f"{len(names)} frozen tensors, such as {names[0]!r}, differ from the files that the "
-            "model loaded, and are pushed with the adapter"
-        )
-        warnings.warn(message, stacklevel=2)
-    return tensors

@@ -3,7 +3,7 @@
 import json
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -30,15 +30,39 @@ def find_source_directory(model: Any) -> Path | None:
     return None
 
 
-def is_submodel(model: Any) -> bool:
-    """Return whether `model` is a part, such as the text model, of the model in its files."""
+def is_hub_snapshot(directory: Path) -> bool:
+    return directory.parent.name == "snapshots"
+
+
+def is_pool_snapshot(directory: Path) -> bool:
+    return directory.parent.parent.name.startswith("models--mergemesh--")
+
+
+def list_source_directories(model: Any) -> list[Path]:
+    """Return the directory that `model` names, and the other revisions in the Hub's cache."""
+    if (directory := find_source_directory(model)) is None:
+        return []
+    revisions = sorted(directory.parent.iterdir()) if is_hub_snapshot(directory) else []
+    return [directory, *(path for path in revisions if path != directory)]
+
+
+def format_config(model: Any) -> str | None:
+    """Return the `config.json` of `model`, with the `model_type` of the files that it loaded."""
     config = getattr(model, "config", None)
-    model_type = getattr(config, "model_type", "")
-    if model_type and (directory := find_source_directory(model)) is not None:
+    # `transformers` serializes the config, and `diffusers` the model.
+    owner: Any = config if hasattr(config, "to_json_string") else model
+    if not hasattr(owner, "to_json_string"):
+        return None
+    text, directory = str(owner.to_json_string()), find_source_directory(model)
+    if directory is not None and not getattr(config, "base_config_key", ""):
         with suppress(OSError, ValueError, KeyError):
-            stored_config = json.loads((directory / "config.json").read_bytes())
-            return bool(stored_config["model_type"] != model_type)
-    return bool(getattr(config, "base_config_key", "")) or model_type.endswith("_text")
+            values, stored = json.loads(text), json.loads((directory / "config.json").read_bytes())
+            # A submodel keeps its type, which selects the nested config that it is compared with.
+            nested_configs = [value for value in stored.values() if isinstance(value, dict)]
+            types = [entry.get("model_type") for entry in [stored, *nested_configs]]
+            if values["model_type"] not in types:
+                return json.dumps(values | {"model_type": stored["model_type"]})
+    return text
 
 
 def list_weight_files(path: Path) -> list[Path]:
@@ -55,16 +79,26 @@ def read_set_digest(path: Path) -> str | None:
     return digests.pop() if len(digests) == 1 else None
 
 
-def _may_have_other_version(directory: Path, model: Any) -> bool:
-    """Return whether `directory` may have another version than the one that `model` loaded."""
-    # The Hub's cache does not tell which of its revisions was loaded.
-    if directory.parent.name == "snapshots" and len(list(directory.parent.iterdir())) > 1:
-        return True
-    return read_set_digest(directory) not in (None, getattr(model.config, VERSION_KEY, None))
-
-
 def _normalize_name(name: str) -> str:
     return "".join(f".{part}" for part in name.split(".") if part not in _WRAPPER_NAMES)
+
+
+def _list_suffixes(name: str) -> list[str]:
+    """Return the normalized `name`, and what remains of it after each of its prefixes."""
+    name = _normalize_name(name)
+    return [name[index:] for index, character in enumerate(name) if character == "."]
+
+
+def convert_to_stored_form(model: Any, name: str, value: Any) -> dict[str, Any]:
+    """Return what `save_pretrained` writes for `value`, which a loader may rename or fuse."""
+    name = name.removeprefix("base_model.model.").replace(".base_layer.", ".")
+    # Earlier releases convert nothing, and a part of a split tensor has no stored form of its own.
+    with suppress(Exception):
+        from transformers.core_model_loading import revert_weight_conversion
+
+        if parts := revert_weight_conversion(model, {name: value}):
+            return dict(parts)
+    return {name: value}
 
 
 def _is_loaded_from(value: Any, stored: Any) -> bool:
@@ -77,43 +111,51 @@ def _is_loaded_from(value: Any, stored: Any) -> bool:
 
 
 class StoredTensors:
-    """The float tensors of safetensors files. Loaders rename tensors, so it searches by value."""
+    """The float tensors of safetensors files."""
 
     def __init__(self, files: list[Any]) -> None:
-        self._names_by_shape: dict[tuple[int, ...], list[str]] = defaultdict(list)
         self._slices_by_shape: dict[tuple[int, ...], list[Any]] = defaultdict(list)
+        self._slices_by_name: dict[str, list[Any]] = defaultdict(list)
+        self._slices_by_suffix: dict[str, list[Any]] = defaultdict(list)
         for file in files:
             for name in file.keys():  # noqa: SIM118
                 stored = file.get_slice(name)
-                if stored.get_dtype() in _FLOAT_DTYPES and math.prod(stored.get_shape()):
-                    self._slices_by_shape[tuple(stored.get_shape())].append(stored)
-                    self._names_by_shape[tuple(stored.get_shape())].append(_normalize_name(name))
+                shape = tuple(stored.get_shape())
+                if stored.get_dtype() in _FLOAT_DTYPES and shape and math.prod(shape):
+                    self._slices_by_shape[shape].append(stored)
+                    self._slices_by_name[_normalize_name(name)].append(stored)
+                    for suffix in _list_suffixes(name):
+                        self._slices_by_suffix[suffix].append(stored)
 
-    def has_name(self, name: str, shape: tuple[int, ...]) -> bool:
-        """Return whether a tensor has `shape` and `name`, apart from the prefix of a class."""
-        name, stored_names = _normalize_name(name), self._names_by_shape[shape]
-        return bool(shape) and any(name.endswith(it) or it.endswith(name) for it in stored_names)
+    def _find_slices(self, name: str, value: Any) -> list[Any]:
+        """Return the tensors with the shape of `value` and `name`, apart from a class's prefix."""
+        slices = list(self._slices_by_suffix.get(_normalize_name(name), []))
+        for suffix in _list_suffixes(name):
+            slices += self._slices_by_name.get(suffix, [])
+        return [stored for stored in slices if tuple(stored.get_shape()) == tuple(value.shape)]
 
-    def has_tensor(self, value: Any) -> bool:
+    def has_names(self, tensors: Mapping[str, Any]) -> bool:
+        return all(self._find_slices(name, value) for name, value in tensors.items())
+
+    def has_tensor(self, name: str, value: Any) -> bool:
+        """Return whether `value` is stored. Loaders rename tensors, so `name` is only a hint."""
         if value.ndim == 0:
             return False
         first_row = value[:1].cpu()
         return any(
             _is_loaded_from(first_row, stored[:1]) and _is_loaded_from(value, stored[:])
-            for stored in self._slices_by_shape[tuple(value.shape)]
+            for stored in self._find_slices(name, value) + self._slices_by_shape[tuple(value.shape)]
         )
 
 
 @contextmanager
-def open_source_tensors(model: Any) -> Iterator[StoredTensors]:
-    """Yield the tensors from which `model` was loaded, or none if they are not identifiable."""
-    directory, files = find_source_directory(model), []
-    if directory is not None and _may_have_other_version(directory, model):
-        directory = None
+def open_stored_tensors(path: Path) -> Iterator[StoredTensors]:
+    """Yield the tensors of the file or the model directory `path`."""
+    files = []
     with ExitStack() as stack:
-        for path in [] if directory is None else list_weight_files(directory):
-            # Any other file in the directory may hold trained values.
-            if path.name.startswith(("model", "diffusion_pytorch_model")):
+        for file_path in list_weight_files(path):
+            # Any other file in a directory may hold trained values.
+            if file_path == path or file_path.name.startswith(("model", "diffusion_pytorch_model")):
                 with suppress(OSError, SafetensorError):
-                    files.append(stack.enter_context(safe_open(path, "pt")))
+                    files.append(stack.enter_context(safe_open(file_path, "pt")))
         yield StoredTensors(files)

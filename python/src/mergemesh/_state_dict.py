@@ -10,9 +10,10 @@ from typing import Any, Protocol, TypeAlias
 
 from safetensors import SafetensorError, safe_open
 
+from mergemesh._changed_tensors import ChangeDetector, PushTarget
 from mergemesh._errors import ClientError, InvalidInputError
-from mergemesh._peft import get_active_adapter, get_base_model, is_sharded, list_changed_tensors
-from mergemesh._pretrained import is_submodel
+from mergemesh._peft import get_active_adapter, get_base_model, is_sharded
+from mergemesh._pretrained import format_config
 
 StrPath: TypeAlias = str | os.PathLike[str]
 Tensors: TypeAlias = StrPath | Mapping[str, Any]
@@ -30,36 +31,29 @@ class PeftModel(Protocol):
     def named_parameters(self, *, remove_duplicate: bool) -> Iterator[tuple[str, Any]]: ...
 
 
-def complete_adapter(model: Any, directory: Path, *, is_current: bool = True) -> None:
+def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> list[str]:
     """Add the config and the other trained tensors of `model` to its adapter in `directory`.
 
-    `is_current` is false if the weights of `model` have changed since the adapter was saved.
+    Return the names of those tensors.
     """
     from safetensors.torch import load
 
     # The files may be hard links into a checkpoint, so each is unlinked before it is written.
-    base_model, config_path = get_base_model(model), directory / "config.json"
-    # `transformers` serializes the config, and `diffusers` the model.
-    for owner in getattr(base_model, "config", None), base_model:
-        if hasattr(owner, "to_json_string"):
-            config_path.unlink(missing_ok=True)
-            # A submodel's config is not comparable with the config of the pool's whole model.
-            if not is_submodel(base_model):
-                config_path.write_text(owner.to_json_string(), encoding="utf-8")  # type: ignore[union-attr]
-            break
+    if (config := format_config(get_base_model(model))) is not None:
+        (directory / "config.json").unlink(missing_ok=True)
+        (directory / "config.json").write_text(config, encoding="utf-8")
     path = directory / "adapter_model.safetensors"
     with safe_open(path, "pt") as file:
-        tensors = list_changed_tensors(model, set(file.keys()))
-    if tensors and not is_current:
-        message = f"the checkpoint lacks {next(iter(tensors))!r}, and the model has changed since"
-        raise InvalidInputError("invalid_payload", message)
+        tensors = detector.list_changed_tensors(set(file.keys()), directory)
+    names = list(tensors)
     if tensors:
         tensors |= load(path.read_bytes())
         path.unlink()
         _save_torch_tensors(tensors, path)
+    return names
 
 
-def _save_adapter(model: PeftModel, directory: str) -> Path:
+def _save_adapter(model: PeftModel, directory: str, target: PushTarget | None) -> Path:
     adapter = get_active_adapter(model)
     # `save_pretrained` would gather a sharded tensor, and so wait for every other rank.
     for name, value in model.named_parameters(remove_duplicate=False):
@@ -71,7 +65,7 @@ def _save_adapter(model: PeftModel, directory: str) -> Path:
             raise InvalidInputError("invalid_payload", message)
     model.save_pretrained(directory, selected_adapters=[adapter])
     adapter_directory = Path(directory, "" if adapter == "default" else adapter)
-    complete_adapter(model, adapter_directory)
+    complete_adapter(model, adapter_directory, ChangeDetector(model, target))
     return adapter_directory
 
 
@@ -157,17 +151,19 @@ def convert_save_errors() -> Iterator[None]:
         raise InvalidInputError("invalid_payload", f"cannot save the tensors: {error!r}") from error
 
 
-def _save_tensors(tensors: Mapping[str, Any] | PeftModel, directory: str) -> Path:
+def _save_tensors(
+    tensors: Mapping[str, Any] | PeftModel, directory: str, target: PushTarget | None
+) -> Path:
     if isinstance(tensors, Mapping):
         return _save_state_dict(tensors, directory)
     if hasattr(tensors, "merge_and_unload"):
-        return _save_adapter(tensors, directory)
+        return _save_adapter(tensors, directory, target)
     message = f"expected a path, a state dict or a PeftModel, got {type(tensors).__name__}"
     raise InvalidInputError("invalid_payload", message)
 
 
 @contextmanager
-def provide_path(tensors: Tensors | PeftModel) -> Iterator[str]:
+def provide_path(tensors: Tensors | PeftModel, target: PushTarget | None = None) -> Iterator[str]:
     """Yield `tensors` if it is a path, and otherwise the path of a temporary copy."""
     if isinstance(tensors, str | os.PathLike):
         yield os.fspath(tensors)
@@ -175,5 +171,5 @@ def provide_path(tensors: Tensors | PeftModel) -> Iterator[str]:
     with ExitStack() as stack:
         with convert_save_errors():
             directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="mergemesh-"))
-            path = _save_tensors(tensors, directory)
+            path = _save_tensors(tensors, directory, target)
         yield str(path)

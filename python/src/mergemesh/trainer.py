@@ -11,10 +11,16 @@ from typing import Any
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
+from mergemesh._changed_tensors import ChangeDetector, PushTarget
 from mergemesh._client import Client
-from mergemesh._errors import ClientError, MergemeshError
+from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
 from mergemesh._parent import DIGEST_PATTERN, PARENT_FILE_NAME, replace_version_mark, select_parent
-from mergemesh._peft import find_adapted_model, get_active_adapter, is_peft_model
+from mergemesh._peft import (
+    find_adapted_model,
+    get_active_adapter,
+    is_peft_model,
+    iterate_base_tensors,
+)
 from mergemesh._pretrained import list_weight_files, read_set_digest
 from mergemesh._results import PushResult
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
@@ -51,23 +57,20 @@ def _create_snapshot(checkpoint: Path) -> Path:
     return snapshot
 
 
-def _select_input(snapshot: Path, model: Any, is_current: bool) -> tuple[Path, bool]:
-    """Return the directory in `snapshot` that has the training of `model`, and if it is an adapter.
+def _select_input(snapshot: Path, adapted_model: Any | None) -> Path:
+    """Return the directory in `snapshot` with the adapter of `adapted_model`, or a whole model.
 
     The model decides, since the checkpoint may also have other adapters or an earlier run's files.
     """
-    adapted_model = find_adapted_model(model)
     for path in snapshot.glob("adapter_*" if adapted_model is None else "model*.safetensors*"):
         if path.is_file():
             path.unlink()
     if adapted_model is None:
-        return snapshot, False
+        return snapshot
     adapter = get_active_adapter(adapted_model)
     # PEFT saves an adapter with another name than "default" in a subdirectory.
     is_nested = is_peft_model(adapted_model) and adapter != "default"
-    directory = snapshot / adapter if is_nested else snapshot
-    complete_adapter(adapted_model, directory, is_current=is_current)
-    return directory, True
+    return snapshot / adapter if is_nested else snapshot
 
 
 def _list_save_times(args: TrainingArguments) -> dict[int, int]:
@@ -116,6 +119,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._parent = parent
         self._parent_copy: tempfile.TemporaryDirectory[str] | None = None
         self._parent_digest: str | None = None
+        self._detector: ChangeDetector | None = None
+        self._has_other_base_version = False
+        """Whether a resumed adapter may be on another version than its parent."""
         self._initial_save_times: dict[int, int] = {}
         self._last_step: int | None = None
         # Workers of a distributed run pickle their callbacks, which an executor does not allow.
@@ -156,6 +162,56 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             _link_or_copy(str(path.resolve()), str(directory / f"{index}.safetensors"))
         self._parent_digest = read_set_digest(directory)
 
+    def _create_detector(self, adapted_model: Any) -> ChangeDetector:
+        target = PushTarget(self._client, self._pool, self._parent, self._options["base"])
+        return ChangeDetector(adapted_model, target)
+
+    def _check_base_version(self, trained_names: list[str]) -> None:
+        """Fail if tensors outside the adapter are not relative to the parent that is subtracted."""
+        if trained_names and self._has_other_base_version:
+            message = (
+                f"{trained_names[0]!r} is trained outside the adapter, so the resumed checkpoint "
+                "has not restored it, and the model may not have been loaded from that "
+                f"checkpoint's parent. Pull version {self._parent_digest}, and load it"
+            )
+            raise InvalidInputError("invalid_parameter", message)
+
+    def _complete_adapter(self, adapted_model: Any, directory: Path, is_current: bool) -> None:
+        """`is_current` is false if the model has changed since its adapter was saved."""
+        detector = self._detector or self._create_detector(adapted_model)
+        names = complete_adapter(adapted_model, directory, detector)
+        if names and not is_current:
+            message = f"the checkpoint lacks {names[0]!r}, and the model has changed since"
+            raise InvalidInputError("invalid_payload", message)
+        self._check_base_version(names)
+
+    def _prepare_run(self, args: TrainingArguments, state: TrainerState, model: Any) -> None:
+        """Record what the model has loaded, since a later `pull` may replace those files."""
+        self._options["parent"], self._parent_digest, self._detector = None, None, None
+        self._has_other_base_version = False
+        if (adapted_model := find_adapted_model(model)) is not None:
+            self._detector = self._create_detector(adapted_model)
+            self._detector.record_checksums()
+        states: Any = state.stateful_callbacks
+        is_resumed = state.global_step > 0
+        digest = states.get(_PARENT_STATE_KEY, {}).get("set_digest") if is_resumed else None
+        if (parent := self._parent or digest) is None:
+            return
+        parent = select_parent(parent, model, is_resumed=is_resumed, resumed_digest=digest)
+        self._retain_parent(parent, Path(args.output_dir))
+        states[_PARENT_STATE_KEY] = {"set_digest": self._parent_digest}
+        if not is_resumed or self._parent_digest is None:
+            return
+        if self._detector is not None:
+            loaded_digest = self._detector.find_loaded_digest()
+            self._has_other_base_version = loaded_digest != self._parent_digest
+            # An adapter's file may have the biases. Each save checks the others again.
+            tensors = iterate_base_tensors(adapted_model)
+            self._check_base_version(
+                [name for name, it in tensors if it.requires_grad and not name.endswith(".bias")]
+            )
+        replace_version_mark(model, self._parent_digest)
+
     def _submit_push(
         self, args: TrainingArguments, step: int, model: Any, is_current: bool
     ) -> None:
@@ -171,7 +227,10 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
                 if self._parent_digest is not None:
                     (checkpoint / PARENT_FILE_NAME).write_text(self._parent_digest)
-                path, is_adapter = _select_input(snapshot, model, is_current)
+                adapted_model = find_adapted_model(model)
+                path, is_adapter = _select_input(snapshot, adapted_model), adapted_model is not None
+                if is_adapter:
+                    self._complete_adapter(adapted_model, path, is_current)
         except Exception as error:
             if snapshot is not None:
                 shutil.rmtree(snapshot, ignore_errors=True)
@@ -199,18 +258,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         # A run that ended with an exception has not called `on_train_end`.
         self._wait_for_pushes()
         self._initial_save_times, self._last_step = _list_save_times(args), None
-        if self._parent is not None:
-            model, is_resumed = kwargs["model"], state.global_step > 0
-            states: Any = state.stateful_callbacks
-            digest = states.get(_PARENT_STATE_KEY, {}).get("set_digest")
-            with convert_save_errors():
-                parent = select_parent(
-                    self._parent, model, is_resumed=is_resumed, resumed_digest=digest
-                )
-                self._retain_parent(parent, Path(args.output_dir))
-            states[_PARENT_STATE_KEY] = {"set_digest": self._parent_digest}
-            if is_resumed and self._parent_digest is not None:
-                replace_version_mark(model, self._parent_digest)
+        with convert_save_errors():
+            self._prepare_run(args, state, kwargs["model"])
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -230,6 +279,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             is_current = step == state.global_step and not args.load_best_model_at_end
             self._submit_push(args, step, kwargs["model"], is_current)
         self._wait_for_pushes()
+        self._detector = None
         if self._last_step is not None and (error := self.failures.get(self._last_step)):
             if not isinstance(error, MergemeshError):
                 raise ClientError("client_error", f"step {self._last_step}: {error!r}") from error
