@@ -15,6 +15,7 @@ const MAX_WAVELENGTH: f64 = 10_000.0;
 const TOLERANCE: f32 = 1e-6;
 
 /// Returns whether `tensor` has the computed values, possibly after a conversion to 16 bits.
+#[expect(clippy::disallowed_methods, reason = "it affects no model's bytes, and has a tolerance")]
 pub(super) fn is_computed_position_table(tensor: &FloatTensor) -> io::Result<bool> {
     let (name, shape) = (&tensor.get_tensor().name, &tensor.get_tensor().shape);
     let (true, &[_, column_count]) = (has_suffix(name, "embed_positions.weight"), &shape[..])
