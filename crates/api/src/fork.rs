@@ -48,7 +48,7 @@ pub struct ForkPlan {
 pub struct ForkResponse {
     #[serde(flatten)]
     pub plan: ForkPlan,
-    /// The `write` parameter of a wait in the new pool. Null if it has no contribution.
+    /// The `write` parameter of a wait in the new pool.
     #[schema(value_type = Option<String>)]
     pub write_id: Option<Hash>,
     /// True if this fork existed. The status is then 200 instead of 201.

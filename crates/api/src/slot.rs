@@ -136,7 +136,7 @@ pub struct RollbackResponse {
     pub changed_count: u64,
     /// The slots that differ from the version, because of concurrent or later writes.
     pub concurrent_count: u64,
-    /// The `write` parameter of a wait. Null if the pool's slots have no writes.
+    /// The `write` parameter of a wait.
     #[schema(value_type = Option<String>)]
     pub write_id: Option<Hash>,
     /// True if the request changed nothing.

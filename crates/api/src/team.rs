@@ -41,7 +41,7 @@ pub struct TeamResponse {
     pub live_count: u64,
     /// The other pools in which one of the retracted payloads is live.
     pub live_in: Vec<String>,
-    /// The `write` parameter of a wait. Null if none of the contributions was live.
+    /// The `write` parameter of a wait.
     #[schema(value_type = Option<String>)]
     pub write_id: Option<Hash>,
     /// True if the request changed nothing.

@@ -1,5 +1,6 @@
 mod assignment;
 mod defects;
+mod differences;
 mod index;
 mod planning;
 mod selection;

@@ -7,7 +7,7 @@ use mergemesh_protocol::RestoredState;
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
-use crate::threads::run_and_wait;
+use crate::{member_file::decode_members, threads::run_and_wait};
 
 pub(crate) const MEMBERS_FILE: &str = "members";
 pub(crate) const RETENTION_FILE: &str = "retention";
@@ -65,7 +65,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     disk.delete_summaries(files.durable.iter());
     let restored = RestoredState {
         records,
-        members: members.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default(),
+        members: members.and_then(|bytes| decode_members(&bytes)).unwrap_or_default(),
         retention_ages: ages
             .and_then(|bytes| postcard::from_bytes(&bytes).ok())
             .unwrap_or_default(),

@@ -11,6 +11,7 @@ mod config;
 mod disk;
 mod driver;
 mod events;
+mod member_file;
 mod memory;
 mod merger;
 mod prefault;

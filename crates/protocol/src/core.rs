@@ -142,6 +142,7 @@ impl Core {
             }
             Event::DialFailed { address } => self.peers.handle_dial_failed(context, &address),
             Event::PeerOutdated { address } => self.peers.handle_peer_outdated(context, &address),
+            Event::ShutdownStarted => self.peers.announce_shutdown(context),
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {
                 if self.peers.record_activity(link, context.now) {

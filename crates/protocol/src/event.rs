@@ -173,6 +173,8 @@ pub enum Event {
     Refresh {
         request_id: RequestId,
     },
+    /// The node has stopped answering clients, and its process will exit.
+    ShutdownStarted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -55,7 +55,7 @@ pub use self::{
     counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
     effect::{Effect, MergeJob},
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},
-    query::MAX_QUERY_TIMEOUT,
+    query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},
     records::RefreshOutcome,
     share::{

@@ -134,6 +134,7 @@ class Client:
         rounding: Literal["stochastic", "nearest"] | None = None,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> Fork:
         """Create `new_pool` with the contributions of `version` (default latest). Needs admin.
 
@@ -152,6 +153,7 @@ class Client:
             rounding=rounding,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
+            allow_unreachable=allow_unreachable,
             **{"lambda": lambda_},
         )
         return Fork.from_json(result)
@@ -227,6 +229,7 @@ class Client:
         force: bool = False,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> PushResult:
         """Add a delta or a LoRA adapter or, with `checkpoint`, a fine-tuned model minus the base.
 
@@ -253,6 +256,7 @@ class Client:
                 force=force,
                 wait=wait,
                 wait_timeout=_format_seconds(wait_timeout_seconds),
+                allow_unreachable=allow_unreachable,
             )
         pushed = PushResult.from_json(result)
         for difference in pushed.file_differences:
@@ -270,6 +274,7 @@ class Client:
         *,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> Retraction:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
         result = self._run_command(
@@ -278,6 +283,7 @@ class Client:
             contribution_id,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
+            allow_unreachable=allow_unreachable,
         )
         return Retraction.from_json(result)
 
@@ -288,10 +294,17 @@ class Client:
         *,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> TeamResult:
         """Retract in one write every contribution that only `team` has pushed."""
-        timeout = _format_seconds(wait_timeout_seconds)
-        result = self._run_command("retract", pool, team=team, wait=wait, wait_timeout=timeout)
+        result = self._run_command(
+            "retract",
+            pool,
+            team=team,
+            wait=wait,
+            wait_timeout=_format_seconds(wait_timeout_seconds),
+            allow_unreachable=allow_unreachable,
+        )
         return TeamResult.from_json(result)
 
     def deactivate_team(
@@ -301,10 +314,17 @@ class Client:
         *,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> TeamResult:
         """Deactivate in one write every live contribution that only `team` has pushed."""
-        timeout = _format_seconds(wait_timeout_seconds)
-        result = self._run_command("deactivate", pool, team=team, wait=wait, wait_timeout=timeout)
+        result = self._run_command(
+            "deactivate",
+            pool,
+            team=team,
+            wait=wait,
+            wait_timeout=_format_seconds(wait_timeout_seconds),
+            allow_unreachable=allow_unreachable,
+        )
         return TeamResult.from_json(result)
 
     def activate(
@@ -316,6 +336,7 @@ class Client:
         resubmit: bool = False,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> Activation:
         """Make an inactive or replaced contribution live, or change a live one's `weight`.
 
@@ -329,6 +350,7 @@ class Client:
             resubmit=resubmit,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
+            allow_unreachable=allow_unreachable,
         )
         return Activation.from_json(result)
 
@@ -339,6 +361,7 @@ class Client:
         *,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> Activation:
         """Take a contribution out of the model, and keep it until it is retracted."""
         result = self._run_command(
@@ -347,6 +370,7 @@ class Client:
             contribution_id,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
+            allow_unreachable=allow_unreachable,
         )
         return Activation.from_json(result)
 
@@ -357,6 +381,7 @@ class Client:
         *,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
+        allow_unreachable: bool = False,
     ) -> Rollback:
         """Make the live set that of `version`: a digest, pin or channel. Needs the admin role."""
         return Rollback.from_json(
@@ -366,6 +391,7 @@ class Client:
                 version,
                 wait=wait,
                 wait_timeout=_format_seconds(wait_timeout_seconds),
+                allow_unreachable=allow_unreachable,
             )
         )
 

@@ -141,7 +141,9 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     let write = if stage {
         WaitParameters { holds: id, ..Default::default() }
     } else {
-        select_condition(&pushed.outcome, WaitParameters { includes: id, ..Default::default() })
+        let weight = Some(pushed.outcome.weight);
+        let condition = WaitParameters { includes: id, weight, ..Default::default() };
+        select_condition(&pushed.outcome, condition)
     };
     wait.finish_write(client, &pool, write, (value, rows), output).await
 }

@@ -1,6 +1,9 @@
 //! What a write does after its acknowledgement: `--wait`.
 
-use std::time::Duration;
+use std::{
+    io::{Write, stderr},
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
@@ -12,6 +15,8 @@ use serde_json::json;
 use crate::output::{Output, SavedWrite, format_fields, join_values};
 
 const MAX_LISTED_NODES: usize = 10;
+/// Longer than it takes to mark a silent node down.
+const NOTICE_DELAY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Scope {
@@ -21,12 +26,15 @@ enum Scope {
 
 #[derive(Args)]
 pub struct WaitArguments {
-    /// Return when this node, or every reachable node, serves the write
+    /// Return when this node, or every node, serves the write
     #[arg(long, value_name = "SCOPE", num_args = 0..=1, default_missing_value = "node")]
     wait: Option<Scope>,
     /// How long the wait may take
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     wait_timeout: Duration,
+    /// Let `--wait fleet` succeed without the nodes that are marked down, which may serve an earlier version
+    #[arg(long, requires = "wait")]
+    allow_unreachable: bool,
 }
 
 fn format_nodes(nodes: &[NodeIdentity]) -> String {
@@ -45,14 +53,40 @@ impl WaitArguments {
         pool: &PoolAddress,
         parameters: WaitParameters,
     ) -> Result<WaitResult> {
-        let result = client.wait_for_write(pool, parameters, self.wait_timeout).await?;
+        let start_time = Instant::now();
+        let first_timeout = self.wait_timeout.min(NOTICE_DELAY);
+        let mut result = client.wait_for_write(pool, parameters, first_timeout).await?;
+        if !result.complete && start_time.elapsed() < self.wait_timeout {
+            // The user may not want to wait for a machine that has failed.
+            if !self.allow_unreachable && !result.unreachable.is_empty() {
+                let _ = writeln!(stderr(), "still waiting: {}", self.describe_nodes(&result));
+            }
+            let timeout = self.wait_timeout.saturating_sub(start_time.elapsed());
+            result = client.wait_for_write(pool, parameters, timeout).await?;
+        }
         ensure!(
             result.complete,
-            "after --wait-timeout {}, these nodes do not serve it: {}",
+            "after --wait-timeout {}, {}",
             humantime::format_duration(self.wait_timeout),
-            format_nodes(&result.lagging)
+            self.describe_nodes(&result)
         );
         Ok(result)
+    }
+
+    /// Names the nodes that keep `result` from being complete.
+    fn describe_nodes(&self, result: &WaitResult) -> String {
+        let WaitResult { lagging, unreachable, .. } = result;
+        let mut causes = Vec::new();
+        if !lagging.is_empty() {
+            causes.push(format!("these nodes do not serve it: {}", format_nodes(lagging)));
+        }
+        if !unreachable.is_empty() && !self.allow_unreachable {
+            causes.push(format!(
+                "these nodes are unreachable and may serve an earlier version, which --allow-unreachable accepts: {}",
+                format_nodes(unreachable)
+            ));
+        }
+        causes.join("; ")
     }
 
     /// Prints an acknowledged write, after the wait that `--wait` asks for.
@@ -67,9 +101,11 @@ impl WaitArguments {
         let contribution_id = parameters.includes.or(parameters.excludes).or(parameters.holds);
         let subject = (contribution_id.map(|id| format!("the write of contribution {id}")))
             .or(parameters.write.map(|id| format!("write {id}")));
-        let Some((scope, subject)) = self.wait.zip(subject) else {
-            return output.print_result(&response, rows);
-        };
+        let Some(scope) = self.wait else { return output.print_result(&response, rows) };
+        let subject = subject.with_context(|| {
+            SavedWrite("the write is saved, but the response has no write_id to wait for; upgrade the node".to_owned())
+        })?;
+        parameters.allow_unreachable = self.allow_unreachable;
         parameters.scope = (scope == Scope::Fleet).then_some(WaitScope::Fleet);
         let result = (self.wait_for_write(client, pool, parameters).await)
             .with_context(|| SavedWrite(format!("{subject} is saved, but the wait failed")))?;

@@ -38,3 +38,4 @@ mod upgrade;
 mod variants;
 mod version_slots;
 mod versions;
+mod waits;

@@ -89,6 +89,9 @@ fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestClust
         let arguments = get_text(&command["arguments"]);
         let flag = if arguments.starts_with("merge") && !arguments.contains("--lockfile") {
             merge_flags
+        } else if arguments.contains("--wait fleet") {
+            // The directory remembers the members of the cluster that wrote it.
+            " --allow-unreachable"
         } else {
             ""
         };

@@ -225,9 +225,10 @@ fn names_the_nodes_that_do_not_serve_a_write() {
 
     let node_id = cluster.get_json(2, "/v1/status")["node_id"].clone();
     cluster.kill_node(2);
-    let result = wait_for(format!("includes={id}"));
+    let result = wait_for(format!("includes={id}&allow_unreachable=true"));
     assert_eq!((&result["complete"], &result["serving_count"]), (&json!(true), &json!(2)));
     assert_eq!(list_field(&result["unreachable"], "node_id"), [&node_id]);
+    assert_eq!(wait_for(format!("includes={id}&timeout=0"))["complete"], false);
 }
 
 #[test]

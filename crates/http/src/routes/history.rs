@@ -40,7 +40,7 @@ pub async fn diff_versions(
     Ok(create_json_response(&state.node.diff_versions(&pool, parameters).await?, permit))
 }
 
-/// Wait until this node, or every reachable node, serves a write
+/// Wait until this node, or every node, serves a write
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/wait", params(PoolPath, WaitParameters),
     responses((status = 200, description = "Complete, or timed out", body = WaitResult)),

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use mergemesh_protocol::Core;
+use mergemesh_protocol::{Core, REPLICA_COUNT};
 use mergemesh_types::{Hash, PayloadId};
 use tokio::time::{Instant, timeout_at};
 
@@ -29,6 +29,11 @@ pub(crate) enum StateCondition {
     ManifestsRead(Hash),
     /// The pool has a readable version, or none is about to be published.
     PoolServedOrStopped(Hash),
+    /// See [`Core::has_records_of`].
+    ReplicaRecordsStored {
+        replicas: [Hash; REPLICA_COUNT],
+        previous_probe_number: u64,
+    },
 }
 
 impl StateCondition {
@@ -50,6 +55,9 @@ impl StateCondition {
             }
             Self::BlobSynced(payload_id) => !core.is_blob_unsynced(payload_id),
             Self::ManifestsRead(pool_id) => !core.has_readable_manifest(pool_id),
+            Self::ReplicaRecordsStored { replicas, previous_probe_number } => {
+                core.has_records_of(replicas, *previous_probe_number)
+            }
             Self::PoolServedOrStopped(pool_id) => {
                 let versions = pools.get(pool_id);
                 let served = versions.and_then(PoolVersions::get_served);

@@ -3,11 +3,12 @@
 use std::{pin::pin, time::Duration};
 
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{Core, PoolProblem, REPLICA_COUNT, RefreshOutcome, WriteError};
-use mergemesh_types::Hash;
+use mergemesh_protocol::{REPLICA_COUNT, RefreshOutcome, WriteError};
 use tokio::time::{Instant, timeout};
 
-use super::{check_caught_up, convert_write_error};
+use super::{
+    check_caught_up, convert_write_error, describe_missing_pool, unserved_writes::UnservedWrites,
+};
 use crate::Node;
 
 /// Slow peers get as long as for a write, and the refusal still comes within 5 s.
@@ -23,17 +24,6 @@ fn describe_missing_evidence(outcome: RefreshOutcome) -> ApiError {
         outcome.answer_count
     );
     ApiError::new(ErrorCode::CatchingUp, message)
-}
-
-/// Returns whether the served version reflects the writes stored until `end_time`, apart from those
-/// whose payloads no node supplies.
-fn has_published_writes(core: &Core, pool_id: &Hash, end_time: Duration) -> bool {
-    let problems = core.list_pool_problems(pool_id).into_iter();
-    let unavailable_count =
-        problems.filter(|problem| matches!(problem, PoolProblem::PayloadUnavailable(_))).count();
-    !core.has_unpublished_write_until(pool_id, end_time)
-        || unavailable_count > 0
-            && core.count_unpublished_contributions(pool_id) <= unavailable_count
 }
 
 impl Node {
@@ -78,12 +68,19 @@ impl Node {
     /// selects `latest` could lack one that another node has served to the same client.
     pub async fn wait_for_stored_writes(&self, address: &PoolAddress) -> Result<(), ApiError> {
         let (pool_id, start_time) = (self.resolve_pool(address).await?, Instant::now());
-        let end_time = self.read_state().core.get_last_event_time();
+        let mut writes = None;
         loop {
             let publication = pin!(self.0.driver.wait_for_publication());
             let cause = {
-                let core = &self.read_state().core;
-                if has_published_writes(core, &pool_id, end_time) {
+                let state = self.read_state();
+                let core = &state.core;
+                let pool = core.get_pools().get_pool(&pool_id);
+                let versions = state.pools.get(&pool_id);
+                let served = versions.and_then(|it| Some(it.get_served()?.contributions.clone()));
+                let set = &pool.ok_or_else(|| describe_missing_pool(address))?.contributions;
+                let served = &served.unwrap_or_default();
+                let writes = writes.get_or_insert_with(|| UnservedWrites::new(set, served));
+                if writes.are_served(set, served, &core.list_pool_problems(&pool_id)) {
                     return Ok(());
                 }
                 core.get_stop_cause(&pool_id).map(|cause| format!(" ({cause})"))

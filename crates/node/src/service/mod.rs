@@ -10,6 +10,7 @@ mod node;
 mod pools;
 mod revocations;
 mod status;
+mod unserved_writes;
 mod upload;
 mod versions;
 mod writes;

@@ -127,6 +127,7 @@ impl Node {
     /// Closes all links and event streams. Acknowledged writes are durable already.
     pub async fn shutdown(&self) {
         self.hand_over_history().await;
+        self.announce_shutdown().await;
         self.0.driver.shut_down().await;
     }
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use mergemesh_api::{ApiError, ErrorCode, Principal, Role};
 use mergemesh_protocol::{BaseProblem, Requester, WriteAck, WriteError, WriteRequest, WriteToken};
+use tokio::time::{Instant, sleep};
 
 use super::{
     convert_write_error,
@@ -11,9 +13,13 @@ use super::{
 };
 use crate::{
     Node,
-    driver::{WriteGuard, WriteResult},
+    driver::{StateCondition, WriteGuard, WriteResult},
     threads::run_and_wait,
 };
+
+/// Covers a slow fsync, and is below a client's idle timeout.
+const LOCAL_COPY_TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
@@ -40,6 +46,29 @@ impl Node {
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         wait_for_ack(result).await
+    }
+
+    /// Waits until this node has stored the write of `ack`, which three other nodes may have
+    /// acknowledged. A response that is read from the node's state must follow this.
+    pub(crate) async fn wait_for_local_copy(&self, ack: &WriteAck) -> Result<(), ApiError> {
+        if ack.replicas.contains(&self.0.identity.node_id) {
+            return Ok(());
+        }
+        let previous_probe_number = self.read_state().core.get_last_probe_number();
+        let condition =
+            StateCondition::ReplicaRecordsStored { replicas: ack.replicas, previous_probe_number };
+        let (driver, deadline) = (&self.0.driver, Instant::now() + LOCAL_COPY_TIMEOUT);
+        while Instant::now() < deadline {
+            let refresh = join(driver.refresh_records(), sleep(REFRESH_INTERVAL));
+            tokio::select! {
+                true = driver.wait_until(condition) => return Ok(()),
+                _ = refresh => {}
+            }
+        }
+        let message = format!(
+            "the write is saved, but this node has not stored it within {LOCAL_COPY_TIMEOUT:?} and cannot describe its result; repeat the request at another node"
+        );
+        Err(ApiError::new(ErrorCode::OutcomeUnknown, message))
     }
 
     pub(super) async fn write_upload(

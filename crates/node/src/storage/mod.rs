@@ -38,6 +38,7 @@ use crate::{
     blob::OpenBlob,
     disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
     events::EventSink,
+    member_file::encode_members,
     space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_wakeup},
 };
@@ -155,7 +156,7 @@ impl Storage {
 
     pub fn save_members(&self, members: Vec<Arc<Member>>) {
         self.tasks.run_blocking(&self.disk, move |disk| {
-            let bytes = postcard::to_stdvec(&members).map_err(io::Error::other);
+            let bytes = encode_members(&members).map_err(io::Error::other);
             let result =
                 bytes.and_then(|bytes| disk.directory.write_checked_file(MEMBERS_FILE, &bytes));
             report_result("save the member list", result);

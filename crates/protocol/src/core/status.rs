@@ -41,6 +41,18 @@ impl Core {
         self.peers.get_membership().iter_members().map(|(_, identity, is_live)| (identity, is_live))
     }
 
+    /// Returns whether the last known process at `address` has announced its shutdown.
+    pub fn has_member_stopped(&self, address: &str) -> bool {
+        self.peers.get_membership().has_member_stopped(address)
+    }
+
+    /// Returns whether this node has stored the records that one of `node_ids` had when it answered a
+    /// probe after `previous_probe_number`.
+    pub fn has_records_of(&self, node_ids: &[Hash], previous_probe_number: u64) -> bool {
+        let answered_ids = self.anti_entropy.list_answered_ids(&self.peers, previous_probe_number);
+        node_ids.iter().any(|node_id| answered_ids.contains(node_id))
+    }
+
     /// Returns whether this node has reconciled its records since its start. Until then it is not a
     /// replica, and publishes nothing.
     pub fn is_caught_up(&self) -> bool {

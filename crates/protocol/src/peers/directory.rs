@@ -13,7 +13,8 @@ use crate::Member;
 pub(super) type KeyMap<V> = IndexMap<u64, V, FxBuildHasher>;
 
 fn compute_checksum(member: &Member, key: u64) -> u64 {
-    let state = member.incarnation.wrapping_mul(2) | u64::from(member.down_at_ms.is_some());
+    let flags = u64::from(member.down_at_ms.is_some()) | u64::from(member.has_stopped) << 1;
+    let state = member.incarnation.wrapping_mul(4) | flags;
     mix_bits(mix_bits(key ^ member.identity.node_id.get_prefix()) ^ state)
 }
 

@@ -1,8 +1,11 @@
 //! The directory of nodes: one last-writer-wins entry per advertised address.
 //!
 //! A node that fails two dials is marked down, and refutes that with a higher incarnation, as in
-//! SWIM. Changes are flooded in batches, and repaired by comparing bucket hashes. Safety never
-//! depends on the directory; it only selects which links to open.
+//! SWIM. Changes are flooded in batches, and repaired by comparing bucket hashes. A node that is
+//! shutting down marks itself as stopped, which tells a wait for the fleet that it serves nothing.
+
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,6 +50,7 @@ pub(crate) struct Membership {
     next_refutation: Duration,
     next_repair: Duration,
     next_save: Duration,
+    next_expiry: Duration,
 }
 
 impl Membership {
@@ -65,6 +69,7 @@ impl Membership {
             next_refutation: now.elapsed,
             next_repair: now.elapsed,
             next_save: now.elapsed,
+            next_expiry: now.elapsed,
         };
         // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
         let own = Member::new(identity.clone(), now.unix_ms);
@@ -112,6 +117,10 @@ impl Membership {
         } else if was_live {
             self.suspects.entry(key).or_insert(now.elapsed + SUSPICION_TIMEOUT);
         }
+        let has_stopped = current.is_some_and(|current| current.member.has_stopped);
+        if has_stopped != member.has_stopped {
+            self.saved_view_number = 0;
+        }
         self.view_number += u64::from(!is_same_node || was_live != is_live);
         self.directory.insert_member(key, member.clone(), is_live);
         self.updates.insert(key, (member, vec![source]));
@@ -122,6 +131,21 @@ impl Membership {
             let member = Member { down_at_ms: Some(now.unix_ms), ..Member::clone(&entry.member) };
             self.merge_member(Arc::new(member), LinkId::LOCAL, now);
         }
+    }
+
+    /// Tells every linked peer that this process serves nothing from now on.
+    pub(super) fn announce_shutdown(&mut self, context: &mut Context, links: &Links) {
+        let own = self.get_own_member();
+        let own = Arc::new(Member {
+            incarnation: own.incarnation.max(self.refuted_incarnation.take().unwrap_or(0)),
+            down_at_ms: Some(context.unix_ms),
+            has_stopped: true,
+            ..Member::clone(&own)
+        });
+        self.directory.insert_member(self.own_key, own.clone(), true);
+        links.broadcast_message(context, LinkId::LOCAL, &Message::Members(vec![own]));
+        // If its peers stop too, this node spreads the announcement after a start at another address.
+        self.save_members(context);
     }
 
     fn expire_suspects(&mut self, now: Duration) {
@@ -236,6 +260,10 @@ impl Membership {
         if now >= self.next_flush && !self.updates.is_empty() {
             self.flush_member_updates(context, links);
         }
+        if now >= self.next_expiry {
+            self.next_expiry = now + MEMBER_SAVE_INTERVAL;
+            self.remove_expired_members(context.unix_ms);
+        }
         if now >= self.next_save && self.saved_view_number != self.view_number {
             self.save_members(context);
         }
@@ -259,21 +287,25 @@ impl Membership {
     }
 
     pub(super) fn start_expiring_members(&mut self) {
-        // Only a save removes members.
         (self.may_expire_members, self.saved_view_number) = (true, 0);
+        self.next_expiry = Duration::ZERO;
+    }
+
+    fn remove_expired_members(&mut self, unix_ms: u64) {
+        let expired = self.directory.iter_entries().filter(|(key, entry)| {
+            self.may_expire_members && *key != self.own_key && entry.member.is_expired(unix_ms)
+        });
+        for key in Vec::from_iter(expired.map(|(key, _)| key)) {
+            self.directory.remove_member(key);
+            self.saved_view_number = 0;
+        }
     }
 
     fn save_members(&mut self, context: &mut Context) {
         self.next_save = context.now + MEMBER_SAVE_INTERVAL;
         self.saved_view_number = self.view_number;
-        let entries = self.directory.iter_entries();
-        let (expired, members): (Vec<_>, Vec<_>) = entries
-            .map(|(_, entry)| entry.member.clone())
-            .partition(|member| self.may_expire_members && member.is_expired(context.unix_ms));
-        for member in expired {
-            self.directory.remove_member(hash_address(&member.identity.address));
-        }
-        context.emit_effect(Effect::SaveMembers(members));
+        let members = self.directory.iter_entries().map(|(_, entry)| entry.member.clone());
+        context.emit_effect(Effect::SaveMembers(members.collect()));
     }
 
     /// Returns the number of distinct node ids that are not known to be down, this node included.
@@ -288,6 +320,12 @@ impl Membership {
         let silent =
             node_ids.filter(|id| *id != self.identity.node_id && !answered_ids.contains(id));
         silent.collect::<BTreeSet<_>>().len()
+    }
+
+    /// Returns whether the last known process at `address` has announced its shutdown.
+    pub fn has_member_stopped(&self, address: &str) -> bool {
+        let entry = self.directory.get_entry(hash_address(address));
+        entry.is_some_and(|entry| entry.member.has_stopped)
     }
 
     /// Iterates over (key, identity, whether live), this node included.

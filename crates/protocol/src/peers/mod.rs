@@ -126,6 +126,10 @@ impl Peers {
         self.membership.start_expiring_members();
     }
 
+    pub fn announce_shutdown(&mut self, context: &mut Context) {
+        self.membership.announce_shutdown(context, &self.links);
+    }
+
     /// Returns whether the link is accepted.
     pub fn open_link(
         &mut self,

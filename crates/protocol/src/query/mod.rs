@@ -19,11 +19,11 @@ use std::{
 use mergemesh_types::Hash;
 use rand::RngExt;
 
-pub use self::tuning::MAX_QUERY_TIMEOUT;
+pub use self::tuning::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT};
 use self::{
     rate::RateLimiter,
     tuning::{
-        KEEP_ALIVE_INTERVAL, MAX_ACTIVE_QUERIES, MAX_ANSWER_SIZE, MAX_HOP_COUNT, MAX_QUESTION_SIZE,
+        KEEP_ALIVE_INTERVAL, MAX_ACTIVE_QUERIES, MAX_HOP_COUNT, MAX_QUESTION_SIZE,
         MAX_SEARCH_QUESTION_SIZE, ORIGIN_RATE, RELAY_RATE, ROW_OVERHEAD, SEEN_ID_RETENTION,
         SILENCE_TIMEOUT,
     },
@@ -331,8 +331,11 @@ impl Queries {
                 .search_outputs
                 .push_back(SearchOutput::Finished { query_id, rows: result.rows }),
             Parent::Driver(request_id) => {
-                result.rows.sort_by_key(|row| row.node_id);
-                result.rows.dedup_by_key(|row| row.node_id);
+                // Clones share a node id, so only equal rows are duplicates.
+                result.rows.sort_by(|left, right| {
+                    (left.node_id, &left.value).cmp(&(right.node_id, &right.value))
+                });
+                result.rows.dedup();
                 context.emit_effect(Effect::QueryFinished { request_id, result });
             }
         }

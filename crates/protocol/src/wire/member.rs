@@ -25,20 +25,23 @@ pub struct Member {
     pub down_at_ms: Option<u64>,
     /// The highest wire version that this incarnation speaks.
     pub wire_version: u32,
+    /// Whether this incarnation has announced its shutdown. A mark alone may come from a partition.
+    pub has_stopped: bool,
 }
 
 impl Member {
     /// Returns a member that is up and runs this release.
     pub fn new(identity: Identity, incarnation: u64) -> Self {
-        Self { identity, incarnation, down_at_ms: None, wire_version: PROTOCOL_VERSION }
+        let wire_version = PROTOCOL_VERSION;
+        Self { identity, incarnation, down_at_ms: None, wire_version, has_stopped: false }
     }
 
     pub(crate) fn is_outdated(&self) -> bool {
         self.wire_version < MIN_PROTOCOL_VERSION
     }
 
-    pub(crate) fn get_precedence(&self) -> (u64, bool, Hash) {
-        (self.incarnation, self.down_at_ms.is_some(), self.identity.node_id)
+    pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash) {
+        (self.incarnation, self.down_at_ms.is_some(), self.has_stopped, self.identity.node_id)
     }
 }
 

@@ -41,7 +41,8 @@ pub struct QueryRow {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryResult {
-    /// At the origin: in node id order, one for each node.
+    /// At the origin: in node id order, without equal rows. Clones share a node id, so a value
+    /// must name its process if they are to be told apart.
     pub rows: Vec<QueryRow>,
     /// Unless the scope is `EveryNode`: the node ids from the row's node back to the origin's peer.
     pub route: Vec<Hash>,

@@ -14,6 +14,7 @@ use reqwest::Method;
 
 use super::{Setup, slots::configure_reversible_load};
 use crate::{
+    api::{Reply, get_reply},
     context::Context,
     requests::{PROGRESS_TIMEOUT, has_error_code},
 };
@@ -177,15 +178,28 @@ pub async fn change_weight_on_both_sides(context: &Context) -> Result<()> {
         context.wait_for_model(side, "side", weight).await?;
     }
     firewall.heal_network()?;
-    for write_id in write_ids {
-        let path = format!("/v1/pools/side/wait?write={write_id}");
-        context.wait_for_replies(&nodes, &path, |reply| reply.body["complete"] == true).await?;
-    }
+    // Each side serves its own write until the other one arrives.
+    let paths =
+        Vec::from_iter(write_ids.iter().map(|id| format!("/v1/pools/side/wait?write={id}")));
+    let is_lost = async |path: &str| {
+        let reply = get_reply(&context.get_client().fleet, near[0], path).await?;
+        anyhow::Ok(reply.has_error_code("conflict"))
+    };
+    let winner_index = wait_until(PROGRESS_TIMEOUT, || async {
+        let is_first_lost = is_lost(&paths[0]).await?;
+        ensure!(is_first_lost != is_lost(&paths[1]).await?, "expected one conflict for 2 writes");
+        Ok(usize::from(is_first_lost))
+    });
+    let winner_index = winner_index.await?;
+    let is_complete = |reply: &Reply| reply.body["complete"] == true;
+    context.wait_for_replies(&nodes, &paths[winner_index], is_complete).await?;
+    let is_conflict = |reply: &Reply| reply.has_error_code("conflict");
+    context.wait_for_replies(&nodes, &paths[1 - winner_index], is_conflict).await?;
     let models =
         context.wait_for_replies(&nodes, "/v1/pools/side/model", |r| r.is_success()).await?;
     let weight = models[0].model_value.unwrap_or_default();
     let is_equal = models.iter().all(|model| model.model_value == Some(weight));
-    ensure!(is_equal && [4.0, 8.0].contains(&weight), "the nodes serve {models:?}");
+    ensure!(is_equal && weight == [4.0, 8.0][winner_index], "the nodes serve {models:?}");
 
     // The next checkpoint inherits the winning weight, and a rollback restores the first one.
     context.push_constant(far[1], "side", 3.0, "?slot=run").await?;

@@ -30,18 +30,15 @@ async fn read_conditionally(context: &Context, write: &PreparedWrite, node: usiz
     Ok(())
 }
 
-/// Waits for the fleet through `node`. Each node that is not listed as unreachable must serve `write`.
+/// Waits for the fleet through `node`. Every node must then serve `write`.
 async fn wait_for_fleet(context: &Context, write: &PreparedWrite, node: usize) -> Result<()> {
     let fleet = &context.get_client().fleet;
     let path = fleet.format_pool_path(&format!("/wait?scope=fleet&{}", format_condition(write)));
-    let replies = context.wait_for_replies(&[node], &path, |r| r.body["complete"] == true).await?;
-    let unreachable = replies[0].body["unreachable"].as_array().context("no unreachable list")?;
+    context.wait_for_replies(&[node], &path, |r| r.body["complete"] == true).await?;
     let check_node = async |other: usize| {
-        let address = context.get_cluster().get_peer_address(other).to_string();
-        let is_listed = unreachable.iter().any(|entry| entry["address"] == address.as_str());
         let is_reflected =
             context.is_served(write, other).await? == (write.kind == WriteKind::Push);
-        context.require(is_listed || is_reflected, || {
+        context.require(is_reflected, || {
             format!("{path} was complete, but node {other} does not serve the write")
         });
         anyhow::Ok(())

@@ -278,6 +278,10 @@ impl Client {
             let result = self.read_json::<Value>(node, &suffix, None).await;
             let is_served = match &result {
                 Ok(body) => body["complete"] == true,
+                // The write has lost against a concurrent one, which the node must serve instead.
+                Err(response) if response.get_error_code() == Some("conflict") => {
+                    self.fleet.get_version(node).await?.pending_count == 0
+                }
                 Err(response) => response.get_error_code() == Some("retracted"),
             };
             ensure!(is_served, "node {node} answered {suffix} with {result:?}");

@@ -117,6 +117,7 @@ impl Node {
                 result => result?,
             },
         };
+        let ack = self.narrow_write_id(&pool_id, ack);
         let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
         tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");
         Ok(PushResponse {

@@ -194,7 +194,8 @@ impl Node {
         }
         let guard = create_guard(head, request_id.as_deref());
         let request = WriteRequest::Activate { pool_id, contribution_id, weight, requester, guard };
-        let (response, team) = (create_response(self.write(request).await?), &principal.team);
+        let ack = self.narrow_write_id(&pool_id, self.write(request).await?);
+        let (response, team) = (create_response(ack), &principal.team);
         tracing::info!(pool = %address, %contribution_id, team, "activated a contribution");
         Ok(response)
     }
@@ -209,7 +210,8 @@ impl Node {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
         let guard = create_guard(head, request_id.as_deref());
         let request = WriteRequest::Deactivate { pool_id, contribution_id, requester, guard };
-        let (response, team) = (create_response(self.write(request).await?), &principal.team);
+        let ack = self.narrow_write_id(&pool_id, self.write(request).await?);
+        let (response, team) = (create_response(ack), &principal.team);
         tracing::info!(pool = %address, %contribution_id, team, "deactivated a contribution");
         Ok(response)
     }
@@ -283,11 +285,13 @@ impl Node {
                 .await
                 .map_err(|error| convert_version_error(set_digest, error))?;
         tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
+        // An unchanged rollback confirms the batch of another request.
+        let batch_id = slots.write_id.filter(|_| slots.changed_count > 0);
         Ok(RollbackResponse {
             set_digest,
             changed_count: slots.changed_count as u64,
             concurrent_count: slots.concurrent_count as u64,
-            write_id: slots.write_id,
+            write_id: Some(self.create_wait_id(&pool_id, batch_id, None)),
             duplicate: is_duplicate,
             replicas: replicas.to_vec(),
             replica_regions,

@@ -112,14 +112,11 @@ impl Node {
             TeamAction::Retract => self.write(WriteRequest::RetractTeam(request)).await?,
             TeamAction::Deactivate => self.write(WriteRequest::DeactivateTeam(request)).await?,
         };
-        // This node may not have stored a retraction that three others have stored.
+        self.wait_for_local_copy(&ack).await?;
         let ((contribution_ids, mut kept_ids), live_count) =
             self.read_set(address, &pool_id, |set| {
                 let is_removed = |id: &Hash| match action {
-                    TeamAction::Retract => {
-                        set.get_status(id) == Some(Status::Retracted)
-                            || set.is_sole_owner(id, &team)
-                    }
+                    TeamAction::Retract => set.get_status(id) == Some(Status::Retracted),
                     TeamAction::Deactivate => set.get_status(id) != Some(Status::Live),
                 };
                 (
@@ -131,6 +128,7 @@ impl Node {
         let retracted_ids = if action == TeamAction::Retract { &contribution_ids[..] } else { &[] };
         let (count, by) = (contribution_ids.len(), &principal.team);
         tracing::info!(pool = %address, team, %action, count, by, "changed a team's contributions");
+        let write_id = self.create_wait_id(&pool_id, ack.slots.write_id, Some(&team));
         Ok(TeamResponse {
             team,
             live_in: self.list_pools_with_payloads(&pool_id, retracted_ids),
@@ -138,7 +136,7 @@ impl Node {
             kept_ids,
             omitted_count: plan.omitted_count,
             live_count,
-            write_id: ack.slots.write_id,
+            write_id: Some(write_id),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
             replica_regions: ack.replica_regions,

@@ -1,26 +1,53 @@
 //! The writes that a client requires a node's version to reflect.
 
+use std::sync::Arc;
+
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_crdt::{OrSet, Status};
-use mergemesh_protocol::Core;
-use mergemesh_types::{ContributionSet, Hash, PayloadId};
+use mergemesh_crdt::{AppliedWrite, OrSet, RecordSet, SlotAction, Status};
+use mergemesh_types::{ContributionSet, Hash, PayloadId, Weight};
 use serde::{Deserialize, Serialize};
 
-use crate::service::contributions::slots::convert_status;
+use super::{WaitTarget, encode_value};
+use crate::service::{contributions::slots::convert_status, unserved_writes::get_served_weight};
 
-/// The ids are those of [`WaitParameters`](mergemesh_api::WaitParameters).
+/// The fields are those of [`WaitParameters`](mergemesh_api::WaitParameters).
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Condition {
     pub includes: Option<Hash>,
+    pub weight: Option<Weight>,
     pub excludes: Option<Hash>,
-    pub write: Option<Hash>,
+    pub write: WaitTarget,
     pub holds: Option<Hash>,
-    /// Whether `excludes` must be retracted, and not only be out of the model.
-    pub needs_retraction: bool,
+    /// Whether `includes` must be served with its live weight.
+    pub needs_live_weight: bool,
+}
+
+/// What a node has stored and serves of one pool.
+pub(super) struct ServedPool<'a> {
+    pub set: &'a OrSet,
+    pub served: &'a ContributionSet,
+    /// Returns whether the version has the write, or a higher-ordered one of its slot.
+    pub is_write_published: &'a dyn Fn(&AppliedWrite) -> bool,
+    pub is_held: &'a dyn Fn(&PayloadId) -> bool,
+}
+
+/// What the stored records have made of a slot write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    /// The live set has its effect.
+    Effective,
+    /// A write that had observed it has followed.
+    Superseded,
+    /// A concurrent write prevails, so no version will have its effect.
+    Lost,
 }
 
 pub(super) fn describe_lag(subject: &str) -> ApiError {
     ApiError::new(ErrorCode::CatchingUp, format!("this node does not serve {subject} yet"))
+}
+
+pub(super) fn describe_unknown_write(write_id: Hash) -> ApiError {
+    ApiError::new(ErrorCode::NotObserved, format!("this node has not seen write {write_id}"))
 }
 
 fn get_status(set: &OrSet, id: Hash) -> Result<Status, ApiError> {
@@ -38,9 +65,94 @@ fn get_unretracted_status(set: &OrSet, id: Hash) -> Result<Status, ApiError> {
     Ok(status)
 }
 
+/// Returns whether another write has observed `applied`, or a concurrent write with the same effect.
+fn is_superseded(set: &OrSet, applied: &AppliedWrite) -> bool {
+    let (write, writes) = (&applied.write, set.list_recent_writes(&applied.write.slot));
+    let (later, earlier) = writes.split_at(writes.partition_point(|it| it.order > applied.order));
+    if earlier.len() <= 1 && set.iter_older_selections(&write.slot).next().is_some() {
+        // Its successor has left the index, so only the contribution's status can show a conflict.
+        let status = Status::Inactive { is_conflict: true };
+        let memberships = set.list_memberships(&write.contribution_id);
+        return !memberships.iter().any(|own| own.slot == write.slot && own.status == status);
+    }
+    let equal = later.iter().filter(|other| {
+        (other.write.action, other.write.contribution_id, other.write.weight)
+            == (write.action, write.contribution_id, write.weight)
+    });
+    let mut heads = equal.map(|other| other.order.id).chain([applied.order.id]);
+    heads.any(|head| later.iter().any(|other| other.write.observed_head == head))
+}
+
+fn find_outcome(set: &OrSet, applied: &AppliedWrite) -> Outcome {
+    let (write, id) = (&applied.write, applied.write.contribution_id);
+    let is_head = set.get_slot_head(&write.slot) == applied.order.id;
+    if !is_head && is_superseded(set, applied) {
+        return Outcome::Superseded;
+    }
+    let is_selected = set.get_selection(&write.slot).is_some_and(|it| it.contribution_id == id);
+    let live_weight = set.get_live_weight(&id);
+    let is_lost = match write.action {
+        SlotAction::Select => !is_selected || live_weight.is_some_and(|it| it != write.weight),
+        SlotAction::Deselect => is_selected && live_weight.is_some(),
+        SlotAction::Vacate => false,
+    };
+    if is_lost { Outcome::Lost } else { Outcome::Effective }
+}
+
+/// Returns whether only pushes without a slot select the contribution, and with another weight.
+fn has_lost_weight(set: &OrSet, id: &Hash, weight: Weight) -> bool {
+    set.get_live_weight(id).is_some_and(|live_weight| live_weight != weight)
+        && set.list_memberships(id).iter().all(|own| own.is_plain() || !own.is_live())
+}
+
+impl ServedPool<'_> {
+    fn is_removal_pending(&self, id: &Hash) -> bool {
+        self.served.contains_id(id) && self.set.get_live_weight(id).is_none()
+    }
+
+    /// Fails with `retracted` if no version can have the write.
+    fn is_write_served(&self, applied: &AppliedWrite) -> Result<bool, ApiError> {
+        let (write, outcome) = (&applied.write, find_outcome(self.set, applied));
+        let id = write.contribution_id;
+        let mut is_served = outcome != Outcome::Lost && (self.is_write_published)(applied);
+        // Another slot can serve a contribution, and decide its weight, as a predecessor.
+        if write.action == SlotAction::Deselect {
+            is_served &= !self.is_removal_pending(&id);
+        } else if write.action == SlotAction::Select && outcome != Outcome::Superseded {
+            get_unretracted_status(self.set, id)?;
+            is_served &= get_served_weight(self.served, &id) == Some(write.weight)
+                && !write.previous_id.is_some_and(|id| self.is_removal_pending(&id));
+        }
+        Ok(is_served)
+    }
+}
+
 impl Condition {
-    /// Returns why only a write that `set` lacks can satisfy `includes` or `excludes`.
+    /// Iterates over the slot writes of `write`, if its batch is stored.
+    fn iter_writes(&self, set: &OrSet) -> impl Iterator<Item = Arc<AppliedWrite>> {
+        let WaitTarget { batch_id, contribution_prefix, .. } = self.write;
+        let batch = batch_id.and_then(|id| set.find_batch(id));
+        batch.into_iter().flat_map(|batch| set.iter_batch_writes(batch)).filter(move |applied| {
+            contribution_prefix.is_none_or(|it| it == applied.write.contribution_id.get_prefix())
+        })
+    }
+
+    /// Returns why only a write that `set` lacks can satisfy the condition.
     pub(super) fn find_contradiction(&self, set: &OrSet) -> Option<String> {
+        let mut writes = self.iter_writes(set);
+        if let Some(lost) = writes.find(|applied| find_outcome(set, applied) == Outcome::Lost) {
+            return Some(format!(
+                "the write of contribution {} has lost against a concurrent write, so no version will reflect it; check the listing, and repeat the command",
+                lost.write.contribution_id
+            ));
+        }
+        if let Some((id, weight)) = self.includes.zip(self.weight)
+            && has_lost_weight(set, &id, weight)
+        {
+            return Some(format!(
+                "another push has given contribution {id} another weight than {weight}; use activate --weight"
+            ));
+        }
         let get_state = |id: Hash| Some((id, set.get_status(&id)?));
         match (self.includes.and_then(get_state), self.excludes.and_then(get_state)) {
             (Some((id, status @ (Status::Inactive { .. } | Status::Replaced { .. }))), _) => {
@@ -56,53 +168,79 @@ impl Condition {
         }
     }
 
-    /// Fails with `retracted` if the condition can never hold.
-    pub(super) fn check_version(
+    /// Returns whether [`Self::check_version`] may succeed only because `set` lacks a record of the
+    /// write, or one that the write has observed.
+    pub(super) fn needs_evidence(&self, set: &OrSet) -> bool {
+        self.write.cutoff.is_some()
+            || self.excludes.is_some_and(|id| !set.is_retracted(&id))
+            || self.iter_writes(set).any(|applied| {
+                let write = &applied.write;
+                let removed_id = match write.action {
+                    SlotAction::Deselect => Some(write.contribution_id),
+                    _ => write.previous_id,
+                };
+                removed_id.is_some_and(|id| set.get_live_weight(&id).is_some())
+            })
+    }
+
+    /// Hashes what the records say about the contributions of the condition. A node checks its version
+    /// against its own records, so a wait for the fleet also requires the same hash on every node.
+    pub(super) fn compute_state_hash(
         &self,
-        core: &Core,
+        records: &RecordSet,
         pool_id: &Hash,
         set: &OrSet,
-        served: &ContributionSet,
-    ) -> Result<(), ApiError> {
-        let check_included = |id: Hash| {
+    ) -> Hash {
+        // A slot that is written continuously would never have the same state on all nodes.
+        let writes =
+            self.iter_writes(set).filter(|it| find_outcome(set, it) != Outcome::Superseded);
+        let written_ids =
+            writes.flat_map(|it| [Some(it.write.contribution_id), it.write.previous_id]);
+        let ids = [self.includes, self.excludes].into_iter().chain(written_ids).flatten();
+        let states = Vec::from_iter(ids.map(|id| {
+            let status = set.get_status(&id);
+            let is_conflict = status == Some(Status::Inactive { is_conflict: true });
+            (status.map(|it| convert_status(it) as u8), is_conflict, set.get_live_weight(&id))
+        }));
+        let record_root = self.write.cutoff.map(|it| it.compute_record_root(records, pool_id));
+        Hash::hash_bytes(&encode_value(&(states, record_root)))
+    }
+
+    /// Fails with `retracted` if the condition can never hold.
+    pub(super) fn check_version(&self, pool: &ServedPool) -> Result<(), ApiError> {
+        let ServedPool { set, served, .. } = *pool;
+        if let Some(id) = self.includes {
             get_unretracted_status(set, id)?;
-            served
-                .contains_id(&id)
-                .then_some(())
-                .ok_or_else(|| describe_lag(&format!("contribution {id}")))
-        };
-        self.includes.map(check_included).transpose()?;
-        if let Some(id) = self.excludes {
-            let status = get_status(set, id)?;
-            let is_removed =
-                status == Status::Retracted || status != Status::Live && !self.needs_retraction;
-            if !is_removed || served.contains_id(&id) {
-                return Err(describe_lag(&format!("the removal of contribution {id}")));
+            let live_weight = set.get_live_weight(&id).filter(|_| self.needs_live_weight);
+            let is_served = get_served_weight(served, &id)
+                .is_some_and(|weight| live_weight.is_none_or(|it| it == weight));
+            if !is_served || self.weight.is_some_and(|weight| has_lost_weight(set, &id, weight)) {
+                return Err(describe_lag(&format!("contribution {id}")));
             }
+        }
+        if let Some(id) = self.excludes
+            && (get_status(set, id)? == Status::Live || served.contains_id(&id))
+        {
+            return Err(describe_lag(&format!("the removal of contribution {id}")));
         }
         if let Some(id) = self.holds {
             let is_replaced = matches!(get_unretracted_status(set, id)?, Status::Replaced { .. });
-            let file = set.get_tag(&id).and_then(|tag| core.get_file(&PayloadId(tag.payload_hash)));
-            if file.is_none() && !is_replaced {
+            let payload_id = set.get_tag(&id).map(|tag| PayloadId(tag.payload_hash));
+            if !payload_id.is_some_and(|it| (pool.is_held)(&it)) && !is_replaced {
                 return Err(describe_lag(&format!("the payload of contribution {id}")));
             }
         }
-        let Some(write_id) = self.write else { return Ok(()) };
-        let batch = set.find_batch(write_id).ok_or_else(|| {
-            ApiError::new(
-                ErrorCode::NotObserved,
-                format!("this node has not seen write {write_id}"),
-            )
-        })?;
-        for applied in set.iter_batch_writes(batch) {
-            // A slot is also published empty, if its contribution is retracted or unavailable.
-            let is_head = set.get_slot_head(&applied.write.slot) == applied.order.id;
-            let selection = applied.get_selection().filter(|_| is_head);
-            selection.map(|selected| check_included(selected.contribution_id)).transpose()?;
-            if !core.is_slot_write_published(pool_id, &applied) {
-                return Err(describe_lag(&format!("write {write_id}")));
+        if let Some(write_id) = self.write.batch_id {
+            set.find_batch(write_id).ok_or_else(|| describe_unknown_write(write_id))?;
+            for applied in self.iter_writes(set) {
+                if !pool.is_write_served(&applied)? {
+                    return Err(describe_lag(&format!("write {write_id}")));
+                }
             }
         }
-        Ok(())
+        match self.write.cutoff.and_then(|cutoff| cutoff.find_unserved_id(pool)) {
+            Some(id) => Err(describe_lag(&format!("an earlier write of contribution {id}"))),
+            None => Ok(()),
+        }
     }
 }

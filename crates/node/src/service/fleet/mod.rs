@@ -1,17 +1,22 @@
 //! The questions that a node asks the fleet, and its answers to them.
 
 mod condition;
+#[cfg(test)]
+mod condition_tests;
+mod cutoff;
 mod digest_search;
 mod history_copy;
 mod manifest;
+mod members;
 mod model_confirmation;
 mod report;
 mod settled;
 mod slot_search;
 mod status;
 mod wait;
+mod wait_target;
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 pub(crate) use condition::Condition;
 pub(crate) use history_copy::HistoryCopyState;
@@ -21,17 +26,21 @@ use mergemesh_protocol::{
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub(crate) use wait_target::WaitTarget;
 
 use crate::{Node, events::EventSink};
 
 /// The encoding is positional: append variants.
 #[derive(Serialize, Deserialize)]
 enum Question {
-    Report,
+    /// Lists the pools whose id prefixes are in the range.
+    Report(RangeInclusive<u64>),
     /// Answered as soon as the condition holds, or else after `timeout`.
     Serves {
         pool_id: Hash,
         condition: Condition,
+        /// The asking node's [`Condition::compute_state_hash`].
+        state_hash: Hash,
         timeout: Duration,
     },
     HasManifest {
@@ -92,9 +101,9 @@ impl Node {
 
     async fn answer_question(&self, question: &[u8]) -> Option<Vec<u8>> {
         Some(match postcard::from_bytes(question).ok()? {
-            Question::Report => encode_value(&self.create_report()),
-            Question::Serves { pool_id, condition, timeout } => {
-                encode_value(&self.answer_serves(pool_id, condition, timeout).await)
+            Question::Report(prefixes) => encode_value(&self.create_report(prefixes)),
+            Question::Serves { pool_id, condition, state_hash, timeout } => {
+                encode_value(&self.answer_serves(pool_id, condition, state_hash, timeout).await)
             }
             Question::MayServe { pool_id, condition } => {
                 encode_value(&self.answer_may_serve(pool_id, condition))

@@ -1,17 +1,21 @@
 //! Waiting until this node, or every node, serves a write.
 
-use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use mergemesh_api::{
     ApiError, ErrorCode, MAX_WAIT_SECONDS, NodeIdentity, PoolAddress, WaitParameters, WaitResult,
     WaitScope,
 };
-use mergemesh_crdt::Status;
 use mergemesh_protocol::{Identity, QueryScope};
 use mergemesh_types::Hash;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Condition, Question, condition::describe_lag, decode_rows};
+use super::{
+    Condition, Question, WaitTarget,
+    condition::{ServedPool, describe_lag, describe_unknown_write},
+    decode_rows,
+    members::{ProcessKey, get_process_key},
+};
 use crate::{Node, PublishedVersion};
 
 /// A record can decide a condition without a publication, which would wake the waiter.
@@ -41,12 +45,12 @@ impl Node {
         let (version, pool) = served
             .zip(state.core.get_pools().get_pool(&pool_id))
             .ok_or_else(|| describe_lag("the pool"))?;
-        condition.check_version(
-            &state.core,
-            &pool_id,
-            &pool.contributions,
-            &version.contributions,
-        )?;
+        condition.check_version(&ServedPool {
+            set: &pool.contributions,
+            served: &version.contributions,
+            is_write_published: &|write| state.core.is_slot_write_published(&pool_id, write),
+            is_held: &|payload_id| state.core.get_file(payload_id).is_some(),
+        })?;
         Ok(version.clone())
     }
 
@@ -81,13 +85,6 @@ impl Node {
             }
             result => result,
         }
-    }
-
-    fn is_retracted(&self, pool_id: Hash, contribution_id: Hash) -> bool {
-        let state = self.read_state();
-        let pool = state.core.get_pools().get_pool(&pool_id);
-        pool.and_then(|pool| pool.contributions.get_status(&contribution_id))
-            == Some(Status::Retracted)
     }
 
     fn find_contradiction(&self, pool_id: Hash, condition: Condition) -> Option<String> {
@@ -134,16 +131,62 @@ impl Node {
         }
     }
 
-    /// Returns this node's identity if it does not serve the write.
+    /// `cache` has the last result and the record count at that time, since a cutoff reads every record.
+    fn compute_state_hash(
+        &self,
+        pool_id: Hash,
+        condition: Condition,
+        cache: &mut Option<(usize, Hash)>,
+    ) -> Hash {
+        let state = self.read_state();
+        let (records, pool) = (state.core.get_records(), state.core.get_pools().get_pool(&pool_id));
+        cache.take_if(|(record_count, _)| *record_count != records.get_count());
+        let compute_entry = || {
+            let hash =
+                pool.map(|it| condition.compute_state_hash(records, &pool_id, &it.contributions));
+            (records.get_count(), hash.unwrap_or_default())
+        };
+        cache.get_or_insert_with(compute_entry).1
+    }
+
+    /// Returns this node's identity, and whether it serves the write.
     pub(super) async fn answer_serves(
         &self,
         pool_id: Hash,
         condition: Condition,
+        state_hash: Hash,
         timeout: Duration,
-    ) -> Option<Identity> {
-        let deadline = Instant::now() + timeout.min(ROUND_DURATION);
+    ) -> (Identity, bool) {
+        let (deadline, mut cache) = (Instant::now() + timeout.min(ROUND_DURATION), None);
+        // The records come first, so that the version is checked against them.
+        while self.compute_state_hash(pool_id, condition, &mut cache) != state_hash {
+            if Instant::now() >= deadline {
+                return (self.0.identity.clone(), false);
+            }
+            let _ =
+                timeout_at(Instant::now() + RECHECK_INTERVAL, self.0.driver.wait_for_publication())
+                    .await;
+        }
         let result = self.wait_for_condition(pool_id, condition, deadline).await;
-        result.is_err().then(|| self.0.identity.clone())
+        (self.0.identity.clone(), result.is_ok())
+    }
+
+    async fn resolve_wait_target(
+        &self,
+        pool_id: Hash,
+        write_id: Hash,
+        deadline: Instant,
+    ) -> Result<WaitTarget, ApiError> {
+        let resolve_id = || WaitTarget::resolve_id(&self.read_state().core, &pool_id, write_id);
+        loop {
+            if let Some(target) = resolve_id() {
+                return Ok(target);
+            } else if Instant::now() >= deadline {
+                self.synchronize_records().await?;
+                return resolve_id().ok_or_else(|| describe_unknown_write(write_id));
+            }
+            sleep(RECHECK_INTERVAL).await;
+        }
     }
 
     pub async fn wait_for_write(
@@ -151,33 +194,34 @@ impl Node {
         address: &PoolAddress,
         parameters: WaitParameters,
     ) -> Result<WaitResult, ApiError> {
-        let WaitParameters { includes, excludes, write, holds, scope, timeout } = parameters;
-        let condition = Condition { includes, excludes, write, holds, needs_retraction: false };
-        let timeout = timeout.unwrap_or(MAX_WAIT_SECONDS);
+        let WaitParameters { includes, weight, excludes, write, holds, scope, .. } = parameters;
+        let timeout = parameters.timeout.unwrap_or(MAX_WAIT_SECONDS);
         if timeout > MAX_WAIT_SECONDS {
             let message = format!("timeout must be 0 to {MAX_WAIT_SECONDS} seconds, got {timeout}");
             return Err(ApiError::new(ErrorCode::InvalidParameter, message));
-        } else if condition == Condition::default() || includes.is_some() && includes == excludes {
+        } else if includes.or(excludes).or(write).or(holds).is_none()
+            || includes.is_some() && includes == excludes
+        {
             let message = "give includes, excludes, write or holds; the first two must be different contribution ids";
             return Err(ApiError::new(ErrorCode::InvalidParameter, message));
+        } else if weight.is_some() && includes.is_none() {
+            return Err(ApiError::new(ErrorCode::InvalidParameter, "weight requires includes"));
         }
         let deadline = Instant::now() + Duration::from_secs(timeout);
         let pool_id = self.resolve_pool(address).await?;
-        // A client may wait for a removal that it has yet to make.
-        let result = match excludes {
-            Some(_) => self.wait_with_evidence(pool_id, condition, deadline).await,
-            None => self.wait_unless_contradicted(pool_id, condition, deadline).await,
+        let write = match write {
+            Some(write_id) => self.resolve_wait_target(pool_id, write_id, deadline).await?,
+            None => WaitTarget::default(),
         };
-        let is_served = match result {
-            Err(error) if error.code != ErrorCode::CatchingUp => return Err(error),
-            result => result.is_ok(),
-        };
+        let condition =
+            Condition { includes, weight, excludes, write, holds, needs_live_weight: true };
+        let mut is_served = self.wait_for_node(pool_id, condition, deadline).await?;
         if scope == Some(WaitScope::Fleet) {
-            // A node that lacks the retraction of a replaced contribution still serves it by digest.
-            let needs_retraction = excludes.is_some_and(|id| self.is_retracted(pool_id, id));
-            return self
-                .wait_for_fleet(pool_id, Condition { needs_retraction, ..condition }, deadline)
-                .await;
+            let allow_unreachable = parameters.allow_unreachable;
+            return self.wait_for_fleet(pool_id, condition, allow_unreachable, deadline).await;
+        } else if is_served && self.needs_evidence(pool_id, condition) {
+            is_served = self.synchronize_until(deadline).await
+                && self.wait_for_node(pool_id, condition, deadline).await?;
         }
         let lagging = (!is_served).then(|| convert_identity(self.0.identity.clone()));
         Ok(WaitResult {
@@ -188,39 +232,87 @@ impl Node {
         })
     }
 
-    /// A silent member counts as lagging until it is marked down, since it may only be slow.
-    async fn wait_for_fleet(
+    /// Returns whether this node's version satisfies `condition` by `deadline`.
+    async fn wait_for_node(
         &self,
         pool_id: Hash,
         condition: Condition,
         deadline: Instant,
-    ) -> Result<WaitResult, ApiError> {
-        let mut serving_ids = HashSet::new();
-        loop {
-            let timeout = ROUND_DURATION.min(deadline - Instant::now());
-            let question = Question::Serves { pool_id, condition, timeout };
-            let result =
-                self.query_fleet(QueryScope::EveryNode, &question, timeout + ANSWER_TIMEOUT).await;
-            let mut lagging = Vec::new();
-            for (node_id, answer) in decode_rows::<Option<Identity>>(&result) {
-                match answer {
-                    Some(identity) => {
-                        serving_ids.remove(&node_id);
-                        lagging.push(convert_identity(identity));
-                    }
-                    None => _ = serving_ids.insert(node_id),
-                }
+    ) -> Result<bool, ApiError> {
+        // A client may wait for a removal that it has yet to make.
+        let result = match condition.excludes {
+            Some(_) => self.wait_with_evidence(pool_id, condition, deadline).await,
+            None => self.wait_unless_contradicted(pool_id, condition, deadline).await,
+        };
+        match result {
+            Err(error) if error.code != ErrorCode::CatchingUp => Err(error),
+            result => Ok(result.is_ok()),
+        }
+    }
+
+    fn needs_evidence(&self, pool_id: Hash, condition: Condition) -> bool {
+        let state = self.read_state();
+        let pool = state.core.get_pools().get_pool(&pool_id);
+        pool.is_none_or(|pool| condition.needs_evidence(&pool.contributions))
+    }
+
+    /// Returns whether this node has stored its peers' records by `deadline`.
+    async fn synchronize_until(&self, deadline: Instant) -> bool {
+        while self.synchronize_records().await.is_err() {
+            if Instant::now() >= deadline {
+                return false;
             }
-            let answered_ids = lagging.iter().map(|node| node.node_id).chain(serving_ids.clone());
-            let mut unreachable = Vec::new();
-            for (identity, is_live) in self.list_other_members(&answered_ids.collect()) {
+            sleep(ROUND_INTERVAL).await;
+        }
+        true
+    }
+
+    /// A silent member counts as lagging until it is marked down, since it may only be slow. Even then
+    /// it may serve clients behind a partition, unless it has announced its shutdown.
+    fn summarize_answers(
+        &self,
+        answers: &BTreeMap<ProcessKey, (Identity, bool)>,
+        allow_unreachable: bool,
+    ) -> WaitResult {
+        let behind = answers.values().filter(|(_, is_served)| !is_served);
+        let mut lagging = Vec::from_iter(behind.map(|(it, _)| convert_identity(it.clone())));
+        let (serving_count, mut unreachable) = ((answers.len() - lagging.len()) as u64, Vec::new());
+        for (identity, is_live) in self.list_other_members(answers.values().map(|(it, _)| it)) {
+            if !self.read_state().core.has_member_stopped(&identity.address) {
                 if is_live { &mut lagging } else { &mut unreachable }
                     .push(convert_identity(identity));
             }
-            let complete = lagging.is_empty();
-            if complete || Instant::now() >= deadline {
-                let serving_count = serving_ids.len() as u64;
-                return Ok(WaitResult { complete, serving_count, lagging, unreachable });
+        }
+        let complete = lagging.is_empty() && (allow_unreachable || unreachable.is_empty());
+        WaitResult { complete, serving_count, lagging, unreachable }
+    }
+
+    async fn wait_for_fleet(
+        &self,
+        pool_id: Hash,
+        condition: Condition,
+        allow_unreachable: bool,
+        deadline: Instant,
+    ) -> Result<WaitResult, ApiError> {
+        let (mut answers, mut cache) = (BTreeMap::new(), None);
+        let mut previous_hash = None;
+        loop {
+            let state_hash = self.compute_state_hash(pool_id, condition, &mut cache);
+            // A node that has served the write need not answer again, unless the records have changed.
+            let is_unchanged = previous_hash.replace(state_hash) == Some(state_hash);
+            answers.retain(|_, (_, is_served)| *is_served && is_unchanged);
+            let timeout = ROUND_DURATION.min(deadline - Instant::now());
+            let question = Question::Serves { pool_id, condition, state_hash, timeout };
+            let rows =
+                self.query_fleet(QueryScope::EveryNode, &question, timeout + ANSWER_TIMEOUT).await;
+            let decoded = decode_rows::<(Identity, bool)>(&rows).map(|(_, answer)| answer);
+            // Of one process's different rows, the negative one is inserted last.
+            for answer in Vec::from_iter(decoded).into_iter().rev() {
+                answers.insert(get_process_key(&answer.0), answer);
+            }
+            let result = self.summarize_answers(&answers, allow_unreachable);
+            if result.complete || Instant::now() >= deadline {
+                return Ok(result);
             }
             if let Err(error) = self.check_condition(pool_id, condition)
                 && error.code == ErrorCode::Retracted
@@ -228,7 +320,9 @@ impl Node {
                 return Err(error);
             }
             self.check_contradiction(pool_id, Condition { excludes: None, ..condition }).await?;
-            sleep(ROUND_INTERVAL).await;
+            // A failed machine must not use up the account's rate of queries.
+            let interval = if result.lagging.is_empty() { ROUND_DURATION } else { ROUND_INTERVAL };
+            sleep_until(deadline.min(Instant::now() + interval)).await;
         }
     }
 }

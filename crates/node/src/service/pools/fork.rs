@@ -91,9 +91,11 @@ impl Node {
             .await
             .map_err(|error| convert_version_error(plan.source_digest, error))?;
         tracing::info!(pool = plan.pool, source = %address, %plan.source_digest, "forked a pool");
+        // The pool of a repeated fork may have retractions, and an empty one has no batch.
+        let batch_id = ack.slots.write_id.filter(|_| !ack.is_duplicate);
         Ok(ForkResponse {
             plan,
-            write_id: ack.slots.write_id,
+            write_id: batch_id.or_else(|| Some(self.create_wait_id(&ack.subject_id, None, None))),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
             replica_regions: ack.replica_regions,

@@ -75,6 +75,7 @@ impl Node {
     ) -> Result<PolicyResponse, ApiError> {
         let (pool_id, team) = (self.resolve_pool(address).await?, principal.team.clone());
         let ack = self.write(WriteRequest::SetPolicy { pool_id, head, team, policy }).await?;
+        self.wait_for_local_copy(&ack).await?;
         let entry = self.read_policy(address, &pool_id)?;
         tracing::info!(pool = %address, team = principal.team, policy = ?entry.policy, "set a policy");
         Ok(PolicyResponse {

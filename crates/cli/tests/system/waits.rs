@@ -1,0 +1,110 @@
+//! `--wait` is never skipped, and `--wait fleet` covers every node that may be running.
+
+use std::{fs, process::Command};
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    node::{NODE_COMMAND, start_node},
+    support::*,
+};
+
+/// Adds a fourth node in the directory `solo`, so that writes succeed without it. Returns its address.
+fn start_fourth_node(cluster: &TestCluster) -> (Process, String) {
+    let directory = cluster.directory.path();
+    let seed = get_text(&cluster.description["nodes"][0]["listen"]);
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key --seed {seed}");
+    let (process, _) = start_node(directory, &mut build_command(directory, &arguments));
+    let find_address = || {
+        let status = cluster.run_json("status --fleet");
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        let ready = nodes.filter(|node| node["state"] == "ready");
+        let mut addresses = ready.map(|node| get_text(&node["address"]).to_owned());
+        let known = cluster.description["nodes"].as_array().unwrap();
+        addresses.find(|address| known.iter().all(|node| node["listen"] != *address))
+    };
+    wait_until_equal(|| find_address().is_some() && count_members(cluster) == 4, true);
+    (process, find_address().unwrap())
+}
+
+/// Counts the addresses that the first node's fleet status lists.
+fn count_members(cluster: &TestCluster) -> usize {
+    cluster.run_json("status --fleet")["nodes"].as_array().unwrap().len()
+}
+
+#[track_caller]
+fn assert_wait_names_node(cluster: &TestCluster, arguments: &str, address: &str) {
+    let mut command = cluster.build_command(&format!("{arguments} --wait fleet --wait-timeout 1s"));
+    assert_command_fails(&mut command, address);
+}
+
+#[test]
+fn a_request_that_changes_nothing_still_waits() {
+    let cluster = TestCluster::start_with_pool();
+    let (mut process, address) = start_fourth_node(&cluster);
+    cluster.push_as_team("a", 2.0, "");
+    cluster.push_as_team("b", 3.0, "");
+    process.stop(Signal::KILL);
+    let digest = cluster.get_json(0, "/v1/pools/chat/version")["set_digest"].clone();
+    assert_wait_names_node(&cluster, &format!("rollback chat {}", get_text(&digest)), &address);
+    for arguments in ["deactivate chat --team a", "retract chat --team a", "retract chat --team b"]
+    {
+        (0..2).for_each(|_| assert_wait_names_node(&cluster, arguments, &address));
+    }
+    assert_wait_names_node(&cluster, "pool fork chat empty", &address);
+}
+
+#[test]
+fn a_member_that_is_marked_down_needs_allow_unreachable() {
+    let cluster = TestCluster::start_with_pool();
+    let (mut process, address) = start_fourth_node(&cluster);
+    let id = cluster.push_as_team("a", 2.0, "");
+    process.stop(Signal::KILL);
+    let result = cluster.run_json(&format!("retract chat {id} --wait fleet --allow-unreachable"));
+    assert_eq!(result["wait"]["unreachable"][0]["address"], address);
+    assert_wait_names_node(&cluster, &format!("retract chat {id}"), &address);
+}
+
+#[test]
+fn a_member_that_has_announced_its_shutdown_is_not_awaited() {
+    let cluster = TestCluster::start_with_pool();
+    let (mut process, _) = start_fourth_node(&cluster);
+    let id = cluster.push_as_team("a", 2.0, "");
+    assert!(process.stop(Signal::TERM).success());
+    let result = cluster.run_json(&format!("retract chat {id} --wait fleet --wait-timeout 60s"));
+    let expected = json!({"complete": true, "serving_count": 3, "lagging": [], "unreachable": []});
+    assert_eq!(result["wait"], expected);
+}
+
+#[test]
+fn a_copy_of_a_data_directory_is_awaited_beside_its_original() {
+    let cluster = TestCluster::start_with_pool();
+    let source = get_text(&cluster.description["nodes"][1]["data_dir"]);
+    fs::create_dir(cluster.get_path("solo")).unwrap();
+    let mut copy = Command::new("cp");
+    copy.args(["node-id", "format"].map(|name| format!("{source}/{name}"))).arg("solo");
+    run_command(copy.current_dir(&cluster.directory));
+    let (mut process, address) = start_fourth_node(&cluster);
+    cluster.write_checkpoint("delta.safetensors", 2.0);
+    let pushed = cluster.run_json("push chat delta.safetensors --wait fleet");
+    assert_eq!(pushed["wait"]["serving_count"], 4);
+    process.stop(Signal::KILL);
+    let id = get_text(&pushed["contribution_id"]);
+    assert_wait_names_node(&cluster, &format!("retract chat {id}"), &address);
+}
+
+#[test]
+fn a_repeated_request_does_not_wait_for_the_other_contributions_of_a_fork() {
+    let cluster = TestCluster::start_with_pool();
+    let other_id = cluster.push_as_team("b", 3.0, "--slot code");
+    let own_id = cluster.push_as_team("a", 2.0, "--slot math");
+    let fork = "pool fork chat copy --wait fleet";
+    cluster.run_json(fork);
+    cluster.run_json(&format!("retract copy {other_id} --wait fleet"));
+    for arguments in ["push copy delta.safetensors --slot math", &format!("activate copy {own_id}")]
+    {
+        run_command(&mut cluster.build_team_command("a", &format!("{arguments} --wait fleet")));
+    }
+    cluster.run_json(fork);
+}

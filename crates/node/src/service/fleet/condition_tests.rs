@@ -1,0 +1,290 @@
+use mergemesh_api::ErrorCode;
+use mergemesh_crdt::{
+    Add, AppliedWrite, Keep, Operation, OrSet, Pools, Record, RecordSet, SlotAction, SlotKey,
+    SlotName, SlotWrite, Stage, split_batch,
+};
+use mergemesh_protocol::{PoolProblem, compute_team_id};
+use mergemesh_types::{
+    BlobRef, Contribution, ContributionSet, Hash, PayloadId, Weight, derive_contribution_id,
+};
+
+use super::{Condition, WaitTarget, condition::ServedPool, cutoff::Cutoff};
+use crate::service::unserved_writes::UnservedWrites;
+
+const POOL_ID: Hash = Hash([9; 32]);
+const LAG: Result<(), ErrorCode> = Err(ErrorCode::CatchingUp);
+
+fn get_id(payload: u8) -> Hash {
+    derive_contribution_id(&Hash([payload; 32]), 0)
+}
+
+fn parse_weight(weight: u32) -> Weight {
+    weight.to_string().parse().unwrap()
+}
+
+fn create_slot(name: &str) -> SlotKey {
+    SlotKey { team: "t".into(), name: SlotName::Named(name.into()) }
+}
+
+fn create_add(payload: u8, weight: u32, team: &str) -> Add {
+    let (payload, weight) = (BlobRef { hash: Hash([payload; 32]), size: 8 }, parse_weight(weight));
+    Add { pool_id: POOL_ID, payload, revision: 0, weight, team: team.into(), label: None }
+}
+
+/// Each entry is a payload and its weight.
+fn create_version(entries: &[(u8, u32)]) -> ContributionSet {
+    let create_entry = |&(payload, weight): &(u8, u32)| Contribution {
+        contribution_id: get_id(payload),
+        payload_hash: Hash([payload; 32]),
+        weight: parse_weight(weight),
+    };
+    entries.iter().map(create_entry).collect()
+}
+
+/// The records of one node. Each new one has a later timestamp.
+#[derive(Default)]
+struct Replica {
+    records: RecordSet,
+    pools: Pools,
+    time_ms: u64,
+    /// The batches that the publisher has not published.
+    unpublished_ids: Vec<Hash>,
+}
+
+impl Replica {
+    fn get_set(&self) -> &OrSet {
+        &self.pools.get_pool(&POOL_ID).unwrap().contributions
+    }
+
+    fn receive_records(&mut self, other: &Self) {
+        for record in other.records.iter().filter(|record| self.records.insert(record)) {
+            self.pools.apply(record);
+        }
+        self.time_ms = self.time_ms.max(other.time_ms);
+    }
+
+    fn copy_replica(&self) -> Self {
+        let mut copy = Self::default();
+        copy.receive_records(self);
+        copy
+    }
+
+    fn store_operation(&mut self, operation: Operation) {
+        self.time_ms += 1;
+        let record = Record::new(self.time_ms, &operation);
+        self.records.insert(&record);
+        self.pools.apply(&record);
+    }
+
+    fn store_batch(&mut self, writes: Vec<SlotWrite>) -> Condition {
+        let write_id = Hash(rand::random());
+        for part in split_batch(POOL_ID, write_id, writes) {
+            self.store_operation(Operation::WriteSlots(part));
+        }
+        let write = WaitTarget { batch_id: Some(write_id), ..WaitTarget::default() };
+        Condition { write, ..Condition::default() }
+    }
+
+    fn push_to_slot(&mut self, name: &str, payload: u8, weight: u32) -> Condition {
+        let (add, slot) = (create_add(payload, weight, "t"), create_slot(name));
+        self.store_operation(Operation::Stage(Stage { add, slot: slot.name.clone() }));
+        let write = self.get_set().create_major_write(slot, get_id(payload), parse_weight(weight));
+        self.store_batch(vec![write])
+    }
+
+    fn write_minor(&mut self, name: &str, action: SlotAction, payload: u8) -> Condition {
+        let (slot, id) = (create_slot(name), get_id(payload));
+        self.store_batch(vec![self.get_set().create_minor_write(slot, action, id, Weight::ONE)])
+    }
+
+    fn retract_payload(&mut self, payload: u8) {
+        let (pool_id, payload_hash, team) = (POOL_ID, Hash([payload; 32]), "t".into());
+        self.store_operation(Operation::Retract { pool_id, payload_hash, revision: 0, team });
+    }
+
+    fn add_cutoff(&self, mut condition: Condition, team: Option<&str>) -> Condition {
+        let team_id = team.map(compute_team_id);
+        condition.write.cutoff = Some(Cutoff { time_ms: self.time_ms, team_id });
+        condition
+    }
+
+    fn check_version(&self, condition: Condition, entries: &[(u8, u32)]) -> Result<(), ErrorCode> {
+        let is_write_published =
+            &|write: &AppliedWrite| !self.unpublished_ids.contains(&write.batch.write_id);
+        let (set, served) = (self.get_set(), &create_version(entries));
+        let pool = ServedPool { set, served, is_write_published, is_held: &|_| true };
+        condition.check_version(&pool).map_err(|error| error.code)
+    }
+
+    fn is_contradicted(&self, condition: Condition) -> bool {
+        condition.find_contradiction(self.get_set()).is_some()
+    }
+
+    fn compute_state_hash(&self, condition: Condition) -> Hash {
+        condition.compute_state_hash(&self.records, &POOL_ID, self.get_set())
+    }
+}
+
+#[test]
+fn a_write_that_loses_against_a_concurrent_one_is_never_served() {
+    let mut near = Replica::default();
+    near.push_to_slot("math", 1, 1);
+    near.push_to_slot("code", 2, 1);
+    let mut far = near.copy_replica();
+    let lost = [near.push_to_slot("math", 3, 1), near.write_minor("code", SlotAction::Deselect, 2)];
+    far.push_to_slot("math", 4, 1);
+    far.push_to_slot("math", 5, 1);
+    far.push_to_slot("code", 2, 2);
+    assert_eq!(lost.map(|write| near.check_version(write, &[(3, 1)])), [Ok(()); 2]);
+    near.receive_records(&far);
+    assert_eq!(lost.map(|write| near.check_version(write, &[(5, 1), (2, 2)])), [LAG; 2]);
+    assert_eq!(lost.map(|write| near.is_contradicted(write)), [true; 2]);
+}
+
+#[test]
+fn equal_concurrent_writes_are_both_served_and_both_superseded() {
+    let (mut near, mut far) = (Replica::default(), Replica::default());
+    let writes = [near.push_to_slot("math", 1, 1), far.push_to_slot("math", 1, 1)];
+    near.receive_records(&far);
+    assert_eq!(writes.map(|write| near.check_version(write, &[(1, 1)])), [Ok(()); 2]);
+    for payload in 2..100 {
+        near.push_to_slot("math", payload, 1);
+        assert_eq!(writes.map(|write| near.check_version(write, &[(payload, 1)])), [Ok(()); 2]);
+    }
+}
+
+#[test]
+fn a_push_without_a_slot_is_not_served_with_the_weight_of_a_concurrent_one() {
+    let mut replica = Replica::default();
+    [2, 3]
+        .into_iter()
+        .for_each(|it| replica.store_operation(Operation::Add(create_add(1, it, "t"))));
+    let create_condition = |weight| Condition {
+        includes: Some(get_id(1)),
+        weight: Some(parse_weight(weight)),
+        needs_live_weight: true,
+        ..Condition::default()
+    };
+    assert_eq!(replica.check_version(create_condition(2), &[(1, 2)]), Ok(()));
+    assert_eq!(replica.check_version(create_condition(2), &[(1, 3)]), LAG);
+    assert_eq!(replica.check_version(create_condition(3), &[(1, 2)]), LAG);
+    assert!(replica.is_contradicted(create_condition(3)));
+}
+
+#[test]
+fn a_predecessor_in_another_slot_delays_a_deactivation_and_a_new_weight() {
+    let mut replica = Replica::default();
+    replica.push_to_slot("dev", 1, 1);
+    replica.push_to_slot("release", 1, 1);
+    let stale = &mut replica.copy_replica();
+    replica.push_to_slot("dev", 2, 1);
+    let deactivation = replica.write_minor("release", SlotAction::Deselect, 1);
+    assert_eq!(replica.check_version(deactivation, &[(1, 1)]), LAG);
+    assert_eq!(replica.check_version(deactivation, &[(2, 1)]), Ok(()));
+
+    // To a node without the second push to `dev`, the contribution is live.
+    let batch = replica.get_set().find_batch(deactivation.write.batch_id.unwrap()).unwrap();
+    for record in replica.get_set().iter_batch_records(batch) {
+        stale.store_operation(record.decode_operation().unwrap());
+    }
+    assert_ne!(stale.compute_state_hash(deactivation), replica.compute_state_hash(deactivation));
+    assert!(deactivation.needs_evidence(stale.get_set()));
+
+    let push = replica.push_to_slot("code", 1, 2);
+    assert_eq!(replica.check_version(push, &[(1, 1)]), LAG);
+    assert_eq!(replica.check_version(push, &[(1, 2)]), Ok(()));
+}
+
+#[test]
+fn the_removal_of_a_replaced_contribution_changes_the_state_hash() {
+    let mut stale = Replica::default();
+    stale.push_to_slot("math", 1, 1);
+    let heads = vec![stale.get_set().get_slot_head(&create_slot("math"))];
+    stale.push_to_slot("math", 2, 1);
+    let (mut retracted, mut kept) = (stale.copy_replica(), stale.copy_replica());
+    retracted.retract_payload(1);
+    kept.store_operation(Operation::Keep(Keep {
+        pool_id: POOL_ID,
+        contribution_id: get_id(1),
+        heads,
+    }));
+    let condition = Condition { excludes: Some(get_id(1)), ..Condition::default() };
+    for replica in [&retracted, &kept] {
+        assert_ne!(replica.compute_state_hash(condition), stale.compute_state_hash(condition));
+    }
+    assert_eq!(
+        [&stale, &retracted].map(|it| condition.needs_evidence(it.get_set())),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_rollback_is_not_served_by_a_node_that_lacks_an_earlier_push() {
+    let mut entry = Replica::default();
+    entry.push_to_slot("math", 1, 1);
+    entry.push_to_slot("math", 4, 1);
+    let mut stale = entry.copy_replica();
+    entry.push_to_slot("other", 3, 1);
+    let mut writer = stale.copy_replica();
+    let rollback = writer.write_minor("math", SlotAction::Select, 1);
+    [&mut entry, &mut stale].into_iter().for_each(|it| it.receive_records(&writer));
+    let rollback = entry.add_cutoff(rollback, None);
+    assert_ne!(stale.compute_state_hash(rollback), entry.compute_state_hash(rollback));
+    assert!(rollback.needs_evidence(stale.get_set()));
+
+    stale.receive_records(&entry);
+    entry.push_to_slot("later", 5, 1);
+    assert_eq!(stale.compute_state_hash(rollback), entry.compute_state_hash(rollback));
+    assert_eq!(stale.check_version(rollback, &[(1, 1)]), LAG);
+    assert_eq!(stale.check_version(rollback, &[(1, 1), (3, 1)]), Ok(()));
+}
+
+#[test]
+fn a_cutoff_covers_earlier_pushes_and_weights_and_no_later_ones() {
+    let mut replica = Replica::default();
+    replica.store_operation(Operation::Add(create_add(1, 1, "t")));
+    replica.push_to_slot("math", 2, 1);
+    let earlier_write = replica.push_to_slot("math", 2, 3);
+    let condition = replica.add_cutoff(Condition::default(), None);
+    assert_eq!(replica.check_version(condition, &[(2, 3)]), LAG);
+    assert_eq!(replica.check_version(condition, &[(1, 1), (2, 1)]), LAG);
+
+    replica.store_operation(Operation::Add(create_add(3, 1, "t")));
+    let later_write = replica.push_to_slot("math", 4, 1);
+    replica.unpublished_ids.extend(later_write.write.batch_id);
+    assert_eq!(replica.check_version(condition, &[(1, 1), (2, 3)]), Ok(()));
+    replica.unpublished_ids.extend(earlier_write.write.batch_id);
+    assert_eq!(replica.check_version(condition, &[(1, 1), (2, 1)]), LAG);
+    assert_eq!(replica.check_version(condition, &[(1, 1)]), LAG);
+}
+
+#[test]
+fn the_cutoff_of_a_team_covers_only_its_removals() {
+    let mut replica = Replica::default();
+    replica.store_operation(Operation::Add(create_add(1, 1, "t")));
+    replica.store_operation(Operation::Add(create_add(2, 1, "other")));
+    replica.retract_payload(1);
+    let condition = replica.add_cutoff(Condition::default(), Some("t"));
+    assert_eq!(replica.check_version(condition, &[(1, 1), (2, 1)]), LAG);
+    assert_eq!(replica.check_version(condition, &[]), Ok(()));
+}
+
+#[test]
+fn an_unavailable_payload_excuses_only_itself_and_its_predecessor() {
+    let mut replica = Replica::default();
+    replica.push_to_slot("math", 1, 1);
+    replica.push_to_slot("math", 2, 1);
+    replica.push_to_slot("code", 3, 1);
+    replica.push_to_slot("code", 3, 2);
+    replica.push_to_slot("news", 4, 1);
+    replica.write_minor("news", SlotAction::Deselect, 4);
+    let problems = [PoolProblem::PayloadUnavailable(PayloadId(Hash([2; 32])))];
+    let are_served = |entries: &[(u8, u32)]| {
+        let (set, served) = (replica.get_set(), create_version(entries));
+        UnservedWrites::new(set, &served).are_served(set, &served, &problems)
+    };
+    assert!(are_served(&[(1, 1), (3, 2)]) && are_served(&[(3, 2)]));
+    assert!(!are_served(&[(1, 1)]), "a push is missing");
+    assert!(!are_served(&[(1, 1), (3, 1)]), "a weight is outdated");
+    assert!(!are_served(&[(1, 1), (3, 2), (4, 1)]), "a deactivation is missing");
+}

@@ -1,0 +1,87 @@
+//! The part of a wait that covers every write of a pool up to a timestamp.
+//!
+//! The timestamp is at least that of each record which the request has observed. So a wrong clock
+//! can add later writes to a wait, and never removes one.
+
+use mergemesh_crdt::{AppliedWrite, Record, RecordSet, SlotKey};
+use mergemesh_protocol::compute_team_id;
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::condition::ServedPool;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Cutoff {
+    pub time_ms: u64,
+    /// Restricts the check of the served set to the removals of this team's contributions.
+    pub team_id: Option<u64>,
+}
+
+/// Iterates over the records whose first field is `pool_id`, each with the bytes of its other fields.
+pub(super) fn iter_pool_records<'a>(
+    records: &'a RecordSet,
+    pool_id: &'a Hash,
+) -> impl Iterator<Item = (&'a Record, &'a [u8])> {
+    records.iter().filter_map(move |record| {
+        let ((_timestamp_ms, _kind), fields) =
+            postcard::take_from_bytes::<(u64, u32)>(record.as_bytes()).ok()?;
+        Some((record, fields.strip_prefix(&pool_id.0[..])?))
+    })
+}
+
+impl Cutoff {
+    /// Returns a value that is equal on two nodes if they have the same records up to the cutoff.
+    pub fn compute_record_root(&self, records: &RecordSet, pool_id: &Hash) -> Hash {
+        let records = iter_pool_records(records, pool_id).map(|(record, _)| record);
+        let ids = records.filter(|record| self.covers_record(record)).map(Record::get_id);
+        ids.fold(Hash::default(), |root, id| {
+            Hash(std::array::from_fn(|index| root.0[index] ^ id.0[index]))
+        })
+    }
+
+    fn covers_record(&self, record: &Record) -> bool {
+        record.get_timestamp_ms() <= self.time_ms
+    }
+
+    fn covers_write(&self, pool: &ServedPool, applied: &AppliedWrite) -> bool {
+        pool.set.iter_batch_records(applied.batch).any(|record| self.covers_record(record))
+    }
+
+    /// Returns whether the version has the slot's value at the cutoff, or a later one.
+    fn is_slot_served(&self, pool: &ServedPool, slot: &SlotKey) -> bool {
+        let writes = pool.set.list_recent_writes(slot);
+        if let Some(last) = writes.iter().find(|applied| self.covers_write(pool, applied)) {
+            return (pool.is_write_published)(last);
+        }
+        let initial = pool.set.get_initial_selection(slot);
+        initial.is_none_or(|selection| pool.served.contains_id(&selection.contribution_id))
+            || writes.last().is_some_and(|first| (pool.is_write_published)(first))
+    }
+
+    /// Returns whether only a write after the cutoff makes the contribution differ from the live set.
+    fn is_difference_later(&self, pool: &ServedPool, id: &Hash) -> bool {
+        let set = pool.set;
+        let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
+        let is_new =
+            !pool.served.contains_id(id) && !adds.any(|(record, _)| self.covers_record(record));
+        let slots = set.list_slots(id);
+        let heads = || slots.iter().filter_map(|slot| set.get_head_write(slot));
+        !set.is_retracted(id)
+            && (is_new || heads().any(|head| !self.covers_write(pool, head)))
+            && heads().all(|head| self.is_slot_served(pool, &head.write.slot))
+    }
+
+    /// Returns a contribution whose state at the cutoff the served version does not reflect.
+    pub fn find_unserved_id(&self, pool: &ServedPool) -> Option<Hash> {
+        let set = pool.set;
+        let is_team_removal = |id: &Hash, team_id| {
+            let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
+            set.get_live_weight(id).is_none()
+                && adds.any(|(_, add)| compute_team_id(&add.team) == team_id)
+        };
+        set.list_differing_ids(pool.served).into_iter().find(|id| {
+            self.team_id.is_none_or(|team_id| is_team_removal(id, team_id))
+                && !self.is_difference_later(pool, id)
+        })
+    }
+}

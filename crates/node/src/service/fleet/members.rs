@@ -1,0 +1,39 @@
+//! Which members a fleet-wide answer must cover.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use mergemesh_protocol::{Event, Identity};
+use mergemesh_types::Hash;
+
+use crate::{Node, events::EventSink};
+
+/// Covers a round trip between regions. A peer that misses the announcement gets it by gossip.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Identifies a running node. The node id alone does not, since copies of a data directory share it.
+pub(super) type ProcessKey = (Hash, Arc<str>);
+
+pub(super) fn get_process_key(identity: &Identity) -> ProcessKey {
+    (identity.node_id, identity.address.clone())
+}
+
+impl Node {
+    /// Returns the known members at other addresses than `answered`, with whether each is up.
+    pub(super) fn list_other_members<'a>(
+        &self,
+        answered: impl Iterator<Item = &'a Identity>,
+    ) -> Vec<(Identity, bool)> {
+        let addresses: HashSet<_> = answered.map(|identity| &identity.address).collect();
+        let state = self.read_state();
+        let others =
+            state.core.iter_members().filter(|(member, _)| !addresses.contains(&member.address));
+        others.map(|(identity, is_live)| (identity.clone(), is_live)).collect()
+    }
+
+    /// Must be called only after the node has stopped answering clients.
+    pub(crate) async fn announce_shutdown(&self) {
+        self.0.driver.send_event(Event::ShutdownStarted);
+        // A peer answers the refresh's probe after it has read the announcement.
+        let _ = tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, self.0.driver.refresh_records()).await;
+    }
+}

@@ -1,0 +1,130 @@
+//! What the `write_id` of a response stands for.
+//!
+//! Usually it is the id of one batch of slot writes. A rollback, a team's removal and a repeated
+//! request also rely on records of other requests, or on only a part of a batch. Their ids encode
+//! that, so that every node can check them without a stored record of the request.
+
+use mergemesh_crdt::OrSet;
+use mergemesh_protocol::{Core, WriteAck, compute_team_id};
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::cutoff::{Cutoff, iter_pool_records};
+use crate::Node;
+
+// The last 8 bytes of an id that is not that of a batch.
+const CONTRIBUTION_TAG: u64 = u64::from_be_bytes(*b"wait-one");
+const POOL_TAG: u64 = u64::from_be_bytes(*b"wait-all");
+const TEAM_TAG: u64 = u64::from_be_bytes(*b"waitteam");
+/// Stands for the prefix of the batch's id if there is no batch.
+const NO_BATCH: u64 = 0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WaitTarget {
+    /// The write id of the batch.
+    pub(super) batch_id: Option<Hash>,
+    /// Restricts the batch to the writes of the contribution whose id has this prefix.
+    pub(super) contribution_prefix: Option<u64>,
+    pub(super) cutoff: Option<Cutoff>,
+}
+
+impl WaitTarget {
+    fn encode_id(&self) -> Hash {
+        let batch_prefix = self.batch_id.map_or(NO_BATCH, |id| id.get_prefix());
+        let words = match (self.contribution_prefix, self.cutoff) {
+            (Some(prefix), _) => [batch_prefix, prefix, 0, CONTRIBUTION_TAG],
+            (_, Some(Cutoff { time_ms, team_id: None })) => [batch_prefix, time_ms, 0, POOL_TAG],
+            (_, Some(Cutoff { time_ms, team_id: Some(id) })) => {
+                [batch_prefix, time_ms, id, TEAM_TAG]
+            }
+            (None, None) => return self.batch_id.unwrap_or_default(),
+        };
+        Hash(std::array::from_fn(|index| words[index / 8].to_be_bytes()[index % 8]))
+    }
+
+    /// Returns `None` if `find_batch_id` does not know the prefix of the batch's id.
+    fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Hash>) -> Option<Self> {
+        let [batch_prefix, value, team_id, tag] =
+            std::array::from_fn(|index| u64::from_be_bytes(id.0.as_chunks().0[index]));
+        let (contribution_prefix, cutoff) = match tag {
+            CONTRIBUTION_TAG => (Some(value), None),
+            POOL_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
+            TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(team_id) })),
+            _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
+        };
+        let batch_id =
+            if batch_prefix == NO_BATCH { None } else { Some(find_batch_id(batch_prefix)?) };
+        Some(Self { batch_id, contribution_prefix, cutoff })
+    }
+
+    /// Returns `None` until the batch of an encoded `write_id` is stored.
+    pub(super) fn resolve_id(core: &Core, pool_id: &Hash, write_id: Hash) -> Option<Self> {
+        Self::decode_id(write_id, |prefix| {
+            let set = &core.get_pools().get_pool(pool_id)?.contributions;
+            // In a batch's record, the write id follows the pool id.
+            let mut ids = iter_pool_records(core.get_records(), pool_id)
+                .filter_map(|(_, fields)| Some(Hash(*fields.first_chunk()?)));
+            ids.find(|id| id.get_prefix() == prefix && set.find_batch(*id).is_some())
+        })
+    }
+}
+
+fn has_other_contribution(set: &OrSet, batch_id: Hash, contribution_id: Hash) -> bool {
+    let mut writes = set.find_batch(batch_id).into_iter().flat_map(|it| set.iter_batch_writes(it));
+    writes.any(|applied| applied.write.contribution_id != contribution_id)
+}
+
+impl Node {
+    /// Returns the `write_id` that covers the batch `batch_id` and the pool's writes so far. With
+    /// `team`, it covers only the removals of that team's contributions among those.
+    pub(crate) fn create_wait_id(
+        &self,
+        pool_id: &Hash,
+        batch_id: Option<Hash>,
+        team: Option<&str>,
+    ) -> Hash {
+        let state = self.read_state();
+        // Another node's clock may be ahead, and this node may not have stored its own write yet.
+        let time_ms = iter_pool_records(state.core.get_records(), pool_id)
+            .map(|(record, _)| record.get_timestamp_ms())
+            .fold(mergemesh_api::get_unix_time_ms(), u64::max);
+        let cutoff = Some(Cutoff { time_ms, team_id: team.map(compute_team_id) });
+        WaitTarget { batch_id, contribution_prefix: None, cutoff }.encode_id()
+    }
+
+    /// A request that changes nothing confirms the batch of its contribution's last write. If that has
+    /// other contributions too, the request's `write_id` must not depend on them.
+    pub(crate) fn narrow_write_id(&self, pool_id: &Hash, mut ack: WriteAck) -> WriteAck {
+        if let Some(batch_id) = ack.slots.write_id
+            && let Some(pool) = self.read_state().core.get_pools().get_pool(pool_id)
+            && has_other_contribution(&pool.contributions, batch_id, ack.subject_id)
+        {
+            let contribution_prefix = Some(ack.subject_id.get_prefix());
+            let target = WaitTarget { batch_id: Some(batch_id), contribution_prefix, cutoff: None };
+            ack.slots.write_id = Some(target.encode_id());
+        }
+        ack
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_each_kind_of_id_once_its_batch_is_known() {
+        let id = Hash::hash_bytes(b"batch");
+        let create_cutoff = |team_id| Some(Cutoff { time_ms: 5, team_id });
+        for (batch_id, contribution_prefix, cutoff, needs_batch) in [
+            (Some(id), None, None, false),
+            (Some(id), Some(7), None, true),
+            (Some(id), None, create_cutoff(None), true),
+            (None, None, create_cutoff(Some(9)), false),
+        ] {
+            let target = WaitTarget { batch_id, contribution_prefix, cutoff };
+            let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(id);
+            assert_eq!(WaitTarget::decode_id(target.encode_id(), find_batch_id), Some(target));
+            assert_eq!(WaitTarget::decode_id(target.encode_id(), |_| None).is_none(), needs_batch);
+        }
+    }
+}
