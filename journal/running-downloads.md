@@ -8,7 +8,8 @@ has arrived. Readers that share a token count as one.
 
 Older Hub clients resolve a name for each file. transformers sends a session id, so its loads are told apart exactly. sentence-transformers sends
 none, so its request is matched by token, and refused if that is ambiguous. After a refusal it uses the commit in its own cache, or fails.
-No node can do this for a load whose requests reach several nodes, or across its own restart. A load by commit works there.
+A node refuses a shard of a load that it does not know, unless the name is a pin. It cannot refuse such a module, since a load may begin with that
+request, and two nodes cannot know that each has seen the start of one load. So these clients need a commit behind a load balancer.
 
 | Rejected | Why |
 |---|---|

@@ -16,7 +16,7 @@ use mergemesh_api::{
 use mergemesh_checkpoint::{CONFIG_NAME, CheckpointError, Sample, Source, read_json_file};
 use mergemesh_client::{Client, Upload, hash_file};
 use mergemesh_merge::compute_set_digest;
-use mergemesh_tensor::{CheckpointReader, MAX_HEADER_SIZE};
+use mergemesh_tensor::{CheckpointReader, MAX_MODEL_HEADER_SIZE};
 use mergemesh_types::Hash;
 
 use super::{
@@ -40,7 +40,7 @@ pub struct Parent {
 pub(super) fn read_set_digest(path: &Path) -> Option<Hash> {
     let (mut file, mut size) = (File::open(path).ok()?, [0; 8]);
     file.read_exact(&mut size).ok()?;
-    let json = BufReader::new(file.take(u64::from_le_bytes(size).min(MAX_HEADER_SIZE)));
+    let json = BufReader::new(file.take(u64::from_le_bytes(size).min(MAX_MODEL_HEADER_SIZE)));
     let header: serde_json::Value = serde_json::from_reader(json).ok()?;
     header["__metadata__"]["set_digest"].as_str()?.parse().ok()
 }

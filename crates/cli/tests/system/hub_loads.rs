@@ -53,6 +53,20 @@ fn a_process_gets_all_shards_of_one_version() {
 }
 
 #[test]
+fn another_node_refuses_a_shard_of_a_name_that_moves() {
+    let cluster = start_with_shards();
+    cluster.run_json("pin chat paper");
+    download_file(&cluster, 1, "model.safetensors.index.json");
+    let build_request = |revision: &str| {
+        let path = format!("/mergemesh/chat/resolve/{revision}/model-00002-of-00003.safetensors");
+        let request = cluster.build_request(1, &format!("GET {path}"));
+        request.header("user-agent", "transformers/4.46.3; session_id/1")
+    };
+    assert_hub_error(build_request("main"), 409, "conflict", "pass a commit as revision");
+    assert_eq!(build_request("paper").send().unwrap().status(), 200);
+}
+
+#[test]
 fn a_module_is_of_its_transformers_version_or_is_refused() {
     let cluster = start_with_shards();
     let build_request = || {

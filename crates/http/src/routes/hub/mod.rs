@@ -165,7 +165,25 @@ impl HubPath {
     /// Replaces the revision by the set digest of the load that the request continues, if any.
     async fn continue_load(self, state: &RequestState) -> Result<Self, ApiError> {
         let set_digest = self.find_load(state).await?;
+        if set_digest.is_none() && self.loader != Loader::SentenceTransformers {
+            self.require_pin(&state.node).await?;
+        }
         Ok(Self { revision: set_digest.map(|digest| digest.to_string()).or(self.revision), ..self })
+    }
+
+    /// The other shards of a load that this node does not know may be of any version, unless the
+    /// name is a pin.
+    async fn require_pin(&self, node: &Node) -> Result<(), ApiError> {
+        let pins = node.list_pins(&self.pool).await?.pins;
+        if pins.iter().any(|pin| Some(&pin.name) == self.revision.as_ref()) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} continues a load that has not started at this node, so its version is unknown; \
+             repeat the load, or pass a commit as revision",
+            quote_text(&self.path)
+        );
+        Err(ApiError::new(ErrorCode::Conflict, message))
     }
 
     /// Resolves the revision of a request for a file, which may start or continue a load.
