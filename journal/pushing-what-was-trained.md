@@ -13,7 +13,7 @@ is either known to be the loaded model, or counts only if all frozen tensors equ
 | The pool's base; downloaded | The pool has never had a contribution |
 
 If no candidate decides, the push is refused. `PushCallback` compares when the training begins, and keeps a checksum of each tensor, since a
-later pull may replace the files. Frozen tensors that are quantized, offloaded or sharded, or that the loader generates or splits, cannot be compared, and count as unchanged.
+later pull may replace the files. Frozen tensors that are quantized, offloaded or sharded, or that the loader generates, cannot be compared, and count as unchanged.
 
 | Rejected | Reason |
 |---|---|

@@ -25,6 +25,7 @@ from mergemesh._state_dict import provide_path
 from mergemesh.trainer import PushCallback
 from product import REPOSITORY_ROOT, create_client
 from small_models import build_model, perturb_parameters
+from test_input_forms import save_base
 
 POOL_NAME_LENGTH = 50
 NORM_NAME = "model.norm.weight"
@@ -215,6 +216,21 @@ def test_compares_frozen_experts_that_the_loader_fuses(client, tmp_path, monkeyp
     client.pull("fused-experts", "merged")
     expected = model.merge_and_unload().state_dict()
     torch.testing.assert_close(load_model("merged").state_dict(), expected)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_compares_frozen_projections_that_the_loader_splits(client, tmp_path):
+    model = save_base(tmp_path, "nomic_bert")
+    client.create_pool("split-projections", tmp_path / "base", strategy="average")
+    assert_saves_only_factors(type(model).from_pretrained(tmp_path / "base"))
+    model = create_adapter(model)
+    for name, value in model.named_parameters():
+        value.requires_grad_(value.requires_grad or "k_proj" in name)
+    client.push("split-projections", perturb_parameters(model).requires_grad_(False), wait="fleet")
+    client.pull("split-projections", tmp_path / "merged")
+    expected = model.merge_and_unload()
+    actual = type(expected).from_pretrained(tmp_path / "merged")
+    torch.testing.assert_close(actual.state_dict(), expected.state_dict())
 
 
 def create_multimodal_pool(client, pool):

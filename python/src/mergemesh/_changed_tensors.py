@@ -6,6 +6,7 @@ A difference from any other model must not be pushed, since it is other teams' c
 
 import warnings
 import zlib
+from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -114,19 +115,36 @@ class ChangeDetector:
         return {name: it for name, it in iterate_base_tensors(self._model) if _is_readable(it)}
 
     def _compare_files(self, path: Path, is_loaded_model: bool) -> _Comparison:
-        base_model, compared_names, changed_names = get_base_model(self._model), set(), set()
+        base_model, tensors = get_base_model(self._model), self._list_readable_tensors()
+        compared_names: set[str] = set()
+        changed_names: set[str] = set()
         # A model computes these when it is loaded, as Marian does its position embeddings.
         unsaved_names = tuple(getattr(base_model, "_keys_to_ignore_on_save", None) or ())
+
+        def compare_tensors(names: list[str]) -> bool:
+            """Return false if the files have no counterpart of the tensors `names` together."""
+            parts = {name: _get_local_value(tensors[name]) for name in names}
+            if not stored.has_names(parts):
+                parts = convert_to_stored_form(base_model, parts)
+            if not stored.has_names(parts):
+                return False
+            compared_names.update(names)
+            if not all(stored.has_tensor(*part) for part in parts.items()):
+                changed_names.update(names)
+            return True
+
         with open_stored_tensors(path) as stored:
-            for name, parameter in self._list_readable_tensors().items():
-                parts = {name: _get_local_value(parameter)}
-                if not stored.has_names(parts):
-                    parts = convert_to_stored_form(base_model, name, parts[name])
-                if not name.endswith(unsaved_names) and stored.has_names(parts):
-                    compared_names.add(name)
-                elif not parameter.requires_grad:
-                    continue
-                if not all(stored.has_tensor(*part) for part in parts.items()):
+            # A loader splits a stored tensor over sibling modules, as `qkv` into three projections.
+            siblings = defaultdict(list)
+            for name in tensors:
+                if not name.endswith(unsaved_names) and not compare_tensors([name]):
+                    segments = name.replace(".base_layer.", ".").split(".")
+                    siblings[*segments[:-2], segments[-1]].append(name)
+            for names in siblings.values():
+                compare_tensors(names)
+            for name in tensors.keys() - compared_names:
+                value = tensors[name]
+                if value.requires_grad and not stored.has_tensor(name, _get_local_value(value)):
                     changed_names.add(name)
         return _Comparison(read_set_digest(path), is_loaded_model, compared_names, changed_names)
 

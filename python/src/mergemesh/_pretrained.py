@@ -89,16 +89,18 @@ def _list_suffixes(name: str) -> list[str]:
     return [name[index:] for index, character in enumerate(name) if character == "."]
 
 
-def convert_to_stored_form(model: Any, name: str, value: Any) -> dict[str, Any]:
-    """Return what `save_pretrained` writes for `value`, which a loader may rename or fuse."""
-    name = name.removeprefix("base_model.model.").replace(".base_layer.", ".")
+def convert_to_stored_form(model: Any, tensors: Mapping[str, Any]) -> dict[str, Any]:
+    """Return what `save_pretrained` writes for `tensors`. A loader may rename, fuse or split."""
+    tensors = {
+        name.removeprefix("base_model.model.").replace(".base_layer.", "."): value
+        for name, value in tensors.items()
+    }
     # Earlier releases convert nothing, and a part of a split tensor has no stored form of its own.
     with suppress(Exception):
         from transformers.core_model_loading import revert_weight_conversion
 
-        if parts := revert_weight_conversion(model, {name: value}):
-            return dict(parts)
-    return {name: value}
+        return dict(revert_weight_conversion(model, tensors) or tensors)
+    return tensors
 
 
 def _is_loaded_from(value: Any, stored: Any) -> bool:
