@@ -7,4 +7,5 @@
   See [the design](bug-fleet-wait-succeeds-in-partition.md).
 - **Test:** `a_write_that_loses_against_a_concurrent_one_is_never_served` in `crates/node/src/service/fleet/condition_tests.rs`, and the waits of
   `change_weight_on_both_sides` in the fault scenarios.
-- **Cost:** While 3 or more members are silent, such a wait fails only at its timeout.
+- **Cost:** The wait for a removal also gives `conflict` if a later write selects the contribution in another slot, since that looks like a concurrent one.
+  While 3 or more members are silent, such a wait fails only at its timeout.

@@ -203,6 +203,17 @@ def test_watch_continues_on_another_node(tmp_path):
             assert (event.added, event.removed) == ([], [first.contribution_id])
 
 
+def test_a_wait_for_the_fleet_accepts_a_crashed_node_only_on_request(tmp_path):
+    with start_cluster(tmp_path, node_count=4) as cluster:
+        client = create_client(cluster.nodes[1])
+        client.create_pool("chat", BASE, strategy="average")
+        pushed = client.push("chat", DELTA, wait="fleet")
+        os.kill(cluster.nodes[0].process_id, signal.SIGKILL)
+        client.retract("chat", pushed.contribution_id, wait="fleet", allow_unreachable=True)
+        with pytest.raises(mergemesh.IncompleteError, match="unreachable"):
+            client.retract("chat", pushed.contribution_id, wait="fleet", wait_timeout_seconds=1)
+
+
 def test_pull_derives_another_recipe(cluster, tmp_path):
     client, recipe = create_client(cluster.nodes[0]), {"strategy": "ties", "density": 0.5}
     client.create_pool("averaged", BASE, strategy="average")

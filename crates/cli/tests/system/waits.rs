@@ -75,6 +75,23 @@ fn a_member_that_has_announced_its_shutdown_is_not_awaited() {
     let result = cluster.run_json(&format!("retract chat {id} --wait fleet --wait-timeout 60s"));
     let expected = json!({"complete": true, "serving_count": 3, "lagging": [], "unreachable": []});
     assert_eq!(result["wait"], expected);
+
+    // It returns at another port, and its earlier address is no longer listed.
+    let _process = start_fourth_node(&cluster);
+    let count_serving_nodes = || {
+        cluster.run_json(&format!("retract chat {id} --wait fleet"))["wait"]["serving_count"].take()
+    };
+    wait_until_equal(count_serving_nodes, json!(4));
+    wait_until_equal(
+        || {
+            cluster.run_json("status --fleet")["nodes"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .all(|node| node["state"] == "ready")
+        },
+        true,
+    );
 }
 
 #[test]

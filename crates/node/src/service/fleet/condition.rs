@@ -1,6 +1,6 @@
 //! The writes that a client requires a node's version to reflect.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_crdt::{AppliedWrite, OrSet, RecordSet, SlotAction, Status};
@@ -137,6 +137,20 @@ impl Condition {
         })
     }
 
+    /// Returns a contribution that the batch has removed from the live set, and that a write to another
+    /// slot has made live. Nothing shows that such a write has observed the batch.
+    fn find_reselected_id(&self, set: &OrSet) -> Option<Hash> {
+        let mut is_removed_by_id = BTreeMap::new();
+        for applied in self.iter_writes(set).filter(|_| self.write.is_removal) {
+            let (id, action) = (applied.write.contribution_id, applied.write.action);
+            if set.get_live_weight(&id).is_some() {
+                *is_removed_by_id.entry(id).or_insert(true) &= action == SlotAction::Deselect
+                    && find_outcome(set, &applied) != Outcome::Superseded;
+            }
+        }
+        is_removed_by_id.into_iter().find_map(|(id, is_removed)| is_removed.then_some(id))
+    }
+
     /// Returns why only a write that `set` lacks can satisfy the condition.
     pub(super) fn find_contradiction(&self, set: &OrSet) -> Option<String> {
         let mut writes = self.iter_writes(set);
@@ -144,6 +158,11 @@ impl Condition {
             return Some(format!(
                 "the write of contribution {} has lost against a concurrent write, so no version will reflect it; check the listing, and repeat the command",
                 lost.write.contribution_id
+            ));
+        }
+        if let Some(id) = self.find_reselected_id(set) {
+            return Some(format!(
+                "a write to another slot keeps contribution {id} live; repeat the command"
             ));
         }
         if let Some((id, weight)) = self.includes.zip(self.weight)
@@ -237,6 +256,9 @@ impl Condition {
                     return Err(describe_lag(&format!("write {write_id}")));
                 }
             }
+        }
+        if let Some(id) = self.find_reselected_id(set) {
+            return Err(describe_lag(&format!("the removal of contribution {id}")));
         }
         match self.write.cutoff.and_then(|cutoff| cutoff.find_unserved_id(pool)) {
             Some(id) => Err(describe_lag(&format!("an earlier write of contribution {id}"))),

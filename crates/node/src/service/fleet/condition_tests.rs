@@ -142,6 +142,22 @@ fn a_write_that_loses_against_a_concurrent_one_is_never_served() {
 }
 
 #[test]
+fn a_deactivation_is_not_served_while_a_concurrent_push_selects_it_in_another_slot() {
+    let mut near = Replica::default();
+    near.push_to_slot("math", 1, 1);
+    let mut far = near.copy_replica();
+    let mut deactivation = near.write_minor("math", SlotAction::Deselect, 1);
+    far.push_to_slot("code", 1, 1);
+    near.receive_records(&far);
+    assert_eq!(near.check_version(deactivation, &[(1, 1)]), Ok(()));
+    deactivation.write.is_removal = true;
+    assert_eq!(near.check_version(deactivation, &[(1, 1)]), LAG);
+    assert!(near.is_contradicted(deactivation));
+    near.push_to_slot("math", 1, 1);
+    assert_eq!(near.check_version(deactivation, &[(1, 1)]), Ok(()));
+}
+
+#[test]
 fn equal_concurrent_writes_are_both_served_and_both_superseded() {
     let (mut near, mut far) = (Replica::default(), Replica::default());
     let writes = [near.push_to_slot("math", 1, 1), far.push_to_slot("math", 1, 1)];

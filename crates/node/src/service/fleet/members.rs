@@ -18,15 +18,20 @@ pub(super) fn get_process_key(identity: &Identity) -> ProcessKey {
 }
 
 impl Node {
-    /// Returns the known members at other addresses than `answered`, with whether each is up.
+    /// Returns the known members at other addresses than `answered`, with whether each is up. It omits
+    /// the earlier address of a node that has stopped there, and answers from another one.
     pub(super) fn list_other_members<'a>(
         &self,
         answered: impl Iterator<Item = &'a Identity>,
     ) -> Vec<(Identity, bool)> {
-        let addresses: HashSet<_> = answered.map(|identity| &identity.address).collect();
+        let (node_ids, addresses): (HashSet<_>, HashSet<_>) =
+            answered.map(|identity| (identity.node_id, &identity.address)).unzip();
         let state = self.read_state();
-        let others =
-            state.core.iter_members().filter(|(member, _)| !addresses.contains(&member.address));
+        let has_moved = |member: &Identity| {
+            node_ids.contains(&member.node_id) && state.core.has_member_stopped(&member.address)
+        };
+        let others = (state.core.iter_members())
+            .filter(|(member, _)| !addresses.contains(&member.address) && !has_moved(member));
         others.map(|(identity, is_live)| (identity.clone(), is_live)).collect()
     }
 

@@ -26,13 +26,16 @@ pub(crate) struct WaitTarget {
     /// Restricts the batch to the writes of the contribution whose id has this prefix.
     pub(super) contribution_prefix: Option<u64>,
     pub(super) cutoff: Option<Cutoff>,
+    /// Whether the batch has left its deselected contributions live in no other slot. An id with a
+    /// cutoff implies it.
+    pub(super) is_removal: bool,
 }
 
 impl WaitTarget {
     fn encode_id(&self) -> Hash {
         let batch_prefix = self.batch_id.map_or(NO_BATCH, |id| id.get_prefix());
         let words = match (self.contribution_prefix, self.cutoff) {
-            (Some(prefix), _) => [batch_prefix, prefix, 0, CONTRIBUTION_TAG],
+            (Some(prefix), _) => [batch_prefix, prefix, self.is_removal.into(), CONTRIBUTION_TAG],
             (_, Some(Cutoff { time_ms, team_id: None })) => [batch_prefix, time_ms, 0, POOL_TAG],
             (_, Some(Cutoff { time_ms, team_id: Some(id) })) => {
                 [batch_prefix, time_ms, id, TEAM_TAG]
@@ -44,17 +47,18 @@ impl WaitTarget {
 
     /// Returns `None` if `find_batch_id` does not know the prefix of the batch's id.
     fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Hash>) -> Option<Self> {
-        let [batch_prefix, value, team_id, tag] =
+        let [batch_prefix, value, detail, tag] =
             std::array::from_fn(|index| u64::from_be_bytes(id.0.as_chunks().0[index]));
         let (contribution_prefix, cutoff) = match tag {
             CONTRIBUTION_TAG => (Some(value), None),
             POOL_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
-            TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(team_id) })),
+            TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(detail) })),
             _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
         };
         let batch_id =
             if batch_prefix == NO_BATCH { None } else { Some(find_batch_id(batch_prefix)?) };
-        Some(Self { batch_id, contribution_prefix, cutoff })
+        let is_removal = cutoff.is_some() || detail == 1;
+        Some(Self { batch_id, contribution_prefix, cutoff, is_removal })
     }
 
     /// Returns `None` until the batch of an encoded `write_id` is stored.
@@ -89,18 +93,25 @@ impl Node {
             .map(|(record, _)| record.get_timestamp_ms())
             .fold(mergemesh_api::get_unix_time_ms(), u64::max);
         let cutoff = Some(Cutoff { time_ms, team_id: team.map(compute_team_id) });
-        WaitTarget { batch_id, contribution_prefix: None, cutoff }.encode_id()
+        WaitTarget { batch_id, contribution_prefix: None, cutoff, is_removal: true }.encode_id()
     }
 
     /// A request that changes nothing confirms the batch of its contribution's last write. If that has
-    /// other contributions too, the request's `write_id` must not depend on them.
+    /// other contributions too, the request's `write_id` must not depend on them. The id also says
+    /// whether the request has left its contribution out of the live set.
     pub(crate) fn narrow_write_id(&self, pool_id: &Hash, mut ack: WriteAck) -> WriteAck {
+        let is_removal = ack.slots.membership.as_ref().is_some_and(|own| !own.is_live());
         if let Some(batch_id) = ack.slots.write_id
             && let Some(pool) = self.read_state().core.get_pools().get_pool(pool_id)
-            && has_other_contribution(&pool.contributions, batch_id, ack.subject_id)
+            && (is_removal || has_other_contribution(&pool.contributions, batch_id, ack.subject_id))
         {
             let contribution_prefix = Some(ack.subject_id.get_prefix());
-            let target = WaitTarget { batch_id: Some(batch_id), contribution_prefix, cutoff: None };
+            let target = WaitTarget {
+                batch_id: Some(batch_id),
+                contribution_prefix,
+                cutoff: None,
+                is_removal,
+            };
             ack.slots.write_id = Some(target.encode_id());
         }
         ack
@@ -115,13 +126,14 @@ mod tests {
     fn decodes_each_kind_of_id_once_its_batch_is_known() {
         let id = Hash::hash_bytes(b"batch");
         let create_cutoff = |team_id| Some(Cutoff { time_ms: 5, team_id });
-        for (batch_id, contribution_prefix, cutoff, needs_batch) in [
-            (Some(id), None, None, false),
-            (Some(id), Some(7), None, true),
-            (Some(id), None, create_cutoff(None), true),
-            (None, None, create_cutoff(Some(9)), false),
+        for (batch_id, contribution_prefix, cutoff, is_removal, needs_batch) in [
+            (Some(id), None, None, false, false),
+            (Some(id), Some(7), None, false, true),
+            (Some(id), Some(7), None, true, true),
+            (Some(id), None, create_cutoff(None), true, true),
+            (None, None, create_cutoff(Some(9)), true, false),
         ] {
-            let target = WaitTarget { batch_id, contribution_prefix, cutoff };
+            let target = WaitTarget { batch_id, contribution_prefix, cutoff, is_removal };
             let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(id);
             assert_eq!(WaitTarget::decode_id(target.encode_id(), find_batch_id), Some(target));
             assert_eq!(WaitTarget::decode_id(target.encode_id(), |_| None).is_none(), needs_batch);
