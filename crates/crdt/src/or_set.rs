@@ -3,6 +3,7 @@ mod defects;
 mod differences;
 mod index;
 mod planning;
+mod rollback_prerequisites;
 mod selection;
 mod spared;
 mod staging;
@@ -20,6 +21,7 @@ use self::index::{Index, IndexEntry};
 pub use self::{
     assignment::{Assignment, AssignmentError},
     index::{ContributionCounts, TeamSummary},
+    rollback_prerequisites::RollbackPrerequisite,
     selection::{Membership, Status},
     staging::Staging,
 };

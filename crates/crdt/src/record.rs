@@ -179,7 +179,8 @@ impl Record {
     }
 
     /// Returns the record of an `Add`, a `Stage` or the `Keep` of a staging with its [`AddDetails`],
-    /// of a `Retract` with its [`RetractionDetails`], or of a fork's `CreatePool` with its prerequisites.
+    /// of a `Retract` with its [`RetractionDetails`], or of a fork's `CreatePool` or a rollback's last
+    /// `WriteSlots` with its prerequisites.
     pub fn with_details(timestamp_ms: u64, operation: &Operation, details: impl Serialize) -> Self {
         let bytes = postcard::to_stdvec(&(timestamp_ms, operation, details));
         Self::from_bytes(&bytes.expect("every operation is serializable"))

@@ -109,9 +109,19 @@ impl Batches {
             .collect()
     }
 
-    pub fn insert_prerequisite(&mut self, prefix: BatchPrefix) {
+    /// Returns whether the request with this prefix has a complete batch.
+    pub fn has_batch(&self, prefix: BatchPrefix) -> bool {
         let mut records = self.records.get(&u64::from_le_bytes(prefix.0)).into_iter().flatten();
-        if !records.any(|record| self.is_complete(decode_position(record).0)) {
+        records.any(|record| self.is_complete(decode_position(record).0))
+    }
+
+    /// Counts the requests of which a record has arrived.
+    pub fn count_requests(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn insert_prerequisite(&mut self, prefix: BatchPrefix) {
+        if !self.has_batch(prefix) {
             self.missing_prerequisites.insert(prefix);
         }
     }

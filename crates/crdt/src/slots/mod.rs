@@ -19,6 +19,7 @@ pub use write::{
 };
 
 pub use self::batches::{BatchKey, BatchPrefix, derive_rollback_id};
+pub(crate) use self::write::split_batch_with_details;
 use self::{batches::Batches, history::History};
 use crate::Record;
 

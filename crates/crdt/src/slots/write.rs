@@ -125,13 +125,23 @@ impl SlotWrite {
 
 /// Divides `writes` into the parts that each fit in one record.
 pub fn split_batch(pool_id: Hash, write_id: Hash, writes: Vec<SlotWrite>) -> Vec<SlotBatchPart> {
+    split_batch_with_details(pool_id, write_id, writes, 0)
+}
+
+/// Like [`split_batch`], but leaves room for `details_size` trailing bytes in each record.
+pub(crate) fn split_batch_with_details(
+    pool_id: Hash,
+    write_id: Hash,
+    writes: Vec<SlotWrite>,
+    details_size: usize,
+) -> Vec<SlotBatchPart> {
     let batch_id = Hash::hash_bytes(&encode_value(&writes));
     let (mut groups, mut size) = (Vec::<Vec<_>>::new(), 0);
     for write in writes {
         let write_size = encode_value(&write).len();
         size += write_size;
         match groups.last_mut() {
-            Some(group) if size <= MAX_PART_SIZE => group.push(write),
+            Some(group) if size + details_size <= MAX_PART_SIZE => group.push(write),
             _ => {
                 groups.push(vec![write]);
                 size = write_size;

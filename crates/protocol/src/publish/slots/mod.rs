@@ -4,6 +4,7 @@
 //! deactivation. Only the other slots have an entry here, and an event reevaluates only those that it
 //! concerns. So the cost follows the writes in progress, and not the pool's size or history.
 
+mod earlier_writes;
 mod older;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, defects::D
 
 pub(super) use self::view::PoolView;
 use self::{
+    earlier_writes::EarlierWrites,
     older::OlderValues,
     view::{Payloads, Value},
 };
@@ -43,7 +45,8 @@ pub(super) struct Slots {
     /// The slots that permit no version, each with the payload if the disk refuses one.
     blockers: BTreeMap<SlotKey, (Blocker, Option<PayloadId>)>,
     rollback_blockers: BTreeSet<SlotKey>,
-    /// When the last rollback arrived. Records that are stored together have one time.
+    earlier_writes: EarlierWrites,
+    /// When the last rollback arrived, or a record while it lacked earlier ones. Records that are stored together have one time.
     rollback_time: Option<Duration>,
     /// The slots whose next value is not the published one.
     changed: BTreeSet<SlotKey>,
@@ -132,6 +135,11 @@ impl Slots {
             Some((key.clone(), Value { selection: None, ..value }))
         }));
         emptied_values.iter().for_each(|(key, value)| slots.record_empty_value(key, *value));
+        for batch in view.set.list_head_batches().into_iter().filter(|it| view.set.is_rollback(*it))
+        {
+            slots.earlier_writes.insert_rollback(view.now, view.set, batch);
+        }
+        slots.earlier_writes.update_waits(view.sync_time, view.set);
         slots.update_slots(view, slots.unsettled.keys().cloned().collect());
         slots
     }
@@ -182,7 +190,12 @@ impl Slots {
         ids: &BTreeSet<Hash>,
     ) {
         let mut keys = BTreeSet::new();
-        if heads.iter().any(|change| view.set.is_rollback(change.head.batch)) {
+        if self.earlier_writes.get_start_time().is_some() {
+            self.rollback_time = Some(view.now);
+        }
+        let batch = heads.first().map(|change| change.head.batch);
+        if let Some(batch) = batch.filter(|batch| view.set.is_rollback(*batch)) {
+            self.earlier_writes.insert_rollback(view.now, view.set, batch);
             self.rollback_time = Some(view.now);
             self.unsettled.values_mut().for_each(|slot| slot.precedes_rollback = true);
             keys.extend(self.unsettled.keys().cloned());
@@ -205,6 +218,7 @@ impl Slots {
             keys.insert(key);
         }
         ids.iter().for_each(|id| keys.extend(self.unsettle_contribution(view, id)));
+        keys.extend(self.update_earlier_writes(view));
         self.update_slots(view, keys);
     }
 
@@ -222,7 +236,17 @@ impl Slots {
                 view.get_payload_state(missing.payload_id, start_time) != missing.state
             })
         });
-        self.update_slots(view, outdated.map(|(key, _)| key.clone()).collect());
+        let mut keys = BTreeSet::from_iter(outdated.map(|(key, _)| key.clone()));
+        keys.extend(self.update_earlier_writes(view));
+        self.update_slots(view, keys);
+    }
+
+    /// Returns every unsettled slot if the rollbacks no longer wait for records.
+    fn update_earlier_writes(&mut self, view: PoolView<impl Payloads>) -> Vec<SlotKey> {
+        let was_waiting = self.earlier_writes.get_start_time().is_some();
+        self.earlier_writes.update_waits(view.sync_time, view.set);
+        let has_ended = was_waiting && self.earlier_writes.get_start_time().is_none();
+        self.unsettled.keys().take_while(|_| has_ended).cloned().collect()
     }
 
     /// Notes that a job has the slots' next values.
@@ -327,12 +351,16 @@ impl Slots {
         }
     }
 
+    fn is_rollback_blocked(&self) -> bool {
+        !self.rollback_blockers.is_empty() || self.earlier_writes.get_start_time().is_some()
+    }
+
     /// Reevaluates `keys`, and every slot if that blocks or unblocks the pending rollbacks.
     fn update_slots(&mut self, view: PoolView<impl Payloads>, mut keys: BTreeSet<SlotKey>) {
         loop {
-            let is_rollback_blocked = !self.rollback_blockers.is_empty();
+            let is_rollback_blocked = self.is_rollback_blocked();
             keys.iter().for_each(|key| self.update_slot(view, key, is_rollback_blocked));
-            if is_rollback_blocked != self.rollback_blockers.is_empty() {
+            if is_rollback_blocked == self.is_rollback_blocked() {
                 break;
             }
             keys = self.unsettled.keys().cloned().collect();
@@ -495,16 +523,18 @@ impl Slots {
     }
 
     /// Iterates over the pending payloads without which no version is permitted, each with when its
-    /// slot's timeout started. A payload is `None` until its add arrives.
+    /// slot's timeout started. `None` stands for a missing record.
     pub fn iter_blocking_payloads(&self) -> impl Iterator<Item = (Option<PayloadId>, Duration)> {
         let has_rollback = (self.blockers.values())
             .any(|(blocker, _)| matches!(blocker, Blocker::Rollback | Blocker::InitialRollback));
         let rollback_keys = self.rollback_blockers.iter().filter(move |_| has_rollback);
-        self.blockers.keys().chain(rollback_keys).flat_map(|key| {
+        let payloads = self.blockers.keys().chain(rollback_keys).flat_map(|key| {
             let slot = &self.unsettled[key];
             let pending = slot.missing.iter().filter(|it| it.state == ContributionState::Pending);
             pending.map(|missing| (missing.payload_id, slot.start_time))
-        })
+        });
+        let records_time = self.earlier_writes.get_start_time().filter(|_| has_rollback);
+        payloads.chain(records_time.map(|time| (None, time)))
     }
 
     fn find_refused_rollback_payload(&self) -> Option<PayloadId> {

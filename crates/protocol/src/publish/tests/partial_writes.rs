@@ -1,6 +1,6 @@
 //! The records of planned writes reach another node in an unfavorable order.
 
-use mergemesh_crdt::SlotBatchPart;
+use mergemesh_crdt::{SlotAction, SlotBatchPart, SlotKey, SlotName};
 use mergemesh_types::{Contribution, Weight};
 
 use super::*;
@@ -145,4 +145,80 @@ fn a_fork_whose_creation_arrives_first_has_no_version_without_its_contributions(
         node.hold_payload(number);
     }
     assert_eq!(node.publish_version(), Some(vec![1, 2]));
+}
+
+/// Returns the records of a rollback that `writer` plans, to the contributions of `payloads`.
+fn plan_rollback(writer: &Node, payloads: &[u8]) -> Vec<Record> {
+    let set = &writer.records.get_pools().get_pool(&writer.pool_id).unwrap().contributions;
+    let get_entry = |number: &u8| set.get_saved_by_id(&get_id(*number)).unwrap().contribution;
+    let request = WriteRequest::Rollback {
+        pool_id: writer.pool_id,
+        contributions: payloads.iter().map(get_entry).collect(),
+        heads: BTreeSet::from_iter(SELECTIONS.map(|(name, _)| set.get_slot_head(&get_slot(name)))),
+        request_id: Hash::default(),
+    };
+    plan_records(writer, &request).0
+}
+
+fn get_slot(name: &str) -> SlotKey {
+    SlotKey { team: "t".into(), name: SlotName::Named(name.into()) }
+}
+
+#[test]
+fn a_rollback_waits_for_the_records_of_earlier_writes_and_delays_no_other_write() {
+    let source = Node::with_slots();
+    let (pool_id, pools) = (source.pool_id, source.records.get_pools());
+    let set = &pools.get_pool(&pool_id).unwrap().contributions;
+    let create_batch = |write| {
+        let part = split_batch(pool_id, Hash([9; 32]), vec![write]).remove(0);
+        Record::new(6, &Operation::WriteSlots(part))
+    };
+    let deactivation =
+        set.create_minor_write(get_slot("b"), SlotAction::Deselect, get_id(2), Weight::ONE);
+    let mut replacement = create_slot_records(pools, pool_id, &[("b", create_payload(3))]);
+    replacement[1] = create_batch(set.create_major_write(get_slot("b"), get_id(3), Weight::ONE));
+    for (earlier_records, target) in [
+        (vec![create_add_record(pool_id, create_payload(3))], &[2, 3][..]),
+        (replacement, &[3]),
+        (vec![create_batch(deactivation)], &[]),
+        (vec![source.create_retraction(2)], &[]),
+    ] {
+        let (mut node, mut writer) = (Node::with_slots(), Node::with_slots());
+        earlier_records.iter().for_each(|record| writer.apply_record(record));
+        plan_rollback(&writer, target).iter().for_each(|record| node.apply_record(record));
+        node.push_payload(5);
+        assert_eq!(node.publish_version(), Some(vec![1, 2, 5]), "{target:?}");
+        node.run_isolated_tick(2 * UNAVAILABLE_TIMEOUT);
+        assert_eq!(node.start_merge(), None);
+
+        let mut node_after_loss = Node::with_slots();
+        plan_rollback(&writer, target).iter().for_each(|it| node_after_loss.apply_record(it));
+        node_after_loss.context.now += 2 * UNAVAILABLE_TIMEOUT;
+        node_after_loss.run_tick();
+        assert_eq!(node_after_loss.publish_version(), Some(vec![2]));
+
+        earlier_records.iter().for_each(|record| node.apply_record(record));
+        if target.contains(&3) {
+            assert_eq!(node.start_merge(), None);
+            node.hold_payload(3);
+        }
+        assert_eq!(node.publish_version(), Some([target, &[5]].concat()));
+    }
+}
+
+#[test]
+fn a_rollback_waits_for_an_earlier_write_that_is_too_old_to_be_named() {
+    let (mut node, mut writer) = (Node::with_slots(), Node::with_slots());
+    let earlier_record = writer.create_retraction(2);
+    writer.apply_record(&earlier_record);
+    for revision in 0..1100 {
+        let (pool_id, payload_hash) = (node.pool_id, create_payload(9).hash);
+        let retraction = Operation::Retract { pool_id, payload_hash, revision, team: "t".into() };
+        node.apply_record(&Record::new(9, &retraction));
+        writer.apply_record(&Record::new(9, &retraction));
+    }
+    plan_rollback(&writer, &[]).iter().for_each(|record| node.apply_record(record));
+    assert_eq!(node.start_merge(), None);
+    node.apply_record(&earlier_record);
+    assert_eq!(node.publish_version(), Some(vec![]));
 }

@@ -42,7 +42,8 @@ impl SlotPlanner<'_> {
             return self.confirm_rollback(batch);
         }
         let (change_count, limit) = (writes.len(), MAX_BULK_RECORD_SIZE);
-        let records = self.create_batch(write_id, writes.clone());
+        let records =
+            self.set.create_rollback_records(self.unix_ms, self.pool_id, write_id, writes.clone());
         if records.iter().map(|record| record.as_bytes().len()).sum::<usize>() > limit {
             return Err(SlotError::TooManyChanges { change_count, limit }.into());
         }

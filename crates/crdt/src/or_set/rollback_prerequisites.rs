@@ -1,0 +1,111 @@
+//! The earlier writes on which a rollback relies.
+//!
+//! A rollback writes only the slots that differ from its target. So it gives that target only on a node
+//! that has what decided the other slots on its entry node. The last part of its batch names that
+//! in its trailing bytes.
+
+use std::cmp::Reverse;
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::OrSet;
+use crate::{BatchKey, BatchPrefix, Operation, Record, SlotWrite, slots::split_batch_with_details};
+
+const MAX_NAMED_WRITE_COUNT: usize = 1024;
+/// Each named write takes 9 bytes. The list's length and the counts take at most 33.
+const MAX_DETAILS_SIZE: usize = 9 * MAX_NAMED_WRITE_COUNT + 33;
+
+/// The start of a contribution id.
+type IdPrefix = [u8; 8];
+
+/// Once a set fulfills one, no record changes that. The encoding is positional.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RollbackPrerequisite {
+    Batch(BatchPrefix),
+    /// The add of a live contribution, or else its retraction.
+    Add(IdPrefix),
+    Retraction(IdPrefix),
+    /// Stands for the older writes, if there are too many to name.
+    MinCounts {
+        request_count: usize,
+        tag_count: usize,
+        retracted_count: usize,
+    },
+}
+
+fn get_id_prefix(id: &Hash) -> IdPrefix {
+    *id.0.first_chunk().expect("a hash has 32 bytes")
+}
+
+impl OrSet {
+    /// Returns the records of a rollback's batch.
+    pub fn create_rollback_records(
+        &self,
+        timestamp_ms: u64,
+        pool_id: Hash,
+        write_id: Hash,
+        writes: Vec<SlotWrite>,
+    ) -> Vec<Record> {
+        let parts = split_batch_with_details(pool_id, write_id, writes, MAX_DETAILS_SIZE);
+        let mut operations = parts.into_iter().map(Operation::WriteSlots);
+        let last = operations.next_back().map(|last| {
+            Record::with_details(timestamp_ms, &last, self.select_rollback_prerequisites())
+        });
+        operations.map(|operation| Record::new(timestamp_ms, &operation)).chain(last).collect()
+    }
+
+    /// Prefers the latest writes, since a node that lags lacks those.
+    fn select_rollback_prerequisites(&self) -> Vec<RollbackPrerequisite> {
+        let batches = self.list_head_batches().into_iter().map(|batch| {
+            let prefix = BatchPrefix::from_write_id(&batch.write_id);
+            (self.iter_batch_records(batch).next(), RollbackPrerequisite::Batch(prefix))
+        });
+        let tags = self.tags.iter().filter_map(|(id, tag)| {
+            let (prefix, add) = (get_id_prefix(id), tag.add_records.first());
+            if self.is_retracted(id) {
+                let retraction = self.get_retraction(&tag.payload_hash, tag.revision);
+                Some((retraction.or(add), RollbackPrerequisite::Retraction(prefix)))
+            } else {
+                self.index.live_ids.contains(id).then_some((add, RollbackPrerequisite::Add(prefix)))
+            }
+        });
+        let mut writes = Vec::from_iter(batches.chain(tags));
+        writes.sort_by_cached_key(|(record, _)| Reverse(record.map(Record::get_timestamp_ms)));
+        let counts =
+            (writes.len() > MAX_NAMED_WRITE_COUNT).then(|| RollbackPrerequisite::MinCounts {
+                request_count: self.slots.batches.count_requests(),
+                tag_count: self.tags.len(),
+                retracted_count: self.index.counts.retracted,
+            });
+        writes.into_iter().take(MAX_NAMED_WRITE_COUNT).map(|write| write.1).chain(counts).collect()
+    }
+
+    /// Returns none for a fork, and for a rollback of an earlier release.
+    pub fn list_rollback_prerequisites(&self, batch: BatchKey) -> Vec<RollbackPrerequisite> {
+        let last_part = self.iter_batch_records(batch).last().map_or(&[][..], Record::as_bytes);
+        let decoded = postcard::from_bytes::<(u64, Operation, _)>(last_part);
+        decoded.map_or_else(|_| Vec::new(), |(.., prerequisites)| prerequisites)
+    }
+
+    pub fn has_rollback_prerequisite(&self, prerequisite: RollbackPrerequisite) -> bool {
+        let iter_ids = |prefix: IdPrefix| {
+            let start = Hash(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(0)));
+            let tagged_ids = self.tags.range(start..).map(|(id, _)| id).take(1);
+            let ids = tagged_ids.chain(self.superseded_ids.range(start..).take(1));
+            ids.filter(move |id| get_id_prefix(id) == prefix)
+        };
+        match prerequisite {
+            RollbackPrerequisite::Batch(prefix) => self.slots.batches.has_batch(prefix),
+            RollbackPrerequisite::Add(prefix) => iter_ids(prefix).next().is_some(),
+            RollbackPrerequisite::Retraction(prefix) => {
+                iter_ids(prefix).any(|id| self.is_retracted(id))
+            }
+            RollbackPrerequisite::MinCounts { request_count, tag_count, retracted_count } => {
+                self.slots.batches.count_requests() >= request_count
+                    && self.tags.len() >= tag_count
+                    && self.index.counts.retracted >= retracted_count
+            }
+        }
+    }
+}
