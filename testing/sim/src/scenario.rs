@@ -123,6 +123,10 @@ pub enum Defect {
     SkipStartCheck,
     IgnoreCancellation,
     IgnoreWithdrawal,
+    /// Withdraws a version at a cancellation 3 s after its retraction, however long a merge takes.
+    WithdrawEarly,
+    /// Withdraws a version with a retracted contribution if the disk is 1 s late with any record.
+    WithdrawForLateRecord,
     /// Does not tell the state machine that records found the disk full.
     HideFullDisk,
     /// Gives the state machine a retention period of 0.
@@ -154,6 +158,10 @@ pub enum Defect {
     ReviveRetracted,
     /// Leaves one slot of a rollback unchanged.
     SplitRollback,
+    /// Merges the winners once those of the rollbacks are held, without the earlier writes.
+    SkipEarlierWrites,
+    /// Removes the prerequisites from the retractions that a write commits.
+    OmitPrerequisites,
     /// Publishes nothing while a rollback waits for a payload.
     BlockOnRollback,
     /// Sends a rollback as an activation, which a concurrent push does not beat.

@@ -165,6 +165,14 @@ fn the_oracle_reports_each_deliberate_defect_of_slots_and_channels() {
         (Defect::RestorePredecessor, Check::SlotOrder, "after a version with its successor", &[]),
         (Defect::ReviveRetracted, Check::RetractionIsFinal, "which is retracted", &[]),
         (Defect::SplitRollback, Check::AtomicRollback, "of the same batch", &[]),
+        (Defect::SkipEarlierWrites, Check::AtomicRollback, "whose payload may arrive", withheld),
+        (
+            Defect::SkipEarlierWrites,
+            Check::AtomicRollback,
+            "whose record",
+            &[Fault::WithheldRecords],
+        ),
+        (Defect::OmitPrerequisites, Check::AtomicRollback, "omits batch", &[]),
         (Defect::BlockOnRollback, Check::NoStarvation, "has not published", withheld),
         (Defect::RollBackByActivation, Check::SlotOrder, "a push must beat", partition),
         (Defect::DropSlotHead, Check::DelayedRequest, "it undoes a write", &[]),
@@ -196,6 +204,45 @@ fn the_oracle_reports_each_deliberate_defect_of_slots_and_channels() {
     };
     let unreported: Vec<_> = cases.into_par_iter().filter(is_unreported).collect();
     assert_eq!(unreported, []);
+}
+
+/// Retractions hit most merges, and an fsync sometimes takes more than 1 s.
+fn create_outpaced_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
+    Scenario {
+        merge_time: Duration::from_secs(2),
+        mean_write_gap: Duration::from_millis(100),
+        sync_time: Duration::from_millis(20),
+        disk_stall_probability: 0.02,
+        max_payload_size: 100_000,
+        ..create_small_scenario(seed, faults)
+    }
+}
+
+#[test]
+fn a_node_that_retractions_outpace_withdraws_its_version_and_publishes_in_a_gap() {
+    let run_seed = |seed| {
+        let report = run_scenario(create_outpaced_scenario(seed, Vec::new()), None);
+        report.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")).withdrawal_count
+    };
+    assert!((0..12).into_par_iter().map(run_seed).sum::<u64>() > 0);
+}
+
+#[test]
+fn the_oracle_reports_missing_and_needless_withdrawals() {
+    let cases = [
+        (Defect::IgnoreWithdrawal, "is outpaced", &[][..]),
+        (Defect::IgnoreWithdrawal, "with an unstored retraction", &[Fault::SlowDisk]),
+        (Defect::WithdrawEarly, "which it can serve", &[]),
+        (Defect::WithdrawForLateRecord, "which it can serve", &[]),
+    ];
+    let is_unreported = |&(defect, text, faults): &(Defect, &str, &[Fault])| {
+        !(0..50).any(|seed| {
+            let scenario = create_outpaced_scenario(seed, faults.to_vec());
+            let result = run_scenario(Scenario { defect: Some(defect), ..scenario }, None);
+            result.is_err_and(|violation| violation.message.contains(text))
+        })
+    };
+    assert_eq!(Vec::from_iter(cases.into_par_iter().filter(is_unreported)), []);
 }
 
 fn create_governance_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {

@@ -4,6 +4,7 @@ mod bulk;
 mod channels;
 mod encodings;
 mod merger;
+mod retraction_defects;
 mod sharing;
 mod slot_defects;
 mod storage;
@@ -220,6 +221,7 @@ impl World {
             process.core.handle_event(now, event);
         }
         self.execute_effects(node);
+        self.withdraw_served_pools(node);
         if has_new_records {
             self.evict_kept_payloads(node);
             self.check_channels(node);
@@ -246,7 +248,8 @@ impl World {
         self.set_timer(node);
     }
 
-    fn execute_effect(&mut self, node: usize, effect: Effect) {
+    fn execute_effect(&mut self, node: usize, mut effect: Effect) {
+        self.omit_prerequisites(&mut effect);
         self.write_trace(Some(node), format_args!("-> {effect:?}"));
         match effect {
             Effect::Dial { address } => self.dial_address(node, address),

@@ -89,6 +89,18 @@ impl World {
                     set.push(previous);
                 }
             }
+            Defect::SkipEarlierWrites => {
+                let held = Vec::from_iter(iter_held(Status::Live));
+                let is_held = |id| held.iter().any(|entry| entry.contribution_id == id);
+                let heads = Vec::from_iter(slots.iter_heads().filter(|head| head.is_rollback()));
+                if heads.iter().all(|head| head.get_selected_id().is_none_or(is_held)) {
+                    let is_in_rollback = |entry: &Contribution| {
+                        slots.iter_own_heads(entry.contribution_id).any(|head| head.is_rollback())
+                    };
+                    set.retain(|entry| !is_in_rollback(entry));
+                    set.extend(held.iter().copied().filter(is_in_rollback));
+                }
+            }
             _ => return,
         }
         set.sort_by_key(|entry| entry.contribution_id);

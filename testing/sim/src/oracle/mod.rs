@@ -10,6 +10,7 @@ mod governance;
 mod guards;
 mod ledger;
 mod omissions;
+mod outpacing;
 mod pinned_payloads;
 mod predecessors;
 mod reachability;
@@ -34,7 +35,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{BatchPrefix, ChannelVersion, Operation, Record};
+use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
 use mergemesh_types::{Hash, StoredBlob, count_chunks, derive_contribution_id};
 
@@ -44,11 +45,13 @@ use self::{
     durability::Durability,
     ledger::Tag,
     omissions::Loss,
+    outpacing::Outpacing,
     reachability::Reachability,
     rights::Rights,
     slot_versions::SlotHistories,
     slot_writes::SlotWrites,
     versions::{Contact, Versions},
+    whole_writes::{Waits, WholeWrites},
     writes::Writes,
 };
 use crate::{driver::Process, world::World};
@@ -124,6 +127,7 @@ pub(crate) struct Oracle {
     deletions: Deletions,
     rights: Rights,
     slot_writes: SlotWrites,
+    whole_writes: WholeWrites,
     writes: Writes,
     pub versions: Versions,
     /// While fuzzing, every message sent. Forged messages void every check but `NoStall`.
@@ -166,12 +170,10 @@ pub(crate) struct Observation {
     omitted_payloads: BTreeMap<Hash, Vec<Hash>>,
     /// By write id, when each write to a slot of an existing pool was stored, after the catch-up.
     slot_arrivals: BTreeMap<Hash, Loss>,
-    /// By pool id, the batches that stored records name and the process lacks, each with since when.
-    missing_batches: BTreeMap<(Hash, BatchPrefix), Duration>,
-    /// By pool id, the contributions that were selected when the last rollback was stored.
-    rollback_prerequisites: BTreeMap<Hash, BTreeSet<Hash>>,
-    /// By pool id, when a retraction has last invalidated a job, if that was after the last version.
-    invalidation_times: BTreeMap<Hash, Duration>,
+    waits: Waits,
+    /// By pool id, the time of the catch-up, or of the pool's creation or restore if that was later.
+    pool_start_times: BTreeMap<Hash, Duration>,
+    outpacing: BTreeMap<Hash, Outpacing>,
     /// By pool id, what its last job and its last version show of its slots.
     merged_slots: BTreeMap<Hash, SlotHistories>,
     published_slots: BTreeMap<Hash, SlotHistories>,
@@ -205,7 +207,8 @@ impl World {
         for record in records {
             observation.ledger.apply_record(record);
         }
-        observation.record_prerequisites(records, self.now);
+        let Observation { waits, ledger, .. } = &mut observation;
+        waits.record_records(&self.oracle.whole_writes, ledger, records, self.now);
         observation
     }
 
@@ -241,10 +244,16 @@ impl World {
         if let Event::RecordsStored(records) = event {
             records.iter().for_each(|record| self.observe_stored_record(node, record));
         }
+        self.observe_outpacing(node, event);
         let now = self.now;
-        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        let Some(Process { observation, .. }) = self.hosts[node].process.as_deref_mut() else {
+            return;
+        };
         match event {
-            Event::RecordsStored(records) => observation.record_prerequisites(records, now),
+            Event::RecordsStored(records) => {
+                let Observation { waits, ledger, .. } = observation;
+                waits.record_records(&self.oracle.whole_writes, ledger, records, now)
+            }
             Event::RecordsNotStored(records) | Event::NoSpaceForRecords(records) => {
                 observation.record_storage_failure(records);
                 observation.lacks_record_space |= matches!(event, Event::NoSpaceForRecords(_));
@@ -292,7 +301,7 @@ impl World {
     pub fn observe_pool_removal(&mut self, node: usize, pool_id: Hash) {
         if let Some(Process { observation, .. }) = self.get_process(node) {
             observation.published_slots.remove(&pool_id);
-            observation.invalidation_times.remove(&pool_id);
+            observation.outpacing.remove(&pool_id);
             observation.served_channels.retain(|(other_id, _), _| *other_id != pool_id);
         }
     }
@@ -356,6 +365,7 @@ impl World {
         for node in self.list_nodes() {
             self.check_publisher(node);
             self.check_retraction_delay(node);
+            self.check_unstored_retractions(node);
             self.check_useless_merges(node);
             self.check_shared_merges(node);
             self.check_pending_count(node);

@@ -23,7 +23,7 @@ const REPAIR_TIME: Duration = Duration::from_secs(3);
 /// A blob that a process needs, and has found missing or unreadable.
 #[derive(Clone)]
 pub(super) struct Loss {
-    time: Duration,
+    pub time: Duration,
     /// The nodes that could supply it at that time.
     suppliers: Vec<usize>,
     /// Whether the blob's transfer starts at that time, so that no earlier search concerns it.
@@ -186,7 +186,7 @@ impl World {
     }
 
     /// Returns whether the pool's last version has a contribution whose retraction is stored.
-    fn has_pending_retraction(&self, process: &Process, pool_id: Hash) -> bool {
+    pub fn has_pending_retraction(&self, process: &Process, pool_id: Hash) -> bool {
         let latest = process.pools.get(&pool_id).and_then(|pool| pool.latest.as_ref());
         latest.is_some_and(|latest| {
             self.iter_removed(process, pool_id, &latest.contributions).next().is_some()
@@ -353,7 +353,7 @@ impl World {
             || self.now < process.observation.last_impairment + recovery_time
             || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing
-            || process.observation.has_late_record(self.now)
+            || process.observation.has_late_removal(pool_id, self.now)
             // A shared merge fails if the served model, which it patches, is corrupt.
             || self.scenario.sharing.is_some()
                 && process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);

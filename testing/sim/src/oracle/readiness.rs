@@ -30,9 +30,13 @@ impl Observation {
         self.queued_records.extend(new.map(|record| (*record.get_id(), (now, record.clone()))));
     }
 
-    /// Returns whether the disk is so late with a record that the node may start no merge.
-    pub(super) fn has_late_record(&self, now: Duration) -> bool {
-        self.queued_records.values().any(|(time, _)| now >= *time + MIN_LATE_TIME)
+    pub fn get_oldest_queue_time(&self) -> Option<Duration> {
+        self.queued_records.values().map(|(time, _)| *time).min()
+    }
+
+    /// Returns whether the disk is so late with a removal that the node may start no merge of the pool.
+    pub(super) fn has_late_removal(&self, pool_id: Hash, now: Duration) -> bool {
+        self.has_removal_older_than(pool_id, now, MIN_LATE_TIME)
     }
 
     pub(super) fn record_storage_failure(&mut self, records: &[Record]) {
@@ -57,7 +61,11 @@ impl Observation {
 
     /// Returns whether the disk has refused, or is late with, a record that may remove something from the pool.
     pub(super) fn has_unstored_removal(&self, pool_id: Hash, now: Duration) -> bool {
-        let late = self.queued_records.values().filter(|(time, _)| now >= *time + MIN_STALL_TIME);
+        self.has_removal_older_than(pool_id, now, MIN_STALL_TIME)
+    }
+
+    fn has_removal_older_than(&self, pool_id: Hash, now: Duration, min_age: Duration) -> bool {
+        let late = self.queued_records.values().filter(|(time, _)| now >= *time + min_age);
         self.unstored_records.values().chain(late.map(|(_, record)| record)).any(|record| {
             match record.decode_operation() {
                 Some(

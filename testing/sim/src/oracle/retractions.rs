@@ -9,38 +9,8 @@ use crate::{Check, driver::Process, world::World};
 
 /// A blocked node withdraws its version at the first tick after 1 s, which is this much later at most.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// Retractions must have invalidated a node's jobs for this long before it withdraws a version.
-const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
 
 impl World {
-    /// Notes the end or the cancellation of a job with `set`.
-    pub fn observe_job_end(&mut self, node: usize, pool_id: Hash, set: &[Contribution]) {
-        let Some(process) = &self.hosts[node].process else { return };
-        let queued = process.observation.iter_queued_retractions(pool_id);
-        let mut retracted_ids = self
-            .iter_removed(process, pool_id, set)
-            .chain(queued.filter(|id| contains_id(set, id)));
-        let (is_invalidated, now) = (retracted_ids.next().is_some(), self.now);
-        drop(retracted_ids);
-        if let Some(Process { observation, .. }) = self.get_process(node).filter(|_| is_invalidated)
-        {
-            observation.invalidation_times.insert(pool_id, now);
-        }
-    }
-
-    /// Returns whether a retraction has invalidated a job, while an earlier one has long been waiting.
-    pub(super) fn is_outpaced(&self, process: &Process, pool_id: Hash) -> bool {
-        let observation = &process.observation;
-        let served = observation.served_retractions.iter().filter(|((id, _), _)| *id == pool_id);
-        // `served_retractions` is sampled, so its times are late by up to a tick.
-        let start_time = served.map(|(_, time)| *time).min();
-        let has_waited =
-            start_time.is_some_and(|time| self.now + TICK_INTERVAL * 2 >= time + MIN_OUTPACED_TIME);
-        // A corrupt model has no such times, since the node has stopped serving it already.
-        let is_corrupt = process.pools.get(&pool_id).is_some_and(|pool| pool.is_model_corrupt);
-        observation.invalidation_times.contains_key(&pool_id) && (has_waited || is_corrupt)
-    }
-
     /// Iterates over the ids in `set` that the process's records remove.
     pub(super) fn iter_removed(
         &self,

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_crdt::SlotKey;
-use mergemesh_protocol::MergeJob;
-use mergemesh_types::Hash;
+use mergemesh_protocol::{MergeJob, PoolProblem, UNAVAILABLE_TIMEOUT};
+use mergemesh_types::{Hash, PayloadId};
 
 use super::{
     ledger::{Order, SlotLedger, SlotValue, Write},
@@ -336,9 +336,49 @@ impl<'a> JobCheck<'a> {
             {
                 let message = format!("with {shown:?}, but without the rollback {pending:?}");
                 return Err((Check::AtomicRollback, message));
+            } else if is_serving
+                && is_new
+                && let Some(earlier) = self.find_missing_earlier_write(shown, is_pending)
+            {
+                let message = format!("with {shown:?}, but without the earlier write {earlier}");
+                return Err((Check::AtomicRollback, message));
             }
         }
         Ok(())
+    }
+
+    /// Describes a write before the rollback `shown`, for whose record or payload the node must wait.
+    fn find_missing_earlier_write(
+        &self,
+        shown: &Write,
+        is_pending: impl Fn(&&Write) -> bool,
+    ) -> Option<String> {
+        let Self { world, process, job, slots, .. } = *self;
+        let observation = &process.observation;
+        let arrival = observation.slot_arrivals.get(&shown.id).filter(|_| slots.is_head(shown))?;
+        // The wait for a payload that the node has held ended with its arrival.
+        let was_never_held = |id: &Hash| {
+            let tag = world.oracle.get_tag(job.pool_id, id);
+            tag.is_some_and(|tag| !observation.losses.contains_key(&tag.payload_hash))
+                && !self.is_retracted(*id)
+                && !self.is_held(*id)
+        };
+        let head = slots.iter_heads().filter(is_pending).find(|head| {
+            observation.slot_arrivals.get(&head.id).is_some_and(|it| it.time < arrival.time)
+                && head.get_selected_id().is_some_and(|id| was_never_held(&id))
+        });
+        let push = observation.waits.add_times.iter().find(|((pool_id, id), time)| {
+            *pool_id == job.pool_id
+                && **time < arrival.time
+                && world.now < **time + UNAVAILABLE_TIMEOUT
+                && slots.get_plain_weight(*id).is_some()
+                && was_never_held(id)
+        });
+        (world.find_missing_earlier_write(process, &shown.batch_id))
+            .filter(|_| !arrival.has_timed_out(world.now))
+            .map(|write| format!("{write}, whose record may arrive"))
+            .or_else(|| head.map(|head| format!("{head:?}, whose payload may arrive")))
+            .or_else(|| push.map(|((_, id), _)| format!("of {id:?}, whose payload may arrive")))
     }
 
     /// Returns the slot's history if the job is published, given the values that explain its set.
@@ -395,7 +435,7 @@ impl World {
     /// slot with a rollback that its versions may not have shown, or of a write before the rollback.
     pub fn is_batch_waiting(&self, node: usize, pool_id: Hash, head: &Write) -> bool {
         let host = &self.hosts[node];
-        let Some(Process { observation, .. }) = host.process.as_deref() else { return false };
+        let Some(Process { core, observation, .. }) = host.process.as_deref() else { return false };
         let ledger = &observation.ledger;
         let Some(slots) = ledger.get_slots(&pool_id) else { return false };
         let is_missing = |head: &Write| {
@@ -415,17 +455,24 @@ impl World {
             })
         };
         let is_earlier_write_missing = || {
-            let ids = observation.rollback_prerequisites.get(&pool_id).into_iter().flatten();
+            // A rollback does not wait for a payload that the node reports as unavailable.
+            let is_unavailable = |hash| {
+                let problem = PoolProblem::PayloadUnavailable(PayloadId(hash));
+                core.list_pool_problems(&pool_id).contains(&problem)
+            };
+            let ids = observation.waits.earlier_ids.get(&pool_id).into_iter().flatten();
             ids.filter_map(|id| self.oracle.get_tag(pool_id, id)).any(|tag| {
                 let id = tag.get_contribution_id();
                 (slots.get_plain_weight(id).is_some()
                     || slots.iter_selecting_heads(id).next().is_some())
                     && !ledger.is_removed(&tag)
                     && !(ledger.has_add(&tag) && host.disk.has_intact_copy(tag.payload_hash))
+                    && !is_unavailable(tag.payload_hash)
             })
         };
         slots.is_head(head) && is_missing(head)
-            || head.is_rollback() && is_earlier_write_missing()
+            || head.is_rollback()
+                && (is_earlier_write_missing() || self.may_rollback_wait_for_record(node, pool_id))
             || head.is_rollback()
                 && (slots.iter_heads())
                     .any(|other| is_missing(other) && has_pending_rollback(&other.content.slot))

@@ -85,7 +85,9 @@ impl World {
 
     /// Notes what the node must have in the pool's first version, and may serve for its channels.
     pub(super) fn observe_pool_start(&mut self, node: usize, pool_id: Hash) {
+        let now = self.now;
         let Some(Process { core, observation, .. }) = self.get_process(node) else { return };
+        observation.pool_start_times.insert(pool_id, now);
         let (ledger, is_held) =
             (&observation.ledger, |hash: Hash| core.get_file(&PayloadId(hash)).is_some());
         for head in ledger.get_slots(&pool_id).into_iter().flat_map(|slots| slots.iter_heads()) {
@@ -165,6 +167,7 @@ impl World {
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
+        self.observe_job_start(node, job.pool_id);
         let result = self.check_job(node, job).and_then(|()| self.check_slots(node, job));
         match result.and_then(|histories| Ok((self.check_omissions(node, job)?, histories))) {
             Ok((hashes, histories)) => {
@@ -184,7 +187,7 @@ impl World {
         if process.observation.catch_up_time.is_none() {
             return Err((Check::CatchUpBeforeServing, "before its catch-up".to_owned()));
         }
-        if process.observation.must_wait_for_batch(job.pool_id, self.now) {
+        if process.observation.waits.must_wait_for_batch(job.pool_id, self.now) {
             return Err((Check::AtomicRollback, "without a batch that a record names".to_owned()));
         }
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
@@ -212,8 +215,8 @@ impl World {
                 format!("node{node} publishes pool {pool_id:?} {message}"),
             );
         }
+        self.observe_publication(node, pool_id);
         if let Some(Process { observation, .. }) = self.get_process(node) {
-            observation.invalidation_times.remove(&pool_id);
             let histories = observation.merged_slots.remove(&pool_id).unwrap_or_default();
             observation.published_slots.entry(pool_id).or_default().extend(histories);
         }
@@ -302,7 +305,13 @@ impl World {
         let Some(process) = &host.process else { return differences };
         let ledger = &process.observation.ledger;
         for (pool_id, base) in ledger.iter_pools() {
-            let served = process.pools.get(&pool_id).and_then(|pool| pool.get_served());
+            let served = process.pools.get(&pool_id).and_then(|pool| {
+                // An outpaced node must publish as well, once the retractions leave a gap.
+                let is_outpaced = self.is_outpaced(process, pool_id)
+                    && !pool.has_computed_wrong_model
+                    && !ledger.requires_upgrade(&pool_id);
+                pool.get_served().or(pool.latest.as_ref().filter(|_| is_outpaced))
+            });
             let Some(served) = served.map(|version| &version.contributions) else { continue };
             let Some(slots) = ledger.get_slots(&pool_id) else { continue };
             let (mut ready, mut is_blocked) = (Vec::new(), !host.disk.has_intact_copy(base.hash));
@@ -345,6 +354,17 @@ impl World {
         STARVATION_TIMEOUT + self.scenario.merge_time * STARVATION_MERGE_COUNT
     }
 
+    /// Takes a job that a retraction has invalidated, and only that, out of the pool's starvation times.
+    pub(super) fn discount_job(&mut self, node: usize, pool_id: Hash, job_start: Duration) {
+        let now = self.now;
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        let recovery_end = observation.last_impairment + RECOVERY_TIME;
+        for (_, start) in observation.differences.iter_mut().filter(|(key, _)| key.0 == pool_id) {
+            *start = recovery_end.max(*start);
+            *start += now.saturating_sub(job_start.max(*start));
+        }
+    }
+
     pub(super) fn check_publisher(&mut self, node: usize) {
         let differences =
             if self.is_node_healthy(node) { self.list_differences(node) } else { Vec::new() };
@@ -356,12 +376,10 @@ impl World {
         observation.differences =
             differences.into_iter().map(get_start).collect::<BTreeMap<_, _>>();
         let recovery_end = observation.last_impairment + RECOVERY_TIME;
-        // Only a gap between retractions permits a version.
-        let starved = observation.differences.iter().find(|((pool_id, ..), start)| {
-            let invalidation_time = observation.invalidation_times.get(pool_id);
-            now > recovery_end.max(**start).max(invalidation_time.copied().unwrap_or_default())
-                + timeout
-        });
+        let starved = observation
+            .differences
+            .iter()
+            .find(|(_, start)| now > recovery_end.max(**start) + timeout);
         if let Some(((pool_id, contribution_id, _), start)) = starved {
             let message = format!(
                 "node{node} has not published the change of {contribution_id:?} in pool {pool_id:?} since {start:?}"

@@ -155,6 +155,7 @@ impl World {
             has_met_full_disk: false,
         };
         self.oracle.writes.pending.insert(request_id, write);
+        self.observe_whole_write(request_id);
         self.observe_quorum(request_id);
     }
 
@@ -187,6 +188,7 @@ impl World {
         if let Some(operation) = operation {
             self.check_new_operation(node, &origins, &operation);
             self.check_guard(node, &origins, &operation);
+            self.check_prerequisites(node, &origins, record);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
     }

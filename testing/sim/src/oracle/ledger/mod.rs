@@ -22,7 +22,7 @@ use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_i
 pub(crate) use self::{
     channels::{ChannelLedger, PINNED_COUNT, iter_versions},
     pins::PinTag,
-    slots::{Order, SlotLedger, SlotValue, Write},
+    slots::{BatchId, Order, SlotLedger, SlotValue, Write},
 };
 use self::{lifecycle::Lifecycle, pins::PinLedger, pushes::PushLedger};
 use crate::workload::is_recipe_supported;
