@@ -1,13 +1,14 @@
 //! Only retractions that outpace its merges stop a node from publishing. The assertions count versions, and so do not depend on
 //! the machine's speed.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mergemesh_harness::{
     client::PreparedWrite, deltas::DeltaKey, load::wait_until, record::WriteKind,
 };
+use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Setup;
@@ -18,6 +19,10 @@ use crate::{
 };
 
 const RETRACTIONS_PER_MERGE: u32 = 4;
+/// A node withdraws a version at the first discarded job after this time and two merges.
+const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
+/// Allows for a machine that runs other cases at the same time.
+const SCHEDULING_MARGIN: Duration = Duration::from_secs(3);
 
 /// Runs `save` while the first 3 of `nodes` are partitioned from the others. Then only the first 2
 /// are, and the third takes the write's records to the other side, but no payload.
@@ -152,15 +157,81 @@ pub fn configure_slow_merges(setup: &mut Setup) {
     (workload.delta_size, workload.live_count) = (4_000_000, 80);
 }
 
-/// Each merge contains contributions that are retracted before it ends. After each quarter of the
-/// retractions, every node must publish a version without them.
+/// Returns the sequence of the version that `node` serves, or `None` if it has withdrawn it.
+async fn get_served_sequence(context: &Context, node: usize) -> Result<Option<u64>> {
+    let path = context.get_client().fleet.format_pool_path("/version");
+    let response = context.send_read(node, &path).await?;
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        return Ok(None);
+    }
+    let body: serde_json::Value = response.error_for_status()?.json().await?;
+    body["sequence"].as_u64().map(Some).context("the version has no sequence")
+}
+
+/// Polls `node` until `end`, while retractions arrive. It must not keep one version for all that time.
+/// Returns whether it was seen withdrawn, and unready for that reason.
+async fn watch_outpaced_node(context: &Context, node: usize, end: Instant) -> Result<bool> {
+    let (mut sequences, mut is_outpaced) = (BTreeSet::new(), false);
+    while Instant::now() < end {
+        let sequence = get_served_sequence(context, node).await?;
+        sequences.insert(sequence);
+        if sequence.is_none() && !is_outpaced {
+            let readiness = context.send_read(node, "/readyz").await?;
+            is_outpaced = !readiness.status().is_success()
+                && readiness.text().await?.contains("retractions arrive faster");
+        }
+        sleep_seconds(0.05).await;
+    }
+    context.require(sequences.len() > 1, || {
+        format!("node {node} answered with {sequences:?} throughout a stream of retractions")
+    });
+    Ok(is_outpaced)
+}
+
+/// The retractions have just ended. `node` may discard the merge that is running, and must publish the next.
+async fn require_publication_in_gap(
+    context: &Context,
+    node: usize,
+    retractions: &[PreparedWrite],
+    merge_time: Duration,
+) -> Result<()> {
+    let count_complete_merges = async || {
+        // The order of the reads keeps a concurrent cancellation from raising the difference.
+        let merge_count = context.get_metric(node, "merges_total").await?;
+        anyhow::Ok(merge_count - context.get_metric(node, "cancelled_merges_total").await?)
+    };
+    let start = Instant::now();
+    let cancelled_count = context.get_metric(node, "cancelled_merges_total").await?;
+    let initial_count = context.get_metric(node, "merges_total").await? - cancelled_count;
+    let retracted_ids = BTreeSet::from_iter(retractions.iter().map(|it| it.get_contribution_id()));
+    wait_until(PROGRESS_TIMEOUT, || async {
+        let manifest = context.get_client().fleet.get_manifest(node).await?;
+        let mut ids = manifest.contributions.iter().map(|entry| &entry.contribution_id);
+        ensure!(!ids.any(|id| retracted_ids.contains(id)), "node {node} serves a retracted id");
+        Ok(())
+    })
+    .await?;
+    let (delay, merge_count) = (start.elapsed(), count_complete_merges().await? - initial_count);
+    context.require(merge_count <= 2.0 && delay <= 2 * merge_time + SCHEDULING_MARGIN, || {
+        format!(
+            "node {node} published {delay:?} and {merge_count} merges after the last retraction"
+        )
+    });
+    wait_until(SCHEDULING_MARGIN, || async {
+        anyhow::Ok(context.send_read(node, "/readyz").await?.error_for_status().map(drop)?)
+    })
+    .await
+}
+
+/// Each merge contains contributions that are retracted before it ends. During each stream of
+/// retractions the nodes withdraw the pool and are not ready, and after it they publish.
 pub async fn retract_faster_than_merges(context: &Context) -> Result<()> {
     context.stop_load().await?;
     let pushes = prepare_small_pushes(context, 400).await?;
     let (probes, pushes) = pushes.split_at(3);
     let saves = stream::iter(pushes).map(|push| context.save_write(push, 0));
     saves.buffer_unordered(16).try_collect::<Vec<_>>().await?;
-    let mut merge_time = Duration::MAX;
+    let (mut merge_time, mut max_merge_time) = (Duration::MAX, Duration::ZERO);
     for probe in probes {
         context.run.wait_until_converged(PROGRESS_TIMEOUT).await?;
         let version = context.run.get_served_version(0);
@@ -170,20 +241,34 @@ pub async fn retract_faster_than_merges(context: &Context) -> Result<()> {
             sleep_seconds(0.001).await;
         }
         merge_time = merge_time.min(start.elapsed());
+        max_merge_time = max_merge_time.max(start.elapsed());
     }
     context.log_step(format!("the fastest of 3 merges took {merge_time:?}"));
-    let is_slow = merge_time >= Duration::from_millis(8);
-    ensure!(is_slow, "precondition: a merge takes {merge_time:?}, too little to outpace it");
+    let interval = merge_time / RETRACTIONS_PER_MERGE;
+    let min_duration = MIN_OUTPACED_TIME + 3 * max_merge_time + SCHEDULING_MARGIN;
+    let stream_count =
+        (pushes.len() / min_duration.div_duration_f64(interval).ceil() as usize).min(4);
+    ensure!(
+        stream_count > 0,
+        "precondition: a merge takes {merge_time:?}, too little to outpace it"
+    );
 
     let retractions: Vec<_> = pushes.iter().map(PreparedWrite::to_retraction).collect();
     let sequence = list_sequences(context).await?[0];
     let nodes = context.list_nodes();
-    for quarter in retractions.chunks(retractions.len().div_ceil(4)) {
-        send_stream(context, quarter, merge_time / RETRACTIONS_PER_MERGE).await?;
-        for retraction in quarter {
-            context.wait_until_published(retraction, &nodes).await?;
-        }
+    let mut outpaced_count = 0;
+    for stream in retractions.chunks(retractions.len().div_ceil(stream_count)) {
+        let end = Instant::now() + interval * stream.len() as u32;
+        let watches =
+            try_join_all(nodes.iter().map(|&node| watch_outpaced_node(context, node, end)));
+        let ((), outcomes) = tokio::try_join!(send_stream(context, stream, interval), watches)?;
+        context.log_step(format!("withdrawn and unready, by node: {outcomes:?}"));
+        outpaced_count += outcomes.into_iter().filter(|is_outpaced| *is_outpaced).count();
+        let require = |&node| require_publication_in_gap(context, node, stream, max_merge_time);
+        try_join_all(nodes.iter().map(require)).await?;
     }
+    // A node publishes instead if a busy machine leaves gaps in the stream.
+    context.require(outpaced_count > 0, || "no node was withdrawn and unready".to_owned());
     context.wait_until_recovered().await?;
     let version_count = list_sequences(context).await?[0] - sequence;
     ensure!(

@@ -5,6 +5,7 @@ mod convergence;
 mod governance;
 mod guarded_writes;
 mod pins;
+mod predecessors;
 mod registers;
 mod retention;
 mod retractions;

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use super::{
     Check, Checker, format_time,
+    predecessors::Fallback,
     registers::{Register, RegisterWrite},
 };
 use crate::{
@@ -46,7 +47,12 @@ impl<'a> Checker<'a> {
 
     /// Returns true if every node that is known to hold the payload of `write` has just been
     /// unreachable from `node`, or has lost its disk.
-    fn may_be_unavailable(&self, write: &RegisterWrite, node: usize, time: Micros) -> bool {
+    pub(super) fn may_be_unavailable(
+        &self,
+        write: &RegisterWrite,
+        node: usize,
+        time: Micros,
+    ) -> bool {
         let acknowledged = write.attempts.iter().filter(|attempt| attempt.get_end() <= time);
         let mut holders: Vec<_> =
             acknowledged.flat_map(|attempt| self.list_replica_nodes(&attempt.response)).collect();
@@ -72,7 +78,7 @@ impl<'a> Checker<'a> {
             && !self.faults.has_disk_errors(holder, start, end)
     }
 
-    fn may_be_masked(&self, write: &RegisterWrite, time: Micros) -> bool {
+    pub(super) fn may_be_masked(&self, write: &RegisterWrite, time: Micros) -> bool {
         write.value.is_some_and(|id| self.was_requested(WriteKind::Retraction, id, time))
     }
 
@@ -194,20 +200,26 @@ impl<'a> Checker<'a> {
             let may_go_back =
                 value.is_some() && (is_uncovered || self.follows_refused_payload(node, change));
             // An unavailable winner gives way to a predecessor, whatever the node has served since.
-            let has_unavailable_winner = value.is_some()
-                && (0..register.writes.len()).any(|index| {
-                    let write = &register.writes[index];
-                    write.value.is_some_and(|id| Some(id) != value)
-                        && self.has_started(write, time)
-                        && register.may_follow(index, current.as_deref())
-                        && may_be_lost(write)
-                });
-            let earliest = match (has_unavailable_winner, may_go_back) {
-                (true, _) => &None,
-                (false, true) => &emptying,
-                (false, false) => &current,
+            let is_unavailable_winner = |&index: &usize| {
+                let write = &register.writes[index];
+                write.value.is_some_and(|id| Some(id) != value)
+                    && self.has_started(write, time)
+                    && register.may_follow(index, current.as_deref())
+                    && may_be_lost(write)
             };
-            candidates.retain(|&index| register.may_follow(index, earliest.as_deref()));
+            let is_predecessor = |index| {
+                (0..register.writes.len()).filter(is_unavailable_winner).any(|winner| {
+                    // A node that has served the winner keeps its version until it has the predecessor.
+                    let is_settled = register.writes[winner].value == old_id && !may_go_back;
+                    let fallback = Fallback { checker: self, register, node, time, winner };
+                    fallback.may_show(Some(index), is_settled)
+                })
+            };
+            let earliest = if may_go_back { &emptying } else { &current };
+            candidates.retain(|&index| {
+                register.may_follow(index, earliest.as_deref())
+                    || value.is_some() && is_predecessor(index)
+            });
             if let Some(id) = value {
                 self.require(Check::StagedIsInvisible, is_selected, || {
                     describe("which no write has selected")
@@ -244,8 +256,26 @@ impl<'a> Checker<'a> {
         }
     }
 
+    /// Returns true if a node at `time` may show `rollback` without the writes before it: its entry
+    /// node may have lacked them, or the wait for their records and payloads may have timed out.
+    fn may_skip_earlier_writes(
+        &self,
+        register: &Register,
+        rollback_index: usize,
+        time: Micros,
+    ) -> bool {
+        let mut attempts = register.writes[rollback_index].attempts.iter();
+        let earlier = (0..rollback_index).filter(|&i| register.precedes(i, rollback_index));
+        let has_fault_since = |start| {
+            (self.history.faults.iter()).any(|fault| fault.start <= time && fault.end >= start)
+        };
+        let start = earlier.map(|index| register.writes[index].get_first().time).max();
+        attempts.any(|it| it.head_read.as_ref().is_none_or(|read| read.node != it.node))
+            || start.is_none_or(|start| has_fault_since(start - FETCH_RECOVERY_MARGIN))
+    }
+
     /// Returns true if the slot may have had the rollback's value already. The write that gave it
-    /// that value is not part of the rollback, and a node may publish it later.
+    /// that value is not part of the rollback.
     fn may_leave_unchanged(&self, register: &Register, rollback_index: usize) -> bool {
         let rollback = &register.writes[rollback_index];
         let predecessors = || (0..rollback_index).filter(|&i| register.precedes(i, rollback_index));
@@ -277,7 +307,11 @@ impl<'a> Checker<'a> {
                     && self.has_started(&register.writes[index], time)
                     && !register.precedes(index, own_index)
             });
-            if !is_contested && !self.may_leave_unchanged(register, own_index) {
+            let may_lag = || {
+                self.may_leave_unchanged(register, own_index)
+                    && self.may_skip_earlier_writes(register, own_index, time)
+            };
+            if !is_contested && !may_lag() {
                 let value = self.slots.get_value(node, slot, change.version_index);
                 let is_complete = value == own_write.value
                     || self.may_be_unavailable(own_write, node, time)
@@ -306,17 +340,24 @@ impl<'a> Checker<'a> {
         };
         for (value, node) in values {
             let end = self.history.nodes[node].get_observation_end();
-            let explains = |write: &&RegisterWrite| {
+            let is_predecessor = |winner| {
+                let fallback = Fallback { checker: self, register, node, time: end, winner };
+                let indexes =
+                    (0..register.writes.len()).filter(|&i| register.writes[i].value == value);
+                let mut indexes = indexes.map(Some).chain(value.is_none().then_some(None));
+                indexes.any(|index| fallback.may_show(index, true))
+            };
+            let explains = |&&index: &&usize| {
+                let write = &register.writes[index];
                 let is_unavailable = write.value.is_some()
                     && !self.is_saved(&write.attempts)
                     && self.may_be_unavailable(write, node, end);
-                let has_value = |other: &RegisterWrite| other.value == value;
                 write.value == value
                     || value.is_none() && self.may_be_masked(write, end)
-                    || is_unavailable && (value.is_none() || register.writes.iter().any(has_value))
+                    || is_unavailable && is_predecessor(index)
             };
             let candidates: Vec<_> =
-                winners.iter().map(|&index| &register.writes[index]).filter(explains).collect();
+                winners.iter().filter(explains).map(|&index| &register.writes[index]).collect();
             let describe = || {
                 let actions = winners.iter().map(|&i| &register.writes[i].get_first().action);
                 let actions: Vec<&GuardedAction> = actions.collect();

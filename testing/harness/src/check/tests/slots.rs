@@ -228,6 +228,48 @@ fn a_slot_returns_to_its_predecessor_only_if_no_replica_supplies_the_winner() {
 }
 
 #[test]
+fn an_unavailable_winner_gives_way_only_to_the_latest_predecessor_after_the_last_deactivation() {
+    for (is_deactivated, fallback, expected) in [
+        (false, 4, &[][..]),
+        (false, 3, &[WriteOrder]),
+        (true, 4, &[WriteOrder]),
+        (true, 3, &[WriteOrder]),
+    ] {
+        assert_slot_failures(expected, |builder| {
+            if is_deactivated {
+                builder.add_guarded(35.0, Deactivate(builder.get_slot_delta(4)));
+                builder.publish_everywhere(35.5, &[1, 7]);
+            }
+            builder.add_guarded(40.0, builder.build_push(5)).response =
+                build_error(504, "outcome_unknown");
+            builder.publish_everywhere(40.5, &[1, 5, 7]);
+            for node in [0, 3] {
+                builder.add_fault(45.0, 45.1, FaultKind::Degraded(node, Degradation::DiskErrors));
+            }
+            builder.add_guarded(41.0, builder.build_push(8));
+            builder.publish_everywhere(41.5, &[1, 5, 8]);
+            builder.publish(3, 70.0, &[1, fallback, 8]);
+            builder.publish(3, 75.0, &[1, 5, 8]);
+        });
+    }
+}
+
+#[test]
+fn detects_a_final_value_other_than_the_predecessor_of_a_lost_winner() {
+    for (final_set, is_correct) in [(&[1, 4, 7][..], true), (&[1, 3, 7], false), (&[1, 7], false)] {
+        let history = build_history(|builder| {
+            builder.add_replacements();
+            let push = builder.add_guarded(40.0, builder.build_push(5));
+            (push.node, push.response) = (3, build_acknowledgement(&[3]));
+            builder.add_fault(41.0, 42.0, FaultKind::Down(3, DownCause::DiskLost));
+            builder.publish_everywhere(70.0, final_set);
+        });
+        let failed_checks = check_history(&history).unwrap().list_failed_checks();
+        assert_eq!(failed_checks.contains(&NoLostWrite), !is_correct, "{final_set:?}");
+    }
+}
+
+#[test]
 fn detects_a_truncated_pull_unless_its_node_has_had_disk_errors() {
     for (faulty_node, expected) in [(2, &[DocumentedResponse][..]), (3, &[])] {
         assert_slot_failures(expected, |builder| {
@@ -319,8 +361,8 @@ fn detects_a_rollback_in_two_steps() {
 }
 
 #[test]
-fn a_rollback_does_not_wait_for_an_earlier_write_to_a_slot_that_it_leaves_unchanged() {
-    assert_slot_failures(&[], |builder| {
+fn detects_a_rollback_without_an_earlier_write_to_a_slot_that_it_leaves_unchanged() {
+    assert_slot_failures(&[AtomicRollback], |builder| {
         builder.add_guarded(39.0, builder.build_push(8));
         builder.add_guarded(40.0, Rollback(builder.build_version(&[1, 3, 8])));
         builder.publish(3, 40.2, &[1, 3, 7]);
