@@ -242,7 +242,7 @@ fn the_oracle_reports_missing_and_needless_withdrawals() {
             result.is_err_and(|violation| violation.message.contains(text))
         })
     };
-    assert_eq!(Vec::from_iter(cases.into_par_iter().filter(is_unreported)), []);
+    assert_eq!(cases.into_par_iter().filter(is_unreported).collect::<Vec<_>>(), []);
 }
 
 fn create_governance_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {

@@ -231,7 +231,17 @@ impl<'a> JobCheck<'a> {
 
     /// Returns whether `slot`, which had the contribution `id`, may lack it with the `possible` values.
     fn may_drop_contribution(&self, slot: &SlotKey, id: Hash, possible: &[SlotValue]) -> bool {
-        let own_order = self.find_value(slot, id).map(|value| value.order);
+        // If the slot had another contribution, `id` was served until a late write moved it here.
+        let other = self.values[slot].first().and_then(|value| value.selected_id).filter(|other| {
+            *other != id
+                && self.previous_ids.contains(other)
+                && self.slots.get_plain_weight(*other).is_none()
+                && self.list_candidate_slots(*other) == [slot]
+        });
+        let first_selection =
+            self.slots.list_values(slot).into_iter().find(|value| value.selected_id == Some(id));
+        let own_value = first_selection.as_ref().filter(|_| other.is_some());
+        let own_order = own_value.or(self.find_value(slot, id)).map(|value| value.order);
         let is_successor = |value: &SlotValue| {
             Some(value.order) >= own_order
                 && value.selected_id.is_none_or(|id| {
@@ -242,7 +252,12 @@ impl<'a> JobCheck<'a> {
         // After a retraction, the slot returns to an earlier contribution if the node still holds one.
         let has_predecessor = self.histories.get(slot).is_some_and(|history| {
             let values = self.slots.list_values(slot).into_iter().rev();
-            let mut ids = values.map_while(|value| value.selected_id);
+            // A rollback that the node has not published may be waiting for another slot.
+            let is_published = |value: &SlotValue| {
+                value.order <= history.order || !value.write.is_some_and(Write::is_rollback)
+            };
+            let selections = values.take_while(|value| value.selected_id.is_some());
+            let mut ids = selections.filter(is_published).filter_map(|value| value.selected_id);
             ids.any(|id| {
                 history.served_ids.contains(&id)
                     && self.is_held(id)
