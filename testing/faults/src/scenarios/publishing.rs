@@ -245,13 +245,13 @@ pub async fn retract_faster_than_merges(context: &Context) -> Result<()> {
     }
     context.log_step(format!("the fastest of 3 merges took {merge_time:?}"));
     let interval = merge_time / RETRACTIONS_PER_MERGE;
-    let min_duration = MIN_OUTPACED_TIME + 3 * max_merge_time + SCHEDULING_MARGIN;
-    let stream_count =
-        (pushes.len() / min_duration.div_duration_f64(interval).ceil() as usize).min(4);
-    ensure!(
-        stream_count > 0,
-        "precondition: a merge takes {merge_time:?}, too little to outpace it"
-    );
+    let count_streams = |merge_time: Duration| {
+        let min_duration = MIN_OUTPACED_TIME + 3 * merge_time + SCHEDULING_MARGIN;
+        pushes.len() / min_duration.div_duration_f64(interval).ceil() as usize
+    };
+    let (is_slow, stream_count) =
+        (count_streams(merge_time) > 0, count_streams(max_merge_time).clamp(1, 4));
+    ensure!(is_slow, "precondition: a merge takes {merge_time:?}, too little to outpace it");
 
     let retractions: Vec<_> = pushes.iter().map(PreparedWrite::to_retraction).collect();
     let sequence = list_sequences(context).await?[0];
