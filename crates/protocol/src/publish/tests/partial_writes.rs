@@ -148,12 +148,13 @@ fn a_fork_whose_creation_arrives_first_has_no_version_without_its_contributions(
 }
 
 /// Returns the records of a rollback that `writer` plans, to the contributions of `payloads`.
-fn plan_rollback(writer: &Node, payloads: &[u8]) -> Vec<Record> {
+fn plan_rollback_records(writer: &Node, payloads: &[u8]) -> Vec<Record> {
     let set = &writer.records.get_pools().get_pool(&writer.pool_id).unwrap().contributions;
     let get_entry = |number: &u8| set.get_saved_by_id(&get_id(*number)).unwrap().contribution;
     let request = WriteRequest::Rollback {
         pool_id: writer.pool_id,
         contributions: payloads.iter().map(get_entry).collect(),
+        slots: Default::default(),
         heads: BTreeSet::from_iter(SELECTIONS.map(|(name, _)| set.get_slot_head(&get_slot(name)))),
         request_id: Hash::default(),
     };
@@ -185,14 +186,16 @@ fn a_rollback_waits_for_the_records_of_earlier_writes_and_delays_no_other_write(
     ] {
         let (mut node, mut writer) = (Node::with_slots(), Node::with_slots());
         earlier_records.iter().for_each(|record| writer.apply_record(record));
-        plan_rollback(&writer, target).iter().for_each(|record| node.apply_record(record));
+        plan_rollback_records(&writer, target).iter().for_each(|record| node.apply_record(record));
         node.push_payload(5);
         assert_eq!(node.publish_version(), Some(vec![1, 2, 5]), "{target:?}");
         node.run_isolated_tick(2 * UNAVAILABLE_TIMEOUT);
         assert_eq!(node.start_merge(), None);
 
         let mut node_after_loss = Node::with_slots();
-        plan_rollback(&writer, target).iter().for_each(|it| node_after_loss.apply_record(it));
+        plan_rollback_records(&writer, target)
+            .iter()
+            .for_each(|it| node_after_loss.apply_record(it));
         node_after_loss.context.now += 2 * UNAVAILABLE_TIMEOUT;
         node_after_loss.run_tick();
         assert_eq!(node_after_loss.publish_version(), Some(vec![2]));
@@ -217,7 +220,7 @@ fn a_rollback_waits_for_an_earlier_write_that_is_too_old_to_be_named() {
         node.apply_record(&Record::new(9, &retraction));
         writer.apply_record(&Record::new(9, &retraction));
     }
-    plan_rollback(&writer, &[]).iter().for_each(|record| node.apply_record(record));
+    plan_rollback_records(&writer, &[]).iter().for_each(|record| node.apply_record(record));
     assert_eq!(node.start_merge(), None);
     node.apply_record(&earlier_record);
     assert_eq!(node.publish_version(), Some(vec![]));
