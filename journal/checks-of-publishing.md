@@ -15,9 +15,11 @@ A review found checks that permitted more than their reasons. Each is now narrow
 | The history checker's rollback | Includes the earlier writes, unless a fault or another entry node explains their absence | One test there |
 | The scenario `retraction-stream` | Requires a withdrawal, unreadiness, and a version within two merges of each gap | Its assertions; no defect of its own |
 
-## Two errors of the oracle
+## Errors of the oracle
 
-Both seeds failed `NoSlotGap` on 1060378, and pass there with only these corrections, which make the check more lenient.
+In seed 95011670, a node completed a search over a link that lasted 65 ms, between two samples. The oracle now also samples the links at each answer.
+
+Two seeds failed `NoSlotGap` on 1060378, and pass there with only these corrections, which make the check more lenient.
 
 - **91005993.** The served contribution was retracted, and the oracle demanded a held predecessor. Only a waiting rollback selected that one, and a part of a
   rollback must not be published. Such a value no longer counts.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::SlotBatchPart;
-use mergemesh_protocol::{ChunkSet, DecodeFailure, Event, MergeFailure, MergeJob};
+use mergemesh_protocol::{ChunkSet, DecodeFailure, Event, MergeFailure, MergeJob, Message};
 use mergemesh_types::{Hash, PayloadId, count_chunks};
 
 use super::{
@@ -123,8 +123,11 @@ impl World {
         }
     }
 
-    /// Notes an event that tells a process that a blob which it holds is unusable.
+    /// Notes an event that tells a process that a blob which it holds is unusable, or who else has it.
     pub(super) fn observe_loss(&mut self, node: usize, event: &Event) {
+        if let Event::Message { message: Message::QueryAnswer { .. }, .. } = event {
+            return self.observe_query_answer(node);
+        }
         if let Event::FileUploaded { file, upload_key, .. } = event {
             let hash = file.get_payload_id().0;
             self.oracle.upload_times.insert(hash, self.now);

@@ -53,6 +53,13 @@ impl World {
         }
     }
 
+    /// A search can complete over links that last for less than the interval of the samples.
+    pub(super) fn observe_query_answer(&mut self, node: usize) {
+        if self.has_linked_quorum(node) {
+            self.oracle.reachability.quorum_times.insert(node, self.now);
+        }
+    }
+
     fn has_linked_quorum(&self, node: usize) -> bool {
         let (mut visited, mut pending) = (BTreeSet::from([node]), vec![node]);
         let mut node_ids = BTreeSet::new();
