@@ -23,18 +23,33 @@ impl Pool {
     pub fn create_purges(&self, pool_id: Hash) -> Vec<Purge> {
         let payload_records =
             self.iter_payload_hashes().flat_map(|hash| self.list_payload_records(&hash));
+        let set = &self.contributions;
+        let saved = set.iter_tags(None).filter_map(|(id, _)| set.get_saved_by_id(id));
+        let replaced = saved.filter(|saved| !set.is_required(&saved.contribution.payload_hash));
+        let replaced_records = replaced.flat_map(|saved| set.iter_own_records(saved));
         let records = payload_records.chain(self.iter_file_records());
         let deletions = self.lifecycle.create_deletions(pool_id, records).into_iter();
-        let sequence = self.lifecycle.get_purge_count();
+        // These come last, since a write that is too large omits its last records.
+        let replaced =
+            self.lifecycle.create_deletions(pool_id, replaced_records).into_iter().skip(1);
+        let (deletions, sequence) = (deletions.chain(replaced), self.lifecycle.get_purge_count());
         deletions.map(|deletion| Purge { deletion, sequence }).collect()
     }
 
     /// Returns whether a purge that has spared other writes frees this blob of the pool.
     pub(crate) fn is_blob_purged(&self, blob_hash: &Hash) -> bool {
+        let set = &self.contributions;
+        let is_saved_payload_purged = || {
+            let is_purged =
+                |saved| set.iter_own_records(saved).all(|it| self.lifecycle.has_purged(it));
+            set.get_saved(blob_hash).is_some_and(is_purged)
+        };
         let mut pins = self.iter_pinned().filter(|(.., version)| version.has_blob(blob_hash));
         self.lifecycle.get_purge_count() > 0
             && !self.requires_upgrade()
-            && (self.has_blob(blob_hash) || self.contributions.has_spared_push(blob_hash))
+            && (self.has_blob(blob_hash)
+                || set.has_spared_push(blob_hash)
+                || is_saved_payload_purged())
             && !self.is_base_or_bundle(blob_hash)
             && !self.unpurged_payloads.contains(blob_hash)
             && pins.all(|(record, ..)| self.lifecycle.has_purged(record))

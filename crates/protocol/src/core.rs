@@ -70,7 +70,7 @@ impl Core {
             queries: Queries::default(),
             records: Records::default(),
             anti_entropy: AntiEntropy::default(),
-            catch_up: CatchUp::default(),
+            catch_up: CatchUp::new(&peers),
             refreshes: Refreshes::default(),
             blobs: Blobs::new(peers.get_own_key(), config.scrub_interval),
             collector: Collector::new(config.retention, restored.retention_ages),

@@ -14,6 +14,11 @@ pub enum NotReady {
     )]
     NoMajority { heard_count: usize, known_count: usize },
     #[error(
+        "this new node has not caught up, since it waits for the nodes that have run before; their \
+         /readyz says whether one of them needs --whole-fleet-start"
+    )]
+    NewInStoppedFleet,
+    #[error(
         "this node waits for its peers to be upgraded: {outdated_count} answer with an older wire \
          version, and {current_count} speak this node's"
     )]

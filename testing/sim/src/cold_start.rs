@@ -19,6 +19,8 @@ pub struct ColdStartSettings {
     pub node_count: usize,
     /// The first nodes start, and the others stay down.
     pub started_count: usize,
+    /// Further nodes, which start with empty disks at new addresses.
+    pub new_count: usize,
     /// The records that only the first 3 nodes have.
     pub record_count: usize,
     pub sync_time: Duration,
@@ -34,12 +36,12 @@ pub struct ColdStartSettings {
 pub fn measure_cold_start(settings: &ColdStartSettings) -> Result<Option<Duration>, Violation> {
     let scenario = Scenario {
         sync_time: settings.sync_time,
-        ..Scenario::create_scale_test(settings.seed, settings.node_count)
+        ..Scenario::create_scale_test(settings.seed, settings.node_count + settings.new_count)
     };
     World::new(scenario, None).catch_panic(|world| {
         world.store_retractions(settings.record_count, REPLICA_COUNT);
         world.store_members(settings.node_count);
-        for node in 0..settings.started_count {
+        for node in (0..settings.started_count).chain(settings.node_count..world.hosts.len()) {
             // A host's first start is declared.
             world.hosts[node].start_count = (node > 0 || !settings.is_declared).into();
             world.start_process(node);

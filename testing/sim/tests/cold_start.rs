@@ -8,6 +8,7 @@ fn create_settings(started_count: usize, node_count: usize, seed: u64) -> ColdSt
     ColdStartSettings {
         node_count,
         started_count,
+        new_count: 0,
         record_count: 10,
         sync_time: Duration::from_millis(5),
         clock_jump: Duration::ZERO,
@@ -29,6 +30,18 @@ fn half_of_the_known_nodes_wait_until_the_operator_declares_the_start() {
         let clock_jump = Duration::from_secs(8 * 24 * 3600);
         assert_eq!(run_start(ColdStartSettings { clock_jump, ..settings.clone() }), None);
         assert!(run_start(ColdStartSettings { is_declared: true, ..settings }).is_some());
+    }
+}
+
+#[test]
+fn new_nodes_give_no_majority_and_follow_the_others() {
+    for (started_count, node_count, new_count) in [(2, 5, 2), (1, 3, 2), (3, 6, 10)] {
+        let settings =
+            ColdStartSettings { new_count, ..create_settings(started_count, node_count, 0) };
+        assert_eq!(run_start(settings.clone()), None);
+        assert!(run_start(ColdStartSettings { is_declared: true, ..settings.clone() }).is_some());
+        let started_count = started_count + 1;
+        assert!(run_start(ColdStartSettings { started_count, ..settings }).is_some());
     }
 }
 

@@ -264,7 +264,11 @@ impl Membership {
             self.next_expiry = now + MEMBER_SAVE_INTERVAL;
             self.remove_expired_members(context.unix_ms);
         }
-        if now >= self.next_save && self.saved_view_number != self.view_number {
+        // A member that was saved before the catch-up would count as remembered after a restart.
+        if self.may_expire_members
+            && now >= self.next_save
+            && self.saved_view_number != self.view_number
+        {
             self.save_members(context);
         }
     }

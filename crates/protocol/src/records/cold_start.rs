@@ -1,15 +1,26 @@
 //! What starting nodes tell each other while none of them has caught up: which nodes run, and how many
 //! records the best informed one has.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_types::Hash;
 
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
 use crate::{NotReady, StartReport, peers::Membership};
 
+fn check_heard_count(heard_count: usize, known_count: usize) -> Result<(), NotReady> {
+    let has_majority = heard_count * 2 > known_count;
+    has_majority.then_some(()).ok_or(NotReady::NoMajority { heard_count, known_count })
+}
+
 #[derive(Default)]
 pub(super) struct ColdStart {
+    /// By address key, the node ids of the members that the disk listed. It is empty on a new node.
+    remembered_ids: BTreeMap<u64, Hash>,
+    has_remembering_node: bool,
     /// Prefixes of the node ids that this process has heard from, directly or not.
     heard_ids: BTreeSet<u64>,
     /// The highest record count that a peer has reported, and until when that report is valid.
@@ -20,6 +31,15 @@ pub(super) struct ColdStart {
 }
 
 impl ColdStart {
+    /// `membership` must have only what the disk listed, and this node.
+    pub fn new(membership: &Membership) -> Self {
+        let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
+        let remembered_ids = Some(BTreeMap::from_iter(members)).filter(|ids| ids.len() > 1);
+        let has_remembering_node = remembered_ids.is_some();
+        let remembered_ids = remembered_ids.unwrap_or_default();
+        Self { remembered_ids, has_remembering_node, ..Self::default() }
+    }
+
     pub fn add_heard_node(&mut self, node_id: Hash) {
         self.has_changed |= self.heard_ids.insert(node_id.get_prefix());
     }
@@ -29,6 +49,8 @@ impl ColdStart {
     }
 
     pub fn merge_report(&mut self, report: &StartReport, now: Duration) {
+        self.has_changed |= report.has_remembering_node && !self.has_remembering_node;
+        self.has_remembering_node |= report.has_remembering_node;
         for prefix in &report.running_ids {
             self.has_changed |= self.heard_ids.insert(*prefix);
         }
@@ -53,7 +75,12 @@ impl ColdStart {
             false => Duration::ZERO,
         };
         let running_ids = self.heard_ids.iter().copied().collect();
-        StartReport { running_ids, max_record_count, count_age_ms: age.as_millis() as u32 }
+        StartReport {
+            running_ids,
+            max_record_count,
+            count_age_ms: age.as_millis() as u32,
+            has_remembering_node: self.has_remembering_node,
+        }
     }
 
     /// Returns whether a changed report is due, and if so delays the next one.
@@ -66,14 +93,22 @@ impl ColdStart {
     }
 
     /// Fails unless more than half of the directory's nodes run. Those that are marked down count too,
-    /// since a partition marks the other side down.
+    /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
+    /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
     pub fn check_majority(&self, membership: &Membership) -> Result<(), NotReady> {
         let node_ids =
             BTreeSet::from_iter(membership.iter_members().map(|member| member.1.node_id));
         let heard_count = node_ids.iter().filter(|node_id| self.has_heard_node(**node_id)).count();
-        if heard_count * 2 <= node_ids.len() {
-            return Err(NotReady::NoMajority { heard_count, known_count: node_ids.len() });
+        check_heard_count(heard_count, node_ids.len())?;
+        if self.remembered_ids.is_empty() {
+            return (!self.has_remembering_node).then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
-        Ok(())
+        // A node whose address has another one now is gone, and cannot be a later fleet.
+        let replaced_ids = (membership.iter_members())
+            .filter(|(_, identity, _)| self.has_heard_node(identity.node_id))
+            .filter_map(|(key, ..)| self.remembered_ids.get(&key));
+        let heard_ids = self.remembered_ids.values().filter(|id| self.has_heard_node(**id));
+        let heard_count = BTreeSet::from_iter(heard_ids.chain(replaced_ids)).len();
+        check_heard_count(heard_count, BTreeSet::from_iter(self.remembered_ids.values()).len())
     }
 }

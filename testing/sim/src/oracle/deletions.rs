@@ -24,6 +24,8 @@ pub(super) struct Deletion {
     /// The writes that a purge has observed, and the payloads of the pushes that it has.
     purged: BTreeSet<Subject>,
     purged_payloads: BTreeSet<Hash>,
+    /// How many records of each live, inactive or replaced contribution a purge's entry node had.
+    purged_record_counts: BTreeMap<Tag, usize>,
     /// The highest count of content records that a purge's entry node had.
     purged_record_count: Option<usize>,
     content_record_count: usize,
@@ -68,6 +70,7 @@ impl World {
             observed: BTreeSet::new(),
             purged: BTreeSet::new(),
             purged_payloads: BTreeSet::new(),
+            purged_record_counts: BTreeMap::new(),
             purged_record_count: None,
             content_record_count: 0,
             record_counts,
@@ -89,6 +92,8 @@ impl World {
         deletion.purged.extend(Subject::list_content(ledger, pool_id));
         let required = ledger.iter_required(pool_id).map(|tag| tag.payload_hash);
         deletion.purged_payloads.extend(required.chain(ledger.iter_spared_payloads(&pool_id)));
+        let tags = ledger.iter_required(pool_id).chain(ledger.iter_replaced(pool_id));
+        deletion.purged_record_counts.extend(tags.map(|tag| (tag, count_records(ledger, tag))));
         let count = Some(ledger.count_content_records(&pool_id));
         deletion.purged_record_count = deletion.purged_record_count.max(count);
     }
@@ -165,7 +170,8 @@ impl World {
                     removals.push((deletion.time, config.deleted_pool_period));
                 }
             }
-            if purge.is_some() && ledger.find_saved(pool_id, hash).is_some() {
+            let saved = purge.zip(ledger.find_saved(pool_id, hash));
+            if saved.is_some_and(|(purge, tag)| purge.purged_record_counts.contains_key(&tag)) {
                 removals.push((self.now, Duration::ZERO));
             } else if let Some(tag) = ledger.find_saved(pool_id, hash)
                 && let Some(time) = self.get_replacement_time(ledger, tag)
@@ -229,6 +235,16 @@ impl World {
             }
             blobs.kept.extend(ledger.iter_spared_payloads(&pool_id));
             for tag in ledger.iter_replaced(pool_id) {
+                let purge = self.get_purge(ledger, pool_id);
+                let purged_count = purge.and_then(|it| it.purged_record_counts.get(&tag));
+                let mut repeat_counts =
+                    ledger.get_slots(&pool_id).into_iter().map(|it| it.get_repeat_counts());
+                if purged_count == Some(&count_records(ledger, tag))
+                    && !ledger.get_lifecycle(&pool_id).has_unknown_record
+                    && !repeat_counts.any(|it| it.contains_key(&tag.get_contribution_id()))
+                {
+                    continue;
+                }
                 let mut successors = self.iter_successors(ledger, tag);
                 let (is_pinned, is_deleted) =
                     (self.is_pinned(ledger, tag), ledger.is_pool_deleted(&pool_id));

@@ -83,6 +83,20 @@ fn a_purge_spares_a_concurrent_push_until_another_purge_observes_it() {
 }
 
 #[test]
+fn a_purge_that_spares_a_push_frees_the_replaced_payloads_that_it_has_observed() {
+    let (mut left, _, pool_id, mut shared) = create_partition();
+    shared.extend(push_payload(&mut left, pool_id, 3, "vision").1);
+    let mut right = Node { unix_ms: 5, ..create_node(&[&shared]) };
+    let (_, purge) = commit_write(&mut left, create_purge(pool_id, 0));
+    let pushes = [4, 5].map(|number| push_payload(&mut right, pool_id, number, "vision").1);
+
+    let node = merge_records(&[&shared, &purge, &pushes.concat()]);
+    assert_eq!([2, 3].map(|number| get_blob_use(&node, number)), [BlobUse::Unused; 2]);
+    assert!(matches!(get_blob_use(&node, 4), BlobUse::Retained { is_replaced: true, .. }));
+    assert_eq!(get_blob_use(&node, 5), BlobUse::Kept);
+}
+
+#[test]
 fn a_restore_undoes_a_concurrent_purge() {
     let (mut left, mut right, pool_id, shared) = create_partition();
     let (_, deletion) =
