@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -407,6 +408,61 @@ def test_lists_every_node_beyond_a_partition(tmp_path, open_page):
         cluster.set_partition([])
         expect(page.locator("#summary")).to_have_text(f"12 of 12 nodes serve {digest}")
         page.close()
+
+
+def test_says_on_every_tab_that_its_node_is_cut_off(tmp_path, open_page):
+    with create_relayed_cluster(tmp_path, 4) as cluster:
+        page = open_page(start_pool(cluster), "#chat/contributions")
+        expect(page.locator("#contributions")).to_contain_text("0 of 0 contributions")
+        expect(page.locator("#partition")).to_be_hidden()
+        cluster.set_partition([0])
+        for tab in ["Contributions", "History", "Pins and channels"]:
+            page.get_by_role("link", name=tab).click()
+            expect(page.locator("#partition")).to_contain_text("does not reach 3 nodes of 4")
+        cluster.set_partition([])
+        expect(page.locator("#partition")).to_be_hidden()
+        page.close()
+
+
+def test_marks_gone_versions_of_removed_pins_and_finds_combining_accents(tmp_path, open_page):
+    with start_cluster(tmp_path, 3, 1) as cluster:
+        node = cluster.nodes[0]
+        create_pool(node, "error")
+        for value, name in [(2, "kept"), (3, "lost")]:
+            label = f"cafe\N{COMBINING ACUTE ACCENT} {name}"
+            push = push_delta(node, "error", create_checkpoint(value), label=label)
+            node.run_command("pin", "error", name)
+            node.run_command("unpin", "error", name)
+        node.run_command("retract", "error", push["contribution_id"], "--wait=fleet")
+        page = open_page(node, "#error/pins")
+        expect(get_cells(page, "pins", "Model")).to_have_text(["available", "gone"])
+        page.get_by_role("link", name="History").click()
+        expect(page.locator("#history")).to_contain_text("only if another node still has it")
+        page.get_by_role("link", name="Contributions").click()
+        page.locator("#search").fill("caf\N{LATIN SMALL LETTER E WITH ACUTE} lost")
+        expect(page.locator("#contributions")).to_contain_text("1 of 2 contributions")
+
+        # The page has an element with the id `error`.
+        page.get_by_label("Pool").select_option("")
+        page.get_by_label("Pool").focus()
+        page.keyboard.press("ArrowDown")
+        expect(page.locator("#teams")).to_be_visible()
+        expect(page.get_by_label("Pool")).to_be_focused()
+        page.close()
+
+
+def test_reports_no_silent_node_for_its_own_node_s_pause(fleet, open_page):
+    node = fleet.nodes[0]
+    for pause_seconds in [6, 12]:
+        wait_until(
+            lambda: get_fleet_status(fleet)["nodes"],
+            lambda nodes: all(entry["state"] == "ready" for entry in nodes),
+        )
+        with ThreadPoolExecutor(1) as executor:
+            with pause_nodes([node]):
+                status = executor.submit(get_fleet_status, fleet)
+                time.sleep(pause_seconds)
+            assert [entry["state"] for entry in status.result()["nodes"]] == ["ready"] * 6
 
 
 def test_shows_a_payload_that_no_node_holds_as_pending(tmp_path, open_page):

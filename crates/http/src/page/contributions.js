@@ -38,14 +38,17 @@ const EXACT_FIELDS = new Map([
   ["state", (entry) => [entry.state]],
 ]);
 
+// An accent may be part of its letter, or a combining character.
+const normalizeText = (text) => text.normalize("NFC").toLowerCase();
+
 // An id matches by its start, and only from 6 digits, because a short number starts many ids.
 function createPredicate(term) {
   const [, field, value] = term.match(/^(\w+):(.+)$/) ?? [];
   if (EXACT_FIELDS.has(field)) return (entry) => EXACT_FIELDS.get(field)(entry).includes(value);
-  const text = term.toLowerCase();
+  const text = normalizeText(term);
   return (entry) =>
     (text.length >= 6 && entry.contribution_id.startsWith(text)) ||
-    [entry.label, entry.slot, ...entry.owners].some((value) => value?.toLowerCase().includes(text));
+    [entry.label, entry.slot, ...entry.owners].some((value) => normalizeText(value ?? "").includes(text));
 }
 
 export function watchContributions(poller, pool) {

@@ -76,7 +76,9 @@ export function createHistoryView({ poller, route }) {
     "Version history of this node",
     createSearchField("Search by the start of a set digest", query),
     createNote(
-      "A version is gone once one of its contributions is retracted, unless it is pinned.",
+      "A version is gone once one of its contributions is retracted, unless it is pinned. ",
+      "If payloads are missing, this node has evicted or never fetched one. ",
+      "A pull then succeeds only if another node still has it.",
     ),
     log ? createResults(log, entries, route) : createNote("Loading…"),
   );

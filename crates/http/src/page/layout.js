@@ -12,12 +12,15 @@ import {
 } from "./components.js";
 import { createContributionView } from "./contributions.js";
 import { createElement } from "./dom.js";
-import { formatSize } from "./format.js";
+import { formatCount, formatSize } from "./format.js";
 import { listAlarms } from "./health.js";
 import { createHistoryView } from "./history.js";
 import { createOverview } from "./overview.js";
 import { createPinView } from "./pins.js";
 import { createHealthView } from "./pool.js";
+
+// A write needs this many nodes, so fewer silent ones cannot have accepted one by themselves.
+const REPLICA_COUNT = 3;
 
 const POOL_VIEWS = [
   { view: "", title: "Health", createView: createHealthView },
@@ -64,6 +67,20 @@ function createNavigation(fleet, { pool }, poolView) {
   );
 }
 
+// The listings have only this node's records.
+function createPartitionNotice({ nodes }) {
+  const silentCount = nodes.filter((node) => node.record_count === null).length;
+  return (
+    silentCount >= REPLICA_COUNT &&
+    createElement(
+      "p",
+      { id: "partition", class: "alarm", role: "status" },
+      `This node does not reach ${formatCount(silentCount, "node")} of ${nodes.length}. `,
+      "If they are running, this page may lack their pushes, retractions and promotions.",
+    )
+  );
+}
+
 function createFleetContent(poller, route, fleet) {
   const pool = fleet.pools.find((entry) => entry.pool === route.pool);
   const poolView = POOL_VIEWS.find((entry) => entry.view === route.view) ?? POOL_VIEWS[0];
@@ -73,6 +90,7 @@ function createFleetContent(poller, route, fleet) {
   return [
     createNavigation(fleet, route, poolView),
     createElement("div", { id: "alarms", role: "alert" }, listAlarms(fleet).map(createAlarm)),
+    createPartitionNotice(fleet),
     isMissing
       ? createSection(
           "missing-pool",

@@ -20,6 +20,9 @@ const ROLLBACK_TEXTS = {
   unknown: "unknown",
 };
 
+// Each unpinned version needs a request of its own.
+const AVAILABILITY_INTERVAL_MS = 30000;
+
 const createHashList = (hashes) =>
   hashes.length > 0 &&
   createElement(
@@ -48,7 +51,19 @@ const COLUMNS = {
   pins: [...SHARED_COLUMNS, defineColumn("Pinned", (pin) => formatTime(pin.pinned_at_ms))],
 };
 
+// Returns whether this node can still serve the version of a pin that was removed.
+function createAvailability(poller, pool, { state, set_digest }) {
+  if (state !== "unpinned") return createState("pinned");
+  const parameters = { details: true, limit: 1, prefix: set_digest };
+  const load = () => fetchJson(getPoolPath(pool, "log"), parameters);
+  const key = `availability ${pool} ${set_digest}`;
+  const log = poller.watchResource(key, load, () => AVAILABILITY_INTERVAL_MS).value;
+  return log && createState(log.versions[0]?.details?.availability ?? "unknown");
+}
+
 export function createPinView({ poller, route }) {
+  const modelColumn = defineColumn("Model", (pin) => createAvailability(poller, route.pool, pin));
+  const columns = { ...COLUMNS, pins: [...COLUMNS.pins, modelColumn] };
   const createList = (kind, heading) => {
     const path = getPoolPath(route.pool, kind);
     const entries = poller.watchResource(path, () => fetchJson(path)).value?.[kind];
@@ -56,7 +71,7 @@ export function createPinView({ poller, route }) {
     return createSection(
       kind,
       heading,
-      entries ? createTable(COLUMNS[kind], entries, getKey) : createNote("Loading…"),
+      entries ? createTable(columns[kind], entries, getKey) : createNote("Loading…"),
     );
   };
   return [createList("channels", "Channels"), createList("pins", "Pins")];

@@ -9,8 +9,9 @@ export function getRoute() {
   return { query: "", ...Object.fromEntries(new URLSearchParams(parameters)), pool, view };
 }
 
-export const formatRoute = ({ pool = "", view, ...parameters }) =>
-  formatUrl(view ? `#${pool}/${view}` : `#${pool}`, parameters);
+// Without the slash, the browser would move the focus to an element whose id is the pool's name.
+export const formatRoute = ({ pool = "", view = "", ...parameters }) =>
+  formatUrl(pool ? `#${pool}/${view}` : "#", parameters);
 
 // Changes the route without a new entry in the browser's history.
 export const replaceRoute = (route) => history.replaceState(null, "", formatRoute(route));

@@ -110,7 +110,11 @@ fn list_recent_pushes(set: &OrSet) -> Vec<RecentPush> {
 
 impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
-        let (fleet, node) = (self.query_fleet_status().await?, self.clone());
+        let (mut fleet, node) = (self.query_fleet_status().await?, self.clone());
+        // A pause of this node ends its links, which says nothing about the others.
+        if fleet.answers.len() < 2 && self.synchronize_records().await.is_ok() {
+            fleet = self.query_fleet_status().await?;
+        }
         let channel_warnings = self.list_channel_warnings().await;
         Ok(run_and_wait(move || node.summarize_fleet(fleet, channel_warnings)).await)
     }
