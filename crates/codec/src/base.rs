@@ -45,7 +45,8 @@ impl Base {
         let Tensor { dtype, shape, range, .. } = self.layout.find_tensor(&tensor.name)?;
         let dtype = dtype.to_float().filter(|_| tensor.dtype == Dtype::F32)?;
         let (hash, source) = (&self.hash, self.source.as_deref()?);
-        (*shape == tensor.shape).then_some(BaseTensor { hash, source, dtype, offset: range.start })
+        let base = BaseTensor { hash, source, dtype, offset: range.start, is_verified: false };
+        (*shape == tensor.shape).then_some(base)
     }
 }
 
@@ -62,6 +63,7 @@ pub(crate) struct BaseTensor<'a> {
     source: &'a dyn ChunkSource,
     dtype: FloatDtype,
     offset: u64,
+    is_verified: bool,
 }
 
 impl BaseTensor<'_> {
@@ -82,18 +84,29 @@ impl BaseTensor<'_> {
     ) -> io::Result<Floats<'a>> {
         let range = self.get_byte_range(elements);
         let bytes = buffer.ensure_length((range.end - range.start) as usize);
-        self.source.read_unverified(range.start, bytes).map_err(|e| self.describe_error(e))?;
+        let result = match self.is_verified {
+            true => read_verified(self.source, range.start, bytes),
+            false => self.source.read_unverified(range.start, bytes),
+        };
+        result.map_err(|error| self.describe_error(error))?;
         Ok(Floats { dtype: self.dtype, bytes })
     }
 
-    /// Fails if the chunks that hold `elements` are damaged.
-    pub fn verify_elements(&self, elements: &Range<u64>) -> io::Result<()> {
-        verify_range(self.source, self.get_byte_range(elements))
-            .map_err(|error| self.describe_error(error))
+    /// Returns a tensor whose reads fail if their chunks are damaged.
+    pub fn with_verified_reads(self) -> Self {
+        Self { is_verified: true, ..self }
     }
 }
 
-/// Fails if the chunks of `source` that hold `range` are damaged.
-pub(crate) fn verify_range(source: &dyn ChunkSource, range: Range<u64>) -> io::Result<()> {
-    visit_ranges(source, [((), range)], &mut Vec::new(), |(), _, _| Ok(()))
+/// Fills `target` with the bytes from `offset` on, and fails if their chunks are damaged.
+pub(crate) fn read_verified(
+    source: &dyn ChunkSource,
+    offset: u64,
+    target: &mut [u8],
+) -> io::Result<()> {
+    let range = offset..offset + target.len() as u64;
+    visit_ranges(source, [((), range)], &mut Vec::new(), |(), offset, piece| {
+        target[offset as usize..][..piece.len()].copy_from_slice(piece);
+        Ok(())
+    })
 }

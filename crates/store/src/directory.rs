@@ -11,6 +11,8 @@ use mergemesh_types::Hash;
 pub use migration::FORMAT_VERSION;
 use walkdir::WalkDir;
 
+use crate::read_errors::read_intact_blocks;
+
 const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
 
 /// A data directory that this process has locked.
@@ -191,7 +193,7 @@ impl DataDirectory {
 
     /// Returns `None` if the file is missing or does not match its checksum.
     pub fn read_checked_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let Some(content) = read_optional_file(&self.get_path(name))? else { return Ok(None) };
+        let Some((content, _)) = read_intact_blocks(&self.get_path(name))? else { return Ok(None) };
         let checked =
             content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
         if checked.is_none() {

@@ -8,6 +8,7 @@ mod blob_store;
 mod direct;
 mod directory;
 mod pack;
+mod read_errors;
 mod record_log;
 mod reserve;
 mod version_log;

@@ -20,9 +20,10 @@ use rustix::fs::{FallocateFlags, fallocate};
 use crate::{
     directory::{is_file_at_path, replace_file_with, sync_directory},
     evict_stale_pages,
+    read_errors::{BLOCK_SIZE, read_blocks},
 };
 
-const SLOT_SIZE: usize = 4096;
+const SLOT_SIZE: usize = BLOCK_SIZE;
 /// The blob's hash and size.
 const HEADER_SIZE: usize = 32 + 2;
 pub const MAX_PACKED_SIZE: u64 = (SLOT_SIZE - HEADER_SIZE) as u64;
@@ -88,7 +89,8 @@ fn release_segment(file: &File, segment: u32) {
 }
 
 impl Pack {
-    /// Returns the pack and its intact blobs, which are durable. It erases all other slots.
+    /// Returns the pack and its intact blobs, which are durable. It erases all other slots that it
+    /// can read. An unreadable one stays unused, since a later start may find its blob.
     pub fn open(path: PathBuf) -> io::Result<(Self, Vec<BlobFile>)> {
         let (mut state, mut blobs, cell) = (State::default(), Vec::new(), Mutex::default());
         if path.try_exists()? {
@@ -96,9 +98,19 @@ impl Pack {
             let file_size = file.metadata()?.len();
             for (segment, offset) in (0..).zip((0..file_size).step_by(SEGMENT_SIZE)) {
                 let mut bytes = vec![0; (file_size - offset).min(SEGMENT_SIZE as u64) as usize];
-                file.read_exact_at(&mut bytes, offset)?;
+                let bad_indexes = read_blocks(&file, offset, &mut bytes)?;
                 let has_content = bytes.iter().any(|byte| *byte != 0);
-                if has_content {
+                if !bad_indexes.is_empty() {
+                    tracing::warn!("the file of the small payloads has unreadable blocks");
+                    blobs.extend(state.restore_segment(segment, &mut bytes));
+                    for (index, slot) in list_slots(segment).enumerate() {
+                        if bad_indexes.contains(&index) {
+                            state.free_slots.remove(&slot);
+                        } else if let Some(content) = bytes.chunks(SLOT_SIZE).nth(index) {
+                            file.write_all_at(content, get_offset(slot))?;
+                        }
+                    }
+                } else if has_content {
                     blobs.extend(state.restore_segment(segment, &mut bytes));
                     // After a failed fsync, a slot may be in the page cache only.
                     file.write_all_at(&bytes, offset)?;

@@ -5,6 +5,7 @@
 //! changes no metadata, and its `fdatasync` does not wait for the file system's journal.
 
 use std::{
+    collections::HashSet,
     fs::File,
     io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -15,7 +16,8 @@ use mergemesh_crdt::{MAX_RECORD_SIZE, Record};
 
 use crate::{
     Purpose, Reserve,
-    directory::{discard_cached_pages, is_file_at_path, read_optional_file, replace_file},
+    directory::{discard_cached_pages, is_file_at_path, replace_file, sync_directory},
+    read_errors::{is_resource_shortage, read_intact_blocks},
 };
 
 /// Invalid UTF-8, so no text inside a record can imitate a frame.
@@ -73,12 +75,13 @@ impl RecordLog {
     /// Returns the log and its valid records, some of which may be repeated.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<Record>)> {
         File::open(path).iter().for_each(discard_cached_pages);
-        let bytes = match read_optional_file(path)? {
-            Some(bytes) => bytes,
-            None => replace_file(path, &[]).map(|()| Vec::new())?,
+        let (bytes, has_bad_block) = match read_intact_blocks(path)? {
+            Some(content) => content,
+            None => replace_file(path, &[]).map(|()| Default::default())?,
         };
         let mut records = Vec::new();
         let (end, is_damaged) = decode_frames(&bytes, |record| records.push(record));
+        let is_damaged = is_damaged || has_bad_block;
         if is_damaged {
             tracing::warn!(
                 "the record log has damaged frames; anti-entropy will restore their records"
@@ -159,7 +162,10 @@ impl RecordLog {
         if let Ok(file) = File::open(&self.path) {
             crate::evict_stale_pages(&file, 0..u64::MAX);
         }
-        let bytes = std::fs::read(&self.path).unwrap_or_default();
+        let bytes = match std::fs::read(&self.path) {
+            Err(error) if is_resource_shortage(&error) => return !self.is_damaged,
+            result => result.unwrap_or_default(),
+        };
         let (_, is_damaged) = decode_frames(&bytes, |_| frame_count += 1);
         self.is_damaged = is_damaged || frame_count != self.frame_count;
         !self.is_damaged
@@ -170,17 +176,32 @@ impl RecordLog {
         self.is_damaged
     }
 
-    /// Replaces the file with a new one that holds `records`.
+    /// Replaces the file with a new one that holds `records`. On a full disk it repairs a failed one.
     pub fn rewrite(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
         let (bytes, frame_count) = encode_frames(records);
         // Until it succeeds, a failed log stores no removal either.
         let replace_log = || replace_file(&self.path, &bytes);
         let result = reserve.allocate_space(Purpose::Removal, bytes.len() as u64, replace_log);
         self.close_replaced_file(&result);
+        if self.has_failed() && result.as_ref().is_err_and(crate::is_disk_full) {
+            return self.repair_in_place(records, reserve);
+        }
         result?;
         self.file = Some(File::options().write(true).open(&self.path)?);
         (self.end, self.file_size) = (bytes.len() as u64, bytes.len() as u64);
         (self.frame_count, self.is_damaged) = (frame_count, false);
+        Ok(())
+    }
+
+    /// Reads the device as a start does, and appends those of `records` that it lacks.
+    fn repair_in_place(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
+        let (mut log, stored) = Self::open(&self.path)?;
+        // The failure may have followed the rename of an earlier rewrite.
+        sync_directory(self.path.parent().unwrap_or(Path::new(".")))?;
+        let stored: HashSet<_> = stored.into_iter().collect();
+        let missing = Vec::from_iter(records.iter().filter(|it| !stored.contains(*it)).cloned());
+        log.append_removals(&missing, reserve)?;
+        *self = log;
         Ok(())
     }
 
@@ -267,6 +288,17 @@ mod tests {
         assert!(log.append(&records[1..], &reserve).is_err() && log.has_failed());
         log.rewrite(&records[..1], &reserve).unwrap();
         log.append(&records[1..], &reserve).unwrap();
+        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
+    }
+
+    #[test]
+    fn a_repair_in_place_appends_only_the_lost_records() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_log(directory.path(), 5);
+        let frame_size = HEADER_SIZE + 20;
+        log.file.take().unwrap().write_all_at(&[0; 40], log.end - frame_size as u64 - 4).unwrap();
+        log.repair_in_place(&records, &reserve).unwrap();
+        assert!(!log.has_failed() && log.end == 5 * frame_size as u64);
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }
 }

@@ -29,7 +29,7 @@ pub use self::{
 };
 use crate::{
     Base, Container,
-    base::verify_range,
+    base::read_verified,
     container::Content,
     error::add_context,
     frame::{Frame, FrameDecoder},
@@ -154,8 +154,8 @@ impl Decoder {
         })
     }
 
-    /// Decodes the frame at `range` of the source. After a failure, verified reads tell a damaged
-    /// file from a malformed encoding.
+    /// Decodes the frame at `range` of the source. A failure is repeated with verified reads, which
+    /// tell a malformed encoding from a file that is damaged, or was until a repair just now.
     fn decode_frame(
         &self,
         frame: &Frame<'_>,
@@ -165,14 +165,15 @@ impl Decoder {
     ) -> io::Result<()> {
         let encoded = encoded.ensure_length((range.end - range.start) as usize);
         self.source.read_unverified(range.start, encoded)?;
-        decoder.decode_frame(self.level, frame, encoded, output).or_else(|error| {
-            verify_range(&*self.source, range.clone())?;
-            frame.base.map_or(Ok(()), |base| base.verify_elements(&frame.elements))?;
+        if decoder.decode_frame(self.level, frame, encoded, output).is_ok() {
+            return Ok(());
+        }
+        read_verified(&*self.source, range.start, encoded)?;
+        let frame =
+            Frame { base: frame.base.map(|base| base.with_verified_reads()), ..frame.clone() };
+        decoder.decode_frame(self.level, &frame, encoded, output).map_err(|error| {
             let name = &self.get_layout().get_tensors()[frame.tensor_index].name;
-            Err(add_context(
-                error,
-                &format!("the frame of tensor {name:?} at offset {}", range.start),
-            ))
+            add_context(error, &format!("the frame of tensor {name:?} at offset {}", range.start))
         })
     }
 }

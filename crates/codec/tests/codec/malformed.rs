@@ -195,3 +195,29 @@ fn a_damaged_base_is_not_blamed_on_the_payload() {
     let result = verify_delta(&encoded, &damaged);
     assert!(matches!(&result, Err(IngestError::Io(error)) if is_base_error(error)), "{result:?}");
 }
+
+/// A file that is repaired between each unverified read and the next verified one.
+struct RepairedSource(Vec<u8>);
+
+impl ChunkSource for RepairedSource {
+    fn get_size(&self) -> u64 {
+        self.0.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        self.0.read_chunk(index, buffer)
+    }
+
+    fn read_unverified(&self, _: u64, target: &mut [u8]) -> io::Result<()> {
+        target.fill(0x3c);
+        Ok(())
+    }
+}
+
+#[test]
+fn a_base_that_is_repaired_during_the_decoding_refuses_no_payload() {
+    let (base, delta) = create_pair(1.0, 2.0);
+    let (encoded, hash) = (delta.encode_for(&base.open_as_base()), base.compute_hash());
+    let repaired = Base::new(hash, base.layout, Arc::new(RepairedSource(base.bytes)));
+    verify_delta(&encoded, &repaired).unwrap();
+}

@@ -14,7 +14,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc,
     },
     time::{Duration, Instant},
@@ -84,6 +84,8 @@ pub(crate) struct Storage {
     thread_count: usize,
     pub decode_queue: DecodeQueue,
     received_files: ReceivedFiles,
+    /// How often the record log was found to be damaged.
+    pub log_damage_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -141,6 +143,7 @@ impl Storage {
             thread_count,
             decode_queue: DecodeQueue::new(thread_count),
             received_files: ReceivedFiles::default(),
+            log_damage_count: AtomicU64::new(0),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, mpsc::Receiver},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc::Receiver},
     time::{Duration, Instant},
 };
 
@@ -67,6 +67,7 @@ impl Storage {
             report_result("rewrite the record log", log.rewrite(&records, &self.disk.reserve));
         };
         if log.is_damaged() {
+            self.log_damage_count.fetch_add(1, Relaxed);
             rewrite_log(&mut log);
         }
         let mut last_scrub = Instant::now();
@@ -88,6 +89,7 @@ impl Storage {
             if last_scrub.elapsed() >= scrub_interval {
                 if !log.verify() || log.has_failed() {
                     tracing::warn!("the record log is damaged; rewriting it");
+                    self.log_damage_count.fetch_add(1, Relaxed);
                     rewrite_log(&mut log);
                 }
                 last_scrub = Instant::now();

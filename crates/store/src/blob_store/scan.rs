@@ -9,6 +9,7 @@ use super::{BlobStore, is_not_found};
 use crate::{
     blob_file::{append_chunk, read_chunk_hashes},
     direct::DirectReader,
+    read_errors::open_with_retries,
 };
 
 /// Returns whether the disk holds the blob's bytes and, after them, their chunk hashes.
@@ -35,7 +36,7 @@ impl BlobStore {
             if self.pack.evict_stale_slot(file.file_id).is_err() {
                 return Some(Vec::new());
             }
-        } else if let Ok(handle) = self.open_file(file, false)
+        } else if let Ok(handle) = open_with_retries(|| self.open_file(file, false))
             && let Some(mut reader) = DirectReader::open(&handle)
         {
             if is_intact(&mut reader, file.blob).unwrap_or(false) {
@@ -54,11 +55,11 @@ impl BlobStore {
             return Some(self.pack.read_blob(file).map(|_| vec![0]).unwrap_or_default());
         }
         // A file without a table of chunk hashes is replaced by one that is allocated whole.
-        if file.blob.is_growing() || self.seal_growing_file(file).is_err() {
+        if file.blob.is_growing() || open_with_retries(|| self.seal_growing_file(file)).is_err() {
             return None;
         }
         let StoredBlob { hash, size, .. } = file.blob;
-        let handle = self.open_file(file, false);
+        let handle = open_with_retries(|| self.open_file(file, false));
         if is_not_found(&handle) {
             return None;
         }

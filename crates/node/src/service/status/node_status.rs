@@ -63,7 +63,8 @@ impl Node {
         let (held_blob_count, transfer_count) = core.count_blobs();
         let (mut counters, merge_counters) =
             (core.get_counters(), self.0.components.merger.get_counters());
-        counters.corrupt_files += merge_counters.damaged_snapshots;
+        counters.corrupt_files += merge_counters.damaged_snapshots
+            + self.0.components.storage.log_damage_count.load(Ordering::Relaxed);
         NodeMetrics {
             counters,
             merge_counters,
