@@ -5,4 +5,4 @@
 - **Cause:** `find_files` reported that the pool had none although no peer had answered.
 - **Fix:** It gives `catching_up` without the peers' answers.
 - **Test:** `an_isolated_node_serves_what_it_has_and_denies_nothing` in `crates/cli/tests/system/stale_nodes.rs`, and `testing/cases/bugs/stale_node_deletes_pulled_config.py`.
-- **Cost:** A node without peers serves a pool that has no such files only to a `.safetensors` path; see [synchronized-answers.md](synchronized-answers.md).
+- **Cost:** A node without peers lists no files of such a pool; see [bug-isolated-node-refuses-model-directory.md](bug-isolated-node-refuses-model-directory.md).

@@ -2,7 +2,7 @@
 
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, ErrorCode, MAX_NAME_LENGTH, quote_text};
 
@@ -102,6 +102,15 @@ pub struct FileEntry {
     /// The BLAKE3 hash of the file.
     #[schema(value_type = String)]
     pub hash: Hash,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FileListParameters {
+    /// Answers without asking other nodes. An empty list may then be stale.
+    #[serde(default)]
+    pub local: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -23,8 +23,9 @@ mod version;
 mod wait;
 
 pub use base::{
-    BaseSample, DIFFUSERS_FILE_NAME, FileEntry, FileList, FilesStored, MAX_ARCHIVE_SIZE,
-    MAX_FILE_COUNT, MODEL_FILE_NAME, TensorSample, is_valid_directory, validate_file_name,
+    BaseSample, DIFFUSERS_FILE_NAME, FileEntry, FileList, FileListParameters, FilesStored,
+    MAX_ARCHIVE_SIZE, MAX_FILE_COUNT, MODEL_FILE_NAME, TensorSample, is_valid_directory,
+    validate_file_name,
 };
 pub use channel::{
     ChannelEntry, ChannelList, ChannelWarning, EventParameters, PromoteParameters, PromoteResponse,

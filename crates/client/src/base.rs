@@ -5,10 +5,13 @@ use std::{
     fs::File,
     path::{Path, PathBuf},
     pin::pin,
+    time::Duration,
 };
 
 use futures::TryStreamExt;
-use mergemesh_api::{BaseSample, FileEntry, FileList, FilesStored, PoolAddress};
+use mergemesh_api::{
+    BaseSample, FileEntry, FileList, FileListParameters, FilesStored, PoolAddress,
+};
 use mergemesh_merge::{Density, Recipe};
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
@@ -16,7 +19,10 @@ use reqwest::{Method, header::RANGE};
 use tempfile::NamedTempFile;
 
 use crate::{
-    Client, ClientError, failover::Operation, output::hash_file, requests::NO_QUERY,
+    Client, ClientError,
+    failover::{Operation, is_transient},
+    output::hash_file,
+    requests::NO_QUERY,
     transfer::persist_download,
 };
 
@@ -131,6 +137,27 @@ impl Client {
 
     pub async fn list_files(&self, pool: &PoolAddress) -> Result<Vec<FileEntry>, ClientError> {
         Ok(self.get_json::<FileList>(&["pools", &pool.to_string(), "files"]).await?.files)
+    }
+
+    /// Does what [`Self::list_files`] does, but if no node has peers that confirm the absence of files,
+    /// it returns what one knows. The flag is then false.
+    pub async fn list_known_files(
+        &self,
+        pool: &PoolAddress,
+    ) -> Result<(Vec<FileEntry>, bool), ClientError> {
+        let single_round = Self { retry_timeout: Duration::ZERO, ..self.clone() };
+        match single_round.list_files(pool).await {
+            Err(error) if is_transient(&error) => {}
+            result => return Ok((result?, true)),
+        }
+        let (segments, query) =
+            (["pools", &pool.to_string(), "files"], FileListParameters { local: true });
+        let FileList { files } = self.read_json(&segments, &query).await?;
+        // The node may have been starting or unreachable, and have peers now.
+        match single_round.list_files(pool).await {
+            Err(error) if is_transient(&error) => Ok((files, false)),
+            result => Ok((result?, true)),
+        }
     }
 
     /// Returns the content of a file in the root of the pool's model directory.

@@ -4,7 +4,9 @@ use axum::{
     http::{StatusCode, request::Parts},
     response::Response,
 };
-use mergemesh_api::{BaseSample, FileList, FilesStored, PoolAddress, Principal, Role};
+use mergemesh_api::{
+    BaseSample, FileList, FileListParameters, FilesStored, PoolAddress, Principal, Role,
+};
 use mergemesh_node::OpenPoolFile;
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -13,7 +15,7 @@ use super::get_creation_status;
 use crate::{
     download::{create_blob_response, create_part_response},
     error::HttpResult,
-    extract::{EmptyQuery, PathParameters, PoolPath},
+    extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     state::RequestState,
     upload::stream_upload,
@@ -83,15 +85,19 @@ pub async fn store_files(
 
 /// List a pool's config and tokenizer files
 #[utoipa::path(
-    get, path = "/v1/pools/{pool}/files", params(PoolPath),
+    get, path = "/v1/pools/{pool}/files", params(PoolPath, FileListParameters),
     responses((status = 200, description = "The files", body = FileList)),
 )]
 pub async fn list_files(
     state: RequestState,
     PoolPath { pool }: PoolPath,
-    _: EmptyQuery,
+    QueryParameters(FileListParameters { local }): QueryParameters<FileListParameters>,
 ) -> HttpResult<Json<FileList>> {
-    Ok(Json(FileList { files: state.node.list_files(&pool).await? }))
+    let files = match local {
+        true => state.node.list_local_files(&pool).await?,
+        false => state.node.list_files(&pool).await?,
+    };
+    Ok(Json(FileList { files }))
 }
 
 #[derive(Deserialize)]

@@ -1,6 +1,7 @@
 //! `pull`.
 
 mod follow;
+mod pool_files;
 mod progress_log;
 mod removals;
 mod stale_files;

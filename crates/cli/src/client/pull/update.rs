@@ -99,7 +99,8 @@ impl PullOutput {
         let (mut pool_files, mut inventory) = (Vec::new(), Inventory::new());
         let (mut model_name, mut config) = (MODEL_FILE_NAME, None);
         if self.is_directory {
-            pool_files = client.list_files(request.pool).await?;
+            pool_files =
+                super::pool_files::list_pool_files(client, request.pool, directory).await?;
             inventory =
                 Inventory::from_iter(pool_files.iter().map(|file| (file.name.clone(), file.hash)));
             config =

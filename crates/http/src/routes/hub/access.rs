@@ -27,6 +27,6 @@ pub async fn get_hub_user(
     responses((status = 200, description = "The token may read the pool")),
 )]
 pub async fn check_hub_access(state: RequestState, path: HubPath) -> Result<(), HttpError> {
-    state.node.list_files(&path.pool).await?;
+    state.node.list_local_files(&path.pool).await?;
     Ok(())
 }

@@ -125,7 +125,16 @@ impl HubPath {
                 Err(error) => (self.resolve_digest(node).await.map_err(|_| error)?, None),
             },
         };
-        let files = node.list_files(&self.pool).await?;
+        let files = match node.list_files(&self.pool).await {
+            // Weights deny no file, and a client caches them under a commit without files.
+            Err(error) if error.code == ErrorCode::CatchingUp && self.is_weights() => {
+                let files = node.list_local_files(&self.pool).await?;
+                let commit = Commit::new(set_digest, &files);
+                let is_requested = requested_commit.as_ref().is_none_or(|it| *it == commit);
+                is_requested.then_some(files).ok_or(error)?
+            }
+            result => result?,
+        };
         let commit = Commit::new(set_digest, &files);
         if let Some(requested_commit) = requested_commit.filter(|requested| *requested != commit) {
             let message = format!(

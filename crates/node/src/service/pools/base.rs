@@ -119,14 +119,23 @@ impl Node {
     /// cache it, or delete its copies.
     async fn find_files(&self, address: &PoolAddress) -> Result<Option<PoolFiles>, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let get_files = || {
-            let state = self.read_state();
-            Some(state.core.get_pools().get_pool(&pool_id)?.get_files()?.1.clone())
-        };
-        if get_files().is_none() {
+        if self.get_files(&pool_id).is_none() {
             self.synchronize_records().await?;
         }
-        Ok(get_files())
+        Ok(self.get_files(&pool_id))
+    }
+
+    fn get_files(&self, pool_id: &Hash) -> Option<PoolFiles> {
+        Some(self.read_state().core.get_pools().get_pool(pool_id)?.get_files()?.1.clone())
+    }
+
+    /// Lists the files that this node knows of, also without peers.
+    pub async fn list_local_files(
+        &self,
+        address: &PoolAddress,
+    ) -> Result<Vec<FileEntry>, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        Ok(self.get_files(&pool_id).map_or_else(Vec::new, |pool| list_entries(&pool.files)))
     }
 
     pub async fn list_files(&self, address: &PoolAddress) -> Result<Vec<FileEntry>, ApiError> {
