@@ -42,6 +42,8 @@ pub(crate) struct Membership {
     /// Changes to flood, with the links that each has arrived on.
     updates: KeyMap<(Arc<Member>, Vec<LinkId>)>,
     refuted_incarnation: Option<u64>,
+    /// The keys of the members that an earlier release had marked down when it last saved them.
+    pub down_before_upgrade: BTreeSet<u64>,
     /// Grows whenever the set of live members changes.
     pub(super) view_number: u64,
     saved_view_number: u64,
@@ -62,6 +64,7 @@ impl Membership {
             suspects: BTreeMap::new(),
             updates: KeyMap::default(),
             refuted_incarnation: None,
+            down_before_upgrade: BTreeSet::new(),
             view_number: 1,
             saved_view_number: 1,
             may_expire_members: false,
@@ -74,11 +77,12 @@ impl Membership {
         // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
         let own = Member::new(identity.clone(), now.unix_ms);
         for mut member in restored.into_iter().chain([Arc::new(own)]) {
+            let key = hash_address(&member.identity.address);
             if member.is_outdated() {
+                membership.down_before_upgrade.extend(member.down_at_ms.map(|_| key));
                 Arc::make_mut(&mut member).down_at_ms.get_or_insert(now.unix_ms);
             }
-            let (key, is_live) =
-                (hash_address(&member.identity.address), member.down_at_ms.is_none());
+            let is_live = member.down_at_ms.is_none();
             membership.directory.insert_member(key, member, is_live);
         }
         membership

@@ -11,7 +11,24 @@ use mergemesh_types::Hash;
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
 use crate::{NotReady, StartReport, peers::Membership};
 
-fn check_heard_count(heard_count: usize, known_count: usize) -> Result<(), NotReady> {
+/// Fails unless more than half of `members` are `running`. Both are address keys with node ids. A member
+/// whose address has another running node is gone, and so cannot be a part of a later fleet.
+fn check_running_count(
+    members: impl Iterator<Item = (u64, Hash)>,
+    running: &BTreeMap<u64, Hash>,
+    membership: &Membership,
+) -> Result<(), NotReady> {
+    let running_ids = BTreeSet::from_iter(running.values());
+    let (mut heard_ids, mut known_ids) = (BTreeSet::new(), BTreeSet::new());
+    for (key, node_id) in members {
+        let is_heard = running.contains_key(&key) || running_ids.contains(&node_id);
+        heard_ids.extend(is_heard.then_some(node_id));
+        // Replaced nodes stay listed for days, and must not stop an upgrade halfway.
+        if is_heard || !membership.down_before_upgrade.contains(&key) {
+            known_ids.insert(node_id);
+        }
+    }
+    let (heard_count, known_count) = (heard_ids.len(), known_ids.len());
     let has_majority = heard_count * 2 > known_count;
     has_majority.then_some(()).ok_or(NotReady::NoMajority { heard_count, known_count })
 }
@@ -96,19 +113,56 @@ impl ColdStart {
     /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
     /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
     pub fn check_majority(&self, membership: &Membership) -> Result<(), NotReady> {
-        let node_ids =
-            BTreeSet::from_iter(membership.iter_members().map(|member| member.1.node_id));
-        let heard_count = node_ids.iter().filter(|node_id| self.has_heard_node(**node_id)).count();
-        check_heard_count(heard_count, node_ids.len())?;
+        // A node that was heard may have stopped since, or have gone back to an earlier release.
+        let running: BTreeMap<_, _> = (membership.iter_members())
+            .filter(|(_, identity, is_live)| *is_live && self.has_heard_node(identity.node_id))
+            .map(|(key, identity, _)| (key, identity.node_id))
+            .collect();
+        let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
+        check_running_count(members, &running, membership)?;
         if self.remembered_ids.is_empty() {
             return (!self.has_remembering_node).then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
-        // A node whose address has another one now is gone, and cannot be a later fleet.
-        let replaced_ids = (membership.iter_members())
-            .filter(|(_, identity, _)| self.has_heard_node(identity.node_id))
-            .filter_map(|(key, ..)| self.remembered_ids.get(&key));
-        let heard_ids = self.remembered_ids.values().filter(|id| self.has_heard_node(**id));
-        let heard_count = BTreeSet::from_iter(heard_ids.chain(replaced_ids)).len();
-        check_heard_count(heard_count, BTreeSet::from_iter(self.remembered_ids.values()).len())
+        check_running_count(self.remembered_ids.clone().into_iter(), &running, membership)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{
+        LinkId, MIN_PROTOCOL_VERSION, Member, Now,
+        peers::Peers,
+        test_support::{create_context, create_identity},
+    };
+
+    /// Starts node 0 after an upgrade. Its disk lists 5 members that are up, and 5 that are down.
+    fn start_upgraded_node() -> (ColdStart, Peers) {
+        let create_member = |index| {
+            let (wire_version, down_at_ms) = (MIN_PROTOCOL_VERSION - 1, (index >= 5).then_some(0));
+            Arc::new(Member { wire_version, down_at_ms, ..Member::new(create_identity(index), 0) })
+        };
+        let members = (0..10).map(create_member).collect();
+        let peers = Peers::new(&create_identity(0), Vec::new(), members, Now::default());
+        let mut cold_start = ColdStart::new(peers.get_membership());
+        (0..3).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+        (cold_start, peers)
+    }
+
+    fn merge_member(peers: &mut Peers, member: Member) {
+        peers.merge_members(&create_context(), LinkId(1), vec![Arc::new(member)]);
+    }
+
+    #[test]
+    fn an_upgrade_needs_a_running_majority_of_the_nodes_that_were_up() {
+        let (cold_start, mut peers) = start_upgraded_node();
+        let minority = Err(NotReady::NoMajority { heard_count: 2, known_count: 5 });
+        merge_member(&mut peers, Member::new(create_identity(1), 1));
+        // Node 2 was heard, but its entry is still marked down.
+        assert_eq!(cold_start.check_majority(peers.get_membership()), minority);
+        merge_member(&mut peers, Member::new(create_identity(2), 1));
+        assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
     }
 }

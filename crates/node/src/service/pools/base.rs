@@ -175,6 +175,8 @@ impl Node {
         let mut config = Vec::new();
         match self.open_file(address, CONFIG_NAME).await {
             Err(error) if error.code == ErrorCode::NotFound => {}
+            // A node without peers serves the weights, although it cannot rule out a config.
+            Err(_) if self.list_local_files(address).await?.is_empty() => {}
             result => {
                 let OpenPoolFile { bundle, offset, content } = result?;
                 let mut parts = pin!(self.read_blob(bundle, offset..offset + content.size));
