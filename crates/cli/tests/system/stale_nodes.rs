@@ -58,7 +58,7 @@ fn an_isolated_node_serves_what_it_has_and_denies_nothing() {
     let weights = cluster.build_request(0, "GET /mergemesh/chat/resolve/main/model.safetensors");
     assert_eq!(weights.send().unwrap().status(), 200);
     let config = cluster.build_request(0, "GET /mergemesh/chat/resolve/main/config.json");
-    assert_eq!(config.send().unwrap().status(), 503);
+    assert_eq!(config.send().unwrap().status(), 429);
 }
 
 #[test]
