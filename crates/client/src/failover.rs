@@ -51,13 +51,6 @@ fn is_outcome_unknown(error: &ClientError) -> bool {
         || matches!(error.get_code(), Some(ErrorCode::OutcomeUnknown | ErrorCode::Internal))
 }
 
-/// Returns true if `error` describes the request itself, and so holds for earlier attempts too.
-/// `Retracted` does not, since the retraction may have followed an attempt that took effect.
-fn is_conclusive(error: &ClientError) -> bool {
-    use ErrorCode::*;
-    matches!(error.get_code(), Some(InvalidPayload | InvalidParameter))
-}
-
 impl Client {
     /// Runs `attempt` at each node in turn, with backoff between rounds, until it succeeds, fails
     /// permanently or exceeds the retry timeout.
@@ -86,7 +79,6 @@ impl Client {
                         self.preferred_index.store(index, Ordering::Relaxed);
                         return Ok(value);
                     }
-                    Err(error) if is_conclusive(&error) => return Err(error),
                     Err(error) => error,
                 };
                 first_failure_time.get_or_insert_with(Instant::now);

@@ -177,6 +177,7 @@ async fn reports_refused_only_if_no_attempt_can_have_taken_effect() {
         (Some(create_error_response(OutcomeUnknown)), PoolNotFound, OutcomeUnknown),
         (Some(create_error_response(OutcomeUnknown)), Retracted, OutcomeUnknown),
         (Some(create_error_response(Refused)), Retracted, Retracted),
+        (Some(create_error_response(OutcomeUnknown)), InvalidPayload, OutcomeUnknown),
         (Some(bad_gateway), Refused, OutcomeUnknown),
         (None, Refused, OutcomeUnknown),
     ] {

@@ -38,6 +38,13 @@ fn a_rollback_and_a_fork_restore_the_slots_of_a_digest_a_pin_a_channel_and_a_var
             assert_eq!(list_live_slots(&cluster, pool), expected, "{version} in {pool}");
         }
     };
+    // Only node 0 has derived the variant.
+    let request_line = format!("POST /v1/pools/chat/fork?name=remote&version={variant_digest}");
+    assert_eq!(send_request(cluster.build_request(2, &request_line)).0, 201);
+    let get_slot = || {
+        cluster.get_json(2, &format!("/v1/pools/remote/contributions/{staged_id}"))["slot"].clone()
+    };
+    wait_until_equal(get_slot, "other".into());
     check_version(&variant_digest, &[(&first_id, "dev"), (&staged_id, "other")]);
     check_version(&digest, &[(&first_id, "dev")]);
 

@@ -29,7 +29,12 @@ impl Node {
         Some(version.manifest.hash)
     }
 
-    async fn read_pinned_slots(&self, version: PinnedVersion) -> Result<VersionSlots, ApiError> {
+    /// Returns `None` for a manifest of an earlier release.
+    async fn read_pinned_slots(
+        &self,
+        version: Option<PinnedVersion>,
+    ) -> Result<Option<VersionSlots>, ApiError> {
+        let Some(version) = version else { return Ok(None) };
         let manifest = self.wait_for_pinned_blob(&version, version.manifest.hash).await?;
         let node = self.clone();
         run_and_wait(move || {
@@ -40,6 +45,7 @@ impl Node {
             })
         })
         .await
+        .map(|slots| Some(slots).filter(|slots| !slots.is_empty()))
     }
 
     /// Returns the slots with which this node last published the set, or else derived or copied it.
@@ -76,12 +82,14 @@ impl Node {
         if manifest_hash.is_some() && find_named().is_none() {
             self.synchronize_records().await?;
         }
-        if let Some(version) = find_named() {
-            return self.read_pinned_slots(version).await;
+        if let Some(slots) = self.read_pinned_slots(find_named()).await? {
+            return Ok(slots);
         } else if let Some(slots) = self.find_local_slots(pool_id, set_digest).await {
             return Ok(slots);
-        } else if let Some(version) = self.find_pin(pool_id, set_digest) {
-            return self.read_pinned_slots(version).await;
+        } else if let Some(slots) =
+            self.read_pinned_slots(self.find_pin(pool_id, set_digest)).await?
+        {
+            return Ok(slots);
         }
         self.synchronize_records().await?;
         let list_slots = |_: &_, set: &OrSet, entry: &Contribution| {

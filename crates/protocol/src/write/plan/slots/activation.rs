@@ -97,17 +97,36 @@ impl SlotPlanner<'_> {
             .iter()
             .find(|other| other.is_live() && !own_slots.contains(&other.slot));
         let remaining = remaining.cloned();
+        let keep_records = self.create_keep_records(id, &memberships, AddDetails::default());
         let writes = (memberships.into_iter().filter(Membership::is_live))
             .map(|live| {
                 self.set.create_minor_write(live.slot, SlotAction::Deselect, id, live.weight)
             })
             .collect();
         self.add_batch(write_id, writes, INACTIVE);
+        self.plan.records.extend(keep_records);
         // Without the earlier writes, a survivor would take another team's add for live.
         self.plan.records.extend(self.set.list_deciding_records(&id).into_iter().cloned());
         self.plan.records.extend(self.list_add_records(&id));
         self.plan.slots.membership = remaining.or(self.plan.slots.membership);
         Ok(Plan { subject_id: id, ..self.plan })
+    }
+
+    /// Returns the records that make the contribution inactive where it was replaced or lost a
+    /// conflict, so that it no longer stands in for a missing successor there.
+    fn create_keep_records(
+        &self,
+        contribution_id: Hash,
+        memberships: &[Membership],
+        details: AddDetails,
+    ) -> Vec<Record> {
+        let changed = memberships.iter().filter(|own| !own.is_live() && own.status != INACTIVE);
+        let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
+        let create_record = |heads: &[Hash]| {
+            let keep = Keep { pool_id: self.pool_id, contribution_id, heads: heads.to_vec() };
+            Record::with_details(self.unix_ms, &Operation::Keep(keep), details)
+        };
+        heads.chunks(Keep::MAX_HEAD_COUNT).map(create_record).collect()
     }
 
     /// Ends the retention period of a replaced contribution, and the report of a lost conflict.
@@ -117,14 +136,9 @@ impl SlotPlanner<'_> {
         memberships: &[Membership],
         details: AddDetails,
     ) -> Plan {
-        let changed = memberships.iter().filter(|membership| membership.status != INACTIVE);
-        let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
-        let (is_duplicate, changed_count) = (heads.is_empty(), heads.len());
-        let create_record = |heads: &[Hash]| {
-            let keep = Keep { pool_id: self.pool_id, contribution_id, heads: heads.to_vec() };
-            Record::with_details(self.unix_ms, &Operation::Keep(keep), details)
-        };
-        let records: Vec<_> = heads.chunks(Keep::MAX_HEAD_COUNT).map(create_record).collect();
+        let changed_count = memberships.iter().filter(|own| own.status != INACTIVE).count();
+        let records = self.create_keep_records(contribution_id, memberships, details);
+        let is_duplicate = records.is_empty();
         let mut plan = self.confirm_contribution(contribution_id, None);
         if !is_duplicate {
             plan.records.extend(records);

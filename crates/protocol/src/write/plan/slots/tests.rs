@@ -495,3 +495,13 @@ fn a_delayed_activation_of_a_staged_replacement_undoes_no_write_to_its_new_slot(
     node.activate(2, "a", None).unwrap();
     assert_eq!(node.list_statuses([1, 2, 3]), [REPLACED, Status::Live, REPLACED]);
 }
+
+#[test]
+fn a_deactivated_contribution_is_no_predecessor_in_its_other_slots() {
+    let mut node = Node::new();
+    [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+    node.push(create_push(1, "a", SlotTarget::Named("other".into()))).unwrap();
+    node.deactivate(1, "admin").unwrap();
+    let slot = SlotKey { team: "a".into(), name: SlotName::Named("run".into()) };
+    assert!(node.get_set().is_kept_in_slot(&get_id(1), &slot));
+}
