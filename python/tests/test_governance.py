@@ -115,8 +115,10 @@ def test_an_admin_stops_a_team_that_dominates_the_pool(lab):
     assert len(lab.admin.deactivate_team("shared", "rogue", wait="fleet").contribution_ids) == 4
     assert lab.compute_loss("shared", "math") == good_loss
     lab.create_team_client("release").promote("shared", "production")
+    with pytest.raises(mergemesh.AuthenticationError, match="only an admin"):
+        rogue.activate("shared", heavy_id, weight=1)
     with pytest.raises(mergemesh.AuthenticationError, match=r"max-weight is 2.* 1000"):
-        rogue.activate("shared", heavy_id)
+        rogue.push("shared", create_adapter(lab, 4), weight=1000)
     with pytest.raises(mergemesh.AuthenticationError, match=r"promoters is .*release.*rogue"):
         rogue.promote("shared", "production", previous=True)
     for seed in (4, 5):
