@@ -155,12 +155,23 @@ fn refuses_a_push_before_its_body() {
     let cluster = TestCluster::start_with_pool();
     cluster.run_json("pool policy chat --max-weight 2 --max-norm 10 --max-live 0");
     let token = cluster.create_token("a", "write");
-    for query in ["stage=true&weight=3", "stage=true&norm=11", "slot=run"] {
+    let encoded = format!("\r\nContent-Type: {}", mergemesh_codec::CONTENT_TYPE);
+    for (query, content_type) in [
+        ("stage=true&weight=3", ""),
+        ("stage=true&norm=11", ""),
+        ("slot=run", ""),
+        ("slot=run", &encoded),
+    ] {
+        // Once the team has pushed, a plain body may be that of a retry.
+        if !content_type.is_empty() {
+            cluster.push_as_team("a", 0.001, "--stage");
+        }
         let mut stream =
             TcpStream::connect(cluster.get_url(0).trim_start_matches("http://")).unwrap();
         stream.set_read_timeout(Some(TIMEOUT / 2)).unwrap();
-        let headers =
-            format!("Host: node\r\nAuthorization: Bearer {token}\r\nContent-Length: 1000000");
+        let headers = format!(
+            "Host: node\r\nAuthorization: Bearer {token}\r\nContent-Length: 1000000{content_type}"
+        );
         write!(stream, "POST /v1/pools/chat/contributions?{query} HTTP/1.1\r\n{headers}\r\n\r\n")
             .unwrap();
         let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();

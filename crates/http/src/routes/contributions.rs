@@ -1,7 +1,7 @@
 use axum::{
     Extension, Json,
     body::Body,
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, header},
     response::Response,
 };
 use headers::{ContentLength, HeaderMapExt};
@@ -50,7 +50,8 @@ pub async fn push_contribution(
     let body = stream_upload(body, state.limits);
     let pushed = state
         .run_write(async move |node| {
-            node.push(&pool, &principal, parameters, body_size, body).await
+            let content_type = headers.get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok());
+            node.push(&pool, &principal, parameters, body_size, content_type, body).await
         })
         .await?;
     Ok((get_creation_status(pushed.duplicate), Json(pushed)))

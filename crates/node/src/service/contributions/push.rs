@@ -31,6 +31,7 @@ impl Node {
         principal: &Principal,
         parameters: PushParameters,
         body_size: Option<u64>,
+        content_type: Option<&str>,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PushResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
@@ -51,7 +52,10 @@ impl Node {
         if !matches!(duplicate, Some(Ok(_)))
             && let Err(refusal) = self.check_push_policy(pool_id, principal, &parameters).await
         {
-            let may_be_retry = duplicate.is_none() && refusal.code == ErrorCode::Forbidden;
+            // A client that encodes its body has offered the hash of a duplicate before.
+            let may_be_retry = duplicate.is_none()
+                && refusal.code == ErrorCode::Forbidden
+                && content_type != Some(mergemesh_codec::CONTENT_TYPE);
             if !may_be_retry {
                 return Err(refusal);
             }
