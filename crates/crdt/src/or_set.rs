@@ -319,6 +319,12 @@ impl OrSet {
         self.get_activation_restriction(payload_hash).is_some_and(|(sequence, _)| sequence % 2 == 1)
     }
 
+    /// Returns whether a concurrent write has kept the payload live despite an admin's deactivation.
+    pub fn has_overridden_deactivation(&self, payload_hash: &Hash) -> bool {
+        self.is_activation_restricted(payload_hash)
+            && self.get_payload_status(payload_hash) == Some(Status::Live)
+    }
+
     /// Returns the lowest revision of the payload that has not been removed.
     pub fn get_open_revision(&self, payload_hash: &Hash) -> u32 {
         self.elements.get(payload_hash).map_or(0, |element| {

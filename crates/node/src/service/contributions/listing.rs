@@ -74,6 +74,7 @@ pub(crate) fn create_entry(
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || !set.list_tag_spared_pushes(tag).is_empty()
+            || status == Status::Live && set.has_overridden_deactivation(&tag.payload_hash)
             || set.has_weight_conflict(contribution_id)
             || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
     })

@@ -505,3 +505,20 @@ fn a_deactivated_contribution_is_no_predecessor_in_its_other_slots() {
     let slot = SlotKey { team: "a".into(), name: SlotName::Named("run".into()) };
     assert!(node.get_set().is_kept_in_slot(&get_id(1), &slot));
 }
+
+#[test]
+fn an_activation_that_beats_an_admins_deactivation_is_a_conflict_until_an_admin_decides() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let has_conflict =
+        |node: &Node| node.get_set().has_overridden_deactivation(&create_blob(1).hash);
+    let concurrent = node.clone().activate(1, "a", create_weight(2.0)).unwrap();
+    node.deactivate(1, "admin").unwrap();
+    assert!(!has_conflict(&node));
+    node.store_records(&concurrent.records);
+    assert!(has_conflict(&node) && node.activate(1, "a", None).is_err());
+    let mut other_node = node.clone();
+    node.activate(1, "admin", None).unwrap();
+    other_node.deactivate(1, "admin").unwrap();
+    assert!(!has_conflict(&node) && !has_conflict(&other_node));
+}
