@@ -4,6 +4,7 @@ import contextlib
 import json
 import socket
 import subprocess
+import tarfile
 import threading
 
 import pytest
@@ -76,13 +77,22 @@ def test_takes_no_other_file_for_the_one_that_the_config_names(tmp_path):
     assert "transformers_weights" in get_refusal(tmp_path)
 
 
-def test_creates_no_pool_whose_config_names_a_file_that_pull_does_not_write(client, tmp_path):
+def test_creates_no_pool_whose_config_names_a_file_that_pull_does_not_write(
+    cluster, client, tmp_path
+):
     save_scalar(tmp_path / "weights.safetensors", 1.0)
     (tmp_path / "config.json").write_text('{"transformers_weights": "weights.safetensors"}')
     with pytest.raises(mergemesh.InvalidInputError, match="transformers_weights"):
         client.create_pool("named-weights", tmp_path, strategy="average")
     with pytest.raises(mergemesh.NotFoundError):
         client.get_pool("named-weights")
+    client.create_pool("named-weights", tmp_path / "weights.safetensors", strategy="average")
+    with tarfile.open(tmp_path / "files.tar", "w") as archive:
+        archive.add(tmp_path / "config.json", "config.json")
+    body = (tmp_path / "files.tar").read_bytes()
+    response = cluster.nodes[0].http.put("/v1/pools/named-weights/files", content=body)
+    assert response.is_client_error
+    assert "transformers_weights" in response.json()["error"]["message"]
 
 
 @pytest.mark.parametrize(

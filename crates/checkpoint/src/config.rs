@@ -305,6 +305,18 @@ pub fn select_weights_name(content: &[u8]) -> &'static str {
     if is_diffusers { DIFFUSERS_FILE_NAME } else { MODEL_FILE_NAME }
 }
 
+/// Fails if the file `name` with `content` tells `transformers` to load weights that no pool serves.
+pub fn check_weights_key(name: &str, content: &[u8]) -> Result<()> {
+    let config = if is_config(name) { parse_json(content) } else { None }.unwrap_or_default();
+    match config[WEIGHTS_KEY].as_str() {
+        None | Some(MODEL_FILE_NAME) => Ok(()),
+        Some(other) => Err(CheckpointError::Mismatch(format!(
+            "{WEIGHTS_KEY:?} in {name} is {other:?}, but a pool serves its weights as \
+             {MODEL_FILE_NAME}. Load the model and call save_pretrained, which removes that key"
+        ))),
+    }
+}
+
 impl ModelFiles {
     pub fn read(paths: &FilePaths) -> Result<Self> {
         let read_file = |(name, path): (&String, &std::path::PathBuf)| {

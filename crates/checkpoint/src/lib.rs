@@ -26,7 +26,7 @@ mod tensors;
 mod weight_files;
 
 pub use adapter::check_named_base;
-pub use config::{CONFIG_NAME, FileDifference, ModelFiles, select_weights_name};
+pub use config::{CONFIG_NAME, FileDifference, ModelFiles, check_weights_key, select_weights_name};
 pub use content::check_delta_content;
 pub use conversion::{Conversion, ConversionReport};
 pub use delta::Delta;

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::{
     ModelFiles,
     adapter::{DIFFUSERS_ADAPTER_NAME, is_adapter_tensor, list_sidecar_files},
-    config::{CONFIG_NAME, WEIGHTS_KEY, parse_json},
+    config::{CONFIG_NAME, WEIGHTS_KEY, check_weights_key, parse_json},
     directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
     error::{Result, describe_invalid, describe_unreadable, list_names},
     module_file::format_tensor_prefix,
@@ -265,16 +265,9 @@ impl Source {
     /// Like [`Self::list_model_files`], and fails if a pulled directory with them would not load.
     pub fn list_pool_files(&self) -> Result<FilePaths> {
         let files = self.list_model_files()?;
-        for path in files.values().filter(|path| path.ends_with(CONFIG_NAME)) {
-            if let Some(name) = path.parent().and_then(read_weights_name)
-                && name != WEIGHTS_NAME
-            {
-                let cause = format!(
-                    "{WEIGHTS_KEY:?} is {name:?}, but a pool serves its weights as {WEIGHTS_NAME}. \
-                     Load the model and call save_pretrained, which removes that key"
-                );
-                return Err(describe_invalid(path, cause));
-            }
+        for (name, path) in files.iter().filter(|(name, _)| name.ends_with(CONFIG_NAME)) {
+            let content = fs::read(path).map_err(|cause| describe_unreadable(path, cause))?;
+            check_weights_key(name, &content)?;
         }
         Ok(files)
     }

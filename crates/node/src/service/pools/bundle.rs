@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, io::Read};
 
 use bytes::Bytes;
 use mergemesh_api::{ApiError, ErrorCode, MAX_FILE_COUNT, quote_text, validate_file_name};
+use mergemesh_checkpoint::check_weights_key;
 use mergemesh_crdt::BundledFile;
 use mergemesh_tensor::{Dtype, Layout, TensorSpec};
 use mergemesh_types::{BlobRef, Hash};
@@ -72,6 +73,8 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
                 )
             })?;
         }
+        check_weights_key(name, &content)
+            .map_err(|cause| ApiError::new(ErrorCode::InvalidPayload, cause))?;
         if files.insert(name.to_owned(), content.into()).is_some() {
             return refuse_file("occurs twice");
         }
