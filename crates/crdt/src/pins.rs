@@ -1,9 +1,15 @@
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use mergemesh_types::{BlobRef, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Pool, Record};
+use crate::{Operation, Pool, Record};
+
+/// Keeps an unpin within one record.
+const MAX_OBSERVED_TEAM_COUNT: usize = 512;
 
 /// The files that keep a version available without its payloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +91,9 @@ impl Pin {
 
 /// One pool's pins, as an observed-remove set whose element is (name, set digest) and whose tags
 /// are revisions. So pins of one name that were made concurrently all keep their bytes.
+///
+/// An unpin spares the pins of teams that it has not observed. A concurrent pin of an observed team
+/// cannot be told from a retry, so it is removed.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PinSet {
     elements: BTreeMap<(String, Hash), PinElement>,
@@ -94,10 +103,15 @@ pub struct PinSet {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PinElement {
-    /// The earliest record of the highest revision.
+    /// The earliest record of the highest revision, and a spared one before all others. That one
+    /// has the revision after `unpin` here, so that no retry of an unpin removes it.
     pub pin: Option<(Record, Pin)>,
-    /// The highest revision that was unpinned, which covers all others.
+    /// The highest revision that was unpinned.
     pub unpin: Option<(u32, Record)>,
+    /// By team, the earliest record of its highest revision.
+    team_pins: BTreeMap<String, Option<(u32, Record)>>,
+    /// The highest unpinned revision of each team. `None` stands for all of them.
+    unpinned_revisions: BTreeMap<Option<String>, u32>,
 }
 
 impl PinElement {
@@ -112,14 +126,44 @@ impl PinElement {
         self.pin.as_ref().map(|(_, pin)| pin.revision).max(after_unpin).unwrap_or(0)
     }
 
+    /// Returns the teams that an unpin names after its operation, unless there are too many.
+    pub fn list_observed_teams(&self) -> Option<BTreeSet<&String>> {
+        Some(self.team_pins.keys().collect())
+            .filter(|_| self.team_pins.len() <= MAX_OBSERVED_TEAM_COUNT)
+    }
+
     pub(crate) fn apply_pin(&mut self, record: &Record, pin: Pin) {
-        let prevails = self.pin.as_ref().is_none_or(|(current_record, current)| {
-            (pin.revision, current_record.get_sort_key())
-                > (current.revision, record.get_sort_key())
-        });
-        if prevails {
-            self.pin = Some((record.clone(), pin));
+        record.replace_if_prevailing(pin.revision, self.team_pins.entry(pin.team).or_default());
+        self.select_pin();
+    }
+
+    pub(crate) fn apply_unpin(&mut self, record: &Record, revision: u32) {
+        record.replace_if_prevailing(revision, &mut self.unpin);
+        let teams = (record.decode_unpinned_teams())
+            .map_or(vec![None], |teams| teams.into_iter().map(Some).collect());
+        for team in teams {
+            let unpinned_revision = self.unpinned_revisions.entry(team).or_default();
+            *unpinned_revision = revision.max(*unpinned_revision);
         }
+        self.select_pin();
+    }
+
+    fn select_pin(&mut self) {
+        let candidates = self.team_pins.iter().filter_map(|(team, pin)| {
+            let (revision, record) = pin.as_ref()?;
+            let unpinned = [None, Some(team.clone())].map(|it| self.unpinned_revisions.get(&it));
+            let is_live = unpinned.into_iter().flatten().all(|unpinned| unpinned < revision);
+            Some((is_live, *revision, record))
+        });
+        let selected = candidates.max_by_key(|(is_live, revision, it)| {
+            (*is_live, *revision, Reverse(it.get_sort_key()))
+        });
+        let open_revision = self.unpin.as_ref().map_or(0, |(it, _)| it.saturating_add(1));
+        self.pin = selected.and_then(|(is_live, revision, record)| {
+            let Operation::Pin(pin) = record.decode_operation()? else { return None };
+            let revision = if is_live { revision.max(open_revision) } else { revision };
+            Some((record.clone(), Pin { revision, ..pin }))
+        });
     }
 }
 

@@ -153,7 +153,7 @@ impl Pool {
             }
             Operation::Unpin { name, set_digest, revision, .. } => {
                 return self.update_pin((name, set_digest), |element| {
-                    record.replace_if_prevailing(revision, &mut element.unpin)
+                    element.apply_unpin(record, revision)
                 });
             }
             Operation::WriteSlots(part) => {

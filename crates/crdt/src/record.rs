@@ -38,7 +38,8 @@ pub enum Operation {
     SetFiles(PoolFiles),
     Revoke(crate::Revocation),
     Pin(Pin),
-    /// Removes the pin of this name, digest and `revision`, and its earlier revisions.
+    /// Removes the pin of this name, digest and `revision`, and its earlier revisions. The teams whose
+    /// pins it has observed follow it. Without them, it removes every team's.
     Unpin {
         pool_id: Hash,
         name: String,
@@ -230,6 +231,11 @@ impl Record {
     pub fn decode_policy_details(&self) -> Option<PolicyDetails> {
         let decoded = postcard::from_bytes::<(u64, Operation, PolicyDetails)>(self.as_bytes());
         decoded.ok().map(|(.., details)| details)
+    }
+
+    pub fn decode_unpinned_teams(&self) -> Option<Vec<String>> {
+        let decoded = postcard::from_bytes::<(u64, Operation, Vec<String>)>(self.as_bytes());
+        decoded.ok().map(|(.., teams)| teams)
     }
 
     /// Lists the batches without which this record would give a set that its writer never had.

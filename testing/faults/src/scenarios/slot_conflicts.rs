@@ -92,6 +92,23 @@ pub async fn write_on_both_sides(context: &Context) -> Result<()> {
     context.wait_until_recovered().await
 }
 
+/// In a pool that the load does not read, no hold delays an eviction and no node caches the version.
+async fn evict_without_readers(context: &Context, nodes: &[usize]) -> Result<()> {
+    context.create_sum_pool(nodes[0], "side", 0.0).await?;
+    let id = context.push_constant(nodes[0], "side", 1.0, "?slot=run").await?;
+    let has_push = |reply: &Reply| reply.body["contribution_count"] == 1;
+    let version = context.wait_for_replies(nodes, "/v1/pools/side/version", has_push).await?;
+    let path = format!("/v1/pools/side/contributions/{id}");
+    let entry = context.wait_for_replies(&nodes[..1], &path, Reply::is_success).await?;
+    context.push_constant(nodes[0], "side", 2.0, "?slot=run").await?;
+    let path = format!("/v1/payloads/{}", entry[0].get_string("payload_hash")?);
+    let is_evicted = |reply: &Reply| reply.has_error_code("not_found");
+    context.wait_for_replies(nodes, &path, is_evicted).await.context("no eviction")?;
+    let path = format!("/v1/pools/side/model?version={}", version[0].get_string("set_digest")?);
+    context.wait_for_replies(nodes, &path, |reply| reply.has_error_code("version_gone")).await?;
+    Ok(())
+}
+
 /// Once a contribution that was replaced later is evicted, the staged, the deactivated and the losing
 /// contribution must still be on every node.
 pub async fn evict_replaced(context: &Context) -> Result<()> {
@@ -144,6 +161,7 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
         context.require_error(&activation, nodes[1], "version_gone"),
         context.require_error(&rollback, nodes[2], "version_gone"),
         wait_until(PROGRESS_TIMEOUT, pull),
+        evict_without_readers(context, &nodes),
     )?;
     for delta in [staged, deactivated, loser] {
         context.wait_for_state(&delta, "inactive", &nodes).await?;

@@ -34,6 +34,7 @@ pub(super) enum Subject {
     Purge {
         pool_id: Hash,
         revision: u32,
+        sequence: u32,
     },
     Push(Tag),
     Retraction(Tag),
@@ -146,7 +147,9 @@ impl Subject {
             Self::Deletion { revision, .. } if lifecycle.deleted_revision >= Some(revision) => {
                 return Ok([None; 3]);
             }
-            Self::Purge { revision, .. } if lifecycle.last_purge >= Some((revision, 0)) => {
+            Self::Purge { revision, sequence, .. }
+                if lifecycle.last_purge >= Some((revision, sequence)) =>
+            {
                 return Ok([None; 3]);
             }
             // A restore that has overtaken its deletion makes that record irrelevant.

@@ -189,8 +189,35 @@ impl World {
             self.check_new_operation(node, &origins, &operation);
             self.check_guard(node, &origins, &operation);
             self.check_prerequisites(node, &origins, record);
+            self.check_discarded_pushes(node, &origins, record);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+    }
+
+    /// A team's repeated retraction may discard only that team's spared pushes.
+    fn check_discarded_pushes(
+        &mut self,
+        node: usize,
+        origins: &BTreeSet<RequestId>,
+        record: &Record,
+    ) {
+        let (Some(process), Some(Operation::Retract { pool_id, payload_hash, revision, .. })) =
+            (&self.hosts[node].process, record.decode_operation())
+        else {
+            return;
+        };
+        let (ledger, tag) = (&process.observation.ledger, Tag { pool_id, payload_hash, revision });
+        let is_permitted =
+            |request_id| match &self.oracle.writes.pending[request_id].attempt.request {
+                WriteRequest::Retract { requester, .. } if !requester.is_admin => {
+                    ledger.observes_only_team(&tag, record, &requester.team)
+                }
+                _ => true,
+            };
+        if ledger.is_retracted(&tag) && !origins.iter().any(is_permitted) {
+            let message = format!("node{node} discards another team's push with {record:?}");
+            self.report_violation(Check::TeamRights, message);
+        }
     }
 
     fn check_new_operation(
@@ -329,8 +356,10 @@ impl World {
             WriteRequest::SetFiles(ref files) => {
                 Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
             }
-            WriteRequest::PurgePool { pool_id, revision, .. } => {
-                Some(Subject::Purge { pool_id, revision: revision.unwrap_or(0) })
+            WriteRequest::PurgePool { pool_id, revision, purge_count } => {
+                // A pool of which nothing is left needs no further purge.
+                let sequence = purge_count.filter(|_| !ack.is_duplicate).unwrap_or(0);
+                Some(Subject::Purge { pool_id, revision: revision.unwrap_or(0), sequence })
             }
             WriteRequest::SoftDeletePool { pool_id, revision } => {
                 Some(Subject::Deletion { pool_id, revision })

@@ -19,12 +19,14 @@ use crate::{
 };
 
 /// Returns one staging in the pool `pool_id` for each team that has pushed the contribution. They
-/// keep the time of its pushes, and so the order of its owners.
+/// keep the time of its pushes, and so the order of its owners. `fork_time_ms` makes them differ from
+/// those of a concurrent fork, so that a purge of that one has not observed them.
 fn copy_adds(
     source: &OrSet,
     pool_id: Hash,
     entry: &Contribution,
     slots: &BTreeSet<SlotKey>,
+    fork_time_ms: u64,
 ) -> Vec<Record> {
     let Some(tag) = source.get_tag(&entry.contribution_id) else { return Vec::new() };
     let (mut records, mut teams, mut min_time_ms) = (Vec::new(), BTreeSet::new(), 0);
@@ -34,7 +36,7 @@ fn copy_adds(
         let stage =
             Operation::Stage(Stage { add: Add { pool_id, weight: entry.weight, ..add }, slot });
         let time_ms = record.get_timestamp_ms().max(min_time_ms);
-        records.push(Record::with_details(time_ms, &stage, tag.decode_details()));
+        records.push(Record::with_details(time_ms, &stage, (tag.decode_details(), fork_time_ms)));
         min_time_ms = time_ms + 1;
     }
     records
@@ -72,7 +74,7 @@ impl Planner<'_> {
         for entry in request.contributions.iter() {
             let Contribution { contribution_id, weight, .. } = *entry;
             let slots = slots.remove(&contribution_id).unwrap_or_default();
-            records.extend(copy_adds(&source.contributions, pool_id, entry, &slots));
+            records.extend(copy_adds(&source.contributions, pool_id, entry, &slots, self.unix_ms));
             writes.extend(
                 slots
                     .into_iter()

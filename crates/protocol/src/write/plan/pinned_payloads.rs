@@ -17,14 +17,16 @@ impl Planner<'_> {
         contributions: &ContributionSet,
     ) -> Result<(), WriteError> {
         let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
-        // The records hold these payloads, and a lost one must not keep a channel from moving back.
-        if pool.iter_pinned().any(|(.., pinned)| pinned.set_digest == version.set_digest) {
-            return Ok(());
-        }
         let set = &pool.contributions;
         let (required, replaced): (Vec<_>, Vec<_>) = (contributions.iter())
             .filter_map(|entry| set.get_saved_by_id(&entry.contribution_id))
             .partition(|saved| set.is_required(&saved.contribution.payload_hash));
+        // Another record holds these payloads until a concurrent write removes it. They are not
+        // awaited, since a lost one must not keep a channel from moving back.
+        if pool.iter_pinned().any(|(.., pinned)| pinned.set_digest == version.set_digest) {
+            plan.retain_blobs(replaced.iter().chain(&required).map(|saved| saved.get_payload()));
+            return Ok(());
+        }
         plan.lease_retained_blobs(replaced.iter().map(|saved| {
             (saved.get_payload(), BlobOwner::Contribution(saved.contribution.contribution_id))
         }))?;
@@ -69,8 +71,14 @@ mod tests {
             is_digest_explicit: true,
             contributions: contributions.into_iter().collect(),
         };
-        let blobs = Planner::new(&records, 0).plan_write(&request).unwrap().blobs;
-        let find_lease = |blob| blobs.iter().find(|it| it.blob == blob).map(|it| it.is_awaited);
-        assert_eq!([replaced, live, successor].map(find_lease), [Some(true), Some(false), None]);
+        // The second plan finds the version pinned.
+        for is_awaited in [true, false] {
+            let plan = Planner::new(&records, 0).plan_write(&request).unwrap();
+            let find_lease =
+                |blob| plan.blobs.iter().find(|it| it.blob == blob).map(|it| it.is_awaited);
+            let expected = [Some(is_awaited), Some(false), None];
+            assert_eq!([replaced, live, successor].map(find_lease), expected);
+            plan.records.iter().for_each(|record| _ = records.apply_record(record, true));
+        }
     }
 }

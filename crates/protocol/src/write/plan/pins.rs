@@ -1,6 +1,6 @@
 //! The plans of pins and unpins.
 
-use mergemesh_crdt::{Operation, Pin, PinElement, PinSet};
+use mergemesh_crdt::{Operation, Pin, PinElement, PinSet, Record};
 use mergemesh_types::Hash;
 
 use super::{Plan, Planner};
@@ -83,7 +83,11 @@ impl Planner<'_> {
             plan.is_duplicate &= existing.is_some();
             plan.records.push(existing.map(|(_, record)| record.clone()).unwrap_or_else(|| {
                 let name = name.to_owned();
-                self.create_record(&Operation::Unpin { pool_id, name, set_digest, revision })
+                let unpin = Operation::Unpin { pool_id, name, set_digest, revision };
+                match element.list_observed_teams() {
+                    Some(teams) => Record::with_details(self.unix_ms, &unpin, teams),
+                    None => self.create_record(&unpin),
+                }
             }));
             // A repin reads the next revision from the listing, which needs the pin.
             plan.records.push(pin_record.clone());

@@ -182,7 +182,8 @@ impl Ledger {
             }
             Some(Operation::Pin(pin)) => self.pins.apply_pin(&pin),
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
-                self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision));
+                let teams = record.decode_unpinned_teams().expect("few teams have pinned");
+                self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision), teams);
             }
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.
@@ -345,6 +346,14 @@ impl Ledger {
     pub fn is_retracted(&self, tag: &Tag) -> bool {
         self.get_element(tag)
             .is_some_and(|element| element.retracted_revision >= Some(tag.revision))
+    }
+
+    /// Returns whether `retraction` names adds, and only those of `team`.
+    pub fn observes_only_team(&self, tag: &Tag, retraction: &Record, team: &str) -> bool {
+        let details = self.get_element(tag).zip(retraction.decode_retraction_details());
+        details.is_some_and(|(element, details)| {
+            details.observed_prefixes.iter().all(|it| element.pushes.get_team(it) == Some(team))
+        })
     }
 
     pub fn is_retracted_by_admin(&self, tag: &Tag) -> bool {

@@ -24,6 +24,10 @@ pub(crate) struct PinLedger {
     /// The manifest's and the model's hash. They are a function of the tag, since no wrong model is pinned.
     pinned: BTreeMap<PinTag, [Hash; 2]>,
     unpinned: BTreeSet<PinTag>,
+    /// The tag, the team and the blobs of each pin's record. `pinned` adds the spared ones to these.
+    team_pins: BTreeMap<(PinTag, String), [Hash; 2]>,
+    /// The tag of each unpin, with each team that it has observed.
+    observed: BTreeSet<(PinTag, String)>,
 }
 
 impl PinTag {
@@ -43,11 +47,29 @@ impl PinTag {
 
 impl PinLedger {
     pub(super) fn apply_pin(&mut self, pin: &Pin) {
-        self.pinned.insert(PinTag::from_pin(pin), pin.get_blobs().map(|blob| blob.hash));
+        let key = (PinTag::from_pin(pin), pin.team.clone());
+        self.team_pins.insert(key, pin.get_blobs().map(|blob| blob.hash));
+        self.update_pinned();
     }
 
-    pub(super) fn apply_unpin(&mut self, tag: PinTag) {
+    pub(super) fn apply_unpin(&mut self, tag: PinTag, teams: Vec<String>) {
         self.unpinned.insert(tag);
+        self.observed.extend(teams.into_iter().map(|team| (tag, team)));
+        self.update_pinned();
+    }
+
+    /// A pin whose team no unpin of its revision has observed has the revision after the last unpin.
+    fn update_pinned(&mut self) {
+        self.pinned.clear();
+        for ((tag, team), blobs) in &self.team_pins {
+            self.pinned.insert(*tag, *blobs);
+            let unpins = self.unpinned.range(tag.get_revision_range());
+            if let Some(last) = unpins.clone().next_back()
+                && !unpins.clone().any(|unpin| self.observed.contains(&(*unpin, team.clone())))
+            {
+                self.pinned.insert(PinTag { revision: last.revision + 1, ..*tag }, *blobs);
+            }
+        }
     }
 
     /// Returns whether the tag is unpinned, or superseded by a later revision.

@@ -27,6 +27,10 @@ impl PushLedger {
         }
     }
 
+    pub fn get_team(&self, add_prefix: &[u8; 8]) -> Option<&str> {
+        self.adds.iter().find(|(.., prefix)| prefix == add_prefix).map(|(_, team, _)| &team[..])
+    }
+
     /// Returns whether a removed add is unobserved, and its team has not resubmitted the payload.
     pub fn has_spared_push(&self) -> bool {
         self.adds.iter().any(|(revision, team, prefix)| {

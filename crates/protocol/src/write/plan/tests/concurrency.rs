@@ -253,3 +253,53 @@ fn a_retraction_names_the_deactivation_that_it_follows() {
     let details = records.iter().filter_map(Record::decode_retraction_details);
     assert_eq!(details.map(|it| it.prerequisites.len()).sum::<usize>(), 1);
 }
+
+#[test]
+fn an_unpin_spares_the_concurrent_pin_of_another_team() {
+    let (mut left, mut right, pool_id, shared) = create_partition();
+    let [model, manifest] = [8, 9].map(create_payload);
+    let (name, set_digest) = ("paper".to_owned(), model.hash);
+    let create_pin = |team: &str| {
+        let (name, team, requester) = (name.clone(), team.to_owned(), create_requester(team));
+        let pin =
+            mergemesh_crdt::Pin { pool_id, name, set_digest, revision: 0, model, manifest, team };
+        let contributions = Default::default();
+        WriteRequest::Pin { pin, is_digest_explicit: true, requester, contributions }
+    };
+    let create_unpin = |revision| {
+        let (name, set_digest, revision) = (name.clone(), Some(set_digest), Some(revision));
+        WriteRequest::Unpin { pool_id, name, set_digest, revision }
+    };
+    let get_live_revision =
+        |node: &Node| get_pool(node, &pool_id).pins.iter_live().next().map(|pin| pin.revision);
+    let removed = [create_pin("vision"), create_unpin(0)].map(|it| commit_write(&mut left, it).1);
+    let retry = right.plan_write(&create_pin("vision")).unwrap().records;
+    assert_eq!(get_live_revision(&merge_records(&[&shared, &removed.concat(), &retry])), None);
+
+    let (_, other) = commit_write(&mut right, create_pin("speech"));
+    let mut node = merge_records(&[&shared, &removed.concat(), &retry, &other]);
+    assert_eq!((get_live_revision(&node), get_blob_use(&node, 8)), (Some(1), BlobUse::Required));
+    commit_write(&mut node, create_unpin(0));
+    assert_eq!(get_live_revision(&node), Some(1));
+    commit_write(&mut node, create_unpin(1));
+    assert_eq!((get_live_revision(&node), get_blob_use(&node, 8)), (None, BlobUse::Unused));
+}
+
+#[test]
+fn a_purge_spares_a_concurrent_fork_of_the_same_version() {
+    let (mut left, mut right, source_id, shared) = create_partition();
+    let source = get_pool(&left, &source_id);
+    let definition = mergemesh_crdt::PoolDefinition {
+        name: "trial".into(),
+        ..source.get_definition().unwrap().clone()
+    };
+    let contributions = source.contributions.iter_live().map(|live| live.contribution).collect();
+    let pool_id = definition.compute_pool_id();
+    let request =
+        crate::ForkRequest { source_id, definition, contributions, slots: Default::default() };
+    let fork = WriteRequest::Fork(request);
+    let purged = [fork.clone(), create_purge(pool_id, 0)].map(|it| commit_write(&mut left, it).1);
+    let other = [fork, create_purge(source_id, 0)].map(|it| commit_write(&mut right, it).1);
+    let node = merge_records(&[&shared, &purged.concat(), &other.concat()]);
+    assert_eq!([1, 2].map(|number| get_blob_use(&node, number)), [BlobUse::Kept; 2]);
+}
