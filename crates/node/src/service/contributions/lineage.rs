@@ -14,6 +14,7 @@ use mergemesh_types::{BlobFile, Contribution, Hash};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::plausibility::FORCE_HINT;
 use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription, service::pools::policy::find_target_slot,
     threads::run_and_wait,
@@ -291,7 +292,7 @@ impl Node {
             return Ok(());
         };
         let message = format!(
-            "the delta contains version {parent} or a similar one, so it would repeat other teams' contributions, even after their retraction; subtract the version that the training started from instead of the base, or pass --force (force=true over HTTP)"
+            "the delta contains version {parent} or a similar one, so it would repeat other teams' contributions, even after their retraction; subtract the version that the training started from instead of the base, or pass --force {FORCE_HINT}"
         );
         Err(ApiError::new(ErrorCode::InvalidPayload, message))
     }

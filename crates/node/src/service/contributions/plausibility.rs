@@ -10,6 +10,10 @@ use mergemesh_types::BlobFile;
 
 use crate::{Node, service::upload::DeltaRules, threads::run_and_wait};
 
+/// Follows the advice to pass `--force`.
+pub(super) const FORCE_HINT: &str =
+    "(force=true over HTTP; upgrade an earlier command line, which does not send it)";
+
 impl Node {
     /// Returns the canonical bytes of the uploaded `file`. It blocks.
     pub(super) fn open_upload(&self, file: BlobFile) -> Result<Arc<dyn ChunkSource>, IngestError> {
@@ -42,7 +46,7 @@ impl Node {
         let check_upload = move || match node.compare_with_base(file, &rules) {
             Ok(()) => Ok(()),
             Err(error @ CheckpointError::NotADelta(_)) => {
-                let message = format!("{error} (force=true over HTTP)");
+                let message = format!("{error} {FORCE_HINT}");
                 Err(ApiError::new(ErrorCode::InvalidPayload, message))
             }
             Err(error) => {
