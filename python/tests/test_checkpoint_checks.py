@@ -191,6 +191,7 @@ def test_refuses_a_checkpoint_as_the_body_of_a_push(element_count, dtype, cluste
 
     response = push_tensor(base + update)
     assert response.json()["error"]["code"] == "invalid_payload"
+    assert "upgrade an earlier command line" in response.json()["error"]["message"]
     assert push_tensor(update).status_code == 201
     assert push_tensor(base + update, force="true").status_code == 201
 
