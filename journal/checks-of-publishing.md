@@ -7,13 +7,13 @@ A review found checks that permitted more than their reasons. Each is now narrow
 | A withdrawal for a late record | Only for a removal from that pool | `WithdrawForLateRecord` |
 | An outpaced node | Withdraws exactly when an invalidated job ends 3 s plus two merges after a retraction, and is then not ready | `WithdrawEarly`, `IgnoreWithdrawal` |
 | A retraction that the disk has not stored | Withdraws the version within 2.5 s, however slow the disk is | `IgnoreWithdrawal` |
-| Starvation | Excludes only the duration of invalidated jobs, and covers a pool that is withdrawn for them | Runs with merges of 2 s; no defect of its own |
+| Starvation | Excludes only the duration of invalidated jobs, and covers a pool that is withdrawn for them | `StayWithdrawn` |
 | A deactivated predecessor | Must stay while it is served and the winner may arrive | `DropKeptEarly` |
 | A rollback | Must wait for the records that its entry node had, and for the payloads of earlier writes | `SkipEarlierWrites` |
 | Prerequisites of a retraction or a fork | Are compared with the entry node's ledger | `OmitPrerequisites` |
 | The history checker's predecessor | Is the latest usable one after the last deactivation, also at the end of a run | Two tests in `check/tests/slots.rs` |
 | The history checker's rollback | Includes the earlier writes, unless a fault or another entry node explains their absence | One test there |
-| The scenario `retraction-stream` | Requires a withdrawal, unreadiness, and a version within two merges of each gap | Its assertions; no defect of its own |
+| The scenario `retraction-stream` | Requires a withdrawal, unreadiness, and a version within two merges of each gap | A build without the withdrawal, run by hand |
 
 ## Errors of the oracle
 

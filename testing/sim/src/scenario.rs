@@ -125,6 +125,8 @@ pub enum Defect {
     IgnoreWithdrawal,
     /// Withdraws a version at a cancellation 3 s after its retraction, however long a merge takes.
     WithdrawEarly,
+    /// Publishes no version of a pool that has been withdrawn.
+    StayWithdrawn,
     /// Withdraws a version with a retracted contribution if the disk is 1 s late with any record.
     WithdrawForLateRecord,
     /// Does not tell the state machine that records found the disk full.

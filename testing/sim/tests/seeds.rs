@@ -232,6 +232,7 @@ fn the_oracle_reports_missing_and_needless_withdrawals() {
     let cases = [
         (Defect::IgnoreWithdrawal, "is outpaced", &[][..]),
         (Defect::IgnoreWithdrawal, "with an unstored retraction", &[Fault::SlowDisk]),
+        (Defect::StayWithdrawn, "has not published", &[]),
         (Defect::WithdrawEarly, "which it can serve", &[]),
         (Defect::WithdrawForLateRecord, "which it can serve", &[]),
     ];

@@ -266,8 +266,12 @@ impl World {
 
     pub(super) fn publish_candidate(&mut self, node: usize, pool_id: Hash) {
         let is_defective = self.scenario.defect == Some(Defect::StopPublishing);
+        let stays_withdrawn = self.scenario.defect == Some(Defect::StayWithdrawn);
         let is_blocked = self.is_blocked_by_rollback(node, pool_id);
         let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_blocked) else { return };
+        if stays_withdrawn && pool.is_withdrawn {
+            return;
+        }
         let candidate = pool.candidate.take().filter(|_| !is_defective || pool.version_count < 3);
         let Some(version) = candidate else { return };
         let previous = pool.latest.replace(version.clone());
