@@ -52,6 +52,8 @@ pub(super) struct Slots {
     changed: BTreeSet<SlotKey>,
     /// Those slots' values in the last job, until it is published.
     job_values: BTreeMap<SlotKey, Value>,
+    /// The unavailable winners without which the last job has applied the rollbacks.
+    job_omissions: Vec<(SlotKey, SlotOrder)>,
     /// The contributions whose entries in the ready set may be outdated.
     affected_ids: BTreeSet<Hash>,
 }
@@ -59,7 +61,7 @@ pub(super) struct Slots {
 #[derive(Clone, Default)]
 struct UnsettledSlot {
     published: Value,
-    /// The greatest order that was published before `published`. A retraction can return the slot to
+    /// The greatest order that a version has covered, other than `published`. A retraction can return the slot to
     /// an earlier value, which does not make a published rollback pending again.
     max_previous_order: SlotOrder,
     next: Value,
@@ -256,6 +258,12 @@ impl Slots {
         // A slot whose job was discarded is in the new one too, with the value that it has now.
         self.job_values.iter_mut().for_each(|(key, value)| *value = self.unsettled[key].next);
         self.job_values.extend(values);
+        let applied = self.unsettled.iter().take_while(|_| !self.is_rollback_blocked());
+        let omissions = applied.filter_map(|(key, slot)| {
+            let winner = slot.missing.first().filter(|missing| missing.is_winner)?;
+            (winner.state == ContributionState::Unavailable).then(|| (key.clone(), winner.order))
+        });
+        self.job_omissions = omissions.collect();
     }
 
     /// Notes that `set`, that of the last job, is published.
@@ -276,8 +284,15 @@ impl Slots {
             }
             self.record_empty_value(key, *value);
         }
+        // Their rollbacks are published, so each of them enters its slot as soon as it arrives.
+        let mut omissions = std::mem::take(&mut self.job_omissions);
+        omissions.retain(|(key, order)| {
+            let slot = self.unsettled.get_mut(key).filter(|slot| slot.max_previous_order < *order);
+            slot.map(|slot| slot.max_previous_order = *order).is_some()
+        });
         // A blocker that only a first version has ends here.
         let keys = job_values.into_keys().chain(self.blockers.keys().cloned());
+        let keys = keys.chain(omissions.into_iter().map(|(key, _)| key));
         self.update_slots(view, keys.collect());
     }
 }

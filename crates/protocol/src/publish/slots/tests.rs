@@ -168,6 +168,10 @@ impl Model {
             let min_count = if shown.is_some() { 0 } else { slot.published_count };
             slot.published_count = index.map_or(0, |index| index + 1).max(min_count);
             slot.max_count = slot.max_count.max(slot.published_count);
+            let winner = self.get_live(slot).map(|number| self.states[&number]);
+            if has_rollbacks && winner == Some(Unavailable) {
+                slot.max_count = slot.writes.len();
+            }
             if shown.is_none() {
                 slot.first_index = slot.first_index.max(slot.published_count.saturating_sub(1));
             } else {
@@ -528,6 +532,17 @@ fn a_start_waits_for_the_winner_unless_the_disk_refuses_it() {
     assert_eq!(node.run_events(&[set_state(0, RefusedByDisk)]), Some(vec![1, 2]));
     assert_eq!(node.run_events(&[set_state(1, Unavailable), Event::Restart]), None);
     assert_eq!(node.slots.find_refused_payload(), Some(create_payload(3).get_payload_id()));
+}
+
+#[test]
+fn the_unavailable_contributions_of_a_published_rollback_do_not_wait_for_each_other() {
+    let mut node = Node::new();
+    let set_second = |age, state| Event::SetState { slot: 1, age, state };
+    node.run_events(&[PUSH, set_state(0, Held), set_state(1, Unavailable)]);
+    node.run_events(&[Event::Push { slot: 1 }, set_second(0, Held), set_second(1, Unavailable)]);
+    node.run_events(&[Event::RollBack { keeps_second_slot: true }]);
+    let returns = [set_second(0, Pending), set_state(0, Held)];
+    assert_eq!(node.run_events(&returns), Some(vec![1, 4]));
 }
 
 #[test]
