@@ -316,7 +316,12 @@ impl World {
     }
 
     pub fn observe_records(&mut self, node: usize, records: &[Record]) {
-        for record in records {
+        // A restriction only accompanies a write, so a violation by that write is reported first.
+        let (restrictions, others): (Vec<_>, Vec<_>) =
+            (records.iter()).filter(|record| !self.oracle.ledger.has_record(record)).partition(
+                |it| matches!(it.decode_operation(), Some(Operation::RestrictActivation { .. })),
+            );
+        for record in others.into_iter().chain(restrictions) {
             if self.oracle.ledger.apply_record(record) {
                 if let Some(add) = record.decode_operation().and_then(Operation::into_add) {
                     let contribution_id = derive_contribution_id(&add.payload.hash, add.revision);
