@@ -5,6 +5,7 @@ import signal
 import socket
 from contextlib import closing
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 
 import blake3
 import numpy as np
@@ -240,6 +241,19 @@ def test_follow_leaves_the_output_alone_until_the_next_item_is_requested(cluster
         assert (first.patched, second.patched, second.patch_error) == (False, True, None)
         assert second.set_digest == expected.set_digest
         assert second.path.read_bytes() == expected.path.read_bytes()
+
+
+def test_follow_raises_if_a_signal_stops_its_process(client, pool, tmp_path):
+    def list_children():
+        return set(Path(f"/proc/self/task/{os.getpid()}/children").read_text().split())
+
+    other_children = list_children()
+    with closing(client.follow(pool, tmp_path / "model")) as updates:
+        next(updates)
+        (process_id,) = list_children() - other_children
+        os.kill(int(process_id), signal.SIGINT)
+        with pytest.raises(mergemesh.ClientError, match="a signal has stopped"):
+            next(updates)
 
 
 def test_a_node_that_cannot_fetch_a_new_model_serves_the_old_one(tmp_path):

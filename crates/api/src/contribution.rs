@@ -221,6 +221,10 @@ pub struct ContributionEntry {
     /// Listings omit it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slot_sequence: Option<u64>,
+    /// The `slot_sequence` of the last writes that selected it. Listings omit it, as does a
+    /// contribution that only a push without a slot has selected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub selection_sequence: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

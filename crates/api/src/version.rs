@@ -1,4 +1,6 @@
-use mergemesh_types::{Contribution, Hash};
+use std::str::FromStr;
+
+use mergemesh_types::{Contribution, Hash, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -35,6 +37,10 @@ pub struct VersionParameters {
     /// Comma-separated contribution ids to add to the version, each in place of its slot's other one.
     #[param(value_type = Option<String>)]
     pub with: Option<IdList>,
+    /// Comma-separated weights for the ids in `with`, instead of those that an activation would give.
+    #[param(value_type = Option<String>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_weights: Option<WeightList>,
     /// Comma-separated contribution ids to remove from the version.
     #[param(value_type = Option<String>)]
     pub without: Option<IdList>,
@@ -54,7 +60,10 @@ impl VersionParameters {
 
     /// Returns whether the node derives another model from the selected version.
     pub fn is_variant(&self) -> bool {
-        self.with.is_some() || self.without.is_some() || self.has_recipe()
+        self.with.is_some()
+            || self.with_weights.is_some()
+            || self.without.is_some()
+            || self.has_recipe()
     }
 }
 
@@ -95,6 +104,25 @@ impl TryFrom<String> for IdList {
 impl From<IdList> for String {
     fn from(list: IdList) -> Self {
         list.0.iter().map(Hash::to_string).collect::<Vec<_>>().join(",")
+    }
+}
+
+/// Weights as one query parameter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct WeightList(pub Vec<Weight>);
+
+impl TryFrom<String> for WeightList {
+    type Error = <Weight as FromStr>::Err;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.split(',').map(str::parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl From<WeightList> for String {
+    fn from(list: WeightList) -> Self {
+        list.0.iter().map(Weight::to_string).collect::<Vec<_>>().join(",")
     }
 }
 

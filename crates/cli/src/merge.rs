@@ -8,9 +8,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
-    Conversion, Source, check_delta_content, check_delta_values, check_named_base, read_json_file,
-    sample_base,
+    CONFIG_NAME, Conversion, Source, check_delta_content, check_delta_values, check_named_base,
+    read_json_file, sample_base,
 };
+use mergemesh_client::replace_file;
 use mergemesh_merge::{
     CheckpointPaths, DeltaFile, Manifest, OfflineError, OfflineMerge, Recipe, RecipeOptions,
     merge_files, merge_locked_files,
@@ -19,9 +20,9 @@ use mergemesh_types::Weight;
 use serde_json::json;
 
 use crate::{
-    client::{lockfile::describe_origin, parent::Parent},
+    client::{lockfile::describe_origin, parent::Parent, version_mark::create_updated_config},
     locked_inputs::LockedInputs,
-    module_files::write_module_files,
+    module_files::{list_module_paths, write_module_files},
     output::{Output, format_fields},
     prepare::{InputArguments, PayloadFile, format_omissions},
     process::raise_open_file_limit,
@@ -121,6 +122,11 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
         }
     };
     write_module_files(&output_path)?;
+    // The mark of the replaced weights would make `push` name the wrong parent.
+    if let Some(config) = create_updated_config(&output_path, manifest.set_digest) {
+        let path = output_path.with_file_name(CONFIG_NAME);
+        replace_file(&path, &config, 0o666).with_context(|| format!("cannot write {path:?}"))?;
+    }
     let mut rows = format_fields!(
         "set digest" => manifest.set_digest,
         "model hash" => manifest.model_hash,
@@ -183,12 +189,16 @@ struct Selection<'a> {
     first_error: Option<anyhow::Error>,
 }
 
-/// The merge sees only a generated file, so it cannot protect the original.
+/// The merge sees only a generated file, so it cannot protect the original. The weights of modules are
+/// written beside the output, and must not replace those of `source` either.
 fn check_output_differs(source: &Source, output_path: &Path) -> Result<()> {
-    let Ok(output_path) = output_path.canonicalize() else { return Ok(()) };
+    let mut written_paths = list_module_paths(output_path, source.get_reader().get_layout())?;
+    written_paths.push(output_path.to_owned());
+    let written_paths =
+        Vec::from_iter(written_paths.iter().filter_map(|path| path.canonicalize().ok()));
     for path in source.list_shard_paths() {
         ensure!(
-            path.canonicalize().ok().as_ref() != Some(&output_path),
+            !path.canonicalize().is_ok_and(|path| written_paths.contains(&path)),
             "the output is also the input {path:?}; choose another output path"
         );
     }

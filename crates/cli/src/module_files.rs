@@ -1,12 +1,16 @@
 //! Writes the weights of a model's modules into their subdirectories, for `pull` and `merge`.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use mergemesh_api::MODEL_FILE_NAME;
 use mergemesh_checkpoint::list_module_files;
 use mergemesh_client::replace_file;
-use mergemesh_tensor::CheckpointReader;
+use mergemesh_tensor::{CheckpointReader, Layout};
 
 /// A model file with another name than `model.safetensors` is no part of a model directory.
 pub fn write_module_files(model_path: &Path) -> Result<()> {
@@ -18,6 +22,17 @@ pub fn write_module_files(model_path: &Path) -> Result<()> {
         replace_file(&path, &content, 0o666).with_context(|| format!("cannot write {path:?}"))?;
     }
     Ok(())
+}
+
+/// Returns the paths that [`write_module_files`] writes for a model with `layout`.
+pub fn list_module_paths(model_path: &Path, layout: &Layout) -> Result<Vec<PathBuf>> {
+    if !model_path.ends_with(MODEL_FILE_NAME) {
+        return Ok(Vec::new());
+    }
+    Ok(list_module_files(layout)?
+        .iter()
+        .map(|file| model_path.with_file_name(&file.name))
+        .collect())
 }
 
 /// Returns the name and the content of each module's file.

@@ -20,6 +20,7 @@ use serde::Serialize;
 use crate::{
     Client, ClientError, StagedFile,
     endpoint::Endpoint,
+    is_transient,
     output::hash_file,
     patch::stage_patched_model,
     transfer::{Transfer, parse_header, persist_download},
@@ -135,11 +136,20 @@ impl<'a> ModelDownload<'a> {
     }
 
     async fn run_attempt(&self, endpoint: &Endpoint) -> Result<StagedModel, ClientError> {
+        let mut patch_failure = None;
         loop {
-            let (transfer, manifest) = self.start_version(endpoint).await?;
+            let (transfer, manifest) = match self.start_version(endpoint).await {
+                // A connection error alone would be taken for a wrong URL, and not be retried.
+                Err(error @ ClientError::Connect { .. }) => {
+                    return Err(patch_failure.unwrap_or(error));
+                }
+                result => result?,
+            };
             let is_patch = transfer.response.status() == StatusCode::IM_USED;
             match self.save_response(endpoint, transfer, manifest).await {
-                Err(error) if is_patch && self.patch_error.set(error.to_string()).is_ok() => {}
+                Err(error) if is_patch && self.patch_error.set(error.to_string()).is_ok() => {
+                    patch_failure = Some(error).filter(is_transient);
+                }
                 result => return result,
             }
         }
@@ -205,6 +215,9 @@ impl<'a> ModelDownload<'a> {
         if let Some((set_digest, manifest)) = interrupted_version {
             match self.start_transfer(endpoint, &self.select_digest(set_digest)).await {
                 Err(error) if is_version_unavailable(&error) => {}
+                // The node serves its own version while it still fetches that one's payloads.
+                Err(error @ ClientError::Api(_))
+                    if is_transient(&error) && self.is_for_moving_version() => {}
                 result => return Ok((result?, manifest)),
             }
         }

@@ -14,6 +14,7 @@ mod file_watch;
 mod freshness;
 mod governance;
 mod health;
+mod node_selection;
 mod operations;
 mod output;
 mod partial;

@@ -8,7 +8,7 @@ from typing import Any, Literal, TypeAlias
 
 from mergemesh._changed_tensors import PushTarget
 from mergemesh._command import format_arguments, stream_command
-from mergemesh._errors import UnavailableError
+from mergemesh._errors import ClientError, UnavailableError
 from mergemesh._results import (
     Activation,
     Channel,
@@ -453,6 +453,8 @@ class Client:
         with closing(stream_command(arguments, self._environment, acknowledges=True)) as results:
             for result in results:
                 yield _parse_pulled_model(result)
+        # A follower exits with status 0 on SIGINT or SIGTERM, which the caller may not have seen.
+        raise ClientError("client_error", f"a signal has stopped the follower of pool {pool!r}")
 
     def pin(self, pool: str, name: str, *, version: str | None = None, repin: bool = False) -> Pin:
         """Keep the bytes of `version` (default latest) under `name`, despite later retractions."""

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, future::ready, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use mergemesh_api::{ErrorCode, Manifest, PoolAddress, VersionParameters};
+use mergemesh_api::{ErrorCode, IdList, Manifest, PoolAddress, VersionParameters, WeightList};
 use mergemesh_client::Client;
 use mergemesh_types::{Contribution, ContributionSet, Hash};
 use serde::{Deserialize, Serialize};
@@ -100,31 +100,47 @@ fn compare_manifests(path: &Path, locked: &Manifest, actual: &Manifest) -> Resul
     Ok(())
 }
 
-/// Returns the parameters that select the lockfile's version, whose whole manifest a node confirms.
+/// Gives the contributions that `variant` adds the weights of `locked`, since an activation may have
+/// changed theirs.
+fn add_locked_weights(variant: VersionParameters, locked: &Manifest) -> VersionParameters {
+    let find_weight = |id: &Hash| {
+        Some(locked.contributions.iter().find(|entry| entry.contribution_id == *id)?.weight)
+    };
+    let weights: Option<Vec<_>> = IdList::get_ids(&variant.with).iter().map(find_weight).collect();
+    let with_weights = weights.filter(|weights| !weights.is_empty()).map(WeightList);
+    VersionParameters { with_weights, ..variant }
+}
+
+/// Fails unless `actual`, the digest that a node has derived, is the `locked` one.
+pub fn check_derived_digest(path: &Path, locked: Hash, actual: Hash) -> Result<()> {
+    ensure!(
+        actual == locked,
+        "lockfile {path:?} has set digest {locked}, but its derived_from now gives {actual}, since a \
+         slot has changed or the file was edited; `merge --lockfile` rebuilds the model from its files"
+    );
+    Ok(())
+}
+
+/// Returns the parameters that select the lockfile's version, whose whole manifest a node confirms,
+/// and its set digest.
 pub async fn select_locked_version(
     client: &Client,
     pool: &PoolAddress,
     path: &Path,
-) -> Result<VersionParameters> {
+) -> Result<(VersionParameters, Hash)> {
     let Lockfile { manifest: locked, derived_from, .. } =
         mergemesh_checkpoint::read_json_file(path).context("cannot read lockfile")?;
+    let derived_from = derived_from.map(|variant| add_locked_weights(variant, &locked));
     // A model of another recipe cannot be requested by its digest.
     let version = derived_from.clone().filter(VersionParameters::has_recipe);
     let version = version.unwrap_or_else(|| VersionParameters::for_digest(locked.set_digest));
     let actual = match (client.get_manifest(pool, &version).await, derived_from) {
         (Err(error), Some(variant)) if error.get_code() == Some(ErrorCode::VersionNotFound) => {
-            let derived = client.get_manifest(pool, &variant).await?;
-            ensure!(
-                derived.set_digest == locked.set_digest,
-                "lockfile {path:?} has set digest {}, but its derived_from now gives {}, since a \
-                 weight or a slot has changed; `merge --lockfile` rebuilds the model from its files",
-                locked.set_digest,
-                derived.set_digest
-            );
-            derived
+            client.get_manifest(pool, &variant).await?
         }
         (result, _) => result?,
     };
+    check_derived_digest(path, locked.set_digest, actual.set_digest)?;
     compare_manifests(path, &locked, &actual)?;
-    Ok(version)
+    Ok((version, locked.set_digest))
 }

@@ -4,6 +4,7 @@ mod base_copy;
 mod channels;
 mod contributions;
 mod fleet;
+mod followed_pool;
 mod freshness;
 pub mod lockfile;
 mod norm;

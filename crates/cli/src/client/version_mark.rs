@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use mergemesh_api::DIFFUSERS_FILE_NAME;
-use mergemesh_checkpoint::CONFIG_NAME;
+use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_types::Hash;
 use serde_json::{Value, value::RawValue};
 
@@ -68,10 +68,17 @@ pub fn remove_mark(config: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Returns `None` if `config` has no mark.
-pub fn replace_mark(config: &[u8], set_digest: Hash) -> Option<Vec<u8>> {
+fn replace_mark(config: &[u8], set_digest: Hash) -> Option<Vec<u8>> {
     let [old_entry, new_entry] =
         [find_mark(config)?, set_digest].map(|digest| format!("\"{digest}\""));
     Some(str::from_utf8(config).ok()?.replace(&old_entry, &new_entry).into_bytes())
+}
+
+/// Returns the config beside the weights at `model_path` with the mark of `set_digest`, or `None`
+/// unless that config has a mark and a loader reads those weights with it.
+pub fn create_updated_config(model_path: &Path, set_digest: Hash) -> Option<Vec<u8>> {
+    let config = fs::read(model_path.with_file_name(CONFIG_NAME)).ok()?;
+    replace_mark(&config, set_digest).filter(|_| model_path.ends_with(select_weights_name(&config)))
 }
 
 #[cfg(test)]

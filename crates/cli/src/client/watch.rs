@@ -5,15 +5,15 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::Result;
 use futures::StreamExt;
 use mergemesh_api::{EventParameters, VersionEvent};
-use mergemesh_client::Client;
+use mergemesh_client::{Client, is_transient};
 use mergemesh_types::Hash;
 
-use super::prefix::resolve_pool;
+use super::followed_pool::FollowedPool;
 use crate::{output::Output, process::wait_until_stdout_closes};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
-/// Prints each published version until no node answers or the reader of standard output exits.
+/// Prints each published version until the pool is deleted, the token is refused or the reader of standard output exits.
 pub async fn watch_versions(
     client: &Client,
     pool: &str,
@@ -32,10 +32,12 @@ async fn print_versions(
     parameters: EventParameters,
     output: Output,
 ) -> Result<()> {
-    let pool = resolve_pool(client, pool).await?;
+    let pool = FollowedPool::resolve_address(client, pool).await?;
+    let subscribe = async || Ok(client.subscribe_events(&pool.address, &parameters).await?);
+    // An error such as an unknown channel is final only for the first stream.
+    let mut events = pool.repeat_request(is_transient, subscribe).await?;
     let (mut printed, mut printed_ids) = (None::<(Hash, u64)>, BTreeSet::new());
     loop {
-        let mut events = client.subscribe_events(&pool, &parameters).await?;
         // The differences add up to the set of this stream's node.
         let mut ids = BTreeSet::new();
         while let Some(Ok(mut event)) = events.next().await {
@@ -57,6 +59,7 @@ async fn print_versions(
             output.print_result(&event, vec![vec![event.set_digest.to_string(), changes]])?;
         }
         tokio::time::sleep(RECONNECT_DELAY).await;
+        events = pool.retry_request(subscribe).await?;
     }
 }
 

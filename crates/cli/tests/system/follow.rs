@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::FileExt,
     process::{ChildStdout, Command, Stdio},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering},
         mpsc,
     },
@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 use crate::{
     patches::{assert_patched, count_encodings, push_sparse_delta, start_with_mixed_pool},
-    pull_output::{list_temporary_files, read_visible_files},
+    pull_output::{Files, list_temporary_files, read_visible_files},
     support::*,
     versions::download_model,
 };
@@ -390,4 +390,186 @@ fn a_follower_that_is_killed_at_any_moment_leaves_one_whole_version() {
         assert_eq!(list_temporary_files(&output), [""; 0], "{injection}");
     }
     assert_eq!(seen_versions, [true; 2]);
+}
+
+fn format_response(status: &str, body: &Value) -> String {
+    let body = body.to_string();
+    format!("HTTP/1.1 {status}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+}
+
+fn format_outage() -> String {
+    let body = json!({"error": {"code": "catching_up", "message": "not yet"}});
+    format_response("503 Service Unavailable", &body)
+}
+
+/// Starts a follower of `chat` whose warnings go to the file `warnings`.
+fn start_logged_follower(cluster: &TestCluster, urls: [&str; 2]) -> Follower {
+    let arguments = format!("pull chat --follow --output served --url {}", urls.join(","));
+    let warnings = fs::File::create(cluster.get_path("warnings")).unwrap();
+    Follower::start(cluster.build_command(&arguments).stderr(warnings))
+}
+
+/// Waits until a logged follower has refused a version, and checks that its output stays as it is.
+fn wait_for_refusal(cluster: &TestCluster, expected: &Files) {
+    let is_refused = || {
+        assert!(read_visible_files(&cluster.get_path("served")) == *expected);
+        fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("so its node lags")
+    };
+    wait_until_equal(is_refused, true);
+}
+
+#[test]
+fn keeps_a_removal_whose_node_fails_after_the_download() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+    let download_count = Arc::new(AtomicUsize::new(0));
+    let url = start_proxy(first.get_url(0), move |request| {
+        let increment = usize::from(request.contains("/model"));
+        (download_count.fetch_add(increment, Ordering::Relaxed) >= 2).then(format_outage)
+    });
+    let mut follower = start_logged_follower(&first, [&url, second.get_url(0)]);
+    follower.read_update().unwrap();
+    first.run_json(&format!("retract chat {id} --wait fleet"));
+    first.run_json("pull chat --output expected");
+    assert_eq!(follower.read_update().unwrap()["set_digest"], get_latest_digest(&first));
+    wait_for_refusal(&first, &read_visible_files(&first.get_path("expected")));
+}
+
+/// The second side serves a slot's predecessor, and its proxy has the first side's records. So it is
+/// like a node that lacks the winner's payload.
+#[test]
+fn returns_to_a_predecessor_only_after_a_later_write() {
+    for write in ["retract chat NEW", "activate chat OLD"] {
+        let [first, second] = start_two_sides();
+        let [old_id, _] =
+            [&first, &second].map(|side| side.push_as_team("red", 2.0, "--slot math"));
+        let entries = Arc::new(Mutex::new(Vec::<Value>::new()));
+        let proxy_entries = entries.clone();
+        let url = start_proxy(second.get_url(0), move |request| {
+            let entries = proxy_entries.lock().unwrap();
+            let entry =
+                entries.iter().find(|it| request.contains(get_text(&it["contribution_id"])));
+            entry.map(|entry| format_response("200 OK", entry))
+        });
+        let mut follower = start_logged_follower(&first, [first.get_url(0), &url]);
+        follower.read_update().unwrap();
+        let new_id = first.push_as_team("red", 3.0, "--slot math");
+        follower.read_update().unwrap();
+        let fetch_entries = || {
+            let fetch_entry = |id| first.get_json(0, &format!("/v1/pools/chat/contributions/{id}"));
+            Vec::from([&old_id, &new_id].map(fetch_entry))
+        };
+        let expected = read_visible_files(&first.get_path("served"));
+        *entries.lock().unwrap() = fetch_entries();
+        send_signal(follower.process.0.id(), Signal::STOP);
+        first.run_json(&write.replace("NEW", &new_id).replace("OLD", &old_id));
+        first.push_as_team("red", 4.0, "--slot math");
+        let later_entries = fetch_entries();
+        assert_eq!(later_entries[0]["state"], "replaced");
+        first.kill_node(0);
+        send_signal(follower.process.0.id(), Signal::CONT);
+
+        wait_for_refusal(&first, &expected);
+        *entries.lock().unwrap() = later_entries;
+        wait_until_equal(|| read_visible_files(&first.get_path("served")) != expected, true);
+        assert_eq!(follower.read_update().unwrap()["set_digest"], get_latest_digest(&second));
+    }
+}
+
+/// Starts a proxy whose first event stream ends after the served version of `pool`, and that refuses
+/// the next `failure_count` streams.
+fn start_interrupting_proxy(cluster: &TestCluster, pool: &str, failure_count: usize) -> String {
+    let mut event = cluster.get_json(0, &format!("/v1/pools/{pool}/version"));
+    (event["added"], event["removed"]) = (json!([]), json!([]));
+    let (body, stream_count) = (format!("data: {event}\n\n"), Arc::new(AtomicUsize::new(0)));
+    start_proxy(cluster.get_url(0), move |request| {
+        match request.contains("/events").then(|| stream_count.fetch_add(1, Ordering::Relaxed))? {
+            0 => Some(format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())),
+            index => (index <= failure_count).then(format_outage),
+        }
+    })
+}
+
+#[test]
+fn skips_a_node_that_lacks_the_pool_and_exits_after_its_deletion() {
+    let [first, second] = start_two_sides();
+    first.run_json("pool create other --base base.safetensors --strategy average");
+    let mut readers = ["pull other --follow --output served", "watch other"].map(|arguments| {
+        let url = start_interrupting_proxy(&first, "other", 1);
+        let arguments = format!("{arguments} --url {url},{}", second.get_url(0));
+        let mut reader = Follower::start(&mut first.build_command(&arguments));
+        reader.read_update().unwrap();
+        reader
+    });
+    first.write_checkpoint("delta.safetensors", 2.0);
+    first.run_json("push other delta.safetensors");
+    for reader in &mut readers {
+        let update = reader.read_update().unwrap();
+        assert!(update["set_digest"].is_string(), "{update}");
+    }
+    first.run_json("pool delete other");
+    for reader in &mut readers {
+        assert_eq!(reader.read_update().unwrap()["error"]["code"], "pool_not_found");
+    }
+}
+
+#[test]
+fn a_watcher_outlasts_an_outage_of_every_node() {
+    let cluster = TestCluster::start_with_pool();
+    let url = start_interrupting_proxy(&cluster, "chat", 3);
+    let arguments = format!("watch chat --retry-timeout 0s --url {url}");
+    let mut watcher = Follower::start(&mut cluster.build_command(&arguments));
+    watcher.read_update().unwrap();
+    cluster.write_checkpoint("delta.safetensors", 2.0);
+    let id = cluster.run_json("push chat delta.safetensors")["contribution_id"].clone();
+    assert_eq!(watcher.read_update().unwrap()["added"], json!([id]));
+}
+
+/// Runs `write` between a pull's other requests and that for the model. Returns the pull's result.
+fn pull_during_write(cluster: &TestCluster, flags: &str, write: impl FnOnce()) -> Value {
+    let (url, requests) = start_delaying_proxy(cluster, "/model");
+    let arguments = format!("pull chat {flags} --url {url}");
+    let mut pull = Follower::start(&mut cluster.build_command(&arguments));
+    let release = requests.recv().unwrap();
+    write();
+    drop((requests, release));
+    pull.read_update().unwrap()
+}
+
+#[test]
+fn a_pull_does_not_continue_with_a_later_pool_of_the_same_name() {
+    let cluster = TestCluster::start_with_pool();
+    let result = pull_during_write(&cluster, "--output served", || {
+        cluster.run_json("pool delete chat");
+        cluster.write_checkpoint("base.safetensors", 2.0);
+        cluster.run_json("pool create chat --base base.safetensors --strategy average");
+    });
+    assert_eq!(result["error"]["code"], "pool_not_found", "{result}");
+}
+
+#[test]
+fn the_lockfile_of_another_recipe_gives_its_model_or_fails() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("red", 2.0, "--slot math");
+    let id = cluster.push_as_team("red", 3.0, "--slot math --stage");
+    let flags = "--output trial.safetensors --lockfile lock.json";
+    let expected =
+        cluster.run_json(&format!("pull chat {flags} --with {id} --strategy task_arithmetic"));
+    let result = pull_during_write(&cluster, flags, || {
+        cluster.push_as_team("red", 3.0, "--slot code --stage");
+    });
+    assert!(result["error"]["message"].to_string().contains("a slot has changed"), "{result}");
+
+    cluster.push_as_team("red", 3.0, "--slot math --stage");
+    let result = pull_during_write(&cluster, flags, || {
+        cluster.run_json(&format!("activate chat {id} --weight 2 --wait fleet"));
+    });
+    assert_eq!(result["model_hash"], expected["model_hash"]);
+    assert_eq!(
+        cluster.run_json(&format!("pull chat {flags}"))["model_hash"],
+        expected["model_hash"]
+    );
+
+    let request_line = format!("GET /v1/pools/chat/manifest?with={id}&with_weights=1,2");
+    assert_error(cluster.build_request(0, &request_line), 422, "invalid_parameter", "2 weights");
 }

@@ -39,3 +39,4 @@ mod variants;
 mod version_slots;
 mod versions;
 mod waits;
+mod weights_output;

@@ -7,21 +7,27 @@ use futures::TryStreamExt;
 use mergemesh_api::{
     ApiError, ErrorCode, EventParameters, VersionEvent, VersionParameters, VersionSelector,
 };
-use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
+use mergemesh_client::{Client, DownloadedModel, is_transient};
 use mergemesh_types::BlobRef;
 use tokio::{
     process::Command,
     time::{Instant, timeout_at},
 };
 
-use super::{Pull, PullArguments, progress_log::ProgressLog, removals::Removals};
+use super::{
+    Pull, PullArguments,
+    progress_log::ProgressLog,
+    removals::{NextVersion, Removals},
+};
 use crate::{
-    client::{parent::read_set_digest, prefix::resolve_generation},
+    client::{
+        followed_pool::{FollowedPool, RETRY_DELAY},
+        parent::read_set_digest,
+    },
     output::{Output, print_warning},
     process::{listen_for_termination, wait_until_stdout_closes},
 };
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A failed `--exec` command is repeated after a delay that doubles within this range.
 const MIN_COMMAND_DELAY: Duration = Duration::from_secs(1);
 const MAX_COMMAND_DELAY: Duration = Duration::from_secs(60);
@@ -35,8 +41,6 @@ struct Follower<'a> {
     /// Has the removals, and the channel's latest move that is known to have selected the output's model.
     log: ProgressLog,
     removals: Removals,
-    /// Whether the last version was refused. The next one is then checked before its download too.
-    is_node_lagging: bool,
 }
 
 /// Updates the output until a signal arrives, or an error occurs that no retry can fix.
@@ -63,20 +67,25 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
         )
     );
     let channel = arguments.version.clone().filter(|_| selector != VersionSelector::Latest);
-    let pool = resolve_generation(client, &arguments.pool).await?;
-    let pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
+    let pool = FollowedPool::resolve_address(client, &arguments.pool).await?;
+    let pull =
+        Pull::new(client, pool.address.clone(), arguments.output, arguments.lockfile).await?;
     let has_output = pull.target.find_model_path().exists();
     let log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;
     let removals = Removals::default();
-    let mut follower =
-        Follower { pull, channel, current: None, log, removals, is_node_lagging: false };
-    // An error such as an unknown channel is final until the first pull has succeeded.
-    repeat_request(is_transient, async || follower.load_output_set().await).await?;
-    let mut model = repeat_request(is_transient, async || follower.wait_for_update().await).await?;
+    let mut follower = Follower { pull, channel, current: None, log, removals };
+    pool.repeat_request(is_transient, async || follower.load_output_set().await).await?;
+    let mut model = match follower.channel {
+        // An error such as an unknown channel is final until the first pull has succeeded.
+        Some(_) => {
+            pool.repeat_request(is_transient, async || follower.wait_for_update().await).await?
+        }
+        None => pool.retry_request(async || follower.wait_for_update().await).await?,
+    };
     let mut old_file = None;
     loop {
         let (value, rows) =
-            retry_request(async || follower.pull.describe_result(&model).await).await?;
+            pool.retry_request(async || follower.pull.describe_result(&model).await).await?;
         output.print_result(&value, rows)?;
         let (path, mut next_model) = (follower.pull.target.find_model_path(), None);
         let mut delay = MIN_COMMAND_DELAY;
@@ -84,7 +93,8 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
             && !run_shell_command(command, &model, &path, output).await?
         {
             let deadline = Some(Instant::now() + delay);
-            next_model = retry_request(async || follower.update_output(deadline).await).await?;
+            next_model =
+                pool.retry_request(async || follower.update_output(deadline).await).await?;
             delay = MAX_COMMAND_DELAY.min(2 * delay);
         }
         // Freeing a large file takes tenths of a second. Keeping it open defers that until here.
@@ -92,37 +102,8 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
         tokio::task::spawn_blocking(move || drop(replaced_file));
         model = match next_model {
             Some(model) => model,
-            None => retry_request(async || follower.wait_for_update().await).await?,
+            None => pool.retry_request(async || follower.wait_for_update().await).await?,
         };
-    }
-}
-
-/// Repeats `request` through outages of any length.
-async fn retry_request<T>(request: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-    use ErrorCode::{Conflict, NotObserved, VersionGone, VersionNotFound};
-    // A node may lag, and a channel may move on between its event and the request for the model.
-    let is_retryable = |error: &ClientError| {
-        is_transient(error)
-            || matches!(
-                error.get_code(),
-                Some(Conflict | NotObserved | VersionGone | VersionNotFound)
-            )
-    };
-    repeat_request(is_retryable, request).await
-}
-
-async fn repeat_request<T>(
-    is_retryable: impl Fn(&ClientError) -> bool,
-    mut request: impl AsyncFnMut() -> Result<T>,
-) -> Result<T> {
-    loop {
-        match request().await {
-            Err(error) if error.downcast_ref().is_some_and(&is_retryable) => {
-                print_warning(&format!("{error:#}; retrying"));
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-            result => return result,
-        }
     }
 }
 
@@ -195,23 +176,11 @@ impl Follower<'_> {
     }
 
     async fn pull_latest(&mut self, known_file: Option<BlobRef>) -> Result<DownloadedModel> {
-        let (client, pool, latest) =
-            (self.pull.client, &self.pull.pool, &VersionParameters::default());
-        if self.is_node_lagging {
-            self.removals
-                .check_version(client, pool, &client.get_manifest(pool, latest).await?, &self.log)
-                .await?;
-        }
-        let check_model = async |model: &DownloadedModel| {
-            let version = VersionParameters::for_digest(model.set_digest);
-            let manifest = client.get_manifest(pool, &version).await?;
-            let result = self.removals.check_version(client, pool, &manifest, &self.log).await;
-            self.is_node_lagging = result.is_err();
-            result?;
-            self.removals.add_removals(client, pool, &manifest, &mut self.log).await?;
-            Ok(manifest)
-        };
-        let (model, manifest) = self.pull.update_output(latest, known_file, check_model).await?;
+        let NextVersion { manifest, log_entries } =
+            self.removals.select_next_version(self.pull.client, &self.pull.pool, &self.log).await?;
+        let version = VersionParameters::for_digest(manifest.set_digest);
+        let record_removals = async |_: &_| self.log.raise_sequences(log_entries);
+        let (model, ()) = self.pull.update_output(&version, known_file, record_removals).await?;
         self.removals.set_output(&manifest);
         Ok(model)
     }

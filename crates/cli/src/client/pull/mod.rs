@@ -19,9 +19,9 @@ use serde_json::{Value, json};
 
 use self::update::PullOutput;
 use super::{
-    lockfile::{create_lockfile, select_locked_version},
+    lockfile::{check_derived_digest, create_lockfile, select_locked_version},
     pool::format_file_conflicts,
-    prefix::{resolve_contribution, resolve_pool, resolve_version},
+    prefix::{resolve_contribution, resolve_generation, resolve_version},
 };
 use crate::{
     output::{Output, create_json_file, format_fields, write_json_file},
@@ -106,7 +106,8 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
     if arguments.follow {
         return follow::follow_version(client, arguments, output).await;
     }
-    let pool = resolve_pool(client, &arguments.pool).await?;
+    // After a failover, the name alone could select another pool for the remaining files.
+    let pool = resolve_generation(client, &arguments.pool).await?;
     let mut version = select_version(client, &pool, &arguments).await?;
     let mut pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
     pull.must_keep_lockfile = version == VersionParameters::default();
@@ -114,10 +115,19 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         loop {
             let existing_lockfile =
                 pull.lockfile.take_if(|path| pull.must_keep_lockfile && path.exists());
+            let mut locked = None;
             if let Some(path) = &existing_lockfile {
-                version = select_locked_version(client, &pull.pool, path).await?;
+                let (parameters, set_digest) =
+                    select_locked_version(client, &pull.pool, path).await?;
+                (version, locked) = (parameters, Some((path, set_digest)));
             }
-            match pull.update_output(&version, None, async |_| Ok(())).await {
+            // A node derives a variant under another recipe again for the download.
+            let check_model = async |model: &DownloadedModel| {
+                locked.map_or(Ok(()), |(path, digest)| {
+                    check_derived_digest(path, digest, model.set_digest)
+                })
+            };
+            match pull.update_output(&version, None, check_model).await {
                 Err(error) if error.is::<LockfileCreated>() => {}
                 result => return Ok((result?.0, existing_lockfile)),
             }

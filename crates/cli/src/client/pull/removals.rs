@@ -1,25 +1,74 @@
 //! Keeps a follower of `latest` from going back past a removal that its output has had.
+//!
+//! One node supplies the next version and the entries of the contributions in which that differs from
+//! the output. It has every write that the version reflects, which no other node need have.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use mergemesh_api::{ApiError, ContributionState, ErrorCode, Manifest, PoolAddress};
+use mergemesh_api::{
+    ApiError, ContributionEntry, ContributionState, ErrorCode, Manifest, PoolAddress,
+    VersionParameters,
+};
 use mergemesh_client::{Client, ClientError};
 use mergemesh_types::Hash;
 
 use super::progress_log::ProgressLog;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
+/// No write follows a retraction.
+const RETRACTION_SEQUENCE: u64 = u64::MAX;
 
 /// The log has, for each contribution that a write has removed from the output, the `slot_sequence` of
-/// a node that had this write. No node reaches that of a retraction.
+/// a node that had this write.
 #[derive(Default)]
 pub struct Removals {
     output_ids: HashSet<Hash>,
 }
 
+/// A version that the output may change to.
+pub struct NextVersion {
+    pub manifest: Manifest,
+    /// The log's entries for the contributions that it removes from the output.
+    pub log_entries: Vec<(String, u64)>,
+}
+
 fn list_ids(manifest: &Manifest) -> HashSet<Hash> {
     manifest.contributions.iter().map(|entry| entry.contribution_id).collect()
+}
+
+/// Returns the `slot_sequence` of the write that has removed a contribution, or `None` if the
+/// version lacks it only because the node lags.
+async fn fetch_removal_sequence(
+    node: &Client,
+    pool: &PoolAddress,
+    id: Hash,
+) -> Result<Option<u64>, ClientError> {
+    let entry = match node.get_contribution(pool, &id).await {
+        Err(error) if error.get_code() == Some(ErrorCode::NotObserved) => return Ok(None),
+        Err(error) if error.get_code() == Some(ErrorCode::Retracted) => {
+            return Ok(Some(RETRACTION_SEQUENCE));
+        }
+        result => result?,
+    };
+    Ok(match entry.state {
+        ContributionState::Live | ContributionState::Pending => None,
+        ContributionState::Retracted => Some(RETRACTION_SEQUENCE),
+        ContributionState::Inactive | ContributionState::Replaced => {
+            Some(entry.slot_sequence.unwrap_or(0))
+        }
+    })
+}
+
+/// Returns the `slot_sequence` of the last write that puts the contribution into a version.
+fn get_return_sequence(entry: &ContributionEntry, removes_retracted: bool) -> Option<u64> {
+    match entry.state {
+        ContributionState::Live | ContributionState::Pending => entry.slot_sequence,
+        // A retraction waits for no transfer, so it is applied even if a slot shows its predecessor.
+        ContributionState::Replaced if removes_retracted => entry.slot_sequence,
+        ContributionState::Replaced => entry.selection_sequence,
+        ContributionState::Inactive | ContributionState::Retracted => None,
+    }
 }
 
 impl Removals {
@@ -27,59 +76,47 @@ impl Removals {
         self.output_ids = list_ids(manifest);
     }
 
-    /// Fails with `catching_up` if the version has a removed contribution, because the node lacks that
-    /// removal or has not published it. A later activation or rollback may bring one back.
-    pub async fn check_version(
+    /// Returns `latest` of the node that answered last. It fails with `catching_up` if that version
+    /// has a removed contribution which no later write has brought back. After any error, `client`
+    /// prefers another node.
+    pub async fn select_next_version(
         &self,
         client: &Client,
         pool: &PoolAddress,
-        manifest: &Manifest,
         log: &ProgressLog,
-    ) -> Result<(), ClientError> {
-        for id in list_ids(manifest).difference(&self.output_ids) {
-            let Some(min_sequence) = log.get_sequence(&id.to_string()) else { continue };
-            let entry = client.get_contribution(pool, id).await?;
-            let is_selected = match entry.state {
-                ContributionState::Live | ContributionState::Pending => true,
-                // A slot keeps its predecessor for good if the winner is unavailable.
-                ContributionState::Replaced => !client.get_pool(pool).await?.problems.is_empty(),
-                ContributionState::Inactive | ContributionState::Retracted => false,
-            };
-            if !is_selected || entry.slot_sequence < Some(min_sequence) {
+    ) -> Result<NextVersion, ClientError> {
+        let result = self.check_latest(&client.restrict_to_preferred_node(), pool, log).await;
+        result.inspect_err(|_| client.prefer_next_node())
+    }
+
+    async fn check_latest(
+        &self,
+        node: &Client,
+        pool: &PoolAddress,
+        log: &ProgressLog,
+    ) -> Result<NextVersion, ClientError> {
+        let manifest = node.get_manifest(pool, &VersionParameters::default()).await?;
+        let ids = list_ids(&manifest);
+        let fetch_removal = async |id: Hash| {
+            let sequence = fetch_removal_sequence(node, pool, id).await?;
+            Ok::<_, ClientError>((id.to_string(), sequence))
+        };
+        let requests = stream::iter(&self.output_ids - &ids).map(fetch_removal);
+        let sequences: HashMap<_, _> =
+            requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        let removes_retracted = sequences.values().any(|it| *it == Some(RETRACTION_SEQUENCE));
+        for id in ids.difference(&self.output_ids) {
+            let Some(removal_sequence) = log.get_sequence(&id.to_string()) else { continue };
+            let entry = node.get_contribution(pool, id).await?;
+            if get_return_sequence(&entry, removes_retracted) < Some(removal_sequence) {
                 let message = format!(
                     "version {} has contribution {id}, which {:?} lists as removed from the output, so its node lags",
                     manifest.set_digest, log.path
                 );
-                return Err(ClientError::Api(ApiError::new(ErrorCode::CatchingUp, message)));
+                return Err(ApiError::new(ErrorCode::CatchingUp, message).into());
             }
         }
-        Ok(())
-    }
-
-    /// Notes the contributions of the output that a write has removed from the version.
-    pub async fn add_removals(
-        &self,
-        client: &Client,
-        pool: &PoolAddress,
-        manifest: &Manifest,
-        log: &mut ProgressLog,
-    ) -> anyhow::Result<()> {
-        let fetch_sequence = async |id: Hash| {
-            let entry = match client.get_contribution(pool, &id).await {
-                // A node that lags has not removed it.
-                Err(error) if error.get_code() == Some(ErrorCode::NotObserved) => return Ok(None),
-                result => result?,
-            };
-            Ok::<_, ClientError>(match entry.state {
-                ContributionState::Live | ContributionState::Pending => None,
-                ContributionState::Retracted => Some((id, u64::MAX)),
-                _ => Some((id, entry.slot_sequence.unwrap_or(0))),
-            })
-        };
-        let requests = stream::iter(&self.output_ids - &list_ids(manifest)).map(fetch_sequence);
-        let sequences: Vec<_> =
-            requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
-        let entries = sequences.into_iter().flatten();
-        log.raise_sequences(entries.map(|(id, sequence)| (id.to_string(), sequence)).collect())
+        let log_entries = sequences.into_iter().filter_map(|(id, sequence)| Some((id, sequence?)));
+        Ok(NextVersion { manifest, log_entries: log_entries.collect() })
     }
 }

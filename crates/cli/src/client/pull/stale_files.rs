@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use mergemesh_api::{is_valid_directory, validate_file_name};
+use mergemesh_checkpoint::CONFIG_NAME;
 use mergemesh_client::{StagedFile, hash_file};
 use mergemesh_types::Hash;
 
@@ -38,6 +39,18 @@ pub fn write_inventory(directory: &Path, inventory: &Inventory) -> Result<()> {
         let file = StagedFile::write(&path, &serde_json::to_vec(inventory)?);
         file.and_then(|file| file.persist(&path)).with_context(|| format!("cannot write {path:?}"))
     }
+}
+
+/// Returns the inventory of `directory` after a pull of only the weights, which will write the files of
+/// `written`. A config only gets another mark, so it counts as pulled only if it did before.
+pub async fn update_inventory(directory: &Path, mut written: Inventory) -> Inventory {
+    let mut inventory = read_inventory(directory);
+    let config = hash_file(&directory.join(CONFIG_NAME)).await;
+    if config.is_none_or(|file| !inventory.contains(&(CONFIG_NAME.to_owned(), file.hash))) {
+        written.retain(|(name, _)| name != CONFIG_NAME);
+    }
+    inventory.retain(|(name, _)| written.iter().all(|(other, _)| other != name));
+    &inventory | &written
 }
 
 /// Returns whether `transformers`, PEFT, sentence-transformers or vLLM may read the file `name`.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use mergemesh_api::{FileEntry, MODEL_FILE_NAME, Manifest, PoolAddress};
+use mergemesh_api::{DIFFUSERS_FILE_NAME, FileEntry, MODEL_FILE_NAME, Manifest, PoolAddress};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
     Client, DownloadedModel, FileChange, LockedDirectory, ModelRequest, StagedFile, StagedModel,
@@ -15,11 +15,11 @@ use mergemesh_client::{
 use mergemesh_types::{BlobRef, Hash};
 
 use super::{
-    stale_files::{Inventory, find_stale_files, read_inventory, write_inventory},
+    stale_files::{Inventory, find_stale_files, read_inventory, update_inventory, write_inventory},
     weights::PulledWeights,
 };
 use crate::{
-    client::version_mark::{add_mark, remove_mark, replace_mark},
+    client::version_mark::{add_mark, create_updated_config, remove_mark},
     module_files::read_module_files,
 };
 
@@ -85,19 +85,22 @@ impl PullOutput {
     ) -> Result<(DownloadedModel, T)> {
         let describe_failure = || format!("cannot write {:?}", self.model_path);
         // A model file with another name is no part of a model directory.
-        if !self.model_path.ends_with(MODEL_FILE_NAME) {
+        let model_names = [MODEL_FILE_NAME, DIFFUSERS_FILE_NAME];
+        let Some(mut model_name) =
+            model_names.into_iter().find(|name| self.model_path.ends_with(name))
+        else {
             let StagedModel { model, manifest, file } =
                 client.stage_model(request, &self.model_path).await?;
             let value = check(&model, manifest).await?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))
                 .with_context(describe_failure)?;
             return Ok((model, value));
-        }
+        };
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
         let lock = LockedDirectory::lock(directory).await.with_context(describe_failure)?;
         let (mut pool_files, mut inventory) = (Vec::new(), Inventory::new());
-        let (mut model_name, mut config) = (MODEL_FILE_NAME, None);
+        let mut config = None;
         if self.is_directory {
             pool_files =
                 super::pool_files::list_pool_files(client, request.pool, directory).await?;
@@ -119,9 +122,7 @@ impl PullOutput {
         // A pull of only the weights must not leave the mark of another version beside them.
         let marked_config = match self.is_directory {
             true => config.and_then(|config| add_mark(&config, model.set_digest)),
-            false => fs::read(directory.join(CONFIG_NAME))
-                .ok()
-                .and_then(|config| replace_mark(&config, model.set_digest)),
+            false => create_updated_config(&model_path, model.set_digest),
         };
         pool_files.retain(|entry| marked_config.is_none() || entry.name != CONFIG_NAME);
         for entry in &pool_files {
@@ -146,19 +147,19 @@ impl PullOutput {
                 find_stale_files(directory, model_name, old_model.is_some(), &inventory).await?;
             inventory.insert((model_name.to_owned(), model.model_hash));
             changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
+        } else {
+            inventory = update_inventory(directory, inventory).await;
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
         let value = check(&model, manifest).await?;
-        if self.is_directory {
-            // After a crash, the files of either version must count as pulled.
-            write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
-        }
+        // After a crash, the files of either version must count as pulled.
+        write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
         lock.apply_changes(changes, model_name).with_context(describe_failure)?;
         if self.is_directory {
             self.weights
                 .record_file(&model_path, BlobRef { hash: model.model_hash, size: model.size });
-            write_inventory(directory, &inventory)?;
         }
+        write_inventory(directory, &inventory)?;
         Ok((model, value))
     }
 }

@@ -4,7 +4,7 @@ use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
     ErrorCode, PageParameters, PoolAddress,
 };
-use mergemesh_crdt::{Add, Operation, OrSet, Status, Tag};
+use mergemesh_crdt::{Add, Operation, OrSet, SlotKey, SlotOrder, Status, Tag};
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Hash, PayloadId};
 
@@ -24,13 +24,14 @@ fn has_weight_conflict(tag: &Tag) -> bool {
     weights.iter().any(|weight| *weight != weights[0])
 }
 
-/// Adds up the orders of the heads of the contribution's slots, in a range that JSON represents exactly.
-fn compute_slot_sequence(set: &OrSet, contribution_id: &Hash) -> u64 {
+/// Adds up one order for each of the contribution's slots, in a range that JSON represents exactly.
+fn compute_slot_sequence(
+    set: &OrSet,
+    contribution_id: &Hash,
+    get_order: impl Fn(SlotKey) -> Option<SlotOrder>,
+) -> u64 {
     const MINOR_COUNT: u64 = 1 << 20;
-    let orders = set
-        .list_slots(contribution_id)
-        .into_iter()
-        .filter_map(|slot| Some(set.get_head_write(&slot)?.order));
+    let orders = set.list_slots(contribution_id).into_iter().filter_map(get_order);
     orders
         .map(|order| {
             order.major.saturating_mul(MINOR_COUNT).saturating_add(order.minor.min(MINOR_COUNT - 1))
@@ -71,6 +72,7 @@ pub(crate) fn create_entry(
         norm: details.norm,
         parent: details.parent,
         slot_sequence: None,
+        selection_sequence: None,
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || !set.list_tag_spared_pushes(tag).is_empty()
@@ -102,8 +104,14 @@ impl Node {
             }
             let entry = entry
                 .ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))?;
+            let get_head_order = |slot| Some(set.get_head_write(&slot)?.order);
+            let get_selection_order =
+                |slot| Some(set.get_last_selection(contribution_id, &slot)?.0.order);
+            let selection_sequence =
+                compute_slot_sequence(set, &contribution_id, get_selection_order);
             Ok(ContributionEntry {
-                slot_sequence: Some(compute_slot_sequence(set, &contribution_id)),
+                slot_sequence: Some(compute_slot_sequence(set, &contribution_id, get_head_order)),
+                selection_sequence: (selection_sequence > 0).then_some(selection_sequence),
                 ..entry
             })
         })

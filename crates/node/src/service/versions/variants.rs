@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use mergemesh_api::{ApiError, ErrorCode, IdList, VersionParameters};
+use mergemesh_api::{ApiError, ErrorCode, IdList, VersionParameters, WeightList};
 use mergemesh_crdt::{OrSet, SlotKey};
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Core, WriteError};
-use mergemesh_types::{Contribution, ContributionSet, Hash, VersionSlots};
+use mergemesh_types::{Contribution, ContributionSet, Hash, VersionSlots, Weight};
 
 use crate::{
     Node, VersionDescription,
@@ -88,13 +88,28 @@ fn apply_additions(
     Some(if has_live_weight { Contribution { weight, ..entry } } else { entry })
 }
 
+/// Returns the weights that `parameters` give to the contributions in `with`.
+fn list_requested_weights(
+    parameters: &VersionParameters,
+) -> Result<BTreeMap<Hash, Weight>, ApiError> {
+    let Some(WeightList(weights)) = &parameters.with_weights else { return Ok(BTreeMap::new()) };
+    let ids = IdList::get_ids(&parameters.with);
+    if weights.len() != ids.len() {
+        let message =
+            format!("with_weights has {} weights, but with has {} ids", weights.len(), ids.len());
+        return Err(ApiError::new(ErrorCode::InvalidParameter, message));
+    }
+    Ok(ids.iter().copied().zip(weights.iter().copied()).collect())
+}
+
 impl Node {
     async fn select_variant(
         &self,
         origin: &VersionDescription,
-        with: &[Hash],
-        without: &[Hash],
+        parameters: &VersionParameters,
     ) -> Result<(ContributionSet, Additions), ApiError> {
+        let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
+        let weights = list_requested_weights(parameters)?;
         let look_up = |core: &Core| {
             let pool = core.get_pools().get_pool(&origin.pool_id);
             let pool = pool.ok_or_else(|| convert_write_error(WriteError::PoolNotFound))?;
@@ -112,7 +127,10 @@ impl Node {
             .await;
         let is_new =
             |entry: &Contribution| !origin.contributions.contains_id(&entry.contribution_id);
-        let added = additions.values().copied().filter(is_new);
+        let added = additions.values().copied().filter(is_new).map(|entry| Contribution {
+            weight: weights.get(&entry.contribution_id).copied().unwrap_or(entry.weight),
+            ..entry
+        });
         Ok((remaining.into_iter().chain(added).collect(), additions))
     }
 
@@ -150,8 +168,7 @@ impl Node {
         origin: VersionDescription,
         parameters: &VersionParameters,
     ) -> Result<VersionDescription, ApiError> {
-        let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
-        let (contributions, additions) = self.select_variant(&origin, with, without).await?;
+        let (contributions, additions) = self.select_variant(&origin, parameters).await?;
         let mut recipe = origin.recipe.clone();
         if parameters.has_recipe() {
             recipe = derive_recipe(&recipe, parameters.recipe.clone())?;
