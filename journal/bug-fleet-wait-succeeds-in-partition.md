@@ -8,7 +8,7 @@
 - **Test:** `a_member_that_is_marked_down_needs_allow_unreachable` and `a_member_that_has_announced_its_shutdown_is_not_awaited` in
   `crates/cli/tests/system/waits.rs`.
 - **Cost:** After a crash, `--wait fleet` fails without the flag until the address is in use again, or for 7 days. A member has one more field, in
-  messages and in trailing bytes of the file `members`. A shutdown takes up to 0.5 s longer.
+  messages and in trailing bytes of the file `members`. A shutdown takes up to 1.5 s longer.
 
 ## The design of waits
 
@@ -31,4 +31,4 @@ Rejected:
 - Taking a node id at a new address for the replacement of its old one. The old address may have a clone's original, behind a partition.
 
 A node that announces its shutdown and restarts behind a partition is not awaited. It serves only after a catch-up, which needs a running peer, whose silence
-fails the wait, or a majority of the members.
+fails the wait, or a majority of the members. So stopped members count as unreachable if they are the majority. Only a start behind a partition with `--whole-fleet-start`, or from disks that remember a smaller fleet, defeats that.

@@ -95,6 +95,28 @@ fn a_member_that_has_announced_its_shutdown_is_not_awaited() {
 }
 
 #[test]
+fn a_majority_that_has_stopped_is_unreachable_since_it_can_restart_alone() {
+    let cluster = TestCluster::start_with_pool();
+    let id = cluster.push_as_team("a", 2.0, "");
+    let arguments = format!("retract chat {id} --wait fleet --allow-unreachable");
+    let mut processes = Vec::new();
+    for index in 0..=NODE_COUNT {
+        let directory = cluster.get_path(&format!("other-{index}"));
+        fs::create_dir(&directory).unwrap();
+        let seed = get_text(&cluster.description["nodes"][0]["listen"]);
+        let command =
+            format!("{NODE_COMMAND} --cluster-key-file ../data/cluster.key --seed {seed}");
+        processes.push(start_node(&directory, &mut build_command(&directory, &command)).0);
+    }
+    wait_until_equal(|| cluster.run_json(&arguments)["wait"]["serving_count"].take(), json!(7));
+    for (process, expected_count) in processes.iter_mut().zip([0, 0, 0, 4]) {
+        assert!(process.stop(Signal::TERM).success());
+        let result = cluster.run_json(&arguments);
+        assert_eq!(result["wait"]["unreachable"].as_array().unwrap().len(), expected_count);
+    }
+}
+
+#[test]
 fn a_copy_of_a_data_directory_is_awaited_beside_its_original() {
     let cluster = TestCluster::start_with_pool();
     let source = get_text(&cluster.description["nodes"][1]["data_dir"]);

@@ -1,14 +1,11 @@
 //! Which members a fleet-wide answer must cover.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc};
 
 use mergemesh_protocol::{Event, Identity};
 use mergemesh_types::Hash;
 
 use crate::{Node, events::EventSink};
-
-/// Covers a round trip between regions. A peer that misses the announcement gets it by gossip.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Identifies a running node. The node id alone does not, since copies of a data directory share it.
 pub(super) type ProcessKey = (Hash, Arc<str>);
@@ -39,6 +36,6 @@ impl Node {
     pub(crate) async fn announce_shutdown(&self) {
         self.0.driver.send_event(Event::ShutdownStarted);
         // A peer answers the refresh's probe after it has read the announcement.
-        let _ = tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, self.0.driver.refresh_records()).await;
+        self.0.driver.refresh_records().await;
     }
 }

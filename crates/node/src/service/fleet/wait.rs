@@ -277,11 +277,16 @@ impl Node {
         let behind = answers.values().filter(|(_, is_served)| !is_served);
         let mut lagging = Vec::from_iter(behind.map(|(it, _)| convert_identity(it.clone())));
         let (serving_count, mut unreachable) = ((answers.len() - lagging.len()) as u64, Vec::new());
-        for (identity, is_live) in self.list_other_members(answers.values().map(|(it, _)| it)) {
-            if !self.read_state().core.has_member_stopped(&identity.address) {
-                if is_live { &mut lagging } else { &mut unreachable }
-                    .push(convert_identity(identity));
-            }
+        let silent = self.list_other_members(answers.values().map(|(it, _)| it));
+        let state = self.read_state();
+        let (stopped, silent): (Vec<_>, Vec<_>) =
+            silent.into_iter().partition(|(it, _)| state.core.has_member_stopped(&it.address));
+        // A majority can restart behind a partition, and then serves without the other members.
+        if stopped.len() > answers.len() + silent.len() {
+            unreachable.extend(stopped.into_iter().map(|(identity, _)| convert_identity(identity)));
+        }
+        for (identity, is_live) in silent {
+            if is_live { &mut lagging } else { &mut unreachable }.push(convert_identity(identity));
         }
         let complete = lagging.is_empty() && (allow_unreachable || unreachable.is_empty());
         WaitResult { complete, serving_count, lagging, unreachable }
