@@ -58,6 +58,8 @@ pub struct VersionLog {
     directory: PathBuf,
     /// By first sequence number: the prefixes of the segment's set digests, once they were needed.
     segments: BTreeMap<u64, Option<Vec<u64>>>,
+    /// The latest publication time in each segment whose prefixes are in `segments`.
+    latest_times_ms: BTreeMap<u64, u64>,
     /// The size of the last segment, if it can be appended to.
     open_size: Option<u64>,
     last_sequence: u64,
@@ -123,6 +125,7 @@ impl VersionLog {
         let mut log = Self {
             directory,
             segments,
+            latest_times_ms: BTreeMap::new(),
             open_size: None,
             last_sequence: 0,
             last_set: ContributionSet::default(),
@@ -164,6 +167,8 @@ impl VersionLog {
         let frames: Vec<_> = std::iter::from_fn(|| decode_frame(&mut rest)).collect();
         let prefixes = frames.iter().map(|frame| frame.entry.publication.set_digest.get_prefix());
         self.segments.insert(segment, Some(prefixes.collect()));
+        let times_ms = frames.iter().map(|frame| frame.entry.publication.unix_ms);
+        self.latest_times_ms.insert(segment, times_ms.max().unwrap_or(0));
         let intact_size = rest.is_empty().then_some(bytes.len() as u64);
         if self.segments.keys().next_back() == Some(&segment) && intact_size != self.open_size {
             self.open_size = None;
@@ -265,24 +270,36 @@ impl VersionLog {
 
     /// Adds the written version to the log, if it has `sequence`.
     pub fn confirm_version(&mut self, sequence: u64) -> io::Result<()> {
+        self.add_written_version(sequence);
+        while self.segments.len() > MAX_SEGMENT_COUNT
+            && let Some(&oldest) = self.segments.keys().next()
+        {
+            self.remove_segment(oldest)?;
+        }
+        Ok(())
+    }
+
+    fn remove_segment(&mut self, segment: u64) -> io::Result<()> {
+        self.segments.remove(&segment);
+        self.latest_times_ms.remove(&segment);
+        ignore_missing_file(fs::remove_file(self.get_segment_path(segment)))
+    }
+
+    fn add_written_version(&mut self, sequence: u64) {
         let version = self.unconfirmed.take_if(|version| version.publication.sequence == sequence);
         let Some(WrittenVersion { publication, contributions, slots, segment, offset, end }) =
             version
         else {
-            return Ok(());
+            return;
         };
+        let latest_time_ms = self.latest_times_ms.entry(segment).or_default();
+        *latest_time_ms = publication.unix_ms.max(*latest_time_ms);
         let prefixes = self.segments.entry(segment).or_default().get_or_insert_default();
         prefixes.push(publication.set_digest.get_prefix());
         // A read may have found damage in the segment since the write.
         self.open_size = Some(end).filter(|_| offset == 0 || self.open_size == Some(offset));
         (self.last_sequence, self.last_set) = (publication.sequence, contributions);
         self.last_slots = slots;
-        while self.segments.len() > MAX_SEGMENT_COUNT
-            && let Some((oldest, _)) = self.segments.pop_first()
-        {
-            fs::remove_file(self.get_segment_path(oldest))?;
-        }
-        Ok(())
     }
 
     /// Returns the latest segment that lists the digest. It reads each segment at most once.
@@ -398,7 +415,7 @@ mod tests {
         for sequence in log.get_last_sequence() + 1..=log.get_last_sequence() + count {
             let set_digest = create_digest(sequence);
             let publication =
-                Publication { sequence, unix_ms: 0, set_digest, model_hash: set_digest };
+                Publication { sequence, unix_ms: sequence, set_digest, model_hash: set_digest };
             log.append(publication, create_set(sequence), create_slots(sequence)).unwrap();
         }
     }
@@ -482,6 +499,27 @@ mod tests {
         target.import_versions(&bytes, &mut [create_digest(5).get_prefix()].into()).unwrap();
         let found = (1..=12).filter(|sequence| has_version(&mut open_log("target"), *sequence));
         assert_eq!(found.collect::<Vec<_>>(), [1, 3, 7, 9, 11]);
+    }
+
+    #[test]
+    fn a_full_log_of_copies_keeps_the_latest_publications_in_any_order_of_import() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |name| VersionLog::open(directory.path().join(name)).unwrap();
+        let (mut source, mut exports) = (open_log("source"), Vec::new());
+        for _ in 0..MAX_SEGMENT_COUNT + 3 {
+            let segment = source.get_last_sequence() + 1;
+            append_versions(&mut source, VERSIONS_PER_SEGMENT as u64);
+            exports.push(source.export_versions(segment, |_| true).unwrap());
+        }
+        // The log is full after segment 4. Segment 3 then displaces 0, and the others are too old.
+        for index in (5..exports.len()).chain([0, 4, 3, 1, 2, 0]) {
+            open_log("target").import_versions(&exports[index], &mut Default::default()).unwrap();
+        }
+        let mut target = open_log("target");
+        assert_eq!(target.list_segments().len(), MAX_SEGMENT_COUNT);
+        let has_segment =
+            |index: &usize| has_version(&mut target, (index * VERSIONS_PER_SEGMENT) as u64 + 1);
+        assert_eq!(Vec::from_iter((0..exports.len()).filter(has_segment)), Vec::from_iter(3..19));
     }
 
     #[test]

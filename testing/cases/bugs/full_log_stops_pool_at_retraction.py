@@ -14,17 +14,14 @@ from storage_support import *
 FULL_NODE = 3
 
 
-def exhaust_record_space(cluster):
+def exhaust_record_space(cluster, other_id):
     for index in range(600):
         head = cluster.send_request(0, "GET", "/v1/pools/sum/policy").body["head"]
         policy = {"block": [f"team-{index}-{team_index}".ljust(60, "x") for team_index in range(300)]}
         cluster.send_write(0, "PUT", f"/v1/pools/sum/policy?head={head}", json.dumps(policy).encode())
     # Small records use the rest of the log's last extension.
-    for index in range(150):
-        head = cluster.send_request(0, "GET", "/v1/pools/sum/policy").body["head"]
-        cluster.send_write(
-            0, "PUT", f"/v1/pools/sum/policy?head={head}", json.dumps({"block": [f"team-{index}"]}).encode()
-        )
+    for index in range(300):
+        cluster.send_write(0, "POST", f"/v1/pools/other/contributions/{other_id}/activate?weight={2 + index}")
     time.sleep(3)
     assert not cluster.is_ready(FULL_NODE), "node 3 still stores records"
 
@@ -36,10 +33,14 @@ def check_retraction(is_control):
         cluster.push_delta(0, 0)
         path = "/v1/pools/sum/contributions?slot=run"
         old_id = cluster.send_write(0, "POST", path, encode_tensors(create_delta(3)))["contribution_id"]
+        weights = encode_tensors({"weight": np.ones(8, "f4")})
+        cluster.send_write(0, "PUT", "/v1/pools/other?strategy=task_arithmetic", weights)
+        other_delta = encode_tensors({"weight": np.full(8, 0.01, "f4")})
+        other_id = cluster.send_write(0, "POST", "/v1/pools/other/contributions", other_delta)["contribution_id"]
         cluster.wait_for_markers(cluster.nodes, [0, 3])
         time.sleep(3)
         cluster.fill_disk(FULL_NODE, 0)
-        exhaust_record_space(cluster)
+        exhaust_record_space(cluster, other_id)
         if not is_control:
             cluster.send_write(0, "POST", path, encode_tensors(create_delta(6)))
             time.sleep(2)

@@ -40,7 +40,7 @@ impl LogKind {
 pub(super) type Logs = HashMap<(Hash, LogKind), VersionLog>;
 
 pub(crate) struct History {
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     reserve: Arc<Reserve>,
     /// The pool ids and sequence numbers of the publications that `logs` has not confirmed yet.
     queue: Mutex<BTreeSet<(Hash, u64)>>,
@@ -49,7 +49,7 @@ pub(crate) struct History {
     readers: FairQueue,
 }
 
-fn get_unix_ms() -> u64 {
+pub(super) fn get_unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
@@ -208,13 +208,13 @@ impl Archive {
         self.run_reader(account, search).await.ok()?
     }
 
-    /// Returns the model hash that this node has computed for the set. Copies of manifests don't count.
-    pub async fn find_computed_hash(
+    /// Returns the entry of a set that this node has merged. Copies of manifests don't count.
+    pub async fn find_computed_entry(
         self: &Arc<Self>,
         account: &Account,
         pool_id: Hash,
         set_digest: Hash,
-    ) -> Option<Hash> {
+    ) -> Option<Publication> {
         let search = move |history: &History, logs: &mut Logs| {
             let search_log = |kind| {
                 history
@@ -224,7 +224,7 @@ impl Archive {
             };
             [LogKind::Published, LogKind::Variants].into_iter().find_map(search_log).transpose()
         };
-        Some(self.run_reader(account, search).await.ok()??.0.model_hash)
+        Some(self.run_reader(account, search).await.ok()??.0)
     }
 
     pub(super) async fn run_reader<T: Send + 'static>(

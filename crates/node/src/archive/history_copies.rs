@@ -49,6 +49,28 @@ impl Archive {
         .await
     }
 
+    pub async fn read_latest_time_ms(
+        self: &Arc<Self>,
+        account: &Account,
+        key: SegmentKey,
+    ) -> Result<u64, ApiError> {
+        self.run_reader(account, move |history, logs| {
+            history.open_log(logs, key.pool_id, key.kind)?.read_latest_time_ms(key.first_sequence)
+        })
+        .await
+    }
+
+    pub async fn read_min_import_time_ms(
+        self: &Arc<Self>,
+        account: &Account,
+        pool_id: Hash,
+    ) -> Result<u64, ApiError> {
+        self.run_reader(account, move |history, logs| {
+            history.open_log(logs, pool_id, LogKind::Copies)?.read_min_import_time_ms()
+        })
+        .await
+    }
+
     pub async fn export_versions(
         self: &Arc<Self>,
         account: &Account,
@@ -62,15 +84,19 @@ impl Archive {
         .await
     }
 
-    /// Stores the exported versions durably, and returns `known_prefixes` with theirs.
+    /// Stores the exported versions durably, and returns `known_prefixes` with theirs. A copy is
+    /// as uncertain as its source, so this node adopts the source's `rebuild_time_ms`.
     pub async fn import_versions(
         self: &Arc<Self>,
         pool_id: Hash,
         bytes: Vec<u8>,
+        rebuild_time_ms: Option<u64>,
         mut known_prefixes: HashSet<u64>,
     ) -> io::Result<HashSet<u64>> {
         let archive = self.clone();
         run_and_wait(move || {
+            rebuild_time_ms
+                .map_or(Ok(()), |time_ms| archive.raise_rebuild_time(pool_id, time_ms))?;
             let paths = archive.history.read_logs(|logs| {
                 let log = archive.history.open_log(logs, pool_id, LogKind::Copies)?;
                 archive.disk.reserve.allocate_space(

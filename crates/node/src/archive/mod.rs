@@ -7,6 +7,7 @@ mod downloads;
 mod history;
 mod history_copies;
 mod patches;
+mod rebuilds;
 mod single_flight;
 
 use std::sync::Arc;

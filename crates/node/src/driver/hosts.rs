@@ -261,6 +261,10 @@ impl MergerHost for DriverHandle {
         driver.components.archive.store_merged_version(pool_id, version, slots)
     }
 
+    fn record_rebuild(&self, pool_id: Hash) {
+        self.call_driver(|driver| driver.components.archive.record_rebuild(pool_id));
+    }
+
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>> {
         self.call_driver(|driver| driver.lock_state().pools.get(pool_id)?.get_served().cloned())
     }

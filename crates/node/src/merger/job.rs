@@ -27,6 +27,7 @@ impl Merger {
         pool.stripe_queue.cancel_warm_up();
         if job.must_rebuild {
             self.discard_computed_state(pool);
+            self.host.record_rebuild(job.pool_id);
         }
         let engine =
             self.open_engine(pool, &recipe).map_err(|error| self.convert_error(&recipe, error))?;

@@ -94,6 +94,8 @@ pub(crate) trait MergerHost: EventSink {
         version: &PublishedVersion,
         slots: EntrySlots,
     ) -> io::Result<()>;
+    /// It blocks.
+    fn record_rebuild(&self, pool_id: Hash);
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
     fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool;
     /// Returns the cell of this node, which is `own`.

@@ -99,7 +99,9 @@ impl Merger {
         };
         let may_get_spare = previous.is_some_and(|previous| previous.model.is_in_memory());
         let spare_file = (spare.take_file().filter(has_room))
-            .or_else(|| self.allocate_memory_model(size))
+            .or_else(|| {
+                (size >= MIN_MEMORY_MODEL_SIZE).then(|| self.allocate_memory_model(size))?
+            })
             .or_else(|| may_get_spare.then(|| spare.wait_for_memory_file(SPARE_TIMEOUT))?);
         let (writer, file) = match spare_file.and_then(|file| file.overwrite_file(size)) {
             Some(reused) => reused,
@@ -115,8 +117,7 @@ impl Merger {
     /// If the memory for models has no room, it first frees the spares of other pools.
     fn allocate_memory_model(&self, size: u64) -> Option<Arc<CreatedFile>> {
         let unit_count = get_file_size(size).div_ceil(MODEL_MEMORY_UNIT as u64);
-        let unit_count =
-            u32::try_from(unit_count).ok().filter(|_| size >= MIN_MEMORY_MODEL_SIZE)?;
+        let unit_count = u32::try_from(unit_count).ok()?;
         let acquire_permit = || self.model_memory.clone().try_acquire_many_owned(unit_count).ok();
         let permit = acquire_permit().or_else(|| {
             self.list_pool_mergers().iter().find_map(|pool| {
@@ -148,6 +149,15 @@ impl Merger {
         };
         let demand = Demand::Essential(size);
         let result = self.space.allocate_with_eviction(demand, Duration::ZERO, create_file);
+        // The blocks that a start frees may go to root's reserve, or to another process.
+        let has_lost_file = was_served && previous.is_none_or(|it| it.model.is_in_memory());
+        if has_lost_file
+            && lacks_space(&result)
+            && let Some(memory_model) =
+                self.allocate_memory_model(size).and_then(|file| file.overwrite_file(size))
+        {
+            return Ok(memory_model);
+        }
         // A model that must not be served any longer always makes room for the next one.
         let is_kept = |entry: &Contribution| job.contributions.contains_id(&entry.contribution_id);
         let is_obsolete = |previous: &&PublishedVersion| {

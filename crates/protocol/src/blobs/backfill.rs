@@ -12,19 +12,23 @@ use std::{
 
 use mergemesh_crdt::BlobUse;
 use mergemesh_types::{PayloadId, StoredBlob};
+use roaring::RoaringBitmap;
 
 use super::{
     Collector, RetentionAge,
+    backfill_search::{BackfillSearch, list_candidates},
     hold::{BlobUsers, CollectorView},
     tuning::{PEER_CATCH_UP_TIMEOUT, RETENTION_PAGE_LENGTH, RETENTION_REQUEST_TIMEOUT},
 };
-use crate::{LinkId, Message, context::Context, peers::Links};
+use crate::{LinkId, Message, QueryId, context::Context, peers::Links};
 
-type Entry = (StoredBlob, RetentionAge);
+pub(super) type Entry = (StoredBlob, RetentionAge);
 
 pub(super) enum Backfill {
     Listing {
         start_time: Option<Duration>,
+        /// Whether a peer that has caught up was linked at any time.
+        had_peer: bool,
         /// `None` once the peer has sent its last page.
         requests: BTreeMap<LinkId, Option<PageRequest>>,
         entries: BTreeMap<PayloadId, Entry>,
@@ -46,7 +50,8 @@ pub(super) struct PageRequest {
 
 impl Default for Backfill {
     fn default() -> Self {
-        Self::Listing { start_time: None, requests: BTreeMap::new(), entries: BTreeMap::new() }
+        let (requests, entries) = Default::default();
+        Self::Listing { start_time: None, had_peer: false, requests, entries }
     }
 }
 
@@ -112,16 +117,25 @@ impl Collector {
         }
     }
 
+    pub fn observe_links(&mut self, links: &Links) {
+        if let Backfill::Listing { had_peer, .. } = &mut self.backfill {
+            *had_peer |= links.iter().any(|(_, state)| state.is_peer_caught_up());
+        }
+    }
+
     /// Asks the peers what they retain, and selects what to fetch once they have all answered. The
-    /// node must hold the blobs that its records need, including the manifests.
+    /// node must hold the blobs that its records need, including the manifests. Returns a search for
+    /// holders that must start, which only a node with `has_unlinked_members` needs.
     pub fn advance_listing(
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
         links: &Links,
-    ) {
-        let Backfill::Listing { start_time, requests, entries } = &mut self.backfill else {
-            return;
+        has_unlinked_members: bool,
+    ) -> Option<(QueryId, Vec<PayloadId>)> {
+        let Backfill::Listing { start_time, had_peer, requests, entries } = &mut self.backfill
+        else {
+            return None;
         };
         let now = context.now;
         let awaits_catch_ups = now < *start_time.get_or_insert(now) + PEER_CATCH_UP_TIMEOUT;
@@ -138,9 +152,35 @@ impl Collector {
                 }
             }
         }
-        if !is_waiting {
+        // A partition must not end the listing before any peer has answered.
+        is_waiting |= *had_peer && requests.values().all(Option::is_some);
+        if is_waiting {
+            return None;
+        } else if matches!(self.backfill_search, BackfillSearch::NotStarted) {
+            let is_unlisted = |id: &PayloadId| {
+                has_unlinked_members && !entries.contains_key(id) && !view.blobs.is_held(id)
+            };
+            let candidates =
+                list_candidates(view.pools, &self.config, context.unix_ms, is_unlisted);
+            self.backfill_search = BackfillSearch::Running { candidates, query_id: None };
+        }
+        let query = self.backfill_search.poll_query(context);
+        if matches!(self.backfill_search, BackfillSearch::Complete) {
             let entries = std::mem::take(entries).into_values().collect();
             self.start_fetching(view, entries);
+        }
+        query
+    }
+
+    pub fn is_backfill_query(&self, query_id: QueryId) -> bool {
+        self.backfill_search.is_running_query(query_id)
+    }
+
+    /// Lists the blobs for which the backfill's query has found a holder.
+    pub fn finish_backfill_query(&mut self, held_indexes: &RoaringBitmap) {
+        let Backfill::Listing { entries, .. } = &mut self.backfill else { return };
+        for entry in self.backfill_search.finish_query(held_indexes) {
+            entries.entry(entry.1.payload_id).or_insert(entry);
         }
     }
 

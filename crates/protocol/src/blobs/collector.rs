@@ -12,6 +12,7 @@ use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
 use super::{
     Blobs,
     backfill::Backfill,
+    backfill_search::BackfillSearch,
     hold::{BlobUsers, CollectorView, Hold},
     pins::{PinIndex, RollbackGaps},
     prefetch::Prefetch,
@@ -28,6 +29,8 @@ pub(crate) struct Collector {
     /// Blobs that may have no hold, with the time at which to check.
     pub(super) candidates: BTreeMap<PayloadId, Duration>,
     pub(super) is_caught_up: bool,
+    /// Whether `retention` has the blobs that the disk held at the start.
+    pub(super) may_evict: bool,
     is_review_due: bool,
     pub(super) retention: Retention,
     /// Blobs whose size in `retention` may be outdated.
@@ -41,6 +44,16 @@ pub(crate) struct Collector {
     are_pins_outdated: bool,
     pub(super) prefetch: Prefetch,
     pub(super) backfill: Backfill,
+    pub(super) backfill_search: BackfillSearch,
+}
+
+/// Returns whether the blob is the base or a payload of some pool, which may have removed it.
+fn is_known_blob(pools: &Pools, payload_id: &PayloadId) -> bool {
+    pools.iter_created().any(|(_, definition, pool)| {
+        definition.base.get_payload_id() == *payload_id
+            || pool.contributions.get_open_revision(payload_id) > 0
+            || pool.contributions.get_saved(payload_id).is_some()
+    })
 }
 
 impl Collector {
@@ -49,6 +62,7 @@ impl Collector {
             config,
             candidates: BTreeMap::new(),
             is_caught_up: false,
+            may_evict: false,
             is_review_due: false,
             retention: Retention::new(restored_ages),
             resized_ids: BTreeSet::new(),
@@ -59,6 +73,7 @@ impl Collector {
             are_pins_outdated: true,
             prefetch: Prefetch::default(),
             backfill: Backfill::default(),
+            backfill_search: BackfillSearch::default(),
         }
     }
 
@@ -86,12 +101,13 @@ impl Collector {
     /// Schedules the check of a blob that the disk held at the start.
     pub fn add_restored_blob(&mut self, payload_id: PayloadId, now: Duration) {
         self.candidates.insert(payload_id, now + ORPHAN_RETENTION);
+        self.backfill_search = BackfillSearch::Complete;
     }
 
     /// From the catch-up on, a removal releases its blob, so ticks need not visit every restored file.
     pub fn handle_catch_up(&mut self, context: &mut Context, view: &CollectorView<impl BlobUsers>) {
-        self.is_caught_up = true;
         self.update_pins(context, view);
+        (self.is_caught_up, self.may_evict) = (true, true);
         let mut candidates = std::mem::take(&mut self.candidates);
         candidates.retain(|payload_id, _| !self.update_retention(view, *payload_id));
         self.candidates = candidates;
@@ -128,18 +144,24 @@ impl Collector {
             .collect()
     }
 
-    /// Lists the held payloads that are retracted, have no hold and are not among `added_payloads`.
-    /// Collections start only after the catch-up, which a full disk would prevent forever.
-    pub fn list_retracted_blobs(
-        &self,
+    /// Collections start only after the catch-up, which a full disk would prevent forever. So this
+    /// permits evictions earlier, once each record of a peer is stored or in the backlog. It returns
+    /// the held blobs that have no hold and are not among the backlog's `named_ids`. One that no
+    /// record is known to name stays for [`ORPHAN_RETENTION`].
+    pub fn handle_blocked_catch_up(
+        &mut self,
+        context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
-        added_payloads: &BTreeSet<PayloadId>,
+        named_ids: &BTreeSet<PayloadId>,
     ) -> Vec<PayloadId> {
-        let is_garbage = |payload_id: &PayloadId| {
-            let mut sets = view.pools.iter_existing().map(|(.., pool)| &pool.contributions);
-            sets.any(|set| set.get_open_revision(payload_id) > 0)
-                && !added_payloads.contains(payload_id)
-                && self.get_hold(view, payload_id).is_none()
+        self.may_evict = true;
+        self.update_pins(context, view);
+        let is_garbage = |id: &PayloadId| {
+            !self.update_retention(view, *id)
+                && !named_ids.contains(id)
+                && self.get_hold(view, id).is_none()
+                && (is_known_blob(view.pools, id)
+                    || self.candidates.get(id).is_some_and(|due| *due <= view.now))
         };
         view.blobs.iter_payload_ids().filter(is_garbage).collect()
     }
@@ -161,7 +183,8 @@ impl Collector {
 
     /// Must precede every eviction, so that a pin protects its payloads from its record on.
     pub fn update_pins(&mut self, context: &mut Context, view: &CollectorView<impl BlobUsers>) {
-        if std::mem::take(&mut self.are_pins_outdated) {
+        // No change is reported before the catch-up.
+        if std::mem::take(&mut self.are_pins_outdated) || !self.is_caught_up {
             let payload_ids = self.pins.update_pools(view.pools);
             self.update_ranks(view, payload_ids);
         }

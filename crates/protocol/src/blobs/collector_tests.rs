@@ -8,12 +8,13 @@ use super::{
     RollbackGaps, tuning::RECHECK_INTERVAL,
 };
 use crate::{
-    Effect,
+    Effect, LinkId,
     context::Context,
     records::Records,
     test_support::{
-        create_blobs, create_context, create_file, create_payload, create_pool_record,
-        create_records, create_retraction_record, create_slot_records, take_effects,
+        create_blobs, create_context, create_file, create_payload, create_peers,
+        create_pool_record, create_records, create_retraction_record, create_slot_records,
+        take_effects,
     },
 };
 
@@ -101,11 +102,22 @@ impl Fixture {
         fixture
     }
 
-    fn restart(&mut self, ages: Vec<RetentionAge>) {
+    fn start_process(&mut self, ages: Vec<RetentionAge>) {
         (self.context, self.collector) = (create_context(), Collector::new(self.config, ages));
         for payload_id in self.blobs.iter_payload_ids() {
             self.collector.add_restored_blob(payload_id, Duration::ZERO);
         }
+    }
+
+    fn block_catch_up(&mut self, named_numbers: &[u8]) -> Vec<u8> {
+        let (view, named_ids) = (create_view!(self), named_numbers.iter().copied().map(get_id));
+        let garbage =
+            self.collector.handle_blocked_catch_up(&mut self.context, view, &named_ids.collect());
+        self.delete_blobs(garbage)
+    }
+
+    fn restart(&mut self, ages: Vec<RetentionAge>) {
+        self.start_process(ages);
         let view = create_view!(self);
         self.collector.handle_catch_up(&mut self.context, view);
     }
@@ -520,4 +532,70 @@ fn a_review_fetches_a_pinned_payload_whose_add_came_after_the_manifest() {
     fixture.read_manifest(1);
     [1, 2].into_iter().for_each(|number| fixture.select_payload(number));
     assert_eq!(fixture.poll_prefetches(RECHECK_INTERVAL), [create_payload(1)]);
+}
+
+#[test]
+fn a_blocked_catch_up_evicts_replaced_payloads_but_no_pinned_one() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, Some("production"));
+    assert_eq!(fixture.push_payloads(&[2, 3]), NOTHING);
+    fixture.start_process(Vec::new());
+    assert_eq!(fixture.evict_blobs(1, false), NOTHING);
+    assert_eq!(fixture.block_catch_up(&[]), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, false), NOTHING);
+    let contribution_ids = Some(vec![derive_contribution_id(&get_id(1), 0)]);
+    fixture.collector.handle_manifest_read(create_view!(fixture), get_id(201), contribution_ids);
+    assert_eq!(fixture.evict_blobs(2, false), NOTHING);
+    assert_eq!(fixture.evict_blobs(1, false), [2]);
+}
+
+#[test]
+fn a_blocked_catch_up_deletes_purged_blobs_at_once_and_unknown_ones_later() {
+    let mut fixture = Fixture::new(u64::MAX);
+    assert_eq!(fixture.push_payloads(&[1, 2]), NOTHING);
+    fixture.blobs.restore_file(create_file(9, 1));
+    fixture.start_process(Vec::new());
+    let pool = fixture.records.get_pools().get_pool(&fixture.pool_id).unwrap();
+    for purge in pool.create_purges(fixture.pool_id) {
+        fixture.records.apply_record(&Record::new(5, &Operation::PurgeObserved(purge)), false);
+    }
+    assert_eq!(fixture.block_catch_up(&[2]), [1, BASE]);
+    fixture.context.now += super::tuning::ORPHAN_RETENTION;
+    assert_eq!(fixture.block_catch_up(&[2]), [9]);
+}
+
+#[test]
+fn a_backfill_that_has_lost_its_peers_waits_for_another() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.collector.observe_links(create_peers(&[1]).get_links());
+    let advance_listing = |fixture: &mut Fixture, peer_indexes: &[u64]| {
+        let (view, peers) = (create_view!(fixture), create_peers(peer_indexes));
+        fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+        fixture.collector.is_backfill_complete()
+    };
+    assert!(!advance_listing(&mut fixture, &[]));
+    assert!(!advance_listing(&mut fixture, &[2]));
+    fixture.collector.handle_retention_page(create_view!(fixture), LinkId(2), None, Vec::new());
+    assert!(advance_listing(&mut fixture, &[2]));
+    assert!(advance_listing(&mut Fixture::new(u64::MAX), &[]));
+}
+
+#[test]
+fn a_new_node_copies_the_retained_payloads_that_only_unlinked_nodes_hold() {
+    let mut fixture = Fixture::new(u64::MAX);
+    [1, 2, 3].into_iter().for_each(|number| fixture.select_payload(number));
+    fixture.collector = Collector::new(fixture.config, Vec::new());
+    let (view, peers) = (create_view!(fixture), create_peers(&[]));
+    fixture.collector.handle_catch_up(&mut fixture.context, view);
+    let mut advance_listing = |collector: &mut Collector| {
+        collector.advance_listing(&mut fixture.context, view, peers.get_links(), true)
+    };
+    let (query_id, payload_ids) = advance_listing(&mut fixture.collector).unwrap();
+    assert_eq!(payload_ids, [1, 2].map(get_id));
+    assert!(advance_listing(&mut fixture.collector).is_none());
+    assert!(fixture.collector.is_backfill_query(query_id));
+    fixture.collector.finish_backfill_query(&[1].into());
+    assert!(advance_listing(&mut fixture.collector).is_none());
+    assert!(!fixture.collector.is_backfill_complete());
+    assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
 }

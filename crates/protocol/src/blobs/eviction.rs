@@ -92,7 +92,7 @@ impl Collector {
         size: u64,
         is_for_manifest: bool,
     ) -> Vec<PayloadId> {
-        if !self.is_caught_up {
+        if !self.may_evict {
             return Vec::new();
         }
         self.update_pins(context, view);

@@ -5,6 +5,7 @@
 //! can repair each other. [`Blobs`] tracks the files, and [`Collector`] deletes each that has no [`Hold`].
 
 mod backfill;
+mod backfill_search;
 mod bases;
 mod collector;
 #[cfg(test)]

@@ -38,6 +38,8 @@ pub const PREFETCH_UNIT_SIZES: (u64, u64) = (256 << 10, 16 << 20);
 pub const PREFETCH_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The entries of one `RetentionPage`, of at most 200 bytes each.
 pub const RETENTION_PAGE_LENGTH: usize = 2048;
+/// The blobs of one query of a backfill's search.
+pub const BACKFILL_SEARCH_LENGTH: usize = 1024;
 /// A `RetentionRequest` without an answer is repeated after this time.
 pub const RETENTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A backfill waits this long for peers that are catching up. In a cold start, the only survivor may

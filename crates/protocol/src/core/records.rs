@@ -46,7 +46,9 @@ impl Core {
             }
         }
         self.update_pins();
-        if self.records.remove_from_backlog(records) {
+        let may_need_backlog = !self.records.get_backlog().is_empty()
+            && records.iter().any(|record| !record.decode_prerequisites().is_empty());
+        if self.records.remove_from_backlog(records) || may_need_backlog {
             self.retry_backlog();
             self.block_pools_with_unstored_removals();
         }
@@ -121,9 +123,9 @@ impl Core {
             && backlog.lacks_space()
             && !self.catch_up.is_complete()
         {
-            let added_payloads = backlog.list_added_payloads();
+            let (named_ids, view) = (backlog.list_named_blobs(), collector_view!(self));
             let garbage =
-                self.collector.list_retracted_blobs(collector_view!(self), &added_payloads);
+                self.collector.handle_blocked_catch_up(&mut self.context, view, &named_ids);
             self.delete_blobs(garbage);
         }
     }

@@ -6,7 +6,9 @@ use mergemesh_crdt::BlobUse;
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
-use crate::{EvictionScope, LinkId, WriteError, WriteRequest, write::check_write};
+use crate::{
+    EvictionScope, LinkId, WriteError, WriteRequest, transfer::SearchAction, write::check_write,
+};
 
 impl Core {
     /// Returns whether the node is still copying blobs that it lacked at its catch-up.
@@ -26,9 +28,22 @@ impl Core {
     }
 
     pub(super) fn advance_backfill(&mut self) {
+        self.collector.observe_links(self.peers.get_links());
         if !self.collector.is_backfill_complete() && self.may_prefetch() {
             let view = collector_view!(self);
-            self.collector.advance_listing(&mut self.context, view, self.peers.get_links());
+            let (links, members) = (self.peers.get_links(), self.peers.get_membership());
+            // The members include this node.
+            let has_unlinked_members =
+                members.iter_members().filter(|(.., is_live)| *is_live).count()
+                    > links.iter().count() + 1;
+            let query = self.collector.advance_listing(
+                &mut self.context,
+                view,
+                links,
+                has_unlinked_members,
+            );
+            let actions = query.map(|(query_id, ids)| SearchAction::for_backfill(query_id, ids));
+            self.route_search_actions(Vec::from_iter(actions));
         }
     }
 

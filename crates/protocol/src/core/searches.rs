@@ -2,7 +2,10 @@
 //! contributions that slots need.
 
 use super::Core;
-use crate::{query::SearchOutput, transfer::SearchAction};
+use crate::{
+    query::SearchOutput,
+    transfer::{SearchAction, list_held_indexes},
+};
 
 impl Core {
     pub(super) fn advance_searches(&mut self) {
@@ -24,6 +27,11 @@ impl Core {
                     let node_id = self.peers.get_identity().node_id;
                     self.queries.handle_own_answer(context, view.links, node_id, query_id, value);
                 }
+                SearchOutput::Finished { query_id, rows }
+                    if self.collector.is_backfill_query(query_id) =>
+                {
+                    self.collector.finish_backfill_query(&list_held_indexes(&rows));
+                }
                 SearchOutput::Finished { query_id, rows } => {
                     let actions = self.transfers.finish_search(context, view, query_id, &rows);
                     self.route_search_actions(actions);
@@ -32,7 +40,7 @@ impl Core {
         }
     }
 
-    fn route_search_actions(&mut self, actions: Vec<SearchAction>) {
+    pub(super) fn route_search_actions(&mut self, actions: Vec<SearchAction>) {
         for action in actions {
             let (context, links) = (&mut self.context, self.peers.get_links());
             match action {

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Pools, Record};
+use mergemesh_crdt::{BatchPrefix, Operation, Pools, Record};
 use mergemesh_types::{Contribution, Hash, PayloadId};
 
 use super::{
@@ -40,6 +40,11 @@ enum Removal {
     Pool(Hash),
     /// An unpin or a revocation, which leaves `latest` valid.
     Access,
+    /// A part of a batch of slot writes, which a retraction may name as its prerequisite.
+    BatchPart {
+        pool_id: Hash,
+        prefix: BatchPrefix,
+    },
 }
 
 fn classify_record(record: &Record) -> Option<Removal> {
@@ -58,6 +63,10 @@ fn classify_record(record: &Record) -> Option<Removal> {
             Some(Removal::Contribution { pool_id, payload_hash, revision })
         }
         Operation::Unpin { .. } | Operation::Revoke(_) => Some(Removal::Access),
+        Operation::WriteSlots(part) => {
+            let prefix = BatchPrefix::from_write_id(&part.write_id);
+            Some(Removal::BatchPart { pool_id: part.pool_id, prefix })
+        }
         _ => None,
     }
 }
@@ -76,7 +85,11 @@ impl Backlog {
     }
 
     pub fn iter_removal_records(&self) -> impl Iterator<Item = &Record> {
-        self.removals.keys().map(|id| &self.records[id])
+        let removals = self
+            .removals
+            .iter()
+            .filter(|(_, removal)| !matches!(removal, Removal::BatchPart { .. }));
+        removals.map(|(id, _)| &self.records[id])
     }
 
     pub fn lacks_space(&self) -> bool {
@@ -91,10 +104,18 @@ impl Backlog {
         }
     }
 
-    pub fn list_added_payloads(&self) -> BTreeSet<PayloadId> {
-        let get_payload =
-            |record: &Record| Some(record.decode_operation()?.into_add()?.payload.get_payload_id());
-        self.records.values().filter_map(get_payload).collect()
+    pub fn list_named_blobs(&self) -> BTreeSet<PayloadId> {
+        let list_blobs = |operation| match operation {
+            Operation::CreatePool(definition) => vec![definition.base],
+            Operation::SetFiles(files) => vec![files.bundle],
+            Operation::Pin(pin) => pin.get_version().get_blobs().to_vec(),
+            Operation::Promote(promotion) => {
+                promotion.iter_versions().flat_map(|it| it.version.get_blobs()).collect()
+            }
+            other => Vec::from_iter(other.into_add().map(|add| add.payload)),
+        };
+        let operations = self.records.values().filter_map(Record::decode_operation);
+        operations.flat_map(list_blobs).map(|blob| blob.get_payload_id()).collect()
     }
 
     pub fn is_retry_due(&self, now: Duration) -> bool {
@@ -119,7 +140,7 @@ impl Backlog {
     pub fn list_blocking_records(&self, urgency: &Urgency<impl IsPresent>) -> Vec<(Hash, Hash)> {
         let ids = self.iter_urgent_removals(urgency).filter_map(|(id, removal)| match *removal {
             Removal::Contribution { pool_id, .. } | Removal::Pool(pool_id) => Some((pool_id, *id)),
-            Removal::Access => None,
+            Removal::Access | Removal::BatchPart { .. } => None,
         });
         ids.collect()
     }
@@ -167,13 +188,27 @@ pub(crate) struct Urgency<'a, F> {
 impl<F: IsPresent> Urgency<'_, F> {
     /// The retraction of a payload that this node has never held frees nothing here.
     fn is_urgent(&self, removal: Removal) -> bool {
-        let Removal::Contribution { pool_id, payload_hash, revision } = removal else {
-            return true;
+        let (pool_id, payload_hash, revision) = match removal {
+            Removal::Contribution { pool_id, payload_hash, revision } => {
+                (pool_id, payload_hash, revision)
+            }
+            Removal::BatchPart { pool_id, prefix } => return self.is_awaited(&pool_id, prefix),
+            Removal::Pool(_) | Removal::Access => return true,
         };
         let Some(pool) = self.pools.get_pool(&pool_id) else { return false };
         pool.contributions.get_saved(&payload_hash).is_some_and(|saved| {
             revision >= pool.contributions.get_open_revision(&payload_hash)
                 && (self.is_present)(&pool_id, &saved.contribution)
+        })
+    }
+
+    /// Returns whether the publication of a stored retraction waits for the batch. A fork waits for
+    /// its batch too, but removes nothing.
+    fn is_awaited(&self, pool_id: &Hash, prefix: BatchPrefix) -> bool {
+        self.pools.get_pool(pool_id).is_some_and(|pool| {
+            pool.contributions.get_missing_prerequisites().contains(&prefix)
+                && (pool.get_creation())
+                    .is_some_and(|(record, _)| !record.decode_prerequisites().contains(&prefix))
         })
     }
 
@@ -191,5 +226,34 @@ impl<F: IsPresent> Urgency<'_, F> {
         let is_removal =
             |record: &Record| is_urgent(record) || committed_ids.contains(record.get_id());
         records.into_iter().partition(is_removal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::RetractionDetails;
+
+    use super::*;
+    use crate::test_support::{
+        create_payload, create_pool_record, create_records, create_retraction_record,
+        create_slot_records,
+    };
+
+    #[test]
+    fn a_batch_is_urgent_once_a_stored_retraction_names_it() {
+        let (pool_id, creation) = create_pool_record(create_payload(100));
+        let mut records = create_records(&[creation]);
+        let push = create_slot_records(records.get_pools(), pool_id, &[("run", create_payload(2))]);
+        let list_urgent = |pools: &Pools| {
+            let urgency = Urgency { pools, is_present: |_: &Hash, _: &Contribution| true };
+            urgency.partition_records(push.clone(), [].into_iter()).0
+        };
+        assert_eq!(list_urgent(records.get_pools()), []);
+
+        let retraction = create_retraction_record(pool_id, create_payload(1)).decode_operation();
+        let prerequisites = vec![BatchPrefix::from_write_id(&Hash::default())];
+        let details = RetractionDetails { prerequisites, observed_prefixes: Vec::new() };
+        records.apply_record(&Record::with_details(9, &retraction.unwrap(), details), true);
+        assert_eq!(list_urgent(records.get_pools()), push[1..]);
     }
 }

@@ -66,6 +66,7 @@ struct RunningSearch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u64)]
 enum SearchKind {
+    Backfill = u64::MAX - 2,
     Request = u64::MAX - 1,
     Background = u64::MAX,
 }
@@ -80,6 +81,20 @@ pub(crate) enum SearchAction {
 fn encode_query(query_id: QueryId, kind: SearchKind, question: &SearchQuestion) -> SearchAction {
     let question = postcard::to_stdvec(question).expect("a question is serializable");
     SearchAction::StartQuery { query_id, account_id: kind as u64, question }
+}
+
+impl SearchAction {
+    /// Asks for the holders of blobs that have no transfer.
+    pub fn for_backfill(query_id: QueryId, payload_ids: Vec<PayloadId>) -> Self {
+        let question = SearchQuestion::ListHolders { payload_ids, is_background: false };
+        encode_query(query_id, SearchKind::Backfill, &question)
+    }
+}
+
+/// Returns the indexes of a question's payloads that any of the answers in `rows` has.
+pub(crate) fn list_held_indexes(rows: &[QueryRow]) -> RoaringBitmap {
+    let answers = rows.iter().filter_map(|row| postcard::from_bytes(&row.value).ok());
+    answers.fold(RoaringBitmap::new(), |all, answer: SearchAnswer| all | answer.held_indexes)
 }
 
 fn is_search_complete(view: TransferView, answers: &[(Hash, SearchAnswer)]) -> bool {

@@ -101,6 +101,8 @@ pub enum WriteRequest {
         purge_count: u32,
         /// The blobs that the client accepts as gone.
         skipped_blobs: BTreeSet<Hash>,
+        /// The contributions of the pool's pinned versions, which only their manifests list.
+        pinned_ids: BTreeSet<Hash>,
     },
     /// A push without a slot.
     Push {

@@ -1,11 +1,12 @@
 //! Copies selected versions from one node's log into another's.
 
-use std::{collections::HashSet, io};
+use std::{collections::HashSet, io, time::SystemTime};
 
 use mergemesh_types::{ContributionSet, SetDifference, VersionSlots};
 
 use super::{
-    EntrySlots, Frame, Publication, VersionLog, decode_frame, encode_frame, slots::amend_slots,
+    EntrySlots, Frame, MAX_SEGMENT_COUNT, Publication, VersionLog, decode_frame, encode_frame,
+    slots::amend_slots,
 };
 
 impl VersionLog {
@@ -19,6 +20,31 @@ impl VersionLog {
             self.read_segment(segment)?;
         }
         Ok(self.segments.get(&segment).cloned().flatten().unwrap_or_default())
+    }
+
+    /// Returns when the latest version in `segment` was published.
+    pub fn read_latest_time_ms(&mut self, segment: u64) -> io::Result<u64> {
+        if self.segments.get(&segment).is_some_and(Option::is_none) {
+            self.read_segment(segment)?;
+        }
+        Ok(self.latest_times_ms.get(&segment).copied().unwrap_or(0))
+    }
+
+    /// Returns the latest time and the number of the segment whose versions were published first. The
+    /// last segment may still grow, and does not count.
+    fn find_oldest_segment(&mut self) -> io::Result<Option<(u64, u64)>> {
+        let segments = self.list_segments().into_iter().rev().skip(1);
+        let times = segments.map(|segment| Ok((self.read_latest_time_ms(segment)?, segment)));
+        Ok(times.collect::<io::Result<Vec<_>>>()?.into_iter().min())
+    }
+
+    /// Returns the earliest publication time that an import accepts. In a full log, an earlier
+    /// version would only displace later ones.
+    pub fn read_min_import_time_ms(&mut self) -> io::Result<u64> {
+        if self.segments.len() < MAX_SEGMENT_COUNT {
+            return Ok(0);
+        }
+        Ok(self.find_oldest_segment()?.map_or(0, |(time_ms, _)| time_ms))
     }
 
     /// Encodes the entries of `segment` whose index is selected, each as its difference from the
@@ -53,19 +79,34 @@ impl VersionLog {
 
     /// Appends the versions in a result of [`Self::export_versions`], under this log's sequence
     /// numbers. It skips those whose prefix is in `known_prefixes`, and adds the others' to it.
+    /// Imports arrive in any order, so a full log deletes segments by their publication times.
     pub fn import_versions(
         &mut self,
         mut bytes: &[u8],
         known_prefixes: &mut HashSet<u64>,
     ) -> io::Result<()> {
         let (mut set, mut slots) = (ContributionSet::default(), VersionSlots::default());
+        let min_time_ms = self.read_min_import_time_ms()?;
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         while let Some(Frame { entry, removed, added, slots: changes }) = decode_frame(&mut bytes) {
             changes.apply_to_slots(&mut slots);
             set.apply_changes(removed, added);
-            if known_prefixes.insert(entry.publication.set_digest.get_prefix()) {
-                let publication =
-                    Publication { sequence: self.last_sequence + 1, ..entry.publication };
-                self.append(publication, set.clone(), slots.clone())?;
+            // A time from a clock that is ahead would keep its segment forever.
+            let (unix_ms, sequence) =
+                (entry.publication.unix_ms.min(now_ms), self.last_sequence + 1);
+            if entry.publication.unix_ms < min_time_ms
+                || !known_prefixes.insert(entry.publication.set_digest.get_prefix())
+            {
+                continue;
+            }
+            let publication = Publication { sequence, unix_ms, ..entry.publication };
+            let entry_slots = EntrySlots { previous: None, current: slots.clone() };
+            self.write_version(publication, set.clone(), entry_slots, |_, write| write())?;
+            self.add_written_version(sequence);
+            while self.segments.len() > MAX_SEGMENT_COUNT
+                && let Some((_, oldest)) = self.find_oldest_segment()?
+            {
+                self.remove_segment(oldest)?;
             }
         }
         Ok(())

@@ -86,7 +86,13 @@ impl World {
                     }
                     let purge_count = purge_count + u32::from(self.draw_bool(0.1));
                     let skipped_blobs = BTreeSet::new();
-                    WriteRequest::RestorePool { pool_id, revision, purge_count, skipped_blobs }
+                    WriteRequest::RestorePool {
+                        pool_id,
+                        revision,
+                        purge_count,
+                        skipped_blobs,
+                        pinned_ids: BTreeSet::new(),
+                    }
                 }
             };
             self.schedule_task(delay, move |world| world.send_with_duplicates(request));

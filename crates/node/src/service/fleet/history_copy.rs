@@ -7,10 +7,10 @@
 use std::{
     collections::HashSet,
     sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use mergemesh_protocol::{MAX_QUERY_TIMEOUT, QueryScope, REPLICA_COUNT};
 use mergemesh_quota::Account;
 use mergemesh_types::Hash;
@@ -25,9 +25,13 @@ const MAX_PAGE_SIZE: usize = 1 << 20;
 const MAX_LISTED_PREFIX_COUNT: usize = 32_768;
 /// A peer at its rate limit refuses a query, and has room again after a few milliseconds.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Silent peers are asked again after this time.
+const ROUND_DELAY: Duration = Duration::from_millis(500);
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// With the 11 s of the requests in progress, it is below `TimeoutStopSec` of the systemd unit.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A linked peer that does not answer delays the readiness for this long, once another has answered.
+const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct HistoryCopyState {
@@ -56,9 +60,42 @@ pub(super) enum HistoryQuestion {
 
 #[derive(Default, Serialize, Deserialize)]
 struct SegmentPage {
-    /// Each has the prefixes of its set digests.
-    segments: Vec<(SegmentKey, Vec<u64>)>,
+    segments: Vec<ListedSegment>,
     has_more: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListedSegment {
+    key: SegmentKey,
+    latest_time_ms: u64,
+    rebuild_time_ms: Option<u64>,
+    /// The prefixes of its set digests.
+    prefixes: Vec<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the peer did not answer")]
+struct SilentPeer;
+
+/// The peers that a starting node has asked for their histories.
+#[derive(Default)]
+struct InitialCopy {
+    answered_ids: HashSet<Hash>,
+    /// A peer without a history may be as new as this node, and does not count.
+    source_count: usize,
+    has_silent_peer: bool,
+}
+
+impl InitialCopy {
+    fn is_complete(&self, peer_ids: &[Hash], elapsed: Duration) -> bool {
+        if self.answered_ids.is_empty() {
+            // Only a node that has had no peer at all may continue without an answer.
+            return !self.has_silent_peer && peer_ids.is_empty();
+        }
+        self.source_count >= REPLICA_COUNT
+            || elapsed >= SILENT_PEER_TIMEOUT
+            || peer_ids.iter().all(|node_id| self.answered_ids.contains(node_id))
+    }
 }
 
 impl Node {
@@ -140,13 +177,20 @@ impl Node {
         let (mut page, mut prefix_count) = (SegmentPage::default(), 0);
         let pool_ids = self.list_unpurged_pool_ids().into_iter();
         for pool_id in pool_ids.filter(|id| after.is_none_or(|key| *id >= key.pool_id)) {
+            let rebuild_time_ms = archive.read_rebuild_time_ms(pool_id).await;
             for key in archive.list_segments(account, pool_id).await? {
                 if prefix_count >= MAX_LISTED_PREFIX_COUNT {
                     return Ok(SegmentPage { has_more: true, ..page });
                 } else if Some(key) > after {
                     let prefixes = archive.list_digest_prefixes(account, key).await?;
                     prefix_count += prefixes.len();
-                    page.segments.push((key, prefixes));
+                    let latest_time_ms = archive.read_latest_time_ms(account, key).await?;
+                    page.segments.push(ListedSegment {
+                        key,
+                        latest_time_ms,
+                        rebuild_time_ms,
+                        prefixes,
+                    });
                 }
             }
         }
@@ -159,13 +203,13 @@ impl Node {
         let (pool_ids, mut after) = (self.list_unpurged_pool_ids(), None);
         loop {
             let page = self.ask_peer(node_id, HistoryQuestion::ListSegments { after }).await;
-            let SegmentPage { segments, has_more } = page.context("it did not list its history")?;
-            for segments in segments.chunk_by(|left, right| left.0.pool_id == right.0.pool_id) {
-                if pool_ids.binary_search(&segments[0].0.pool_id).is_ok() {
+            let SegmentPage { segments, has_more } = page.ok_or(SilentPeer)?;
+            for segments in segments.chunk_by(|left, right| left.key.pool_id == right.key.pool_id) {
+                if pool_ids.binary_search(&segments[0].key.pool_id).is_ok() {
                     self.copy_segments(node_id, segments).await?;
                 }
             }
-            after = segments.last().map(|(key, _)| *key).or(after);
+            after = segments.last().map(|segment| segment.key).or(after);
             if !has_more {
                 return Ok(after.is_some());
             }
@@ -173,17 +217,16 @@ impl Node {
     }
 
     /// `segments` belong to one pool.
-    async fn copy_segments(
-        &self,
-        node_id: Hash,
-        segments: &[(SegmentKey, Vec<u64>)],
-    ) -> Result<()> {
+    async fn copy_segments(&self, node_id: Hash, segments: &[ListedSegment]) -> Result<()> {
         let (archive, account) = (&self.0.components.archive, self.get_account());
-        let (pool_id, mut known_prefixes) = (segments[0].0.pool_id, HashSet::new());
+        let (pool_id, mut known_prefixes) = (segments[0].key.pool_id, HashSet::new());
         for key in archive.list_segments(account, pool_id).await? {
             known_prefixes.extend(archive.list_digest_prefixes(account, key).await?);
         }
-        for (key, prefixes) in segments {
+        for ListedSegment { key, latest_time_ms, rebuild_time_ms, prefixes } in segments {
+            if *latest_time_ms < archive.read_min_import_time_ms(account, pool_id).await? {
+                continue;
+            }
             let select_missing = |prefixes: &[u64]| {
                 let bits = prefixes.iter().map(|prefix| u8::from(!known_prefixes.contains(prefix)));
                 bits.rev().fold(0, |byte, bit| byte << 1 | bit)
@@ -191,7 +234,9 @@ impl Node {
             let selection: Vec<u8> = prefixes.chunks(8).map(select_missing).collect();
             if selection.iter().any(|byte| *byte != 0) {
                 let bytes = self.download_export(node_id, *key, selection).await?;
-                known_prefixes = archive.import_versions(pool_id, bytes, known_prefixes).await?;
+                known_prefixes = archive
+                    .import_versions(pool_id, bytes, *rebuild_time_ms, known_prefixes)
+                    .await?;
             }
         }
         Ok(())
@@ -207,9 +252,7 @@ impl Node {
         loop {
             let (selection, offset) = (selection.clone(), bytes.len());
             let question = HistoryQuestion::ExportSegment { key, selection, offset };
-            let Some(page) = self.ask_peer::<Vec<u8>>(node_id, question).await else {
-                bail!("it did not send a segment of pool {}", key.pool_id);
-            };
+            let page = self.ask_peer::<Vec<u8>>(node_id, question).await.ok_or(SilentPeer)?;
             bytes.extend(&page);
             if page.len() < MAX_PAGE_SIZE {
                 return Ok(bytes);
@@ -217,21 +260,35 @@ impl Node {
         }
     }
 
+    async fn copy_from_peers(&self, copy: &mut InitialCopy) {
+        for node_id in self.list_peer_ids() {
+            if copy.source_count >= REPLICA_COUNT || copy.answered_ids.contains(&node_id) {
+                continue;
+            }
+            let result = self.copy_history(node_id).await.inspect_err(|error| {
+                tracing::warn!(%error, %node_id, "cannot copy a peer's version history");
+            });
+            // An error of this node, such as a full disk, must not keep it from serving.
+            if result.as_ref().is_err_and(|error| error.is::<SilentPeer>()) {
+                copy.has_silent_peer = true;
+            } else {
+                copy.answered_ids.insert(node_id);
+                copy.source_count += usize::from(result.unwrap_or(false));
+            }
+        }
+    }
+
     pub(crate) async fn copy_initial_history(self) {
         let node = self.clone_for_history();
         node.0.driver.wait_until(StateCondition::CaughtUp).await;
-        let (has_pools, mut source_count) = (!node.list_unpurged_pool_ids().is_empty(), 0);
-        for node_id in node.list_peer_ids().into_iter().filter(|_| has_pools) {
-            match node.copy_history(node_id).await {
-                // A peer without a history may be as new as this node.
-                Ok(has_history) => source_count += usize::from(has_history),
-                Err(error) => {
-                    tracing::warn!(%error, %node_id, "cannot copy a peer's version history")
-                }
+        let (mut copy, start_time) = (InitialCopy::default(), Instant::now());
+        while !node.list_unpurged_pool_ids().is_empty()
+            && !copy.is_complete(&node.list_peer_ids(), start_time.elapsed())
+        {
+            if copy.has_silent_peer {
+                tokio::time::sleep(ROUND_DELAY).await;
             }
-            if source_count == REPLICA_COUNT {
-                break;
-            }
+            node.copy_from_peers(&mut copy).await;
         }
         node.0.history_copy.is_complete.store(true, Ordering::Relaxed);
     }
@@ -259,5 +316,23 @@ impl Node {
                 "no peer has copied the version history; it is only in the data directory"
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_initial_copy_needs_an_answer_unless_there_was_no_peer() {
+        let (peer_ids, mut copy) = ([Hash([1; 32]), Hash([2; 32])], InitialCopy::default());
+        assert!(copy.is_complete(&[], Duration::ZERO));
+        copy.has_silent_peer = true;
+        assert!(!copy.is_complete(&[], Duration::MAX));
+        assert!(!copy.is_complete(&peer_ids, Duration::MAX));
+        copy.answered_ids.insert(peer_ids[0]);
+        assert!(!copy.is_complete(&peer_ids, Duration::ZERO));
+        assert!(copy.is_complete(&peer_ids, SILENT_PEER_TIMEOUT));
+        assert!(copy.is_complete(&peer_ids[..1], Duration::ZERO));
     }
 }

@@ -25,6 +25,9 @@ pub(super) enum ModelQuestion {
     HasComputed { pool_id: Hash, set_digest: Hash, model_hash: Hash },
     /// Answered with a [`Computation`].
     Compute { pool_id: Hash, set_digest: Hash },
+    /// Answered with the hash that a node has computed, if that is `model_hash` or from after its
+    /// last rebuild.
+    CheckHash { pool_id: Hash, set_digest: Hash, model_hash: Hash },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +43,8 @@ impl Node {
             Some(version) => Some(version.description.model_hash),
             None => {
                 let archive = &self.0.components.archive;
-                archive.find_computed_hash(self.get_account(), pool_id, set_digest).await
+                let entry = archive.find_computed_entry(self.get_account(), pool_id, set_digest);
+                Some(entry.await?.model_hash)
             }
         }
     }
@@ -58,6 +62,14 @@ impl Node {
             ModelQuestion::HasComputed { pool_id, set_digest, model_hash } => {
                 (self.find_computed_hash(pool_id, set_digest).await? == model_hash).then(Vec::new)
             }
+            ModelQuestion::CheckHash { pool_id, set_digest, model_hash } => {
+                let archive = &self.0.components.archive;
+                let entry =
+                    archive.find_computed_entry(self.get_account(), pool_id, set_digest).await?;
+                let is_valid = entry.model_hash == model_hash
+                    || Some(entry.unix_ms) > archive.read_rebuild_time_ms(pool_id).await;
+                is_valid.then(|| encode_value(&entry.model_hash))
+            }
             ModelQuestion::Compute { pool_id, set_digest } => {
                 let computation = self.compute_model_hash(pool_id, set_digest);
                 Some(encode_value(&match timeout(MAX_QUERY_TIMEOUT / 2, computation).await {
@@ -66,6 +78,33 @@ impl Node {
                     Err(_) => Computation::Running,
                 }))
             }
+        }
+    }
+
+    /// Returns `description`, which is from a history entry of `unix_ms`. If that precedes a rebuild,
+    /// the model hash comes from a peer or from a new merge. Returns `None` if neither is available now.
+    pub(crate) async fn correct_model_hash(
+        &self,
+        description: VersionDescription,
+        unix_ms: u64,
+    ) -> Option<VersionDescription> {
+        let VersionDescription { pool_id, set_digest, model_hash, .. } = description;
+        let archive = &self.0.components.archive;
+        if Some(unix_ms) > archive.read_rebuild_time_ms(pool_id).await {
+            return Some(description);
+        }
+        let question =
+            Question::Model(ModelQuestion::CheckHash { pool_id, set_digest, model_hash });
+        let result = self.query_fleet(QueryScope::AnyPeer, &question, SEARCH_TIMEOUT).await;
+        if let Some((_, model_hash)) = decode_rows(&result).next() {
+            let description = VersionDescription { model_hash, ..description };
+            archive.cache_version(&description, None);
+            return Some(description);
+        }
+        match self.derive_unpublished(description.clone()).await {
+            // No node can merge the set again, and its manifest still lists the contributions.
+            Err(error) if error.code == ErrorCode::VersionGone => Some(description),
+            result => result.ok(),
         }
     }
 

@@ -141,12 +141,14 @@ impl Node {
         let KnownPool { pool_id, recipe_hash, generation, .. } =
             self.look_up_with_refresh(|core| find_known_pool(core, address)).await?;
         let (mut skipped_blobs, mut missing) = (BTreeSet::new(), Vec::new());
+        let pinned_ids = self.list_pinned_contributions(pool_id).await?;
         let ack = loop {
             let request = WriteRequest::RestorePool {
                 pool_id,
                 revision,
                 purge_count: purge_count.unwrap_or(0),
                 skipped_blobs: skipped_blobs.clone(),
+                pinned_ids: pinned_ids.clone(),
             };
             self.check_pool_space(&request).await?;
             let result = self.prepare_write().start_write(request, Duration::ZERO);

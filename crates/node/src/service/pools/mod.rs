@@ -6,6 +6,7 @@ pub(super) mod create;
 pub(super) mod fork;
 pub(super) mod lifecycle;
 pub(super) mod listing;
+mod pinned_contributions;
 pub(super) mod policy;
 pub(super) mod recipes;
 mod space;

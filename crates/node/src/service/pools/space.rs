@@ -19,9 +19,13 @@ impl Node {
                     let entries = fork.contributions.iter();
                     (Some(fork.definition.base), entries.map(|it| it.get_payload_id()).collect())
                 }
-                WriteRequest::RestorePool { pool_id, .. } => {
+                WriteRequest::RestorePool { pool_id, pinned_ids, .. } => {
                     let pool = core.get_pools().get_pool(pool_id);
-                    let blobs = Vec::from_iter(pool.into_iter().flat_map(|pool| pool.iter_blobs()));
+                    let blobs = Vec::from_iter(pool.into_iter().flat_map(|pool| {
+                        let set = &pool.contributions;
+                        let pinned = pinned_ids.iter().filter_map(|id| set.get_saved_by_id(id));
+                        pool.iter_blobs().chain(pinned.map(|saved| saved.get_payload()))
+                    }));
                     (blobs.first().copied(), blobs.iter().map(|it| it.get_payload_id()).collect())
                 }
                 _ => (None, Vec::new()),

@@ -17,7 +17,7 @@ const LOOKUP_BATCH_SIZE: usize = 256;
 /// How long a derivation waits for payloads that this node is still fetching.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The state machine's clock advances with its ticks, which are at most 500 ms apart.
-const GONE_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+pub(crate) const GONE_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Returns `None` unless `contributions` are the set of `set_digest`.

@@ -182,7 +182,9 @@ impl Node {
         }
         let stored = self.search_history(pool_id, move |log| log.read_version(&set_digest)).await;
         let (publication, contributions) = stored?;
-        self.verify_description(pool_id, set_digest, publication.model_hash, contributions)
+        let description =
+            self.verify_description(pool_id, set_digest, publication.model_hash, contributions)?;
+        self.correct_model_hash(description, publication.unix_ms).await
     }
 
     pub(crate) async fn describe_digest(

@@ -92,9 +92,13 @@ impl<'a> Planner<'a> {
             WriteRequest::PurgePool { pool_id, revision, purge_count } => {
                 self.plan_purge(*pool_id, *revision, *purge_count)?
             }
-            WriteRequest::RestorePool { pool_id, revision, purge_count, skipped_blobs } => {
-                self.plan_restore(*pool_id, *revision, *purge_count, skipped_blobs)?
-            }
+            WriteRequest::RestorePool {
+                pool_id,
+                revision,
+                purge_count,
+                skipped_blobs,
+                pinned_ids,
+            } => self.plan_restore(*pool_id, *revision, *purge_count, skipped_blobs, pinned_ids)?,
             WriteRequest::Push {
                 pool_id,
                 payload,

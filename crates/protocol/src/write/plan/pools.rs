@@ -168,6 +168,7 @@ impl Planner<'_> {
         revision: u32,
         purge_count: u32,
         skipped_blobs: &BTreeSet<Hash>,
+        pinned_ids: &BTreeSet<Hash>,
     ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         if pool.lifecycle.is_purged() {
@@ -196,8 +197,11 @@ impl Planner<'_> {
         let (set, mut record_ids) = (&pool.contributions, BTreeSet::new());
         let heads =
             set.list_head_batches().into_iter().flat_map(|batch| set.iter_batch_records(batch));
+        let replaced = (pinned_ids.iter().filter_map(|id| set.get_saved_by_id(id)))
+            .filter(|saved| !set.is_required(&saved.contribution.payload_hash));
         let needed = heads
             .chain(pool.iter_blob_records())
+            .chain(replaced.clone().flat_map(|saved| set.iter_own_records(saved)))
             .filter(|record| record_ids.insert(*record.get_id()));
         records.extend(limit_record_size(needed.cloned()));
         let is_duplicate = !pool.is_deleted();
@@ -205,12 +209,45 @@ impl Planner<'_> {
         let bundles = pool.iter_files().map(|(_, files)| (files.bundle, BlobOwner::Files));
         let pinned_blobs = (pool.iter_pinned())
             .flat_map(|(_, owner, version)| version.get_blobs().map(|blob| (blob, owner.into())));
-        let payloads = pool.contributions.iter_required().map(|live| {
-            (live.get_payload(), BlobOwner::Contribution(live.contribution.contribution_id))
+        let payloads = set.iter_required().chain(replaced).map(|saved| {
+            (saved.get_payload(), BlobOwner::Contribution(saved.contribution.contribution_id))
         });
         let blobs = [(definition.base, BlobOwner::Base)].into_iter().chain(bundles);
         let blobs = blobs.chain(pinned_blobs).chain(payloads);
         plan.lease_retained_blobs(blobs.filter(|(blob, _)| !skipped_blobs.contains(&blob.hash)))?;
         Ok(plan)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_types::derive_contribution_id;
+
+    use super::*;
+    use crate::test_support::{
+        create_payload, create_pool_record, create_records, create_slot_records,
+    };
+
+    #[test]
+    fn a_restore_leases_the_replaced_payloads_of_pinned_versions() {
+        let [base, pinned, unpinned, live] = [100, 1, 2, 3].map(create_payload);
+        let (pool_id, creation) = create_pool_record(base);
+        let mut records = create_records(&[creation]);
+        for payload in [pinned, unpinned, live] {
+            for record in create_slot_records(records.get_pools(), pool_id, &[("run", payload)]) {
+                records.apply_record(&record, true);
+            }
+        }
+        for record in Planner::new(&records, 0).plan_deletion(pool_id, 0).unwrap().records {
+            records.apply_record(&record, true);
+        }
+        let pinned_ids = [pinned, live].map(|it| derive_contribution_id(&it.hash, 0)).into();
+        let list_leased = |skipped_blobs| {
+            let plan =
+                Planner::new(&records, 0).plan_restore(pool_id, 0, 0, &skipped_blobs, &pinned_ids);
+            Vec::from_iter(plan.unwrap().blobs.iter().map(|leased| leased.blob))
+        };
+        assert_eq!(list_leased([].into()), [base, live, pinned]);
+        assert_eq!(list_leased([pinned.hash].into()), [base, live]);
     }
 }

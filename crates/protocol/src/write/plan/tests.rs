@@ -111,7 +111,13 @@ fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
     let skipped_blobs = BTreeSet::new();
     commit_write(
         &mut node,
-        WriteRequest::RestorePool { pool_id, revision: 0, purge_count: 0, skipped_blobs },
+        WriteRequest::RestorePool {
+            pool_id,
+            revision: 0,
+            purge_count: 0,
+            skipped_blobs,
+            pinned_ids: Default::default(),
+        },
     );
     let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
     let (_, records) = commit_write(&mut node, create_retraction(pool_id, id, "admin"));

@@ -33,7 +33,13 @@ fn create_purge(pool_id: Hash, purge_count: u32) -> WriteRequest {
 }
 
 fn create_restore(pool_id: Hash, purge_count: u32) -> WriteRequest {
-    WriteRequest::RestorePool { pool_id, revision: 0, purge_count, skipped_blobs: BTreeSet::new() }
+    WriteRequest::RestorePool {
+        pool_id,
+        revision: 0,
+        purge_count,
+        skipped_blobs: BTreeSet::new(),
+        pinned_ids: BTreeSet::new(),
+    }
 }
 
 fn get_pool<'a>(node: &'a Node, pool_id: &Hash) -> &'a Pool {

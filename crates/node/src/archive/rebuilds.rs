@@ -1,0 +1,57 @@
+//! Remembers until when a pool's history may have wrong model hashes.
+//!
+//! Peers contradict only recent versions, so a rebuild does not show since when the merges were wrong.
+//! The time is the modification time of an empty file, which needs no block on a full disk.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use mergemesh_types::Hash;
+
+use super::{Archive, history::get_unix_ms};
+use crate::threads::run_and_wait;
+
+impl Archive {
+    fn get_rebuild_path(&self, pool_id: Hash) -> PathBuf {
+        self.history.directory.join(pool_id.to_string()).join("rebuild")
+    }
+
+    fn read_rebuild_file(&self, pool_id: Hash) -> Option<u64> {
+        let time = fs::metadata(self.get_rebuild_path(pool_id)).ok()?.modified().ok()?;
+        Some(time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_millis() as u64)
+    }
+
+    /// The entries that were published until this time need a confirmation of their model hash.
+    pub async fn read_rebuild_time_ms(self: &Arc<Self>, pool_id: Hash) -> Option<u64> {
+        let archive = self.clone();
+        run_and_wait(move || archive.read_rebuild_file(pool_id)).await
+    }
+
+    /// It blocks.
+    pub(super) fn raise_rebuild_time(&self, pool_id: Hash, unix_ms: u64) -> io::Result<()> {
+        self.history.read_logs(|_| {
+            if self.read_rebuild_file(pool_id) >= Some(unix_ms) {
+                return Ok(());
+            }
+            fs::create_dir_all(self.history.directory.join(pool_id.to_string()))?;
+            let path = self.get_rebuild_path(pool_id);
+            let file = File::create(&path)?;
+            file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms))?;
+            file.sync_all()?;
+            self.history.sync_paths(path.ancestors().map(PathBuf::from).collect())
+        })
+    }
+
+    /// It blocks.
+    pub fn record_rebuild(&self, pool_id: Hash) {
+        if let Err(error) = self.raise_rebuild_time(pool_id, get_unix_ms()) {
+            tracing::warn!(%error, %pool_id, "cannot record the rebuild in the version history");
+        }
+        self.cache.retain_entries(|entry| entry.description.pool_id != pool_id);
+    }
+}
