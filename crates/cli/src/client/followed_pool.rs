@@ -16,7 +16,7 @@ pub struct FollowedPool<'a> {
     client: &'a Client,
     pub address: PoolAddress,
     /// How often pools of its name had been deleted by then.
-    deletion_count: Option<u64>,
+    pub deletion_count: Option<u64>,
 }
 
 /// Returns `None` if the node's release does not count deletions.

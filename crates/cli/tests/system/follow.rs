@@ -435,6 +435,20 @@ fn keeps_a_removal_whose_node_fails_after_the_download() {
     wait_for_refusal(&first, &read_visible_files(&first.get_path("expected")));
 }
 
+#[test]
+fn does_not_return_to_a_deleted_pool_after_a_restart() {
+    let [first, second] = start_two_sides();
+    first.run_json("pool delete chat");
+    first.write_checkpoint("base.safetensors", 2.0);
+    first.run_json("pool create chat --base base.safetensors --strategy average");
+    let start_follower =
+        |side: &TestCluster| start_logged_follower(&first, [side.get_url(0), side.get_url(1)]);
+    start_follower(&first).read_update().unwrap();
+    let expected = read_visible_files(&first.get_path("served"));
+    let _follower = start_follower(&second);
+    wait_for_refusal(&first, &expected);
+}
+
 /// The second side serves a slot's predecessor, and its proxy has the first side's records. So it is
 /// like a node that lacks the winner's payload.
 #[test]

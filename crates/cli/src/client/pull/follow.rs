@@ -18,6 +18,7 @@ use super::{
     Pull, PullArguments,
     progress_log::ProgressLog,
     removals::{NextVersion, Removals},
+    update::PullOutput,
 };
 use crate::{
     client::{
@@ -57,6 +58,35 @@ pub async fn follow_version(
     }
 }
 
+fn format_deletion_key(pool_name: &str) -> String {
+    format!("deletions:{pool_name}")
+}
+
+/// Skips the nodes at which the name still selects a pool that the output's pool has succeeded.
+async fn resolve_current_pool<'a>(
+    client: &'a Client,
+    arguments: &PullArguments,
+) -> Result<FollowedPool<'a>> {
+    let target = PullOutput::new(arguments.output.clone());
+    let log = ProgressLog::read_file(&target.model_path)?;
+    loop {
+        let pool = FollowedPool::resolve_address(client, &arguments.pool).await?;
+        let min_count = log.get_sequence(&format_deletion_key(&pool.address.name));
+        if pool.deletion_count >= min_count
+            || pool.address.to_string() == log.pool
+            || !target.find_model_path().exists()
+        {
+            return Ok(pool);
+        }
+        print_warning(&format!(
+            "{:?} has a later pool than {}, so its node lags; retrying",
+            log.path, pool.address
+        ));
+        client.prefer_next_node();
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
 async fn run_updates(client: &Client, arguments: PullArguments, output: Output) -> Result<()> {
     let selector = VersionSelector::parse(arguments.version.as_deref())?;
     ensure!(
@@ -67,11 +97,14 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
         )
     );
     let channel = arguments.version.clone().filter(|_| selector != VersionSelector::Latest);
-    let pool = FollowedPool::resolve_address(client, &arguments.pool).await?;
+    let pool = resolve_current_pool(client, &arguments).await?;
     let pull =
         Pull::new(client, pool.address.clone(), arguments.output, arguments.lockfile).await?;
     let has_output = pull.target.find_model_path().exists();
-    let log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;
+    let mut log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;
+    let deletion_count = pool.deletion_count.filter(|count| *count > 0);
+    let key = format_deletion_key(&pool.address.name);
+    log.raise_sequences(Vec::from_iter(deletion_count.map(|count| (key, count))))?;
     let removals = Removals::default();
     let mut follower = Follower { pull, channel, current: None, log, removals };
     pool.repeat_request(is_transient, async || follower.load_output_set().await).await?;

@@ -14,7 +14,7 @@ use mergemesh_client::replace_file;
 
 pub struct ProgressLog {
     pub path: PathBuf,
-    pool: String,
+    pub pool: String,
     sequences: HashMap<String, u64>,
 }
 
@@ -27,6 +27,17 @@ impl ProgressLog {
     /// Reads the log of the output at `model_path`. It is empty unless `has_output`, or if it is of
     /// another pool.
     pub fn open(model_path: &Path, has_output: bool, pool: String) -> Result<Self> {
+        let log = Self::read_file(model_path)?;
+        if has_output && log.pool == pool {
+            return Ok(log);
+        } else if log.path.exists() {
+            fs::remove_file(&log.path).with_context(|| format!("cannot delete {:?}", log.path))?;
+        }
+        Ok(Self { path: log.path, pool, sequences: HashMap::new() })
+    }
+
+    /// Reads the log of the output at `model_path`, of whatever pool. A missing one is empty.
+    pub fn read_file(model_path: &Path) -> Result<Self> {
         let name = model_path.file_name().unwrap_or_default().to_string_lossy();
         let path = model_path.with_file_name(format!(".mergemesh-{name}.follow"));
         let bytes = match fs::read(&path) {
@@ -34,15 +45,12 @@ impl ProgressLog {
             result => result.with_context(|| format!("cannot read {path:?}"))?,
         };
         let text = String::from_utf8_lossy(&bytes);
+        let pool = text.lines().next().unwrap_or_default().to_owned();
         let mut log = Self { path, pool, sequences: HashMap::new() };
-        if has_output && text.lines().next() == Some(&log.pool) {
-            // A line that a crash has truncated has a lower sequence, or none.
-            for (key, sequence) in text.lines().skip(1).filter_map(parse_line) {
-                let entry = log.sequences.entry(key).or_default();
-                *entry = sequence.max(*entry);
-            }
-        } else if !bytes.is_empty() {
-            fs::remove_file(&log.path).with_context(|| format!("cannot delete {:?}", log.path))?;
+        // A line that a crash has truncated has a lower sequence, or none.
+        for (key, sequence) in text.lines().skip(1).filter_map(parse_line) {
+            let entry = log.sequences.entry(key).or_default();
+            *entry = sequence.max(*entry);
         }
         Ok(log)
     }
