@@ -1,3 +1,4 @@
+mod earlier_models;
 mod migration;
 
 use std::{
@@ -7,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use earlier_models::{EarlierModels, may_lose_freed_blocks};
 use mergemesh_types::Hash;
 pub use migration::FORMAT_VERSION;
 use walkdir::WalkDir;
@@ -19,6 +21,7 @@ const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
 pub struct DataDirectory {
     path: PathBuf,
     node_id: Hash,
+    pub earlier_models: EarlierModels,
     _lock: File,
 }
 
@@ -132,7 +135,12 @@ impl DataDirectory {
             TryLockError::WouldBlock => io::Error::other("another node process is using it"),
             TryLockError::Error(error) => error,
         })?;
-        let mut directory = Self { path, node_id: Hash::default(), _lock: lock };
+        let mut directory = Self {
+            path,
+            node_id: Hash::default(),
+            earlier_models: EarlierModels::default(),
+            _lock: lock,
+        };
         match directory.read_format()? {
             Some(version) => directory.migrate_format(version)?,
             None => directory.initialize_format()?,
@@ -140,7 +148,12 @@ impl DataDirectory {
         directory.node_id = directory.load_node_id()?;
         directory.create_subdirectories()?;
         // Models are recomputed, since a node catches up before it serves one.
-        clear_directory(&directory.get_path("models"))?;
+        let models_path = directory.get_path("models");
+        if may_lose_freed_blocks(&models_path)? {
+            directory.earlier_models = EarlierModels::open(&models_path)?;
+        } else {
+            clear_directory(&models_path)?;
+        }
         sync_tree(&directory.path);
         sync_ancestors(&directory.path)?;
         sync_directory(&directory.path)?;

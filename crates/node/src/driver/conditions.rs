@@ -16,6 +16,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum StateCondition {
     CaughtUp,
+    InitialPoolsPublished,
     NoWriteLacksSpace,
     BlobHeld(PayloadId),
     BlobHeldOrStalled(PayloadId),
@@ -40,6 +41,7 @@ impl StateCondition {
     pub(super) fn is_met(&self, core: &Core, pools: &HashMap<Hash, PoolVersions>) -> bool {
         match self {
             Self::CaughtUp => core.is_caught_up(),
+            Self::InitialPoolsPublished => core.has_published_initial_pools(),
             Self::NoWriteLacksSpace => !core.is_write_waiting_for_space(),
             Self::BlobHeld(payload_id) => core.get_file(payload_id).is_some(),
             Self::BlobHeldOrStalled(payload_id) => {

@@ -139,6 +139,10 @@ impl Merger {
     ) -> io::Result<(BlobWriter, Arc<CreatedFile>)> {
         let number = self.model_count.fetch_add(1, Ordering::Relaxed) + 1;
         let path = self.disk.directory.get_path(&format!("models/{}.{number}", job.pool_id));
+        let earlier_models = &self.disk.directory.earlier_models;
+        if let Some((writer, path)) = earlier_models.reuse_file(job.pool_id, &path, size) {
+            return Ok((writer, CreatedFile::for_path(path)));
+        }
         // After a start, a pool that was served must not yield to another pool's spare space.
         let was_served = previous.is_some() || self.host.read_last_sequence(job.pool_id) > 0;
         let purpose = if was_served { Purpose::NextModel } else { Purpose::FirstModel };

@@ -90,7 +90,16 @@ impl Node {
         let node = Self(context, Account::default(), None);
         node.0.components.tasks.spawn_task(node.clone().copy_initial_history());
         node.0.components.tasks.spawn_task(node.clone().expire_downloads());
+        node.0.components.tasks.spawn_task(node.clone().delete_earlier_models());
         Ok(node)
+    }
+
+    async fn delete_earlier_models(self) {
+        self.0.driver.wait_until(crate::driver::StateCondition::InitialPoolsPublished).await;
+        crate::threads::run_and_wait(move || {
+            self.0.components.disk.directory.earlier_models.delete_files()
+        })
+        .await;
     }
 
     pub fn clone_for_account(&self, account: Account) -> Self {
