@@ -20,6 +20,7 @@ use crate::{
 };
 
 /// Holds the largest right factor, or those of 128 adapters of rank 64 with 2,048 columns.
+/// A merge of more adapters reads many tiles of each in turn, so it does not depend on this size.
 const RIGHT_FACTOR_CACHE_SIZE: usize = 96 << 20;
 /// Holds the current frame of 256 reads.
 const FRAME_CACHE_SIZE: usize = 16 << 20;

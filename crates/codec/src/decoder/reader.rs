@@ -43,6 +43,18 @@ impl PayloadReader for Decoder {
         Ok(bytes)
     }
 
+    fn get_max_factor_size(&self) -> u64 {
+        let tensors = self.get_layout().get_tensors().iter().enumerate();
+        let sizes = tensors.filter_map(|(index, tensor)| {
+            let Content::Factors { rank, .. } = self.container.get_section(index)?.content else {
+                return None;
+            };
+            let column_count = tensor.count_elements() / tensor.shape[0];
+            Some(column_count * u64::from(rank) * size_of::<f32>() as u64)
+        });
+        sizes.max().unwrap_or(0)
+    }
+
     fn read_sample(&self, tensor: &PayloadTensor, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         let Some(section) = self.container.get_section(tensor.index) else { return Ok(()) };
         let (groups, step): (Vec<_>, _) = match section.content {

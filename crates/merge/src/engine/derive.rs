@@ -17,11 +17,11 @@ use mergemesh_types::{BlobRef, ContributionSet, Hash, count_chunks};
 
 use super::{
     CancellationFlag, Engine, MergedModel, OpenPayload,
-    pass::Pass,
+    pass::{BatchTile, Pass},
     snapshot::Snapshot,
     summed_set::SummedSet,
     sums::TileSums,
-    update::{Changes, PassError, Updater},
+    update::{Changes, PassError, TileUpdate, Updater},
     workers::{Scratch, ScratchGuard},
 };
 use crate::{MergeError, PayloadReader, plan::SetPlan};
@@ -118,33 +118,38 @@ impl<'a> Derivation<'a> {
             CancellationFlag::get_unset(),
         )?;
         let mut first_pass = Pass::without_origins(engine, self.plan, updater);
+        let mut has_sums = false;
         for tile_index in 0..engine.accumulators.tiles.len() {
             let resident_set = engine.accumulators.get_summed_set(tile_index);
-            self.choose_source(&mut first_pass, tile_index, resident_set, true)?;
+            let (source, _) =
+                self.choose_source(&mut first_pass, tile_index, resident_set, true)?;
+            has_sums |= !matches!(source, Source::Empty);
         }
+        let batch_length = first_pass.updater.compute_batch_length(has_sums);
+        let ranges = batch_length.split_chunks(0..count_chunks(size) as usize);
 
         let header = engine.create_header(&set_digest);
         let delta_count = AtomicUsize::new(first_pass.updater.count_deltas());
         let traffic_size = first_pass.estimate_traffic(first_pass.updater.count_deltas());
-        let derive_chunk = |(pass, scratch): &mut (Pass<'a>, ScratchGuard<'_>), index| {
+        let derive_range = |(pass, scratch): &mut (Pass<'a>, ScratchGuard<'_>), index: usize| {
             engine.wait_for_merge();
-            let derive_tile = |tile_index, bytes: &mut [u8], scratch: &mut Scratch| {
-                self.derive_tile(pass, tile_index, bytes, scratch)
-            };
-            let hash =
-                first_pass.write_chunk(base, &header, index, sink, &mut scratch.0, derive_tile);
+            let (range, scratch) = ((ranges[index].clone(), batch_length), &mut scratch.0);
+            let hashes =
+                first_pass.write_range(base, &header, range, sink, scratch, |tiles, scratch| {
+                    self.derive_batch(pass, tiles, scratch)
+                });
             delta_count.fetch_max(pass.updater.count_deltas(), Ordering::Relaxed);
-            hash
+            hashes
         };
         let chunk_hashes = workers.map_with_state(
             workers.count_threads(traffic_size).min(MAX_THREAD_COUNT),
-            count_chunks(size) as usize,
+            ranges.len(),
             || (self.create_pass(&first_pass.updater.target), workers.take_scratch()),
-            derive_chunk,
+            derive_range,
         )?;
         Ok(MergedModel {
             set_digest,
-            model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size },
+            model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes.concat()), size },
             delta_count: delta_count.into_inner(),
             is_restored: self.is_restored.load(Ordering::Relaxed),
             reused_chunk_count: 0,
@@ -177,16 +182,37 @@ impl<'a> Derivation<'a> {
         Ok((Source::Empty, pass.updater.prepare_additions(&tensors, is_parallel)?))
     }
 
-    fn derive_tile(
+    fn derive_batch(
         &self,
         pass: &mut Pass<'a>,
-        tile_index: usize,
-        bytes: &mut [u8],
+        tiles: Vec<(usize, &mut [u8])>,
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
-        let tile = self.engine.create_tile(tile_index);
-        let mask = pass.derive_mask(&tile);
-        let shape = self.engine.get_shape(&tile);
+        let mut batch = pass.create_batch(tiles);
+        let mut copies = (batch.iter())
+            .map(|entry| self.copy_sums(pass, entry, scratch))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut updates: Vec<_> = (batch.iter().zip(&mut copies))
+            .filter_map(|(BatchTile { tile, mask, .. }, (sums, changes))| {
+                Some(TileUpdate { changes, tile, mask: mask.as_ref(), sums: sums.as_mut()? })
+            })
+            .collect();
+        pass.updater.apply_changes(&mut updates, CancellationFlag::get_unset(), scratch)?;
+        let inputs: Vec<_> =
+            copies.iter().map(|(sums, changes)| (sums.as_ref(), &**changes)).collect();
+        pass.finalize_batch(&mut batch, &inputs, scratch)?;
+        copies.into_iter().filter_map(|(sums, _)| sums).for_each(|sums| scratch.release_sums(sums));
+        Ok(())
+    }
+
+    /// Returns a copy of the tile's sums, unless it is merged directly, and the changes that it needs.
+    fn copy_sums(
+        &self,
+        pass: &mut Pass<'a>,
+        entry: &BatchTile<'_>,
+        scratch: &mut Scratch,
+    ) -> Result<(Option<TileSums>, Changes), PassError> {
+        let (tile_index, shape) = (entry.index, self.engine.get_shape(&entry.tile));
         // The pages are touched before the lock is taken.
         let mut sums = scratch.take_sums(shape);
         let slot = &self.engine.accumulators.tiles[tile_index];
@@ -204,12 +230,9 @@ impl<'a> Derivation<'a> {
             }
             Source::Empty => {
                 scratch.release_sums(sums);
-                return pass.finalize_tile(&tile, mask.as_ref(), None, &changes, bytes, scratch);
+                return Ok((None, changes));
             }
         }
-        pass.updater.apply_changes(&changes, &tile, mask.as_ref(), &mut sums, scratch)?;
-        pass.finalize_tile(&tile, mask.as_ref(), Some(&sums), &[], bytes, scratch)?;
-        scratch.release_sums(sums);
-        Ok(())
+        Ok((Some(sums), changes))
     }
 }

@@ -32,6 +32,9 @@ pub struct Tuning {
     /// The bytes of the model in one tile, rounded to a power of two from 64 to the chunk size.
     /// By default a tile's sums fit in the L2 cache.
     pub tile_size: Option<usize>,
+    /// The count of tiles that read one delta before the next, rounded down to a power of two. By
+    /// default it is 1, unless the deltas have large factors.
+    pub batch_tile_count: Option<usize>,
     /// A thread is started for each this many bytes of memory traffic.
     pub bytes_per_thread: u64,
     /// A tensor of more bytes is sampled for its trim instead of being buffered.
@@ -49,6 +52,7 @@ impl Default for Tuning {
         Self {
             simd_level: Level::new(),
             tile_size: None,
+            batch_tile_count: None,
             bytes_per_thread: 8 << 20,
             max_buffered_tensor_size: None,
             must_accumulate: false,

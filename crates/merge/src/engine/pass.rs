@@ -4,16 +4,18 @@ use std::{ops::Range, sync::Arc};
 
 use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
 use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks, get_chunk_range};
+use parking_lot::MutexGuard;
 
 use super::{
-    Engine, ReuseChunk,
+    CancellationFlag, Engine, ReuseChunk,
     accumulators::ResidentTile,
+    batch::BatchLength,
     options::Reservation,
     snapshot::Snapshot,
     summed_set::Change,
     sums::{Shape, TileSums},
     tile::{Tile, TileMask},
-    update::{Changes, PassError, Updater},
+    update::{Changes, PassError, TileUpdate, Updater},
     workers::Scratch,
 };
 use crate::{AlignedBuffer, ElementRange, MergeError, PayloadReader, plan::SetPlan};
@@ -32,6 +34,23 @@ struct TilePlan {
     origin: Option<Origin>,
     /// The deltas that have one of its tensors, unless the pass does not need them.
     additions: Option<Changes>,
+}
+
+/// A tile of a batch, with the base's bytes that become the model's.
+pub(super) struct BatchTile<'a> {
+    pub index: usize,
+    pub tile: Tile<'a>,
+    pub mask: Option<TileMask>,
+    bytes: &'a mut [u8],
+}
+
+/// The accumulators of a tile that have left its slot, and the changes that they need.
+struct TakenSums<'a> {
+    sums: TileSums,
+    reservation: Option<Reservation>,
+    changes: &'a [Change],
+    /// Replaces the tile's mask if that is redrawn.
+    rotating_mask: Option<TileMask>,
 }
 
 pub(super) struct Pass<'a> {
@@ -168,118 +187,184 @@ impl<'a> Pass<'a> {
         sink: &dyn ChunkSink,
     ) -> Result<Vec<Hash>, PassError> {
         let header = self.engine.create_header(&self.plan.set_digest);
-        let merge_chunk = |scratch: &mut Scratch, position: usize| {
-            let index = self.chunks.start + position;
-            if let Some(hash) = self.get_reused_hash(index) {
-                return Ok(hash);
-            }
-            self.write_chunk(base, &header, index, sink, scratch, |tile_index, bytes, scratch| {
-                self.merge_tile(tile_index, bytes, scratch)
-            })
+        let batch_length = self.updater.compute_batch_length(self.is_restored());
+        let ranges = batch_length.split_chunks(self.chunks.clone());
+        let merge_range = |scratch: &mut Scratch, position: usize| {
+            let chunks = ranges[position].clone();
+            self.write_range(
+                base,
+                &header,
+                (chunks, batch_length),
+                sink,
+                scratch,
+                |tiles, scratch| self.merge_batch(tiles, scratch),
+            )
         };
         let workers = &self.engine.indexer.workers;
         let thread_count =
             workers.count_threads(self.estimate_traffic(self.updater.count_deltas()));
-        workers.map_items(thread_count, self.chunks.len(), merge_chunk)
+        Ok(workers.map_items(thread_count, ranges.len(), merge_range)?.concat())
     }
 
-    /// Reads chunk `index` of the base, lets `merge_tile` change each tile, and returns its hash.
-    pub fn write_chunk(
+    /// Reads `chunks` of the base, lets `merge_batch` change each batch of tiles, which it gets as
+    /// indexes and bytes, and returns the hash of each chunk.
+    pub fn write_range(
         &self,
         base: &dyn PayloadReader,
         header: &[u8],
-        index: usize,
+        (chunks, batch_length): (Range<usize>, BatchLength),
         sink: &dyn ChunkSink,
         scratch: &mut Scratch,
-        mut merge_tile: impl FnMut(usize, &mut [u8], &mut Scratch) -> Result<(), PassError>,
-    ) -> Result<Hash, PassError> {
-        let size = self.engine.get_model_size();
-        let range = get_chunk_range(size, index as u32);
-        let mut output = std::mem::take(&mut scratch.output);
-        let bytes =
-            self.engine.read_base(base, header, range.clone(), &mut output, &mut scratch.input)?;
-        let tile_size = self.engine.tile_size as usize;
-        let first_tile = range.start as usize / tile_size;
-        for (tile_index, bytes) in (first_tile..).zip(bytes.chunks_mut(tile_size)) {
-            merge_tile(tile_index, bytes, scratch)?;
+        mut merge_batch: impl FnMut(Vec<(usize, &mut [u8])>, &mut Scratch) -> Result<(), PassError>,
+    ) -> Result<Vec<Hash>, PassError> {
+        if let Some(hashes) = chunks.clone().map(|index| self.get_reused_hash(index)).collect() {
+            return Ok(hashes);
         }
-        let chunk_hash = hash_chunk(size, index as u32, bytes);
-        sink.write_chunk(index as u32, bytes, &chunk_hash).map_err(MergeError::Sink)?;
+        let size = self.engine.get_model_size();
+        let [first, last] =
+            [chunks.start, chunks.end - 1].map(|it| get_chunk_range(size, it as u32));
+        let (range, mut output) = (first.start..last.end, std::mem::take(&mut scratch.output));
+        let bytes = self.engine.read_base(base, header, range, &mut output, &mut scratch.input)?;
+        let tile_size = self.engine.tile_size as usize;
+        let mut tile_indexes = first.start as usize / tile_size..;
+        for bytes in bytes.chunks_mut(batch_length.tile_count * tile_size) {
+            let tiles = bytes.chunks_mut(tile_size).zip(&mut tile_indexes);
+            merge_batch(tiles.map(|(bytes, index)| (index, bytes)).collect(), scratch)?;
+        }
+        let write_chunk = |(index, bytes): (usize, &[u8])| {
+            if let Some(hash) = self.get_reused_hash(index) {
+                return Ok(hash);
+            }
+            let chunk_hash = hash_chunk(size, index as u32, bytes);
+            sink.write_chunk(index as u32, bytes, &chunk_hash).map_err(MergeError::Sink)?;
+            Ok(chunk_hash)
+        };
+        let hashes = chunks.zip(bytes.chunks(CHUNK_SIZE)).map(write_chunk).collect();
         scratch.output = output;
-        Ok(chunk_hash)
+        hashes
     }
 
-    fn merge_tile(
+    fn merge_batch(
         &self,
-        tile_index: usize,
-        bytes: &mut [u8],
+        tiles: Vec<(usize, &mut [u8])>,
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
         self.updater.cancellation.ensure_not_cancelled()?;
-        let TilePlan { origin, additions } = self.get_tile_plan(tile_index);
-        let additions = additions.as_deref().unwrap_or_default();
-        if origin.is_none() && additions.is_empty() {
-            return Ok(());
-        }
-        let tile = self.engine.create_tile(tile_index);
-        let mask = self.derive_mask(&tile);
-        // The lock makes a snapshot wait, so it sees the tile before or after its update.
-        let mut slot = self.engine.accumulators.tiles[tile_index].lock();
-        let transient =
-            self.update_accumulators(tile_index, &tile, mask.as_ref(), &mut slot, scratch)?;
-        let accumulators = slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
-        self.finalize_tile(&tile, mask.as_ref(), accumulators, additions, bytes, scratch)?;
-        transient.into_iter().for_each(|sums| scratch.release_sums(sums));
+        let get_additions =
+            |index| self.get_tile_plan(index).additions.as_deref().unwrap_or_default();
+        let mut batch = self.create_batch(tiles.into_iter().filter(|&(index, _)| {
+            self.get_tile_plan(index).origin.is_some() || !get_additions(index).is_empty()
+        }));
+        // The locks make a snapshot wait, so it sees each tile before or after its update.
+        let mut slots: Vec<_> =
+            batch.iter().map(|entry| self.engine.accumulators.tiles[entry.index].lock()).collect();
+        let transients = self.update_accumulators(&batch, &mut slots, scratch)?;
+        let inputs =
+            (batch.iter().zip(&slots).zip(&transients)).map(|((entry, slot), transient)| {
+                let accumulators =
+                    slot.as_ref().map(|resident| &resident.sums).or(transient.as_ref());
+                (accumulators, get_additions(entry.index))
+            });
+        let inputs: Vec<_> = inputs.collect();
+        self.finalize_batch(&mut batch, &inputs, scratch)?;
+        transients.into_iter().flatten().for_each(|sums| scratch.release_sums(sums));
         Ok(())
     }
 
-    pub fn derive_mask(&self, tile: &Tile<'_>) -> Option<TileMask> {
-        self.plan.masks.as_ref().map(|masks| tile.derive_mask(masks, masks.is_rotating()))
+    pub fn create_batch<'b>(
+        &self,
+        tiles: impl IntoIterator<Item = (usize, &'b mut [u8])>,
+    ) -> Vec<BatchTile<'b>>
+    where
+        'a: 'b,
+    {
+        let create_entry = |(index, bytes)| {
+            let (tile, masks) = (self.engine.create_tile(index), self.plan.masks.as_ref());
+            let mask = masks.map(|masks| tile.derive_mask(masks, masks.is_rotating()));
+            BatchTile { index, tile, mask, bytes }
+        };
+        tiles.into_iter().map(create_entry).collect()
     }
 
-    /// Turns the base's `bytes` into the model's, from the target set's `accumulators` or `additions`.
-    pub fn finalize_tile(
+    /// Turns the base's bytes into the model's. `inputs` has each tile's accumulators for the target
+    /// set, and the additions that replace them if they are absent or the masks are redrawn.
+    pub fn finalize_batch(
         &self,
-        tile: &Tile<'_>,
-        mask: Option<&TileMask>,
-        accumulators: Option<&TileSums>,
-        additions: &[Change],
-        bytes: &mut [u8],
+        batch: &mut [BatchTile<'_>],
+        inputs: &[(Option<&TileSums>, &[Change])],
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
         let Self { engine, plan, .. } = self;
-        match accumulators.filter(|_| !self.is_redrawn) {
-            Some(sums) if mask.is_none() => {
-                tile.finalize_bytes(sums, plan, bytes, &mut scratch.batch);
-            }
-            accumulators => {
-                let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
-                let mut sums = scratch.take_sums(shape);
-                match accumulators.zip(mask) {
-                    Some((groups, mask)) => groups.gather_groups(&mask.rotations, &mut sums),
-                    None => {
-                        self.updater.apply_changes(additions, tile, mask, &mut sums, scratch)?;
-                    }
+        let mut direct_tiles = Vec::new();
+        for (entry, &(accumulators, additions)) in batch.iter_mut().zip(inputs) {
+            let BatchTile { tile, mask, bytes, .. } = entry;
+            let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
+            match (accumulators.filter(|_| !self.is_redrawn), mask) {
+                (Some(sums), None) => tile.finalize_bytes(sums, plan, bytes, &mut scratch.batch),
+                (Some(groups), Some(mask)) => {
+                    let mut sums = scratch.take_sums(shape);
+                    groups.gather_groups(&mask.rotations, &mut sums);
+                    tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
+                    scratch.release_sums(sums);
                 }
-                tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
-                scratch.release_sums(sums);
+                (None, _) => direct_tiles.push((entry, additions, scratch.take_sums(shape))),
             }
+        }
+        let mut updates: Vec<_> = (direct_tiles.iter_mut())
+            .map(|(entry, changes, sums)| TileUpdate {
+                changes,
+                tile: &entry.tile,
+                mask: entry.mask.as_ref(),
+                sums,
+            })
+            .collect();
+        self.updater.apply_changes(&mut updates, self.updater.cancellation, scratch)?;
+        for (BatchTile { tile, bytes, .. }, _, sums) in direct_tiles {
+            tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
+            scratch.release_sums(sums);
         }
         Ok(())
     }
 
-    /// Leaves the tile's accumulators for the target set in `slot`, or returns them if the memory
+    /// Leaves each tile's accumulators for the target set in its slot, or returns them if the memory
     /// budget has no room. Does neither if a direct merge of the tile is better.
     fn update_accumulators(
         &self,
-        tile_index: usize,
-        tile: &Tile<'_>,
-        mask: Option<&TileMask>,
+        batch: &[BatchTile<'_>],
+        slots: &mut [MutexGuard<'_, Option<Box<ResidentTile>>>],
+        scratch: &mut Scratch,
+    ) -> Result<Vec<Option<TileSums>>, PassError> {
+        // A cancellation must not drop sums that the next merge would only update.
+        let has_resident_sums = slots.iter().any(|slot| slot.is_some());
+        let cancellation = if has_resident_sums {
+            CancellationFlag::get_unset()
+        } else {
+            self.updater.cancellation
+        };
+        let mut taken_sums = (batch.iter().zip(&mut *slots))
+            .map(|(entry, slot)| self.take_accumulators(entry, slot, scratch))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut updates: Vec<_> = (batch.iter().zip(&mut taken_sums))
+            .filter_map(|(BatchTile { tile, mask, .. }, taken)| {
+                let TakenSums { sums, changes, rotating_mask, .. } = taken.as_mut()?;
+                let mask = rotating_mask.as_ref().or(mask.as_ref());
+                Some(TileUpdate { changes, tile, mask, sums })
+            })
+            .collect();
+        self.updater.apply_changes(&mut updates, cancellation, scratch)?;
+        let results = taken_sums.into_iter().zip(slots);
+        Ok(results.map(|(taken, slot)| self.store_accumulators(taken?, slot)).collect())
+    }
+
+    /// Returns `None` if a direct merge of the tile is better.
+    fn take_accumulators(
+        &self,
+        BatchTile { index, tile, .. }: &BatchTile<'_>,
         slot: &mut Option<Box<ResidentTile>>,
         scratch: &mut Scratch,
-    ) -> Result<Option<TileSums>, PassError> {
+    ) -> Result<Option<TakenSums<'_>>, PassError> {
         let (engine, shape) = (self.engine, self.engine.get_shape(tile));
-        let TilePlan { origin: Some(origin), additions } = self.get_tile_plan(tile_index) else {
+        let TilePlan { origin: Some(origin), additions } = self.get_tile_plan(*index) else {
             return Ok(None);
         };
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
@@ -298,33 +383,35 @@ impl<'a> Pass<'a> {
         let changes: &[Change] = match (origin, &self.snapshot) {
             (Origin::Memory(changes), _) => changes,
             (Origin::Snapshot(changes), Some(snapshot)) => {
-                snapshot.read_tile(tile_index, &mut sums).map_err(PassError::Snapshot)?;
+                snapshot.read_tile(*index, &mut sums).map_err(PassError::Snapshot)?;
                 changes
             }
             _ => additions.as_deref().unwrap_or_default(),
         };
         let rotating_mask = self.is_redrawn.then(|| engine.derive_accumulator_mask(tile)).flatten();
-        self.updater.apply_changes(
-            changes,
-            tile,
-            rotating_mask.as_ref().or(mask),
-            &mut sums,
-            scratch,
-        )?;
+        Ok(Some(TakenSums { sums, reservation, changes, rotating_mask }))
+    }
+
+    /// Leaves the updated sums in `slot`, or returns them if the memory budget has no room.
+    fn store_accumulators(
+        &self,
+        TakenSums { mut sums, reservation, .. }: TakenSums<'_>,
+        slot: &mut Option<Box<ResidentTile>>,
+    ) -> Option<TileSums> {
         if reservation.is_some() {
-            sums.shrink_planes(engine.indexer.tuning.simd_level);
+            sums.shrink_planes(self.engine.indexer.tuning.simd_level);
         }
         let resize = |mut reservation: Reservation| {
             reservation.try_resize(sums.compute_size()).then_some(reservation)
         };
-        let Some(reservation) = reservation.and_then(resize) else { return Ok(Some(sums)) };
+        let Some(reservation) = reservation.and_then(resize) else { return Some(sums) };
         sums.free_unused_memory();
         *slot = Some(Box::new(ResidentTile {
             summed_set: self.updater.target.clone(),
             sums,
             reservation,
         }));
-        Ok(None)
+        None
     }
 
     pub fn is_restored(&self) -> bool {

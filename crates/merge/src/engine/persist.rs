@@ -3,10 +3,13 @@
 use std::{collections::BTreeSet, fs, io, path::Path, sync::Arc};
 
 use super::{
-    Engine, OpenPayload,
+    CancellationFlag, Engine, OpenPayload,
     snapshot::{Snapshot, SnapshotWriter},
     summed_set::SummedSet,
-    update::{PassError, Updater},
+    sums::TileSums,
+    tile::{Tile, TileMask},
+    update::{Changes, PassError, TileUpdate, Updater},
+    workers::Scratch,
 };
 
 /// A snapshot has only the tiles whose deltas are this many times the size of their sums. Otherwise a
@@ -15,6 +18,38 @@ const MIN_SET_TO_SNAPSHOT_RATIO: u64 = 4;
 /// For sums in memory, a large snapshot only shortens a restart. A disk reads it at about 300 MB/s,
 /// while 8 cores merge about 5 GB/s of deltas.
 const MIN_SET_TO_LARGE_SNAPSHOT_RATIO: u64 = 16;
+
+/// A tile whose sums are not in memory, so that the snapshot's writer must update them.
+struct AbsentTile<'a> {
+    tile: Tile<'a>,
+    mask: Option<TileMask>,
+    changes: Changes,
+    sums: TileSums,
+}
+
+/// Updates the tiles of `batch`, and moves them to `writer`.
+fn write_batch(
+    batch: &mut Vec<AbsentTile<'_>>,
+    updater: &Updater<'_>,
+    writer: &mut SnapshotWriter,
+    scratch: &mut Scratch,
+) -> Result<(), PassError> {
+    let mut updates: Vec<_> = (batch.iter_mut())
+        .map(|AbsentTile { tile, mask, changes, sums }| TileUpdate {
+            changes,
+            tile,
+            mask: mask.as_ref(),
+            sums,
+        })
+        .collect();
+    updater.apply_changes(&mut updates, CancellationFlag::get_unset(), scratch)?;
+    for AbsentTile { sums, .. } in batch.drain(..) {
+        writer.add_tile(&updater.target, &sums);
+        scratch.release_sums(sums);
+        writer.write_pending(true).map_err(PassError::Snapshot)?;
+    }
+    Ok(())
+}
 
 impl Engine {
     pub(super) fn get_snapshot(&self) -> Option<Arc<Snapshot>> {
@@ -128,40 +163,46 @@ impl Engine {
         let previous = self.get_snapshot();
         let mut guard = self.indexer.workers.take_scratch();
         let scratch = &mut guard.0;
+        let mut batch = Vec::new();
         for (tile_index, slot) in self.accumulators.tiles.iter().enumerate() {
             if self.state.lock().snapshot_path.is_none() {
                 return Err(describe(io::ErrorKind::Interrupted.into()));
+            }
+            // The file has the tiles in order, so a tile that needs no update ends the batch.
+            if sizes[tile_index] == 0 || slot.lock().is_some() {
+                write_batch(&mut batch, &updater, &mut writer, scratch)?;
             }
             if sizes[tile_index] == 0 {
                 writer.skip_tile();
                 continue;
             }
-            let is_resident = slot
-                .lock()
-                .as_ref()
-                .map(|tile| writer.add_tile(&tile.summed_set, &tile.sums))
-                .is_some();
-            if !is_resident {
-                let tile = self.create_tile(tile_index);
-                let mut sums = scratch.take_sums(self.get_shape(&tile));
-                let (tensors, mut changes) = (self.find_tensors(tile_index), None);
-                if let Some(previous) = &previous
-                    && let Some(summed_set) = previous.get_summed_set(tile_index)
-                {
-                    changes = updater.prepare_changes(summed_set, &tensors, false)?;
-                    if changes.is_some() {
-                        previous.read_tile(tile_index, &mut sums).map_err(describe)?;
-                    }
-                }
-                let changes =
-                    changes.map_or_else(|| updater.prepare_additions(&tensors, false), Ok)?;
-                let mask = self.derive_accumulator_mask(&tile);
-                updater.apply_changes(&changes, &tile, mask.as_ref(), &mut sums, scratch)?;
-                writer.add_tile(&updater.target, &sums);
-                scratch.release_sums(sums);
+            let is_resident = batch.is_empty()
+                && (slot.lock().as_ref())
+                    .map(|tile| writer.add_tile(&tile.summed_set, &tile.sums))
+                    .is_some();
+            if is_resident {
+                writer.write_pending(false).map_err(describe)?;
+                continue;
             }
-            writer.write_pending(!is_resident).map_err(describe)?;
+            let tile = self.create_tile(tile_index);
+            let mut sums = scratch.take_sums(self.get_shape(&tile));
+            let (tensors, mut changes) = (self.find_tensors(tile_index), None);
+            if let Some(previous) = &previous
+                && let Some(summed_set) = previous.get_summed_set(tile_index)
+            {
+                changes = updater.prepare_changes(summed_set, &tensors, false)?;
+                if changes.is_some() {
+                    previous.read_tile(tile_index, &mut sums).map_err(describe)?;
+                }
+            }
+            let changes = changes.map_or_else(|| updater.prepare_additions(&tensors, false), Ok)?;
+            let mask = self.derive_accumulator_mask(&tile);
+            batch.push(AbsentTile { tile, mask, changes, sums });
+            if batch.len() >= updater.compute_batch_length(true).tile_count {
+                write_batch(&mut batch, &updater, &mut writer, scratch)?;
+            }
         }
+        write_batch(&mut batch, &updater, &mut writer, scratch)?;
         writer.write_manifest().map_err(describe)?;
         before_commit().map_err(describe)?;
         // This lock keeps a closed engine from replacing its successor's file.

@@ -8,10 +8,11 @@ use std::{
 };
 
 use mergemesh_tensor::IngestError;
-use mergemesh_types::{ContributionSet, Hash, Weight};
+use mergemesh_types::{Contribution, ContributionSet, Hash, Weight};
 
 use super::{
     Engine, OpenPayload,
+    batch::BatchLength,
     cancellation::CancellationFlag,
     index::PayloadIndex,
     planes::WeightRange,
@@ -23,7 +24,7 @@ use super::{
 };
 use crate::{MergeError, PayloadReader};
 
-/// This many deltas stay open for a whole pass. The others are opened once per tile, so a pass
+/// This many deltas stay open for a whole pass. The others are opened once per batch, so a pass
 /// holds at most this many readers plus the base and one per thread.
 const MAX_RETAINED_READER_COUNT: usize = 128;
 
@@ -55,7 +56,16 @@ impl Change {
 
 pub(super) type Changes = Arc<[Change]>;
 
+/// The prepared changes of one tile, and the sums that they apply to.
+pub(super) struct TileUpdate<'a> {
+    pub changes: &'a [Change],
+    pub tile: &'a Tile<'a>,
+    pub mask: Option<&'a TileMask>,
+    pub sums: &'a mut TileSums,
+}
+
 struct OpenDelta {
+    max_factor_size: u64,
     index: Arc<PayloadIndex>,
     retained_reader: Option<Arc<dyn PayloadReader>>,
     /// The delta is valid up to this weight.
@@ -147,6 +157,12 @@ impl<'a> Updater<'a> {
 
     pub fn count_deltas(&self) -> usize {
         self.deltas.len()
+    }
+
+    /// Returns the batch length for the deltas that are open. See [`BatchLength::new`].
+    pub fn compute_batch_length(&self, has_all_groups: bool) -> BatchLength {
+        let factor_sizes = self.deltas.values().map(|delta| delta.max_factor_size);
+        BatchLength::new(self.engine, factor_sizes, has_all_groups)
     }
 
     /// Returns how many of the target's deltas have one of `tensors`.
@@ -270,6 +286,7 @@ impl<'a> Updater<'a> {
             let is_retained = self.deltas.len() + position < MAX_RETAINED_READER_COUNT;
             Ok(OpenDelta {
                 index,
+                max_factor_size: reader.get_max_factor_size(),
                 retained_reader: is_retained.then_some(reader),
                 weight: contribution.weight,
             })
@@ -289,40 +306,48 @@ impl<'a> Updater<'a> {
         Ok(())
     }
 
-    /// Applies prepared `changes`. After an error, `sums` describes no set and must be dropped.
+    /// Applies the changes of a batch of tiles, one delta at a time. After an error, which includes
+    /// `cancellation`, the sums describe no set and must be dropped.
     pub fn apply_changes(
         &self,
-        changes: &[Change],
-        tile: &Tile<'_>,
-        mask: Option<&TileMask>,
-        sums: &mut TileSums,
+        updates: &mut [TileUpdate<'_>],
+        cancellation: &CancellationFlag,
         scratch: &mut Scratch,
     ) -> Result<(), PassError> {
         let level = self.engine.indexer.tuning.simd_level;
+        let get_delta = |change: &Change| &self.deltas[&change.contribution.payload_hash];
         let create_addend = |Change { contribution, is_removal }: &Change, index: &PayloadIndex| {
             Addend::new(contribution.weight, *is_removal, index.max_magnitude)
         };
-        let max_terms = changes.iter().map(|change| {
-            create_addend(change, &self.deltas[&change.contribution.payload_hash].index).max_term
-        });
-        sums.start_changes(level, self.weights, || max_terms.sum());
-        for change in changes.iter().filter(|_| tile.plane_length > 0) {
-            let contribution = &change.contribution;
-            let OpenDelta { index, retained_reader, .. } = &self.deltas[&contribution.payload_hash];
-            let mut add_delta = |reader: &dyn PayloadReader| {
-                let addend = create_addend(change, index);
-                let contribution_id = &contribution.contribution_id;
-                let delta = DeltaInput { contribution_id, reader, index, addend };
-                tile.add_delta(&delta, mask, sums, &mut scratch.input, &mut scratch.batch)
-            };
-            let result = match retained_reader {
-                Some(reader) => add_delta(&**reader),
-                None => (self.open_payload)(&contribution.payload_hash)
-                    .and_then(|reader| add_delta(&*reader)),
-            };
-            result.map_err(|error| change.describe_failure(error))?;
+        for TileUpdate { changes, sums, .. } in &mut *updates {
+            let max_terms = (changes.iter())
+                .map(|change| create_addend(change, &get_delta(change).index).max_term);
+            sums.start_changes(level, self.weights, || max_terms.sum());
         }
-        sums.finish_changes(level, self.weights);
+        for group in updates.chunk_by_mut(|a, b| std::ptr::eq(a.changes, b.changes)) {
+            let has_elements = |update: &TileUpdate<'_>| update.tile.plane_length > 0;
+            let changes = if group.iter().any(has_elements) { group[0].changes } else { &[] };
+            for change in changes {
+                cancellation.ensure_not_cancelled()?;
+                let Contribution { contribution_id, payload_hash, .. } = &change.contribution;
+                let OpenDelta { index, retained_reader, .. } = get_delta(change);
+                let mut add_delta = |reader: &dyn PayloadReader| {
+                    let addend = create_addend(change, index);
+                    let delta = DeltaInput { contribution_id, reader, index, addend };
+                    group.iter_mut().try_for_each(|TileUpdate { tile, mask, sums, .. }| {
+                        tile.add_delta(&delta, *mask, sums, &mut scratch.input, &mut scratch.batch)
+                    })
+                };
+                let result = match retained_reader {
+                    Some(reader) => add_delta(&**reader),
+                    None => {
+                        (self.open_payload)(payload_hash).and_then(|reader| add_delta(&*reader))
+                    }
+                };
+                result.map_err(|error| change.describe_failure(error))?;
+            }
+        }
+        updates.iter_mut().for_each(|update| update.sums.finish_changes(level, self.weights));
         Ok(())
     }
 }

@@ -43,6 +43,12 @@ pub trait PayloadReader: Send + Sync {
         Ok(())
     }
 
+    /// Returns the decoded size of the largest factor that every read of its tensor needs, or 0 if no
+    /// tensor is stored as factors.
+    fn get_max_factor_size(&self) -> u64 {
+        0
+    }
+
     /// Returns the summary of an earlier scan of this stored form, which makes another unnecessary.
     fn load_summary(&self) -> Option<ScanSummary> {
         None

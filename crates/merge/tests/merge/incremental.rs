@@ -272,6 +272,7 @@ proptest! {
         let tuning = Tuning {
             simd_level,
             tile_size,
+            batch_tile_count: [None, Some(2), Some(16), None, Some(1024)][seed as usize % 5],
             bytes_per_thread: 1,
             max_buffered_tensor_size,
             must_accumulate,

@@ -1,3 +1,4 @@
+mod batches;
 mod chunks;
 mod encodings;
 mod failures;

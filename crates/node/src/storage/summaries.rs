@@ -100,6 +100,10 @@ impl PayloadReader for SummarizedReader {
         self.reader.read_sample(tensor, visit)
     }
 
+    fn get_max_factor_size(&self) -> u64 {
+        self.reader.get_max_factor_size()
+    }
+
     fn load_summary(&self) -> Option<ScanSummary> {
         self.disk.read_summary(self.file)
     }
