@@ -1,5 +1,7 @@
 //! The slots in which the versions of one pool have their contributions.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{OrSet, SlotKey};
 use mergemesh_types::{Hash, VersionSlots};
 
@@ -31,6 +33,13 @@ impl Assignments {
     /// Returns the slots of the job that starts now.
     pub fn record_job(&mut self) -> VersionSlots {
         self.job = self.next.clone();
+        self.job.clone()
+    }
+
+    /// Returns the slots of a job that only removes `retracted_ids` from the published version.
+    pub fn record_retraction_job(&mut self, retracted_ids: &BTreeSet<Hash>) -> VersionSlots {
+        self.job = self.published.clone().unwrap_or_default();
+        retracted_ids.iter().for_each(|id| self.job.set_slots(id, std::iter::empty()));
         self.job.clone()
     }
 

@@ -16,10 +16,11 @@ use super::{
     lag::UnpublishedWrites,
     prerequisites::Prerequisites,
     ready_set::ReadySet,
+    retraction_job::RetractionJob,
     slots::{PoolView, Slots},
     tuning::{
-        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY,
-        SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
+        MAX_BLOCKED_RETRACTION_TIME, MAX_DEFERRAL_TIME, MAX_UNSTORED_REMOVAL_TIME,
+        PAUSE_ALARM_DELAY, SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
     },
 };
 use crate::{
@@ -45,6 +46,10 @@ pub(super) struct Publisher {
     is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
+    /// When the first job started that only retracts, since a version last had the whole ready set.
+    deferral_time: Option<Duration>,
+    /// Whether the last job only retracts.
+    is_deferring: bool,
     /// The base, while the node lacks it.
     missing_base: Option<PayloadId>,
     pause_cause: Option<PoolProblem>,
@@ -282,20 +287,39 @@ impl Publisher {
         let Some(definition) = pool.and_then(Pool::get_definition) else { return false };
         let (must_rebuild, has_removal) =
             (self.jobs.start_job(context.now), self.ready.has_removal());
-        self.ready.apply_changes(job_number);
-        self.slots.record_job();
+        let slots = self.record_job(view, job_number, must_rebuild);
         context.emit_effect(Effect::Merge(MergeJob {
             pool_id,
             number: job_number,
             definition: definition.clone(),
             contributions: self.ready.get_merged().clone(),
-            slots: self.assignments.record_job(),
+            slots,
             published_slots: self.assignments.get_published(),
             must_rebuild,
-            has_removal,
+            has_removal: has_removal || self.is_deferring,
             discarded_time: self.jobs.get_unpublished_time(),
         }));
         true
+    }
+
+    /// Selects the set of job `job_number`, and returns its slots.
+    fn record_job(&mut self, view: PoolView, job_number: u64, must_rebuild: bool) -> VersionSlots {
+        let may_defer = self.retraction_time.is_some()
+            && !must_rebuild
+            && !self.divergence.is_withdrawn()
+            && self.deferral_time.is_none_or(|time| view.now < time + MAX_DEFERRAL_TIME);
+        let job = may_defer.then(|| RetractionJob::plan(view, &self.slots, &self.ready)).flatten();
+        self.is_deferring = job.is_some();
+        let Some(RetractionJob { retracted_ids, entries }) = job else {
+            self.ready.apply_changes(job_number);
+            self.slots.record_job();
+            return self.assignments.record_job();
+        };
+        self.deferral_time.get_or_insert(view.now);
+        self.ready.apply_changes_except(job_number, &entries);
+        self.slots.record_retraction_job(view, &retracted_ids);
+        self.update_ready_set(view);
+        self.assignments.record_retraction_job(&retracted_ids)
     }
 
     pub fn handle_merge_finished(
@@ -340,6 +364,7 @@ impl Publisher {
         self.slots.record_publication(view, self.ready.get_merged());
         self.assignments.record_publication();
         self.update_ready_set(view);
+        self.deferral_time.take_if(|_| !self.is_deferring || !self.ready.has_changes());
     }
 
     fn publish_version(&mut self, context: &mut Context, view: PoolView, output: MergeOutput) {

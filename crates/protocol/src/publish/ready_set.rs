@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId};
+use mergemesh_types::{Contribution, ContributionSet, Hash, PayloadId, SetDifference};
 
 #[derive(Default)]
 pub(super) struct ReadySet {
@@ -26,6 +26,22 @@ impl ReadySet {
 
     pub fn contains_id(&self, id: &Hash) -> bool {
         self.changes.get(id).map_or_else(|| self.merged.contains_id(id), Option::is_some)
+    }
+
+    fn find_entry(&self, id: &Hash) -> Option<Contribution> {
+        self.changes.get(id).copied().unwrap_or_else(|| self.merged.find_contribution(id).copied())
+    }
+
+    /// Lists the ids whose entries in the ready set are not those in `other`.
+    pub fn list_differing_ids(&self, other: &ContributionSet) -> BTreeSet<Hash> {
+        let SetDifference { added, removed } = other.compute_difference(&self.merged);
+        let ids = added.iter().chain(&removed).map(|entry| entry.contribution_id);
+        let ids = ids.chain(self.changes.keys().copied());
+        ids.filter(|id| self.find_entry(id).as_ref() != other.find_contribution(id)).collect()
+    }
+
+    pub fn is_excluded(&self, payload_id: &PayloadId) -> bool {
+        self.invalid_payloads.contains(payload_id)
     }
 
     pub fn has_changes(&self) -> bool {
@@ -79,6 +95,19 @@ impl ReadySet {
             self.retired_payloads.insert(previous.get_payload_id(), job_number);
         }
         self.merged.apply_changes(changes.keys().copied(), changes.values().flatten().copied());
+    }
+
+    /// Like [`Self::apply_changes`], but the job has `entries` instead of the ready set's. The ready set
+    /// keeps its own for the next job.
+    pub fn apply_changes_except(
+        &mut self,
+        job_number: u64,
+        entries: &BTreeMap<Hash, Option<Contribution>>,
+    ) {
+        let deferred = Vec::from_iter(entries.keys().map(|id| (*id, self.find_entry(id))));
+        entries.iter().for_each(|(id, entry)| self.set_entry(*id, *entry));
+        self.apply_changes(job_number);
+        deferred.into_iter().for_each(|(id, entry)| self.set_entry(id, entry));
     }
 
     /// Forgets the payloads that had left the set when job `job_number` started.

@@ -35,6 +35,7 @@ macro_rules! get_view {
 }
 
 mod partial_writes;
+mod retraction_jobs;
 
 /// A publisher of one pool, whose base the node holds. Payloads are named by their file numbers.
 struct Node {

@@ -6,6 +6,7 @@
 
 mod earlier_writes;
 mod older;
+mod retractions;
 #[cfg(test)]
 mod tests;
 mod view;

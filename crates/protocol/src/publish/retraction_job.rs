@@ -1,0 +1,48 @@
+//! The job that only removes retracted contributions from the published version.
+//!
+//! A retraction must not wait for the merge of a burst of pushes. This job gives the version that the
+//! node would have published if the retractions had arrived before every other unpublished write.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_types::{Contribution, Hash};
+
+use super::{
+    ready_set::ReadySet,
+    slots::{PoolView, Slots},
+    tuning::MAX_ADDITIONS_WITH_RETRACTION,
+};
+
+pub(super) struct RetractionJob {
+    pub retracted_ids: BTreeSet<Hash>,
+    /// The job's entry for each id in which the ready set differs from the published one.
+    pub entries: BTreeMap<Hash, Option<Contribution>>,
+}
+
+impl RetractionJob {
+    /// Returns `None` if the job of the ready set is about as short, or if the published version
+    /// without its retracted contributions is not permitted.
+    pub fn plan(view: PoolView, slots: &Slots, ready: &ReadySet) -> Option<Self> {
+        let published = slots.get_published()?;
+        let (mut retracted_ids, mut entries, mut addition_count) =
+            (BTreeSet::new(), BTreeMap::new(), 0);
+        for id in ready.list_differing_ids(published) {
+            let tag = view.set.get_tag(&id)?;
+            let mut entry = published.find_contribution(&id).copied();
+            if entry.take_if(|_| view.set.is_removed(&tag.payload_hash, tag.revision)).is_some() {
+                retracted_ids.insert(id);
+            }
+            let payload_id = entry.map(|entry| entry.get_payload_id());
+            if payload_id.is_some_and(|it| !view.node.blobs.is_held(&it) || ready.is_excluded(&it))
+            {
+                return None;
+            }
+            addition_count += usize::from(ready.contains_id(&id));
+            entries.insert(id, entry);
+        }
+        let is_planned = addition_count > MAX_ADDITIONS_WITH_RETRACTION
+            && !retracted_ids.is_empty()
+            && slots.are_emptied_by_retraction(view, &retracted_ids);
+        is_planned.then_some(Self { retracted_ids, entries })
+    }
+}
