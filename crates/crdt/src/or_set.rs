@@ -110,6 +110,11 @@ impl Tag {
             .filter_map(|record| Some((record, record.decode_operation()?.into_add()?)))
     }
 
+    /// Returns false while only the retraction has arrived.
+    pub fn has_add(&self) -> bool {
+        !self.add_records.is_empty()
+    }
+
     /// Returns the first norm and the first parent that its adds have.
     pub fn decode_details(&self) -> AddDetails {
         let details = || self.add_records.iter().map(Record::decode_details);

@@ -1,5 +1,5 @@
-//! Merges a version that is not the served one. One derivation runs at a time, at a lower
-//! priority than publishing, and never takes the disk space that is reserved for publishing.
+//! Merges a version that is not the served one. One derivation of each size class runs at a time, at a
+//! lower priority than publishing, and never takes the disk space that is reserved for publishing.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -11,7 +11,12 @@ use mergemesh_types::{Hash, PayloadId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{Archive, SingleFlight, VersionDescription};
-use crate::{blob::OpenBlob, space::Demand, threads::spawn_thread};
+use crate::{
+    blob::OpenBlob,
+    merger::{SIZE_CLASS_COUNT, compute_traffic_size, find_size_class},
+    space::Demand,
+    threads::spawn_thread,
+};
 
 const MAX_QUEUED_DERIVATIONS: usize = 8;
 /// Not the lowest priority, since the threads briefly hold locks that publishing needs.
@@ -19,14 +24,19 @@ const DERIVE_THREAD_NICENESS: i32 = 10;
 
 pub(super) struct Deriver {
     queue: SingleFlight<OpenBlob>,
-    running: FairQueue,
+    running: [FairQueue; SIZE_CLASS_COUNT],
     thread_count: usize,
 }
 
 impl Deriver {
     pub fn new(thread_count: usize) -> Self {
         let queue = SingleFlight::new(MAX_QUEUED_DERIVATIONS, "derivations of other versions");
-        Self { queue, running: FairQueue::new(1), thread_count }
+        Self { queue, running: std::array::from_fn(|_| FairQueue::new(1)), thread_count }
+    }
+
+    /// Returns the queue of the derivations that are about as large, if each reads its whole set.
+    fn select_queue(&self, base_size: u64, delta_count: usize) -> &FairQueue {
+        &self.running[find_size_class(compute_traffic_size(base_size, delta_count))]
     }
 }
 
@@ -42,6 +52,7 @@ impl Archive {
         self: &Arc<Self>,
         account: &Account,
         description: &VersionDescription,
+        base_size: u64,
         expected_hash: Option<Hash>,
         wait_for_payloads: impl Future<Output = Result<(), ApiError>> + Send + 'static,
     ) -> Result<OpenBlob, ApiError> {
@@ -52,7 +63,8 @@ impl Archive {
             let payload_ids = description.contributions.iter().map(|entry| entry.get_payload_id());
             let _hold = archive.storage.hold_payloads(payload_ids);
             wait_for_payloads.await?;
-            let _running = archive.deriver.running.wait_for_permit(&task_account).await;
+            let queue = archive.deriver.select_queue(base_size, description.contributions.len());
+            let _running = queue.wait_for_permit(&task_account).await;
             let (merge_archive, merged) = (archive.clone(), description.clone());
             let (sender, result) = oneshot::channel();
             spawn_thread(&archive.tasks.runtime, "derive", DERIVE_THREAD_NICENESS, move || {
@@ -131,5 +143,22 @@ impl Archive {
             .map_err(convert_io_error)?;
         }
         Ok(model)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_derivation_waits_only_for_one_of_its_size_class() {
+        let (deriver, account) = (Deriver::new(1), Account::default());
+        let try_start = async |base_size, delta_count| {
+            let permit = deriver.select_queue(base_size, delta_count).wait_for_permit(&account);
+            tokio::time::timeout(Duration::from_secs(1), permit).await.ok()
+        };
+        let _large_permit = try_start(16 << 20, 30).await.unwrap();
+        assert!(try_start(1 << 10, 1).await.is_some(), "a small derivation has waited");
+        assert!(try_start(16 << 20, 40).await.is_none(), "two large derivations have run at once");
     }
 }

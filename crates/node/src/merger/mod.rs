@@ -24,13 +24,17 @@ use mergemesh_types::{Hash, PayloadId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::snapshots::delete_incomplete_snapshots;
 use self::{
     model_files::MODEL_MEMORY_UNIT,
     queue::MergeQueue,
     scheduling::MergeTask,
     shared::{SharingState, StripeCache, StripeQueue},
     snapshots::get_snapshot_path,
+};
+pub(crate) use self::{
+    queue::{SIZE_CLASS_COUNT, find_size_class},
+    scheduling::compute_traffic_size,
+    snapshots::delete_incomplete_snapshots,
 };
 use crate::{
     blob::{OpenPayload, SpareModel, UnservedModels},

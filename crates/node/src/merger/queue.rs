@@ -5,8 +5,13 @@ use std::collections::VecDeque;
 /// The most bytes that a job of each class but the last reads and writes. The first is about 0.1 s
 /// of one core, and each is 16 times the one before.
 const MAX_TRAFFIC_SIZES: [u64; 3] = [256 << 20, 4 << 30, 64 << 30];
+pub(crate) const SIZE_CLASS_COUNT: usize = MAX_TRAFFIC_SIZES.len() + 1;
 /// A large merge uses every core, so more would only overlap waits for the disk.
 const SHARED_SLOT_COUNT: usize = 3;
+
+pub(crate) fn find_size_class(traffic_size: u64) -> usize {
+    MAX_TRAFFIC_SIZES.partition_point(|&size| size < traffic_size)
+}
 
 /// The right to run one job. Each size class has shared slots, and one that is reserved for retractions.
 #[derive(Debug)]
@@ -24,7 +29,7 @@ struct SizeClass<J> {
 }
 
 /// It holds at most one job for each pool.
-pub(super) struct MergeQueue<J>([SizeClass<J>; MAX_TRAFFIC_SIZES.len() + 1]);
+pub(super) struct MergeQueue<J>([SizeClass<J>; SIZE_CLASS_COUNT]);
 
 impl<J> Default for MergeQueue<J> {
     fn default() -> Self {
@@ -44,7 +49,7 @@ impl<J> MergeQueue<J> {
         traffic_size: u64,
         has_removal: bool,
     ) -> Option<(J, Slot)> {
-        let class_index = MAX_TRAFFIC_SIZES.partition_point(|&size| size < traffic_size);
+        let class_index = find_size_class(traffic_size);
         let class = &mut self.0[class_index];
         let is_reserved = class.free_shared_count == 0;
         if !is_reserved {

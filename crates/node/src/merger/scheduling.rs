@@ -25,6 +25,12 @@ const MIN_DELTA_TRAFFIC_SIZE: u64 = 64 << 10;
 /// Reading the base, and hashing and writing the model, cost about as much as this many deltas.
 const MODEL_TRAFFIC_FACTOR: usize = 3;
 
+/// Estimates the bytes that a merge of `delta_count` deltas reads and writes.
+pub(crate) fn compute_traffic_size(base_size: u64, delta_count: usize) -> u64 {
+    let delta_size = base_size.max(MIN_DELTA_TRAFFIC_SIZE);
+    delta_size.saturating_mul((MODEL_TRAFFIC_FACTOR + delta_count) as u64)
+}
+
 pub(super) struct MergeTask {
     job: MergeJob,
     pool: Arc<PoolMerger>,
@@ -45,8 +51,7 @@ impl MergeTask {
                 repeated_count + difference.added.len() + difference.removed.len()
             },
         );
-        let delta_size = definition.base.size.max(MIN_DELTA_TRAFFIC_SIZE);
-        delta_size.saturating_mul((MODEL_TRAFFIC_FACTOR + delta_count) as u64)
+        compute_traffic_size(definition.base.size, delta_count)
     }
 }
 

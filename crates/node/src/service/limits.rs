@@ -1,10 +1,11 @@
-//! The memory and disk space that clients' transfers may hold.
+//! The memory, disk space and lock time that clients' requests may hold.
 
 use std::sync::Arc;
 
 use mergemesh_quota::{FairLimit, FairQueue, SpaceLimit};
 use tokio::sync::Semaphore;
 
+use super::bulk_reads::BulkReads;
 use crate::blob::SEGMENT_SIZE;
 
 /// Four headers of the largest size.
@@ -18,6 +19,7 @@ pub(crate) struct ServiceLimits {
     pub header_memory: FairLimit,
     pub upload_space: SpaceLimit,
     pub archives: FairQueue,
+    pub bulk_reads: BulkReads,
     pub segments: Arc<Semaphore>,
 }
 
@@ -28,6 +30,7 @@ impl ServiceLimits {
             header_memory: FairLimit::new(HEADER_BUDGET, "bytes of incomplete safetensors headers"),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),
+            bulk_reads: BulkReads::default(),
             segments: Arc::new(Semaphore::new(segment_count)),
         }
     }

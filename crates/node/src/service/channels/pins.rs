@@ -228,13 +228,16 @@ impl Node {
     pub async fn list_pins(&self, address: &PoolAddress) -> Result<PinList, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         self.wait_for_manifests(pool_id).await;
-        let core = &self.read_state().core;
-        let states = &RollbackStates::new(core, &pool_id);
-        let entries = get_pins(core, pool_id).into_iter().flat_map(|pins| {
-            pins.iter_elements()
-                .filter_map(move |element| create_entry(core, pins, element, states))
-        });
-        Ok(PinList { pins: entries.collect() })
+        let list_entries = || {
+            let core = &self.read_state().core;
+            let states = &RollbackStates::new(core, &pool_id);
+            let entries = get_pins(core, pool_id).into_iter().flat_map(|pins| {
+                pins.iter_elements()
+                    .filter_map(move |element| create_entry(core, pins, element, states))
+            });
+            entries.collect()
+        };
+        Ok(PinList { pins: self.run_bulk_read(list_entries).await })
     }
 
     pub(crate) async fn resolve_name(&self, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {

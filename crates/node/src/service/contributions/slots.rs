@@ -232,10 +232,12 @@ impl Node {
         slots: &VersionSlots,
     ) -> Result<Vec<Hash>, ApiError> {
         self.refresh_heads().await?;
-        let writes = self.read_set(address, &version.pool_id, |set| {
+        let plan_writes = |set: &OrSet| {
             let assignment = set.assign_slots(&version.contributions, slots)?;
             Ok(set.plan_rollback(&version.contributions, &assignment))
-        })?;
+        };
+        let writes =
+            self.run_bulk_read(|| self.read_set(address, &version.pool_id, plan_writes)).await?;
         Ok(writes.map_err(convert_write_error)?.iter().map(|write| write.observed_head).collect())
     }
 

@@ -12,8 +12,6 @@ use tokio::time::Instant;
 
 use crate::{Node, OpenBlob, VersionDescription, driver::StateCondition, events::EventSink};
 
-/// How many contributions a request looks up before it lets the publisher take the lock.
-const LOOKUP_BATCH_SIZE: usize = 256;
 /// How long a derivation waits for payloads that this node is still fetching.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The state machine's clock advances with its ticks, which are at most 500 ms apart.
@@ -54,16 +52,19 @@ impl Node {
         look_up: impl Fn(&Core, &OrSet, &I) -> Option<T>,
     ) -> Vec<T> {
         let mut results = Vec::new();
-        for (index, batch) in items.chunks(LOOKUP_BATCH_SIZE).enumerate() {
-            if index > 0 {
-                tokio::task::yield_now().await;
-            }
+        let read_batch = |batch: &[I]| {
             let core = &self.read_state().core;
-            let Some(pool) = core.get_pools().get_pool(&pool_id) else { break };
-            results
-                .extend(batch.iter().filter_map(|item| look_up(core, &pool.contributions, item)));
-        }
+            let set = &core.get_pools().get_pool(&pool_id)?.contributions;
+            results.extend(batch.iter().filter_map(|item| look_up(core, set, item)));
+            Some(())
+        };
+        self.0.limits.bulk_reads.read_in_batches(self.get_account(), items, read_batch).await;
         results
+    }
+
+    /// Runs a `read` that holds the lock for long, in this account's turn.
+    pub(crate) async fn run_bulk_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.0.limits.bulk_reads.read_at_once(self.get_account(), read).await
     }
 
     pub(crate) async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
@@ -136,10 +137,12 @@ impl Node {
         let wait_for_payloads = async move {
             node.wait_for_payloads(awaited.pool_id, awaited.contributions.to_vec()).await
         };
-        self.0
-            .components
-            .archive
-            .derive_model(self.get_account(), description, expected_hash, wait_for_payloads)
+        let base_size = (self.read_state().core.get_pools().get_pool(&description.pool_id))
+            .and_then(|pool| Some(pool.get_definition()?.base.size))
+            .unwrap_or_default();
+        let (archive, account) = (&self.0.components.archive, self.get_account());
+        archive
+            .derive_model(account, description, base_size, expected_hash, wait_for_payloads)
             .await
     }
 
