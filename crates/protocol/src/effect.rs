@@ -120,6 +120,9 @@ pub struct MergeJob {
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.
     pub has_removal: bool,
+    /// Whether the set is the published one without its retracted contributions, although other writes
+    /// are ready. The next job has those.
+    pub is_deferring: bool,
     /// The duration of the jobs that failed, or were cancelled or discarded, since the last version.
     pub discarded_time: Duration,
 }

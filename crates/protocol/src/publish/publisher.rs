@@ -297,6 +297,7 @@ impl Publisher {
             published_slots: self.assignments.get_published(),
             must_rebuild,
             has_removal: has_removal || self.is_deferring,
+            is_deferring: self.is_deferring,
             discarded_time: self.jobs.get_unpublished_time(),
         }));
         true

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_crdt::SlotKey;
 use mergemesh_protocol::{MergeJob, PoolProblem, UNAVAILABLE_TIMEOUT};
-use mergemesh_types::{Hash, PayloadId};
+use mergemesh_types::{Contribution, Hash, PayloadId};
 
 use super::{
     ledger::{Order, SlotLedger, SlotValue, Write},
@@ -396,6 +396,39 @@ impl<'a> JobCheck<'a> {
             .or_else(|| push.map(|((_, id), _)| format!("of {id:?}, whose payload may arrive")))
     }
 
+    /// A deferring job only removes retracted winners from the last version. Their slots become empty,
+    /// and every other slot keeps its value.
+    fn check_deferring_job(&self) -> Result<SlotHistories, Failure> {
+        let Self { process, job, slots, .. } = *self;
+        let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
+        let published = latest.map_or(&[][..], |latest| &latest.contributions);
+        let (kept, removed): (Vec<&Contribution>, Vec<_>) =
+            published.iter().partition(|entry| job.contributions.contains(entry));
+        if removed.is_empty() || kept.len() != job.contributions.len() {
+            let message = "with deferred writes, but not as a part of its last version".to_owned();
+            return Err((Check::SlotOrder, message));
+        }
+        let mut histories = self.histories.clone();
+        for id in removed.iter().map(|entry| entry.contribution_id) {
+            if !self.is_retracted(id) {
+                return Err((Check::NoSlotGap, format!("without {id:?}, which is not retracted")));
+            }
+            for slot in slots.iter_heads().map(|head| &head.content.slot) {
+                let values = slots.list_values(slot);
+                if values.iter().all(|value| value.selected_id != Some(id)) {
+                    continue;
+                }
+                let Some(winner) = values.last().filter(|it| it.selected_id == Some(id)) else {
+                    let message = format!("with neither {id:?} nor its successor in {slot:?}");
+                    return Err((Check::NoSlotGap, message));
+                };
+                let history = self.extend_history(slot, std::slice::from_ref(winner));
+                histories.extend(history.map(|history| (slot.clone(), history)));
+            }
+        }
+        Ok(histories)
+    }
+
     /// Returns the slot's history if the job is published, given the values that explain its set.
     fn extend_history(&self, slot: &SlotKey, possible: &[SlotValue]) -> Option<SlotHistory> {
         let mut history = self.histories.get(slot).cloned().unwrap_or_default();
@@ -436,6 +469,9 @@ impl World {
         let values = SlotValues::new();
         let mut check =
             JobCheck { world: self, node, process, job, slots, histories, previous_ids, values };
+        if job.is_deferring {
+            return check.check_deferring_job();
+        }
         let keys = slots.iter_heads().map(|head| &head.content.slot);
         check.values = keys.map(|slot| (slot, check.list_permitted_values(slot))).collect();
         let possible = check.infer_values()?;
