@@ -11,6 +11,7 @@ would have published if the retraction had arrived first. Such jobs defer other 
 
 **Tests.** `publish::tests::retraction_jobs`. The simulation checks that such a job removes only retracted winners, and changes nothing else.
 
-**Cost.** One more version, and the deferred writes wait for its merge. Tiles that a cancelled job had updated subtract its additions again.
+**Cost.** One more version, and the deferred writes wait for its merge, which `NoStarvation` therefore excludes for 10 s.
+Tiles that a cancelled job had updated subtract its additions again.
 
 **What remains.** If the contribution's slot has a later write, the slot must not be served empty, so the retraction is merged with all ready pushes.
