@@ -32,7 +32,8 @@ def find_faults(is_control):
         is_evicted = lambda: not any(cluster.list_payload_files(node, replaced_hash) for node in cluster.nodes)
         assert wait_until(is_evicted, 120), "the replaced payload was not evicted"
         is_gone = lambda: cluster.get_version_markers(0, earlier_digest) == "version_gone"
-        assert wait_until(is_gone, 100, 12), "the earlier version is still cached"
+        # Each pull keeps a cached version for another 60 s, and the cache is checked every 10 s.
+        assert wait_until(is_gone, 200, 80), "the earlier version is still cached"
         stop_event, pull_results = threading.Event(), []
 
         def retry_pull():

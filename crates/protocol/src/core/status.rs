@@ -114,16 +114,6 @@ impl Core {
         self.publishers.get_lag(self.context.now, pool_id)
     }
 
-    /// Returns the [`Now::elapsed`](crate::Now::elapsed) of the last event.
-    pub fn get_last_event_time(&self) -> Duration {
-        self.context.now
-    }
-
-    /// Returns whether the pool's served version lacks a write that was stored at or before `end_time`.
-    pub fn has_unpublished_write_until(&self, pool_id: &Hash, end_time: Duration) -> bool {
-        self.publishers.has_unpublished_write_until(pool_id, end_time)
-    }
-
     /// Returns the number of the pool's live contributions that no version has had since their write.
     pub fn count_unpublished_contributions(&self, pool_id: &Hash) -> usize {
         self.publishers.count_unpublished_contributions(pool_id)

@@ -140,12 +140,6 @@ impl Publishers {
         self.publishers.get(pool_id).map_or(Duration::ZERO, |publisher| publisher.get_lag(now))
     }
 
-    pub fn has_unpublished_write_until(&self, pool_id: &Hash, end_time: Duration) -> bool {
-        self.publishers
-            .get(pool_id)
-            .is_some_and(|publisher| publisher.has_unpublished_write_until(end_time))
-    }
-
     pub fn get_stop_cause(&self, view: PublishView, pool_id: &Hash) -> Option<PoolProblem> {
         self.publishers.get(pool_id)?.get_stop_cause(view)
     }

@@ -215,10 +215,6 @@ impl Publisher {
         self.unpublished.get_lag(now)
     }
 
-    pub fn has_unpublished_write_until(&self, end_time: Duration) -> bool {
-        self.unpublished.has_write_until(end_time)
-    }
-
     pub fn is_outpaced(&self) -> bool {
         self.is_outpaced
     }

@@ -47,7 +47,7 @@ fn list_starting_ids<'a>(links: impl Iterator<Item = &'a Link>) -> Vec<u64> {
 
 impl CatchUp {
     pub fn new(peers: &Peers) -> Self {
-        Self { cold_start: ColdStart::new(peers.get_membership()), ..Self::default() }
+        Self { cold_start: ColdStart::new(peers), ..Self::default() }
     }
 
     pub fn is_complete(&self) -> bool {

@@ -9,7 +9,7 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
-use crate::{NotReady, StartReport, peers::Membership};
+use crate::{NotReady, StartReport, peers::{Membership, Peers}};
 
 /// Fails unless more than half of `members` are `running`. Both are address keys with node ids. A member
 /// whose address has another running node is gone, and so cannot be a part of a later fleet.
@@ -37,7 +37,8 @@ fn check_running_count(
 pub(super) struct ColdStart {
     /// By address key, the node ids of the members that the disk listed. It is empty on a new node.
     remembered_ids: BTreeMap<u64, Hash>,
-    has_remembering_node: bool,
+    /// Those of `heard_ids` that are not new.
+    remembering_ids: BTreeSet<u64>,
     /// Prefixes of the node ids that this process has heard from, directly or not.
     heard_ids: BTreeSet<u64>,
     /// The highest record count that a peer has reported, and until when that report is valid.
@@ -48,13 +49,15 @@ pub(super) struct ColdStart {
 }
 
 impl ColdStart {
-    /// `membership` must have only what the disk listed, and this node.
-    pub fn new(membership: &Membership) -> Self {
+    /// `peers` must know only what the disk listed, and this node.
+    pub fn new(peers: &Peers) -> Self {
+        let membership = peers.get_membership();
         let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
         let remembered_ids = Some(BTreeMap::from_iter(members)).filter(|ids| ids.len() > 1);
-        let has_remembering_node = remembered_ids.is_some();
+        let own_id = peers.get_identity().node_id.get_prefix();
+        let remembering_ids = remembered_ids.iter().map(|_| own_id).collect();
         let remembered_ids = remembered_ids.unwrap_or_default();
-        Self { remembered_ids, has_remembering_node, ..Self::default() }
+        Self { remembered_ids, remembering_ids, ..Self::default() }
     }
 
     pub fn add_heard_node(&mut self, node_id: Hash) {
@@ -66,8 +69,9 @@ impl ColdStart {
     }
 
     pub fn merge_report(&mut self, report: &StartReport, now: Duration) {
-        self.has_changed |= report.has_remembering_node && !self.has_remembering_node;
-        self.has_remembering_node |= report.has_remembering_node;
+        for prefix in &report.remembering_ids {
+            self.has_changed |= self.remembering_ids.insert(*prefix);
+        }
         for prefix in &report.running_ids {
             self.has_changed |= self.heard_ids.insert(*prefix);
         }
@@ -96,7 +100,7 @@ impl ColdStart {
             running_ids,
             max_record_count,
             count_age_ms: age.as_millis() as u32,
-            has_remembering_node: self.has_remembering_node,
+            remembering_ids: self.remembering_ids.iter().copied().collect(),
         }
     }
 
@@ -121,7 +125,8 @@ impl ColdStart {
         let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
         check_running_count(members, &running, membership)?;
         if self.remembered_ids.is_empty() {
-            return (!self.has_remembering_node).then_some(()).ok_or(NotReady::NewInStoppedFleet);
+            let is_new = |node_id: &Hash| !self.remembering_ids.contains(&node_id.get_prefix());
+            return running.values().all(is_new).then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
         check_running_count(self.remembered_ids.clone().into_iter(), &running, membership)
     }
@@ -134,7 +139,6 @@ mod tests {
     use super::*;
     use crate::{
         LinkId, MIN_PROTOCOL_VERSION, Member, Now,
-        peers::Peers,
         test_support::{create_context, create_identity},
     };
 
@@ -146,7 +150,7 @@ mod tests {
         };
         let members = (0..10).map(create_member).collect();
         let peers = Peers::new(&create_identity(0), Vec::new(), members, Now::default());
-        let mut cold_start = ColdStart::new(peers.get_membership());
+        let mut cold_start = ColdStart::new(&peers);
         (0..3).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
         (cold_start, peers)
     }
@@ -163,6 +167,21 @@ mod tests {
         // Node 2 was heard, but its entry is still marked down.
         assert_eq!(cold_start.check_majority(peers.get_membership()), minority);
         merge_member(&mut peers, Member::new(create_identity(2), 1));
+        assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+    }
+
+    #[test]
+    fn a_new_node_waits_only_while_a_node_that_remembers_the_fleet_runs() {
+        let mut peers = Peers::new(&create_identity(0), Vec::new(), Vec::new(), Now::default());
+        let mut cold_start = ColdStart::new(&peers);
+        let running_ids = Vec::from_iter((0..4).map(|it| create_identity(it).node_id.get_prefix()));
+        let remembering_ids = vec![running_ids[2]];
+        let report = StartReport { running_ids, remembering_ids, ..StartReport::default() };
+        cold_start.merge_report(&report, Duration::ZERO);
+        (1..3).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
+        assert_eq!(cold_start.check_majority(peers.get_membership()), Err(NotReady::NewInStoppedFleet));
+        let wiped = crate::Identity { node_id: create_identity(3).node_id, ..create_identity(2) };
+        merge_member(&mut peers, Member::new(wiped, 2));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
     }
 }

@@ -41,8 +41,8 @@ pub struct StartReport {
     /// The highest record count that the sender has heard of, and the age of that report.
     pub max_record_count: u64,
     pub count_age_ms: u32,
-    /// Whether the sender has heard of a starting node whose disk lists other members.
-    pub has_remembering_node: bool,
+    /// Those of `running_ids` whose disks list other members.
+    pub remembering_ids: Vec<u64>,
 }
 
 /// A version that a node has merged, by the prefixes of its hashes.

@@ -177,12 +177,12 @@ impl Ledger {
             }
             Some(Operation::SetPolicy(write)) => {
                 let policies = &mut self.pools.entry(write.pool_id).or_default().policies;
-                policies
-                    .apply_write(write, record.decode_policy_details().expect("it has details"));
+                // Only the fuzzer, which ignores the oracle's verdict, sends records without details.
+                policies.apply_write(write, record.decode_policy_details().unwrap_or_default());
             }
             Some(Operation::Pin(pin)) => self.pins.apply_pin(&pin),
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
-                let teams = record.decode_unpinned_teams().expect("few teams have pinned");
+                let teams = record.decode_unpinned_teams().unwrap_or_default();
                 self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision), teams);
             }
             None => {

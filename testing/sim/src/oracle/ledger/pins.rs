@@ -67,7 +67,7 @@ impl PinLedger {
             if let Some(last) = unpins.clone().next_back()
                 && !unpins.clone().any(|unpin| self.observed.contains(&(*unpin, team.clone())))
             {
-                self.pinned.insert(PinTag { revision: last.revision + 1, ..*tag }, *blobs);
+                self.pinned.insert(PinTag { revision: last.revision.saturating_add(1), ..*tag }, *blobs);
             }
         }
     }
