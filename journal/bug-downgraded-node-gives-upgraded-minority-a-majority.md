@@ -4,5 +4,5 @@
 - **Symptom:** An upgraded minority became ready in a partition and acknowledged a push, which the way back deleted.
 - **Cause:** A node that had been heard once counted for good.
 - **Fix:** It counts only while the directory lists it as up.
-- **Test:** `an_upgrade_needs_a_running_majority_of_the_nodes_that_were_up` in `crates/protocol/src/records/cold_start.rs`.
+- **Test:** `an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none` in `crates/protocol/src/records/cold_start.rs`.
 - **Cost:** A cold start also waits for the refutations of stale marks.

@@ -158,10 +158,11 @@ impl PinElement {
         let selected = candidates.max_by_key(|(is_live, revision, it)| {
             (*is_live, *revision, Reverse(it.get_sort_key()))
         });
-        let open_revision = self.unpin.as_ref().map_or(0, |(it, _)| it.saturating_add(1));
+        let unpinned_revision = self.unpin.as_ref().map(|(revision, _)| *revision);
         self.pin = selected.and_then(|(is_live, revision, record)| {
             let Operation::Pin(pin) = record.decode_operation()? else { return None };
-            let revision = if is_live { revision.max(open_revision) } else { revision };
+            let min_revision = unpinned_revision.map_or(0, |it| it.saturating_add(is_live.into()));
+            let revision = revision.max(min_revision);
             Some((record.clone(), Pin { revision, ..pin }))
         });
     }

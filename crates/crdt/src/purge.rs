@@ -5,10 +5,10 @@ use mergemesh_types::Hash;
 use crate::{Change, Pool, Purge, Record};
 
 impl Pool {
-    /// Lists the records of the writes for which the pool needs the payload.
+    /// Lists the records of the writes for which the pool needs or retains the payload.
     fn list_payload_records(&self, payload_hash: &Hash) -> Vec<&Record> {
         let set = &self.contributions;
-        let saved = set.get_saved(payload_hash).filter(|_| set.is_required(payload_hash));
+        let saved = set.get_saved(payload_hash);
         let spared = set.list_spared_pushes(payload_hash).into_iter().map(|(record, _)| record);
         saved.into_iter().flat_map(|saved| set.iter_own_records(saved)).chain(spared).collect()
     }
@@ -19,17 +19,23 @@ impl Pool {
         required.chain(set.iter_spared_payloads().map(|payload| payload.hash))
     }
 
+    fn iter_replaced_hashes(&self) -> impl Iterator<Item = Hash> {
+        let set = &self.contributions;
+        let saved = set.iter_tags(None).filter_map(|(id, _)| set.get_saved_by_id(id));
+        saved.map(|saved| saved.contribution.payload_hash).filter(|hash| !set.is_required(hash))
+    }
+
     /// Returns the purges that together observe every write that this pool has now.
     pub fn create_purges(&self, pool_id: Hash) -> Vec<Purge> {
         let payload_records =
             self.iter_payload_hashes().flat_map(|hash| self.list_payload_records(&hash));
-        let set = &self.contributions;
-        let saved = set.iter_tags(None).filter_map(|(id, _)| set.get_saved_by_id(id));
-        let replaced = saved.filter(|saved| !set.is_required(&saved.contribution.payload_hash));
-        let replaced_records = replaced.flat_map(|saved| set.iter_own_records(saved));
+        let replaced_records = (self.iter_replaced_hashes())
+            .flat_map(|hash| self.list_payload_records(&hash))
+            .filter(|record| !self.lifecycle.has_purged(record));
         let records = payload_records.chain(self.iter_file_records());
         let deletions = self.lifecycle.create_deletions(pool_id, records).into_iter();
-        // These come last, since a write that is too large omits its last records.
+        // These come last, since a write that is too large omits its last records. The next purge
+        // then starts with those.
         let replaced =
             self.lifecycle.create_deletions(pool_id, replaced_records).into_iter().skip(1);
         let (deletions, sequence) = (deletions.chain(replaced), self.lifecycle.get_purge_count());
@@ -39,17 +45,12 @@ impl Pool {
     /// Returns whether a purge that has spared other writes frees this blob of the pool.
     pub(crate) fn is_blob_purged(&self, blob_hash: &Hash) -> bool {
         let set = &self.contributions;
-        let is_saved_payload_purged = || {
-            let is_purged =
-                |saved| set.iter_own_records(saved).all(|it| self.lifecycle.has_purged(it));
-            set.get_saved(blob_hash).is_some_and(is_purged)
-        };
         let mut pins = self.iter_pinned().filter(|(.., version)| version.has_blob(blob_hash));
         self.lifecycle.get_purge_count() > 0
             && !self.requires_upgrade()
             && (self.has_blob(blob_hash)
                 || set.has_spared_push(blob_hash)
-                || is_saved_payload_purged())
+                || set.get_saved(blob_hash).is_some())
             && !self.is_base_or_bundle(blob_hash)
             && !self.unpurged_payloads.contains(blob_hash)
             && pins.all(|(record, ..)| self.lifecycle.has_purged(record))
@@ -65,7 +66,7 @@ impl Pool {
         let payload_hashes: Vec<_> = match change {
             _ if has_new_purge => {
                 self.unpurged_payloads.clear();
-                self.iter_payload_hashes().collect()
+                self.iter_payload_hashes().chain(self.iter_replaced_hashes()).collect()
             }
             Some(Change::Contributions(_, change)) => (change.contribution_ids.iter())
                 .filter_map(|id| Some(self.contributions.get_tag(id)?.payload_hash))

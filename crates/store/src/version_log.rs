@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::slots::EntrySlots;
 use self::slots::{SlotChanges, replay_slots};
-use crate::directory::{ignore_missing_file, read_optional_file};
+use crate::{directory::ignore_missing_file, read_errors::read_intact_blocks};
 
 const MAX_SEGMENT_COUNT: usize = 16;
 const VERSIONS_PER_SEGMENT: usize = 4096;
@@ -159,7 +159,8 @@ impl VersionLog {
 
     /// Returns the frames before the first damaged one, and the file's size if none is damaged.
     fn read_segment(&mut self, segment: u64) -> io::Result<(Vec<Frame>, Option<u64>)> {
-        let mut bytes = read_optional_file(&self.get_segment_path(segment))?.unwrap_or_default();
+        let (mut bytes, _) =
+            read_intact_blocks(&self.get_segment_path(segment))?.unwrap_or_default();
         if let Some(version) = self.unconfirmed.as_ref().filter(|it| it.segment == segment) {
             bytes.truncate(version.offset as usize);
         }

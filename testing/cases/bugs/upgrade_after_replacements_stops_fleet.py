@@ -4,7 +4,8 @@ Promise: "The old side keeps serving ... The upgraded nodes are not ready until 
 script of "Upgrading" completes (operations.md).
 Trigger: each of 5 nodes of the previous release is replaced by a node at a new address, which "Replacing a node"
 permits. The operator then runs the upgrade script.
-Expected: 3 upgraded nodes are the majority and become ready, and some node serves the model at the end.
+Expected: every node serves the model at the end. The script may stop at its first node while all others serve, if /readyz
+names --whole-fleet-start and the upgrade then completes with that flag.
 With the bug: the upgraded nodes count the 5 replaced nodes too. The script sees "older wire version" and continues
 until it has stopped the last serving node. No node serves or accepts a write from then on, and the script waits
 forever.
@@ -37,7 +38,19 @@ def check_case(is_control):
             cluster.binary_by_node[node] = CURRENT_BINARY
             cluster.start_nodes([node])
             is_finished = lambda: (text := cluster.get_readiness(node)) == "ok" or "older wire version" in text
-            wait_until(is_finished, 60, 1)
+            if not wait_until(is_finished, 60, 1):
+                is_old_side_serving = all(cluster.get_markers(other) == [2] for other in nodes[1:])
+                if (
+                    node != nodes[0]
+                    or not is_old_side_serving
+                    or "--whole-fleet-start" not in cluster.get_readiness(node)
+                ):
+                    return [f"the script stops at node {node}: {cluster.get_readiness(node)}"]
+                cluster.node_flags = [*cluster.node_flags, "--whole-fleet-start"]
+                cluster.stop_nodes([node])
+                cluster.start_nodes([node])
+                if not wait_until(is_finished, 60, 1):
+                    return [f"with the flag, the script stops too: {cluster.get_readiness(node)}"]
             print(
                 f"node {node}: {cluster.get_readiness(node)}; served: {[cluster.get_markers(other) for other in nodes]}"
             )

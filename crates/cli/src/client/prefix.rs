@@ -1,6 +1,6 @@
 //! Resolution of unique prefixes of ids and hashes.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::Result;
 use mergemesh_api::{
@@ -20,6 +20,10 @@ const MIN_UNCONFIRMED_PREFIX_LENGTH: usize = 12;
 
 /// A shorter name, such as a step number, may well start some digest. For a read, it prevails.
 const MIN_AMBIGUOUS_NAME_LENGTH: usize = 8;
+
+/// From the length that commands print to that of a Git commit. Such a name may start a digest that
+/// only other nodes have published.
+const DIGEST_LIKE_LENGTHS: Range<usize> = 12..40;
 
 const MAX_LISTED_MATCHES: usize = 5;
 
@@ -136,11 +140,15 @@ async fn expand_digest(client: &Client, pool: &PoolAddress, text: String) -> Res
     if let Some(named_digest) = named_digests.first() {
         let prefix = text.to_ascii_lowercase();
         let mut others = digests.iter().filter(|digest| !named_digests.contains(digest));
-        let Some(other) = others.find(|digest| digest.to_string().starts_with(&prefix)) else {
-            return Ok(text);
+        let has_prefix = |digest: &Hash| digest.to_string().starts_with(&prefix);
+        let is_digest_like = DIGEST_LIKE_LENGTHS.contains(&text.len()) && !has_prefix(named_digest);
+        let other = match others.find(|digest| has_prefix(digest)) {
+            Some(other) => format!("is a prefix of {other}"),
+            None if is_digest_like && !is_read => "may be a prefix of another digest".to_owned(),
+            None => return Ok(text),
         };
         let message = format!(
-            "{text} is both the name of version {named_digest} and a prefix of {other}; give the whole digest"
+            "{text} is the name of version {named_digest}, and {other}; give the whole digest"
         );
         return Err(ApiError::new(ErrorCode::Conflict, message).into());
     }

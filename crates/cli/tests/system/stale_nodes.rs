@@ -53,7 +53,7 @@ fn an_isolated_node_serves_what_it_has_and_denies_nothing() {
     assert_eq!(listing["contributions"][0]["contribution_id"], contribution_id);
     for version in ["latest", "bench"] {
         cluster.run_json(&format!("pull chat --version {version} --output model.safetensors"));
-        cluster.run_json(&format!("pull chat --version {version} --output {version}"));
+        cluster.run_json(&format!("pull chat --version {version} --output directory"));
     }
     let weights = cluster.build_request(0, "GET /mergemesh/chat/resolve/main/model.safetensors");
     assert_eq!(weights.send().unwrap().status(), 200);

@@ -260,6 +260,11 @@ fn refuses_a_name_that_is_a_prefix_of_another_version() {
             assert_eq!(cluster.run_json(&pull)["set_digest"], get_digest());
         }
     }
+    cluster.run_json("pin chat 0123456789ab");
+    assert_command_fails(
+        &mut cluster.build_command("rollback chat 0123456789ab"),
+        "may be a prefix",
+    );
     let latest_digest = get_digest();
     let name = &get_text(&latest_digest)[..12];
     cluster.run_json(&format!("pin chat {name}"));

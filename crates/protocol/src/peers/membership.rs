@@ -149,7 +149,9 @@ impl Membership {
         self.directory.insert_member(self.own_key, own.clone(), true);
         links.broadcast_message(context, LinkId::LOCAL, &Message::Members(vec![own]));
         // If its peers stop too, this node spreads the announcement after a start at another address.
-        self.save_members(context);
+        if self.may_expire_members {
+            self.save_members(context);
+        }
     }
 
     fn expire_suspects(&mut self, now: Duration) {

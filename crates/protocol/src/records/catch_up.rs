@@ -63,12 +63,23 @@ impl CatchUp {
         !self.is_complete && now >= self.caught_up_report_expiry
     }
 
+    fn needs_majority(&self, now: Duration) -> bool {
+        !self.is_whole_fleet_start
+            && !self.has_synced_with_caught_up_node
+            && self.is_cold_start(now)
+    }
+
+    /// Fails if an upgrade cannot end by itself. Its script then stops while the old side still serves.
+    pub fn check_upgrade(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
+        if !self.needs_majority(now) {
+            return Ok(());
+        }
+        self.cold_start.check_upgrade(peers.get_membership())
+    }
+
     /// Fails while a cold start has heard from too few nodes to rely on their disks.
     fn check_majority(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
-        if self.is_whole_fleet_start
-            || self.has_synced_with_caught_up_node
-            || !self.is_cold_start(now)
-        {
+        if !self.needs_majority(now) {
             return Ok(());
         }
         self.cold_start.check_majority(peers.get_membership())

@@ -9,24 +9,23 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
-use crate::{NotReady, StartReport, peers::{Membership, Peers}};
+use crate::{
+    NotReady, StartReport,
+    peers::{Membership, Peers},
+};
 
 /// Fails unless more than half of `members` are `running`. Both are address keys with node ids. A member
 /// whose address has another running node is gone, and so cannot be a part of a later fleet.
 fn check_running_count(
     members: impl Iterator<Item = (u64, Hash)>,
     running: &BTreeMap<u64, Hash>,
-    membership: &Membership,
 ) -> Result<(), NotReady> {
     let running_ids = BTreeSet::from_iter(running.values());
     let (mut heard_ids, mut known_ids) = (BTreeSet::new(), BTreeSet::new());
     for (key, node_id) in members {
         let is_heard = running.contains_key(&key) || running_ids.contains(&node_id);
         heard_ids.extend(is_heard.then_some(node_id));
-        // Replaced nodes stay listed for days, and must not stop an upgrade halfway.
-        if is_heard || !membership.down_before_upgrade.contains(&key) {
-            known_ids.insert(node_id);
-        }
+        known_ids.insert(node_id);
     }
     let (heard_count, known_count) = (heard_ids.len(), known_ids.len());
     let has_majority = heard_count * 2 > known_count;
@@ -113,6 +112,19 @@ impl ColdStart {
         is_due
     }
 
+    /// Fails if upgrading every node that the earlier release listed as up would give no majority. The
+    /// others may be replaced or cut off, and only the operator knows which.
+    pub fn check_upgrade(&self, membership: &Membership) -> Result<(), NotReady> {
+        let members = || self.remembered_ids.clone().into_iter();
+        let is_expected = |(key, node_id): &(u64, Hash)| {
+            !membership.down_before_upgrade.contains(key) || self.has_heard_node(*node_id)
+        };
+        match membership.down_before_upgrade.is_empty() {
+            true => Ok(()),
+            false => check_running_count(members(), &members().filter(is_expected).collect()),
+        }
+    }
+
     /// Fails unless more than half of the directory's nodes run. Those that are marked down count too,
     /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
     /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
@@ -123,12 +135,12 @@ impl ColdStart {
             .map(|(key, identity, _)| (key, identity.node_id))
             .collect();
         let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
-        check_running_count(members, &running, membership)?;
+        check_running_count(members, &running)?;
         if self.remembered_ids.is_empty() {
             let is_new = |node_id: &Hash| !self.remembering_ids.contains(&node_id.get_prefix());
             return running.values().all(is_new).then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
-        check_running_count(self.remembered_ids.clone().into_iter(), &running, membership)
+        check_running_count(self.remembered_ids.clone().into_iter(), &running)
     }
 }
 
@@ -160,14 +172,28 @@ mod tests {
     }
 
     #[test]
-    fn an_upgrade_needs_a_running_majority_of_the_nodes_that_were_up() {
-        let (cold_start, mut peers) = start_upgraded_node();
-        let minority = Err(NotReady::NoMajority { heard_count: 2, known_count: 5 });
-        merge_member(&mut peers, Member::new(create_identity(1), 1));
-        // Node 2 was heard, but its entry is still marked down.
-        assert_eq!(cold_start.check_majority(peers.get_membership()), minority);
-        merge_member(&mut peers, Member::new(create_identity(2), 1));
+    fn an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none() {
+        let (mut cold_start, mut peers) = start_upgraded_node();
+        let minority = |heard_count| Err(NotReady::NoMajority { heard_count, known_count: 10 });
+        assert_eq!(cold_start.check_upgrade(peers.get_membership()), minority(5));
+        (3..6).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+        assert_eq!(cold_start.check_upgrade(peers.get_membership()), Ok(()));
+        (1..5).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
+        // Node 5 was heard, but its entry is still marked down.
+        assert_eq!(cold_start.check_majority(peers.get_membership()), minority(5));
+        merge_member(&mut peers, Member::new(create_identity(5), 1));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+    }
+
+    #[test]
+    fn a_shutdown_before_the_catch_up_saves_no_members() {
+        let (context, (_, mut peers)) = (&mut create_context(), start_upgraded_node());
+        for is_caught_up in [false, true] {
+            peers.announce_shutdown(context);
+            let mut effects = std::iter::from_fn(|| context.poll_effect());
+            assert_eq!(effects.any(|it| matches!(it, crate::Effect::SaveMembers(_))), is_caught_up);
+            peers.start_expiring_members();
+        }
     }
 
     #[test]
@@ -179,7 +205,10 @@ mod tests {
         let report = StartReport { running_ids, remembering_ids, ..StartReport::default() };
         cold_start.merge_report(&report, Duration::ZERO);
         (1..3).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
-        assert_eq!(cold_start.check_majority(peers.get_membership()), Err(NotReady::NewInStoppedFleet));
+        assert_eq!(
+            cold_start.check_majority(peers.get_membership()),
+            Err(NotReady::NewInStoppedFleet)
+        );
         let wiped = crate::Identity { node_id: create_identity(3).node_id, ..create_identity(2) };
         merge_member(&mut peers, Member::new(wiped, 2));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));

@@ -44,7 +44,7 @@ fn is_combination(policy: &Policy, policies: &[Policy]) -> bool {
     })
 }
 
-/// Returns whether `policy` lacks a rule that `write` has set, and that no other write has relaxed.
+/// Returns whether `policy` lacks a rule that `write` has set, and that no later write has relaxed.
 fn has_lost_rule(policy: &Policy, write: &Write, writes: &[&Write]) -> bool {
     let split_policies = |write: &Write| {
         get_policies(write).map(|(observed, new)| (observed.split_rules(), new.split_rules()))
@@ -52,32 +52,37 @@ fn has_lost_rule(policy: &Policy, write: &Write, writes: &[&Write]) -> bool {
     let Some((observed, new)) = split_policies(write) else { return false };
     policy.split_rules().iter().enumerate().any(|(index, rule)| {
         let keeps_rule = |rules: &[Policy]| is_as_strict(&rules[index], &new[index]);
-        let mut changes = writes.iter().filter_map(|other| split_policies(other));
+        let later = writes.iter().filter(|other| other.get_end() >= write.time);
+        let mut changes = later.filter_map(|other| split_policies(other));
         observed[index] != new[index]
             && !is_as_strict(rule, &new[index])
             && !changes.any(|(before, after)| keeps_rule(&before) && !keeps_rule(&after))
     })
 }
 
+/// Returns whether `policy` is `later`, or a policy that its write has observed, directly or not.
+fn precedes_policy(policy: &Policy, later: &Policy, writes: &[&Write]) -> bool {
+    // An observed policy may combine several, and then has the lowest of their unique limits.
+    let is_included = |policy: &Policy, observed: &Policy| {
+        policy == observed || policy.max_live.is_some() && policy.max_live == observed.max_live
+    };
+    let find_observed = |policy: &&Policy| {
+        let mut changes = writes.iter().filter_map(|write| get_policies(write));
+        changes.find(|it| is_included(it.1, policy)).map(|it| it.0)
+    };
+    let mut earlier = std::iter::successors(Some(later), find_observed).take(writes.len() + 1);
+    earlier.any(|other| is_included(policy, other))
+}
+
 /// Lists the policies whose rules can be in effect once the writes for which `is_known` holds are.
 fn list_possible_policies(writes: &[&Write], is_known: impl Fn(&Write) -> bool) -> Vec<Policy> {
-    let changes: Vec<_> = writes.iter().filter_map(|write| get_policies(write)).collect();
-    let mut policies: Vec<_> = changes.iter().map(|(_, policy)| (*policy).clone()).collect();
+    let changes = writes.iter().filter_map(|write| get_policies(write));
+    let mut policies: Vec<_> = changes.map(|(_, policy)| policy.clone()).collect();
     policies.push(Policy::default());
     for (observed, _) in
         writes.iter().filter(|write| is_known(write)).filter_map(|write| get_policies(write))
     {
-        // An observed policy may combine several, and then has the lowest of their unique limits.
-        let is_included = |policy: &Policy, observed: &Policy| {
-            policy == observed || policy.max_live.is_some() && policy.max_live == observed.max_live
-        };
-        let find_observed =
-            |policy: &&Policy| changes.iter().find(|it| is_included(it.1, policy)).map(|it| it.0);
-        for superseded in
-            std::iter::successors(Some(observed), find_observed).take(changes.len() + 1)
-        {
-            policies.retain(|policy| !is_included(policy, superseded));
-        }
+        policies.retain(|policy| !precedes_policy(policy, observed, writes));
     }
     policies
 }
@@ -136,11 +141,22 @@ impl Checker<'_> {
         let started: Vec<_> =
             writes.iter().copied().filter(|other| other.time <= end + self.tolerance).collect();
         let policies = list_possible_policies(&started, |earlier| self.has_stored(write, earlier));
-        let permits_rule = |index: usize| {
-            policies.iter().map(move |it| permits_push(&it.split_rules()[index], team, *weight))
+        // A rule of `policy` gives way only to a concurrent write that has changed it.
+        let permits_rule = |policy: &Policy, index: usize| {
+            let permits =
+                |policy: &Policy| permits_push(&policy.split_rules()[index], team, *weight);
+            let mut changes = started.iter().filter_map(|other| get_policies(other));
+            permits(policy)
+                || changes.any(|(observed, other)| {
+                    let is_ordered = precedes_policy(policy, other, &started)
+                        || precedes_policy(other, policy, &started);
+                    !is_ordered && permits(other) && !permits(observed)
+                })
         };
         let is_explained = match is_permitted {
-            true => (0..Policy::RULE_COUNT).all(|index| permits_rule(index).any(|it| it)),
+            true => policies
+                .iter()
+                .any(|policy| (0..Policy::RULE_COUNT).all(|index| permits_rule(policy, index))),
             false => policies.iter().any(|policy| !permits_push(policy, team, *weight)),
         };
         self.require(Check::PolicyIsEnforced, is_explained, || {

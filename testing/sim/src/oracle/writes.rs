@@ -190,8 +190,30 @@ impl World {
             self.check_guard(node, &origins, &operation);
             self.check_prerequisites(node, &origins, record);
             self.check_discarded_pushes(node, &origins, record);
+            self.check_observations(node, record);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+    }
+
+    /// A policy and an unpin must name what their entry node had, since they supersede that.
+    fn check_observations(&mut self, node: usize, record: &Record) {
+        let Some(process) = &self.hosts[node].process else { return };
+        let ledger = &process.observation.ledger;
+        let is_exact = match record.decode_operation() {
+            Some(Operation::SetPolicy(write)) => {
+                let known = ledger.get_policies(&write.pool_id).zip(record.decode_policy_details());
+                known.is_some_and(|(policies, details)| policies.has_details(&write, &details))
+            }
+            Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
+                let tag = PinTag::new(pool_id, &name, set_digest, revision);
+                record.decode_unpinned_teams() == Some(ledger.pins.list_teams(tag))
+            }
+            _ => true,
+        };
+        if !is_exact {
+            let message = format!("{record:?} names other writes than node{node} has");
+            self.report_violation(Check::DelayedRequest, message);
+        }
     }
 
     /// A team's repeated retraction may discard only that team's spared pushes.

@@ -16,7 +16,7 @@ pub async fn list_pool_files(
     pool: &PoolAddress,
     directory: &Path,
 ) -> Result<Vec<FileEntry>> {
-    if !read_inventory(directory).is_empty() {
+    if read_inventory(directory).iter().any(|(name, _)| !name.ends_with(".safetensors")) {
         return Ok(client.list_files(pool).await?);
     }
     let (files, is_confirmed) = client.list_known_files(pool).await?;

@@ -16,8 +16,10 @@ impl Node {
     ) -> Result<(), ApiError> {
         let removes_version = |operation: &Operation| match operation {
             Operation::Unpin { set_digest: unpinned_digest, .. } => *unpinned_digest == set_digest,
-            Operation::Retract { .. } | Operation::RestrictResubmission { .. } => false,
-            _ => true,
+            Operation::SoftDeletePool(_)
+            | Operation::PurgeObserved(_)
+            | Operation::PurgePool { .. } => true,
+            _ => false,
         };
         if self.read_state().core.list_overdue_removals(&pool_id).iter().any(removes_version) {
             let message = format!(

@@ -144,3 +144,19 @@ fn detects_the_loss_of_a_concurrent_policy_change() {
         });
     }
 }
+
+#[test]
+fn detects_a_push_that_each_of_two_consecutive_policies_forbids() {
+    assert_governance_failures(&[PolicyIsEnforced], |builder| {
+        let policy = Policy { freeze: true, ..Policy::default() };
+        let action = GovernedAction::SetPolicy { observed: block_team("a"), policy };
+        builder.add_governed("source", 10.0, action, build_error(503, "outcome_unknown"));
+        builder.add_governed(
+            "source",
+            11.0,
+            create_push("a", 5),
+            build_acknowledgement(&[0, 1, 2]),
+        );
+        builder.set_final_pool("source", Some((block_team("a"), &[2, 3, 5])));
+    });
+}

@@ -67,7 +67,8 @@ impl PinLedger {
             if let Some(last) = unpins.clone().next_back()
                 && !unpins.clone().any(|unpin| self.observed.contains(&(*unpin, team.clone())))
             {
-                self.pinned.insert(PinTag { revision: last.revision.saturating_add(1), ..*tag }, *blobs);
+                self.pinned
+                    .insert(PinTag { revision: last.revision.saturating_add(1), ..*tag }, *blobs);
             }
         }
     }
@@ -76,6 +77,15 @@ impl PinLedger {
     pub fn is_removed(&self, tag: PinTag) -> bool {
         self.unpinned.range(tag.get_revision_range()).next().is_some()
             || self.pinned.range(tag.get_revision_range()).any(|(other, _)| *other != tag)
+    }
+
+    /// Lists in order the teams that have pinned any revision of the tag.
+    pub fn list_teams(&self, tag: PinTag) -> Vec<String> {
+        let pins = self
+            .team_pins
+            .keys()
+            .filter(|(other, _)| PinTag { revision: tag.revision, ..*other } == tag);
+        Vec::from_iter(BTreeSet::from_iter(pins.map(|(_, team)| team.clone())))
     }
 
     /// Returns `None` unless the pin is live.

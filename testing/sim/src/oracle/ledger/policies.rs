@@ -37,6 +37,19 @@ impl PolicyLedger {
         self.attempts.iter().any(|attempt| attempt.0 == *id)
     }
 
+    /// Returns whether the details of a new `write` name exactly these records, and its changed rules.
+    pub fn has_details(&self, write: &PolicyWrite, details: &PolicyDetails) -> bool {
+        let known =
+            self.attempts.iter().flat_map(|it| it.2.origins.into_iter().chain([it.0.get_prefix()]));
+        let known: BTreeSet<_> = known.chain([0]).collect();
+        let previous = self.get_policy().cloned().unwrap_or_default().split_rules();
+        let mut rules = write.policy.split_rules().into_iter().zip(previous).zip(details.origins);
+        details.observed_prefixes.is_subset(&known)
+            && self.attempts.iter().all(|it| details.observed_prefixes.contains(&it.0.get_prefix()))
+            && rules
+                .all(|((new, old), origin)| new == old || origin == write.compute_id().get_prefix())
+    }
+
     pub fn get_sequence(&self) -> u64 {
         self.attempts.iter().map(|attempt| attempt.1.sequence).max().unwrap_or(0)
     }

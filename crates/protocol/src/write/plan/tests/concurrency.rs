@@ -289,6 +289,7 @@ fn an_unpin_spares_the_concurrent_pin_of_another_team() {
     assert_eq!(get_live_revision(&node), Some(1));
     commit_write(&mut node, create_unpin(1));
     assert_eq!((get_live_revision(&node), get_blob_use(&node, 8)), (None, BlobUse::Unused));
+    assert!(node.plan_write(&create_unpin(1)).is_ok_and(|plan| plan.is_duplicate));
 }
 
 #[test]
@@ -304,8 +305,15 @@ fn a_purge_spares_a_concurrent_fork_of_the_same_version() {
     let request =
         crate::ForkRequest { source_id, definition, contributions, slots: Default::default() };
     let fork = WriteRequest::Fork(request);
+    let mut replacing = create_node(&[&shared]);
     let purged = [fork.clone(), create_purge(pool_id, 0)].map(|it| commit_write(&mut left, it).1);
+    let successor = WriteRequest::SlotPush(create_slot_push(pool_id, 3, "vision"));
+    let replaced = [fork.clone(), successor, create_purge(pool_id, 0)]
+        .map(|it| commit_write(&mut replacing, it).1);
     let other = [fork, create_purge(source_id, 0)].map(|it| commit_write(&mut right, it).1);
     let node = merge_records(&[&shared, &purged.concat(), &other.concat()]);
     assert_eq!([1, 2].map(|number| get_blob_use(&node, number)), [BlobUse::Kept; 2]);
+    let node = merge_records(&[&shared, &replaced.concat(), &other.concat()]);
+    assert!([1, 2].iter().all(|number| get_blob_use(&node, *number) != BlobUse::Unused));
+    assert_eq!(get_blob_use(&node, 3), BlobUse::Unused);
 }
