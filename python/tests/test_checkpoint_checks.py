@@ -119,6 +119,26 @@ def test_refuses_a_head_whose_outputs_have_other_labels(base_labels, labels, is_
     run_merge(tmp_path, *["--force"] * (not is_accepted))
 
 
+@pytest.mark.parametrize(
+    ("base_class", "input_class", "name", "is_accepted"),
+    [
+        ("BertForTokenClassification", "BertModel", "weight", True),
+        ("BertModel", "BertForTokenClassification", "weight", True),
+        ("BertModel", "BertModel", "classifier.weight", False),
+        ("SentimentModel", "SentimentModel", "weight", False),
+    ],
+)
+def test_compares_no_labels_without_a_head(base_class, input_class, name, is_accepted, tmp_path):
+    for directory, value, class_name in [("base", 1.0, base_class), ("input", 1.25, input_class)]:
+        save_tensors(tmp_path / directory / "model.safetensors", {name: torch.full([1], value)})
+        config = {"model_type": "bert", "architectures": [class_name], "id2label": {0: directory}}
+        (tmp_path / directory / "config.json").write_text(json.dumps(config))
+    if is_accepted:
+        run_merge(tmp_path)
+    else:
+        assert "at index 0" in get_refusal(tmp_path)
+
+
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_ignores_only_the_computed_position_embeddings_of_marian(dtype, tmp_path):
     sizes = {"d_model": 32, "encoder_layers": 1, "decoder_layers": 1, "pad_token_id": 0}
@@ -272,8 +292,13 @@ def test_reproduces_a_lockfile_of_the_unrounded_difference(start_dtype, tmp_path
 
 @pytest.mark.parametrize("update_size", [1e-5, 1e-4, 1e-3])
 @pytest.mark.parametrize("start_dtype", [torch.float32, torch.bfloat16])
-def test_tells_a_bf16_save_from_a_bf16_load_after_a_short_run(start_dtype, update_size, tmp_path):
+@pytest.mark.parametrize("has_outlier", [False, True])
+def test_tells_a_bf16_save_from_a_bf16_load_after_a_short_run(
+    has_outlier, start_dtype, update_size, tmp_path
+):
     base = {f"layers.{index}.weight": torch.randn(4096) for index in range(8)}
+    if has_outlier:
+        base["layers.0.weight"][0] = 1843.0
     starts = {name: value.to(start_dtype).float() for name, value in base.items()}
     trained = {
         name: (it + update_size * torch.randn(4096)).bfloat16() for name, it in starts.items()

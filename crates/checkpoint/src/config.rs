@@ -242,6 +242,7 @@ fn compare_file(
     base_content: &[u8],
     content: &[u8],
     is_adapter: bool,
+    has_head: bool,
 ) -> Option<(String, bool)> {
     let (Some(base), Some(input)) = (load_file(name, base_content), load_file(name, content))
     else {
@@ -250,7 +251,7 @@ fn compare_file(
     // An adapter may be of a submodel, such as the text model of a multimodal base.
     let submodels = if is_adapter { base.list_submodels(&input) } else { Vec::new() };
     let candidates = if submodels.is_empty() { vec![base.values] } else { submodels };
-    let differences = candidates.iter().map(|base| compare_values(name, base, &input));
+    let differences = candidates.iter().map(|base| compare_values(name, base, &input, has_head));
     differences
         .min_by_key(|it| it.as_ref().map(|(_, changes_architecture)| *changes_architecture))?
 }
@@ -259,9 +260,11 @@ fn compare_values(
     name: &str,
     base: &BTreeMap<String, Value>,
     LoadedConfig { values: input, assignments }: &LoadedConfig,
+    has_head: bool,
 ) -> Option<(String, bool)> {
     let mut changes = Vec::new();
-    changes.extend(describe_label_conflict(base, input).map(|text| (false, false, text)));
+    let label_conflict = describe_label_conflict(base, input).filter(|_| has_head);
+    changes.extend(label_conflict.map(|text| (false, false, text)));
     for key in input.keys().chain(base.keys().filter(|key| !input.contains_key(*key))) {
         let values = [base.get(key), input.get(key)];
         let resolve_value =
@@ -341,13 +344,21 @@ impl ModelFiles {
     }
 
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.
-    pub(crate) fn list_differences(&self, base: &Self, is_adapter: bool) -> Vec<FileDifference> {
+    /// `has_head` is false if either model has no head, whose labels could conflict.
+    pub(crate) fn list_differences(
+        &self,
+        base: &Self,
+        is_adapter: bool,
+        has_head: bool,
+    ) -> Vec<FileDifference> {
         let find_difference = |(name, content): (&String, &Vec<u8>)| {
             let (description, changes_architecture) = match base.0.get(name) {
                 None if base.0.is_empty() => return None,
                 None => ("the base has no such file".into(), false),
                 Some(base_content) if base_content == content => return None,
-                Some(base_content) => compare_file(name, base_content, content, is_adapter)?,
+                Some(base_content) => {
+                    compare_file(name, base_content, content, is_adapter, has_head)?
+                }
             };
             Some(FileDifference { file: name.clone(), description, changes_architecture })
         };
@@ -384,7 +395,8 @@ mod tests {
             (base.replace('}', r#", "mlp_bias": true}"#), Some(false)),
             (base.replace('}', r#", "sliding_window": 64}"#), Some(false)),
         ] {
-            let difference = compare_file(CONFIG_NAME, base.as_bytes(), config.as_bytes(), false);
+            let difference =
+                compare_file(CONFIG_NAME, base.as_bytes(), config.as_bytes(), false, true);
             assert_eq!(
                 difference.map(|(_, is_architecture)| is_architecture),
                 expected,
@@ -399,7 +411,7 @@ mod tests {
         let resaved = r#"{"decoder": {"type": "ByteLevel", "use_regex": true},
             "model": {"type": "BPE", "byte_fallback": false, "merges": [["a", "b"]]}}"#;
         let differs = |text: &str| {
-            compare_file("tokenizer.json", base.as_bytes(), text.as_bytes(), false).is_some()
+            compare_file("tokenizer.json", base.as_bytes(), text.as_bytes(), false, true).is_some()
         };
         assert!(!differs(resaved));
         assert!(differs(&resaved.replace("true", "false")));

@@ -3,7 +3,25 @@
 
 use std::collections::BTreeMap;
 
+use mergemesh_tensor::Layout;
 use serde_json::Value;
+
+use crate::model_types::is_known_model;
+
+/// A config can name the class of an earlier model, so these tensor names overrule it.
+const HEAD_FRAGMENTS: [&str; 4] = ["class", "head", "logit", "score"];
+
+/// Returns whether a model is evidently the bare class of its type, such as `BertModel`, and so has
+/// no output that a label describes.
+pub(crate) fn is_headless(config: Option<Value>, layout: &Layout) -> bool {
+    let config = config.unwrap_or_default();
+    let names = config["model_type"].as_str().zip(config["architectures"][0].as_str());
+    let is_head = |name: &str| HEAD_FRAGMENTS.iter().any(|fragment| name.contains(fragment));
+    names.is_some_and(|(model_type, class)| {
+        class.eq_ignore_ascii_case(&format!("{}Model", model_type.replace(['-', '_'], "")))
+    }) && is_known_model(&config)
+        && !layout.get_tensors().iter().any(|tensor| is_head(&tensor.name))
+}
 
 /// Returns the label of each output index, in lower case, from the flattened `values` of a config.
 /// The `LABEL_0` that `transformers` generates for index 0 is no label.

@@ -49,32 +49,52 @@ struct Evidence {
     alignment_variance: f64,
 }
 
-impl Evidence {
-    fn add_sample(&mut self, update: &Update, dtype: FloatDtype) -> io::Result<()> {
-        let (base, replacement) =
-            (&update.base, update.replacement.as_ref().expect("it is roundable"));
-        let count = base.get_tensor().count_elements();
-        let length = count.min(SAMPLE_LENGTH);
-        let (start, weight) = ((count - length) / 2, count as f64 / length as f64);
-        let range = start..start + length;
-        let pairs =
-            replacement.read_values(range.clone())?.into_iter().zip(base.read_values(range)?);
-        for (value, base) in pairs.filter(|(value, base)| value.is_finite() && base.is_finite()) {
-            let [difference, change] = [base, find_origin(value, base, dtype)]
-                .map(|origin| f64::from(value) - f64::from(origin));
-            let gain = weight * (difference * difference - change * change);
-            self.gain += gain;
-            self.gain_variance += gain * gain;
-            self.square_sum += weight * difference * difference;
-            if change != 0.0 && round_value(value, dtype) == value {
-                let ratio = (change - difference) / change;
-                self.alignment += ratio;
-                self.alignment_variance += ratio * ratio;
-            }
-        }
-        Ok(())
-    }
+/// The evidence of the elements by the exponent of their value in the base.
+type Strata = BTreeMap<u8, Evidence>;
 
+fn add_sample(strata: &mut Strata, update: &Update, dtype: FloatDtype) -> io::Result<()> {
+    let (base, replacement) = (&update.base, update.replacement.as_ref().expect("it is roundable"));
+    let count = base.get_tensor().count_elements();
+    let length = count.min(SAMPLE_LENGTH);
+    let (start, weight) = ((count - length) / 2, count as f64 / length as f64);
+    let range = start..start + length;
+    let pairs = replacement.read_values(range.clone())?.into_iter().zip(base.read_values(range)?);
+    for (value, base) in pairs.filter(|(value, base)| value.is_finite() && base.is_finite()) {
+        let exponent = (base.to_bits() >> (f32::MANTISSA_DIGITS - 1)) as u8;
+        let evidence = strata.entry(exponent).or_default();
+        let [difference, change] = [base, find_origin(value, base, dtype)]
+            .map(|origin| f64::from(value) - f64::from(origin));
+        let gain = weight * (difference * difference - change * change);
+        evidence.gain += gain;
+        evidence.gain_variance += gain * gain;
+        evidence.square_sum += weight * difference * difference;
+        if change != 0.0 && round_value(value, dtype) == value {
+            let ratio = (change - difference) / change;
+            evidence.alignment += ratio;
+            evidence.alignment_variance += ratio * ratio;
+        }
+    }
+    Ok(())
+}
+
+/// Sums the evidence of the elements whose exponent in the base is at most `max_exponent`.
+fn sum_strata<'a>(groups: impl IntoIterator<Item = &'a Strata>, max_exponent: u8) -> Evidence {
+    (groups.into_iter().flat_map(|strata| strata.range(..=max_exponent)))
+        .fold(Evidence::default(), |sum, (_, evidence)| sum.add_evidence(evidence))
+}
+
+/// Returns whether the training of `groups` started from the rounded base. A few large elements
+/// can dominate the variance of the gain, so the elements below each exponent are tested too. That
+/// selection reads only the base, and so favors neither answer.
+fn has_rounded_start(groups: &[&Strata]) -> bool {
+    let sum_evidence = |max_exponent| sum_strata(groups.iter().copied(), max_exponent);
+    let total = sum_evidence(u8::MAX);
+    total.gain > MIN_RELATIVE_GAIN * total.square_sum
+        && !total.is_rounded_after_training()
+        && (0..=u8::MAX).any(|exponent| sum_evidence(exponent).is_rounded_before_training())
+}
+
+impl Evidence {
     fn add_evidence(mut self, other: &Self) -> Self {
         self.gain += other.gain;
         self.gain_variance += other.gain_variance;
@@ -107,22 +127,23 @@ fn find_rounded_updates(
 ) -> io::Result<Option<(f64, Vec<usize>)>> {
     // A loader can keep the modules of one name in F32, as `_keep_in_fp32_modules` does. So the
     // F32 tensors have one group for each name, and the others share the group `None`.
-    let mut groups = BTreeMap::<Option<String>, (Evidence, Vec<usize>)>::new();
+    let mut groups = BTreeMap::<Option<String>, (Strata, Vec<usize>)>::new();
     for (index, update) in updates.iter().enumerate().filter(|(_, it)| is_roundable(it, dtype)) {
         let is_f32 = update.replacement.as_ref().is_some_and(|it| it.get_saved_dtype() != dtype);
         let name = is_f32.then(|| remove_numbers(&update.base.get_tensor().name));
-        let (evidence, indexes) = groups.entry(name).or_default();
-        evidence.add_sample(update, dtype)?;
+        let (strata, indexes) = groups.entry(name).or_default();
+        add_sample(strata, update, dtype)?;
         indexes.push(index);
     }
     let is_evident = [false, true].into_iter().any(|is_f32| {
         let selected = groups.iter().filter(|(name, _)| name.is_some() == is_f32);
-        (selected.map(|(_, (evidence, _))| evidence))
-            .fold(Evidence::default(), Evidence::add_evidence)
-            .is_rounded_before_training()
+        has_rounded_start(&Vec::from_iter(selected.map(|(_, (strata, _))| strata)))
     });
-    groups.retain(|_, (evidence, _)| evidence.gain >= 0.0 && !evidence.is_rounded_after_training());
-    let gain = groups.values().map(|(evidence, _)| evidence.gain).sum();
+    groups.retain(|_, (strata, _)| {
+        let evidence = sum_strata([&*strata], u8::MAX);
+        evidence.gain >= 0.0 && !evidence.is_rounded_after_training()
+    });
+    let gain = sum_strata(groups.values().map(|(strata, _)| strata), u8::MAX).gain;
     Ok(is_evident.then(|| (gain, groups.into_values().flat_map(|(_, indexes)| indexes).collect())))
 }
 

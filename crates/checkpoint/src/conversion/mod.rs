@@ -25,6 +25,7 @@ use crate::{
     config::check_architecture,
     content::check_quantization,
     error::Result,
+    labels::is_headless,
     mapping::{Content, Mapper, Operand, list_operands},
     names::is_running_statistic,
     rounding::assign_start_dtypes,
@@ -80,7 +81,11 @@ impl<'a> Conversion<'a> {
             base_files.parse_config().or_else(|| files.parse_config()).unwrap_or_default();
         let adapter_config =
             source.is_adapter().then(|| AdapterConfig::read(source, &model_config)).transpose()?;
-        let mut file_differences = files.list_differences(base_files, source.is_adapter());
+        let has_head = !is_headless(base_files.parse_config(), base.get_layout())
+            && (source.is_adapter()
+                || !is_headless(files.parse_config(), source.reader.get_layout()));
+        let mut file_differences =
+            files.list_differences(base_files, source.is_adapter(), has_head);
         file_differences.extend(source.sidecar_files.iter().map(|file| FileDifference {
             file: file.clone(),
             description: "its weights are not merged".to_owned(),
