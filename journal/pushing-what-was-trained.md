@@ -11,6 +11,10 @@ is either known to be the loaded model, or counts only if all frozen tensors equ
 | The files of `from_pretrained`, other cached revisions, the `parent=` directory | Their digest is the config's mark or the given digest, or they are no pool's version |
 | The marked version, or the version that `parent=` names; downloaded | Always |
 | The pool's base; downloaded | The pool has never had a contribution |
+| The served version; downloaded | Never. It counts only for an input that has nothing but LoRA factors |
+
+`load_state_dict` can replace the weights of any loaded files. So a frozen parameter that differs from them counts as trained only if those files are the version that `parent=` names,
+or if the pool has never had a contribution. Buffers are exempt, since a forward pass changes them.
 
 If no candidate decides, the push is refused. `PushCallback` compares when the training begins, and keeps a checksum of each tensor, since a
 later pull may replace the files. Frozen tensors that are quantized, offloaded or sharded, or that the loader generates, cannot be compared, and count as unchanged.
@@ -18,6 +22,8 @@ later pull may replace the files. Frozen tensors that are quantized, offloaded o
 | Rejected | Reason |
 |---|---|
 | Include every tensor without an equal one in the files | Plain LoRA on a merge pushed that merge again, or was refused |
+| Take only a difference in a frozen matrix for a merge | A merge can change just biases or norms |
+| Compare with every version in the log | Each is the download of a whole model |
 | Omit frozen tensors in doubt | It dropped training without a warning |
 | Take any difference from the base for training | Plain LoRA on a merge needs no parent, and would push that merge again |
 | Keep the loaded files open during a run | On NFS, a pull on another host invalidates the mapping, which kills the process |

@@ -154,6 +154,9 @@ def cache_hub_revision(client, pool, commit, monkeypatch):
 def test_saves_no_frozen_tensor_without_its_source_files(client, pool):
     push_other_delta(client, pool)
     assert_saves_only_factors(build_model(), PushTarget(client, pool))
+    model = build_model()
+    model.load_state_dict(load_file("start/model.safetensors"))
+    assert_saves_only_factors(model, PushTarget(client, pool))
 
 
 def test_saves_no_frozen_tensor_of_another_hub_revision(client, pool, monkeypatch):
@@ -233,20 +236,24 @@ def test_compares_frozen_projections_that_the_loader_splits(client, tmp_path):
     torch.testing.assert_close(actual.state_dict(), expected.state_dict())
 
 
-def create_multimodal_pool(client, pool):
+def create_multimodal_pool(client, pool, vision_layer_count=1):
     text = {"vocab_size": 64, "hidden_size": 16, "intermediate_size": 32, "num_hidden_layers": 2}
-    vision = {"hidden_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+    vision = {"hidden_size": 8, "num_hidden_layers": vision_layer_count, "num_attention_heads": 2}
     config = transformers.CLIPConfig(text_config=vision | text, vision_config=vision)
     transformers.CLIPModel(config).save_pretrained("base")
     client.create_pool(f"{pool}-clip", "base", strategy="task_arithmetic")
     return f"{pool}-clip"
 
 
-def test_compares_the_config_of_a_submodel(client, pool):
-    pool = create_multimodal_pool(client, pool)
+# The adapter's names select the submodel only if that has more layers than the other.
+@pytest.mark.parametrize(
+    ("class_name", "layer_count"), [("CLIPTextModel", 1), ("CLIPVisionModel", 3)]
+)
+def test_compares_the_config_of_a_submodel(class_name, layer_count, client, pool):
+    pool = create_multimodal_pool(client, pool, layer_count)
 
     def push_adapter(**options):
-        model = transformers.CLIPTextModel.from_pretrained("base", **options)
+        model = getattr(transformers, class_name).from_pretrained("base", **options)
         config = peft.LoraConfig(r=2, target_modules=["fc1"])
         return client.push(pool, perturb_parameters(peft.get_peft_model(model, config)))
 

@@ -4,20 +4,24 @@ A trained parameter can be frozen again, so only a comparison with the model tha
 A difference from any other model must not be pushed, since it is other teams' contributions.
 """
 
+import tempfile
 import warnings
 import zlib
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from mergemesh._errors import InvalidInputError, NotFoundError
+from mergemesh._errors import InvalidInputError, MergemeshError, NotFoundError
 from mergemesh._peft import get_base_model, is_sharded, iterate_base_tensors
 from mergemesh._pretrained import (
+    DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
     convert_to_stored_form,
+    format_config,
     is_hub_snapshot,
     is_pool_snapshot,
     list_source_directories,
@@ -48,21 +52,39 @@ class PushTarget:
         return Path(self.client._run_command("fetch-start", *operands, parent=version)["path"])
 
 
+@contextmanager
+def provide_config_directory(model: Any) -> Iterator[Path]:
+    """Yield an input for `fetch_start` before `model` has a checkpoint."""
+    with tempfile.TemporaryDirectory(prefix="mergemesh-") as directory:
+        if (config := format_config(get_base_model(model))) is not None:
+            Path(directory, "config.json").write_text(config, encoding="utf-8")
+        yield Path(directory)
+
+
 @dataclass(frozen=True)
 class _Comparison:
     """How the tensors of a model differ from those of some files."""
 
     set_digest: str | None
     is_loaded_model: bool
-    """Whether the files are known to be those that the model loaded."""
+    """Whether the model has loaded the files. `load_state_dict` may have replaced their values."""
     compared_names: set[str]
     changed_names: set[str]
+    is_served_version: bool = False
+    """Whether the files are a version that neither the config nor `parent` names."""
 
-    def is_conclusive(self, frozen_names: set[str]) -> bool:
-        """Return whether the files have the start of the training, given the `frozen_names`."""
-        if frozen_names and frozen_names.isdisjoint(self.compared_names):
-            return False
-        return self.is_loaded_model or frozen_names.isdisjoint(self.changed_names)
+
+def _list_frozen_parameters(tensors: Mapping[str, Any]) -> set[str]:
+    """Omit the buffers, which a forward pass changes without `requires_grad`."""
+    from torch.nn import Parameter
+
+    return {
+        name for name, it in tensors.items() if isinstance(it, Parameter) and not it.requires_grad
+    }
+
+
+def _is_factor(name: str) -> bool:
+    return ".lora_" in name and ".lora_magnitude" not in name
 
 
 def _get_local_value(value: Any) -> Any:
@@ -85,10 +107,14 @@ class ChangeDetector:
         self._mark = getattr(getattr(get_base_model(model), "config", None), VERSION_KEY, None)
         self._checksums: dict[str, int] = {}
         self._comparisons: list[_Comparison] = []
+        frozen_names = _list_frozen_parameters(self._list_readable_tensors())
         for path, is_loaded_model in self._list_local_models():
             comparison = self._compare_files(path, is_loaded_model)
             self._comparisons.append(comparison)
-            if comparison.compared_names and (is_loaded_model or not comparison.changed_names):
+            names = comparison.changed_names
+            if comparison.compared_names and not (
+                names & frozen_names if is_loaded_model else names
+            ):
                 break
         self._comparisons.sort(key=lambda it: (not it.is_loaded_model, len(it.changed_names)))
 
@@ -152,6 +178,11 @@ class ChangeDetector:
         """Prepare for later calls, by which the files and the model may have changed."""
         tensors = self._list_readable_tensors()
         self._checksums = {name: _compute_checksum(value) for name, value in tensors.items()}
+        # The pool's served version changes too. Each save repeats a search that has failed.
+        with suppress(MergemeshError), provide_config_directory(self._model) as directory:
+            comparison = self._find_start(tensors, directory)
+            if comparison is not None and comparison not in self._comparisons:
+                self._comparisons.insert(0, comparison)
 
     def find_loaded_digest(self) -> str | None:
         """Return the version that the model has loaded, if that is known."""
@@ -169,33 +200,67 @@ class ChangeDetector:
             with suppress(NotFoundError):
                 yield self._compare_files(target.fetch_start(adapter_directory, str(version)), True)
         path = Path(target.base or target.fetch_start(adapter_directory, None))
-        yield self._compare_files(path, not target.client.list_contributions(target.pool))
+        yield self._compare_files(path, not self._has_contributions)
+        if self._has_contributions:
+            with suppress(NotFoundError):
+                version = target.client.get_version(target.pool).set_digest
+                comparison = self._compare_files(
+                    target.fetch_start(adapter_directory, version), False
+                )
+                yield replace(comparison, is_served_version=True)
 
-    def _select_changed_names(
+    @cached_property
+    def _has_contributions(self) -> bool:
+        target = self._target
+        return target is not None and bool(target.client.list_contributions(target.pool))
+
+    def _is_confirmed(self, comparison: _Comparison, frozen_names: set[str]) -> bool:
+        """Return whether the parameters `frozen_names` cannot be those of another version."""
+        if self._target is None or self._target.parent is None or comparison.set_digest is None:
+            return not self._has_contributions
+        parent = str(self._target.parent)
+        if DIGEST_PREFIX_PATTERN.fullmatch(parent) and not comparison.set_digest.startswith(parent):
+            return False
+        # Files that are closer to the model contradict the parent.
+        names = comparison.changed_names & frozen_names
+        others = (it for it in self._comparisons if it.is_loaded_model and it.compared_names)
+        return not any(it.changed_names & frozen_names < names for it in others)
+
+    def _find_start(
         self, tensors: Mapping[str, Any], adapter_directory: Path
-    ) -> set[str]:
-        """Return which of `tensors` differ from the model that was loaded."""
+    ) -> _Comparison | None:
+        """Return the comparison of `tensors` with the start of their training."""
         frozen_names = {name for name, value in tensors.items() if not value.requires_grad}
+        if not frozen_names:
+            return next(iter(self._comparisons), None)
+        parameter_names = _list_frozen_parameters(tensors)
         differing_names: set[str] = set()
-        for comparison in (
-            self._iterate_comparisons(adapter_directory) if frozen_names else self._comparisons
-        ):
-            if comparison.is_conclusive(frozen_names):
-                return comparison.changed_names
-            differing_names = differing_names or comparison.changed_names & frozen_names
+        for comparison in self._iterate_comparisons(adapter_directory):
+            names = comparison.changed_names & frozen_names
+            if frozen_names.isdisjoint(comparison.compared_names):
+                continue
+            if not names or (
+                comparison.is_loaded_model
+                and (
+                    names.isdisjoint(parameter_names)
+                    or self._is_confirmed(comparison, parameter_names)
+                )
+            ):
+                return comparison
+            differing_names = differing_names or names
         if differing_names:
             message = (
-                f"frozen tensors such as {min(differing_names)!r} differ from the pool's base, and "
-                "the model that was loaded is not available, so they may be trained or be those "
+                f"frozen tensors such as {min(differing_names)!r} differ from every available "
+                "model, so they may be trained or be those "
                 "of a merged version. Pass that version's digest as parent, or set requires_grad "
                 "on the trained tensors, or push the directory of save_pretrained if only the "
                 "adapter was trained"
             )
             raise InvalidInputError("invalid_payload", message)
-        return tensors.keys() - frozen_names
+        return None
 
     def list_changed_tensors(
-        self, saved_names: Container[str], adapter_directory: Path
+        self, saved_names: Collection[str], adapter_directory: Path
     ) -> dict[str, Any]:
         """Return the tensors beyond `saved_names` that differ from the model that was loaded."""
         tensors = {}
@@ -214,7 +279,17 @@ class ChangeDetector:
             if _compute_checksum(tensors[name]) != self._checksums[name]
         }
         other_tensors = {name: it for name, it in tensors.items() if name not in changed_names}
-        changed_names |= self._select_changed_names(other_tensors, adapter_directory)
+        if (start := self._find_start(other_tensors, adapter_directory)) is None:
+            changed_names |= {name for name, it in other_tensors.items() if it.requires_grad}
+        else:
+            changed_names |= start.changed_names
+            names = [name for name in [*changed_names, *saved_names] if not _is_factor(name)]
+            if start.is_served_version and names:
+                message = (
+                    f"{min(names)!r} was trained from version {start.set_digest}, so its delta "
+                    "would repeat that version's contributions. Pass that digest as parent"
+                )
+                raise InvalidInputError("invalid_payload", message)
         # A tied tensor has several names, of which the files have one.
         changed_ids = {id(tensors[name]) for name in changed_names & tensors.keys()}
         tensors = {name: value for name, value in tensors.items() if id(value) in changed_ids}

@@ -7,6 +7,7 @@ from typing import Any
 from mergemesh._errors import InvalidInputError
 from mergemesh._peft import find_adapted_model, get_base_model
 from mergemesh._pretrained import (
+    DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
     find_source_directory,
     is_hub_snapshot,
@@ -38,13 +39,10 @@ def select_parent(
     if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
         return str(parent)
     if is_resumed:
-        # Without a mark, `push` accepts only a name that has never had another version.
-        if path is None and not _list_marked_configs(model):
-            return str(parent)
         message = (
             f"the resumed checkpoint has no record of its parent, and {parent} may have a later "
             "version. Pass as parent the whole digest of the version that the first run loaded, "
-            f"which is {VERSION_KEY} in the config.json of that run's checkpoints"
+            f"which is {VERSION_KEY} in the config.json of that run's checkpoints if it was pulled"
         )
         raise InvalidInputError("invalid_parameter", message)
     source = find_source_directory(get_base_model(find_adapted_model(model) or model))
@@ -52,7 +50,14 @@ def select_parent(
     is_local = source is not None and not is_hub_snapshot(source)
     source_digest = read_set_digest(source) if source is not None and is_local else None
     if path is None:
-        return source if source is not None and source_digest else str(parent)
+        name = str(parent)
+        if source is None or source_digest is None:
+            return name
+        # `load_state_dict` may have replaced the weights of `source`.
+        is_other_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and not source_digest.startswith(
+            name
+        )
+        return name if is_other_digest else source
     if source_digest not in (None, read_set_digest(path)):
         message = f"the model was loaded from version {source_digest}, which parent {path} is not"
         raise InvalidInputError("invalid_parameter", message)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from mergemesh._errors import InvalidInputError
+from mergemesh._rescaling import list_divisors, restore_scale
 
 _ADAPTER_NAME_FRAGMENTS = (".lora_", ".modules_to_save.", ".trainable_tokens_")
 _WRAPPER_PATTERN = re.compile(r"\b(_orig_mod|_(fsdp|checkpoint)_wrapped_module|token_adapter)\.")
@@ -75,6 +76,7 @@ def _is_float(value: Any) -> bool:
 def iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
     """Yield the tensors outside the adapters that can be trained, with their names in its file."""
     prefix = "" if is_peft_model(model) else "base_model.model"
+    divisors = list_divisors(model)
     for module_name, module in model.named_modules(prefix=prefix, remove_duplicate=False):
         tensors = dict(module.named_parameters(recurse=False, remove_duplicate=False))
         for name, value in module.named_buffers(recurse=False):
@@ -85,6 +87,8 @@ def iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
         is_constant = is_quantized or ".original_module" in module_name
         for local_name, value in tensors.items():
             if value.requires_grad or (_is_float(value) and not is_constant):
+                if id(value) in divisors and not is_sharded(value):
+                    value = restore_scale(value, divisors[id(value)])
                 # The first FSDP joins several parameters in one.
                 for part_name in getattr(value, "_fqns", [local_name]):
                     name = _WRAPPER_PATTERN.sub("", f"{module_name}.{part_name}")

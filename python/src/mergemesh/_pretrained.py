@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -12,6 +13,8 @@ from safetensors import SafetensorError, safe_open
 
 _FLOAT_DTYPES = ("F64", "F32", "F16", "BF16")
 VERSION_KEY = "_mergemesh_version"
+# A shorter prefix may be the name of a pin or a channel.
+DIGEST_PREFIX_PATTERN = re.compile(r"[0-9a-f]{8,64}")
 _WRAPPER_NAMES = ("base_model", "base_layer", "model")
 
 
@@ -123,7 +126,7 @@ class StoredTensors:
             for name in file.keys():  # noqa: SIM118
                 stored = file.get_slice(name)
                 shape = tuple(stored.get_shape())
-                if stored.get_dtype() in _FLOAT_DTYPES and shape and math.prod(shape):
+                if stored.get_dtype() in _FLOAT_DTYPES and math.prod(shape):
                     self._slices_by_shape[shape].append(stored)
                     self._slices_by_name[_normalize_name(name)].append(stored)
                     for suffix in _list_suffixes(name):
@@ -141,12 +144,13 @@ class StoredTensors:
 
     def has_tensor(self, name: str, value: Any) -> bool:
         """Return whether `value` is stored. Loaders rename tensors, so `name` is only a hint."""
+        slices = self._find_slices(name, value) + self._slices_by_shape[tuple(value.shape)]
         if value.ndim == 0:
-            return False
+            return any(_is_loaded_from(value, stored[...]) for stored in slices)
         first_row = value[:1].cpu()
         return any(
             _is_loaded_from(first_row, stored[:1]) and _is_loaded_from(value, stored[:])
-            for stored in self._find_slices(name, value) + self._slices_by_shape[tuple(value.shape)]
+            for stored in slices
         )
 
 

@@ -14,6 +14,7 @@ from mergemesh._changed_tensors import ChangeDetector, PushTarget
 from mergemesh._errors import ClientError, InvalidInputError
 from mergemesh._peft import get_active_adapter, get_base_model, is_sharded
 from mergemesh._pretrained import format_config
+from mergemesh._rescaling import check_saved_scales
 
 StrPath: TypeAlias = str | os.PathLike[str]
 Tensors: TypeAlias = StrPath | Mapping[str, Any]
@@ -63,6 +64,7 @@ def _save_adapter(model: PeftModel, directory: str, target: PushTarget | None) -
                 "push its directory from one rank"
             )
             raise InvalidInputError("invalid_payload", message)
+    check_saved_scales(model, is_adapter=True)
     model.save_pretrained(directory, selected_adapters=[adapter])
     adapter_directory = Path(directory, "" if adapter == "default" else adapter)
     complete_adapter(model, adapter_directory, ChangeDetector(model, target))

@@ -11,9 +11,9 @@ from typing import Any
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
-from mergemesh._changed_tensors import ChangeDetector, PushTarget
+from mergemesh._changed_tensors import ChangeDetector, PushTarget, provide_config_directory
 from mergemesh._client import Client
-from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
+from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, UnavailableError
 from mergemesh._parent import DIGEST_PATTERN, PARENT_FILE_NAME, replace_version_mark, select_parent
 from mergemesh._peft import (
     find_adapted_model,
@@ -22,6 +22,7 @@ from mergemesh._peft import (
     iterate_base_tensors,
 )
 from mergemesh._pretrained import list_weight_files, read_set_digest
+from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
@@ -32,6 +33,7 @@ _logger = logging.getLogger("mergemesh")
 # A waiting checkpoint keeps its disk space, even after `save_total_limit` has deleted it.
 _MAX_WAITING_COUNT = 4
 # The `Trainer` restores this entry of its state, but does not tell from which directory.
+# It has the set digest of the parent by pool name.
 _PARENT_STATE_KEY = "mergemesh_parent"
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
 
@@ -119,6 +121,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._parent = parent
         self._parent_copy: tempfile.TemporaryDirectory[str] | None = None
         self._parent_digest: str | None = None
+        self._recorded_digests: dict[str, str] = {}
+        """The entry `_PARENT_STATE_KEY`, which all callbacks of a run share."""
         self._detector: ChangeDetector | None = None
         self._has_other_base_version = False
         """Whether a resumed adapter may be on another version than its parent."""
@@ -148,6 +152,15 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             if push.cancel():
                 message = f"{_MAX_WAITING_COUNT} later checkpoints are waiting for their push"
                 self._report_failure(step, RuntimeError(message))
+
+    def _resolve_parent(self, name: str, model: Any) -> str:
+        """Return the digest of the version `name`, or `name` if each push has to resolve it."""
+        target = PushTarget(self._client, self._pool)
+        ignored_class = MergemeshError if self._options["force"] else UnavailableError
+        model = find_adapted_model(model) or model
+        with suppress(ignored_class), provide_config_directory(model) as directory:
+            return read_set_digest(target.fetch_start(directory, name)) or name
+        return name
 
     def _retain_parent(self, parent: Path | str, output_directory: Path) -> None:
         """Link the files of a pulled `parent`, which a later `pull` may replace."""
@@ -194,12 +207,17 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             self._detector.record_checksums()
         states: Any = state.stateful_callbacks
         is_resumed = state.global_step > 0
-        digest = states.get(_PARENT_STATE_KEY, {}).get("set_digest") if is_resumed else None
+        self._recorded_digests = states.setdefault(_PARENT_STATE_KEY, {})
+        pool_name = self._pool.partition("@")[0]
+        digest = self._recorded_digests.get(pool_name) if is_resumed else None
         if (parent := self._parent or digest) is None:
             return
         parent = select_parent(parent, model, is_resumed=is_resumed, resumed_digest=digest)
+        if isinstance(parent, str) and not DIGEST_PATTERN.fullmatch(parent):
+            parent = self._resolve_parent(parent, model)
         self._retain_parent(parent, Path(args.output_dir))
-        states[_PARENT_STATE_KEY] = {"set_digest": self._parent_digest}
+        if self._parent_digest is not None:
+            self._recorded_digests[pool_name] = self._parent_digest
         if not is_resumed or self._parent_digest is None:
             return
         if self._detector is not None:
@@ -225,10 +243,13 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 snapshot = _create_snapshot(checkpoint)
                 (snapshot / PARENT_FILE_NAME).unlink(missing_ok=True)
                 (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
-                if self._parent_digest is not None:
-                    (checkpoint / PARENT_FILE_NAME).write_text(self._parent_digest)
+                if digest := self._parent_digest or min(
+                    self._recorded_digests.values(), default=None
+                ):
+                    (checkpoint / PARENT_FILE_NAME).write_text(digest)
                 adapted_model = find_adapted_model(model)
                 path, is_adapter = _select_input(snapshot, adapted_model), adapted_model is not None
+                check_saved_scales(model, is_adapter=is_adapter)
                 if is_adapter:
                     self._complete_adapter(adapted_model, path, is_current)
         except Exception as error:
