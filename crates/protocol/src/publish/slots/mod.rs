@@ -66,6 +66,10 @@ struct UnsettledSlot {
     /// an earlier value, which does not make a published rollback pending again.
     max_previous_order: SlotOrder,
     next: Value,
+    /// The value that the slot was settled with, if the last version lacked it and no job has started
+    /// since. A plain push and the winners of a first version settle before their publication, so the
+    /// running job may have it without an entry in `job_values`.
+    unpublished_winner: Option<Value>,
     /// The winner's order when the pool started, if the slot had an entry then.
     initial_order: Option<SlotOrder>,
     /// A plain push that a write has replaced, although its move to the slot has not arrived.
@@ -259,6 +263,7 @@ impl Slots {
         // A slot whose job was discarded is in the new one too, with the value that it has now.
         self.job_values.iter_mut().for_each(|(key, value)| *value = self.unsettled[key].next);
         self.job_values.extend(values);
+        self.unsettled.values_mut().for_each(|slot| slot.unpublished_winner = None);
         let applied = self.unsettled.iter().take_while(|_| !self.is_rollback_blocked());
         let omissions = applied.filter_map(|(key, slot)| {
             let winner = slot.missing.first().filter(|missing| missing.is_winner)?;
@@ -272,7 +277,13 @@ impl Slots {
         (self.last_version, self.required, self.is_serving) =
             (Some(set.clone()), set.clone(), true);
         self.awaited_ids.clear();
-        let job_values = std::mem::take(&mut self.job_values);
+        let mut job_values = std::mem::take(&mut self.job_values);
+        for (key, slot) in &mut self.unsettled {
+            let is_in_set = |value: &Value| value.get_id().is_some_and(|id| set.contains_id(&id));
+            if let Some(value) = slot.unpublished_winner.take().filter(is_in_set) {
+                job_values.entry(key.clone()).or_insert(value);
+            }
+        }
         for (key, value) in &job_values {
             self.unsettled.entry(key.clone()).and_modify(|slot| {
                 slot.max_previous_order = slot.max_previous_order.max(slot.published.order);
@@ -320,6 +331,7 @@ impl Slots {
             let slot = UnsettledSlot {
                 published,
                 next: winner,
+                unpublished_winner: (published != winner).then_some(winner),
                 start_time: now,
                 precedes_rollback,
                 ..Default::default()

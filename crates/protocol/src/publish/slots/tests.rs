@@ -3,7 +3,8 @@
 use std::cell::Cell;
 
 use mergemesh_crdt::{
-    Change, Keep, Operation, Pools, Record, SlotAction, SlotName, derive_rollback_id, split_batch,
+    Add, Change, Keep, Operation, Pools, Record, SlotAction, SlotName, Stage, derive_rollback_id,
+    split_batch,
 };
 use mergemesh_types::{BlobRef, Weight, derive_contribution_id};
 
@@ -11,7 +12,8 @@ use super::{ContributionState::*, *};
 use crate::{
     UNAVAILABLE_TIMEOUT,
     test_support::{
-        create_payload, create_pool_record, create_retraction_record, create_slot_records,
+        create_add_record, create_payload, create_pool_record, create_retraction_record,
+        create_slot_records,
     },
 };
 
@@ -344,14 +346,20 @@ impl Node {
         Some(())
     }
 
-    /// Publishes the next version like a publisher whose merges take no time.
-    fn publish_version(&mut self) -> Option<Numbers> {
+    /// Makes `ready` the set of a new job, unless a slot permits none.
+    fn start_job(&mut self) -> Option<()> {
         let (view, ids) = (get_view!(self), self.slots.take_affected_ids());
         let entries = ids.iter().filter_map(|id| self.slots.get_next_entry(view.set, id));
         self.ready.apply_changes(ids.iter().copied(), entries);
         (!self.slots.is_blocked()).then_some(())?;
         self.slots.record_job();
-        self.slots.record_publication(view, &self.ready);
+        Some(())
+    }
+
+    /// Publishes the next version like a publisher whose merges take no time.
+    fn publish_version(&mut self) -> Option<Numbers> {
+        self.start_job()?;
+        self.slots.record_publication(get_view!(self), &self.ready);
         Some(self.ready.iter().map(|entry| entry.payload_hash.0[0]).collect())
     }
 
@@ -493,6 +501,44 @@ fn a_contribution_that_was_deactivated_after_its_replacement_does_not_return() {
     for state in [Unavailable, Pending] {
         node.apply_event(set_state(0, state));
         assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1, 2]));
+    }
+}
+
+/// Replaces contribution `number` in `key` by the pending contribution 9, and then deactivates it.
+fn replace_and_deactivate(node: &mut Node, key: SlotKey, number: u8) {
+    let (pool_id, contribution_id) = (node.pool_id, get_id(number));
+    node.model.states.insert(9, Pending);
+    let (payload, weight) = (create_payload(9), Weight::ONE);
+    let add = Add { pool_id, payload, revision: 0, weight, team: "t".into(), label: None };
+    let stage = Operation::Stage(Stage { add, slot: key.name.clone() });
+    let set = get_view!(node).set;
+    let heads = vec![set.list_memberships(&contribution_id)[0].compute_own_head()];
+    let writes = vec![set.create_major_write(key, get_id(9), weight)];
+    let write = Operation::WriteSlots(split_batch(pool_id, Hash([9; 32]), writes).remove(0));
+    for operation in [stage, write, Operation::Keep(Keep { pool_id, contribution_id, heads })] {
+        node.apply_record(&Record::new(1, &operation));
+    }
+}
+
+#[test]
+fn a_plain_push_that_is_replaced_and_deactivated_during_its_merge_stays_until_its_successor_is_held()
+ {
+    for is_in_job in [true, false] {
+        let mut node = Node::new();
+        node.model.states.insert(3, Held);
+        node.apply_record(&create_add_record(node.pool_id, create_payload(3)));
+        if is_in_job {
+            node.start_job();
+        }
+        let key = SlotKey { team: "t".into(), name: SlotName::Implicit(get_id(3)) };
+        replace_and_deactivate(&mut node, key, 3);
+        node.slots.record_publication(get_view!(node), &node.ready);
+        let expected = if is_in_job { vec![1, 2, 3] } else { vec![1, 2] };
+        assert_eq!(node.publish_version().map(Vec::from_iter), Some(expected));
+
+        node.model.states.insert(9, Held);
+        node.slots.update_contribution(get_view!(node), &get_id(9));
+        assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1, 2, 9]));
     }
 }
 
