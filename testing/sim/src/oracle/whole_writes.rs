@@ -67,7 +67,7 @@ pub(super) struct Waits {
     /// By pool id, the contributions that were selected when the last rollback was stored, or a record
     /// that it may have waited for.
     pub earlier_ids: BTreeMap<Hash, BTreeSet<Hash>>,
-    /// By pool id and contribution id, when its first add was stored.
+    /// By pool id and contribution id, since when a push without a slot has selected it.
     pub add_times: BTreeMap<(Hash, Hash), Duration>,
 }
 
@@ -141,6 +141,9 @@ impl Waits {
                 self.add_times.entry((pool_id, id)).or_insert(now);
             }
         }
+        self.add_times.retain(|(pool_id, id), _| {
+            ledger.get_slots(pool_id).is_some_and(|slots| slots.get_plain_weight(*id).is_some())
+        });
         for pool_id in rollback_pool_ids {
             let heads = ledger.get_slots(&pool_id).into_iter().flat_map(|it| it.iter_heads());
             let live = ledger.iter_live(pool_id).map(|(tag, _)| tag.get_contribution_id());
@@ -282,5 +285,30 @@ impl World {
         let rollbacks = process.observation.waits.incomplete_rollbacks.values();
         let time = rollbacks.filter(|(id, _)| *id == pool_id).map(|(_, time)| *time).max();
         time.is_some_and(|time| self.may_wait_for_record(node, pool_id, time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::{Add, SlotName, Stage};
+    use mergemesh_types::{BlobRef, Weight};
+
+    use super::*;
+
+    #[test]
+    fn the_wait_for_a_plain_push_does_not_start_with_an_earlier_push_to_a_slot() {
+        let (pool_id, payload) = (Hash([1; 32]), BlobRef { hash: Hash([2; 32]), size: 1 });
+        let (weight, team) = (Weight::ONE, "t".to_owned());
+        let add = Add { pool_id, payload, revision: 0, weight, team, label: None };
+        let stage = Stage { add: add.clone(), slot: SlotName::Named("a".into()) };
+        let operations =
+            [Operation::Stage(stage), Operation::Add(add.clone()), Operation::Add(add)];
+        let (mut ledger, mut waits) = (Ledger::default(), Waits::default());
+        for (seconds, operation) in (1..).zip(operations) {
+            let (record, now) = (Record::new(seconds, &operation), Duration::from_secs(seconds));
+            ledger.apply_record(&record);
+            waits.record_records(&WholeWrites::default(), &ledger, &[record], now);
+        }
+        assert_eq!(Vec::from_iter(waits.add_times.into_values()), [Duration::from_secs(2)]);
     }
 }
