@@ -250,16 +250,43 @@ impl World {
         damaged_files.map(|file| file.corrupt_chunks.len() + file.corrupt_hashes.len()).sum()
     }
 
+    /// Returns whether the node shares a merge of a pool that it has withdrawn as the miscomputing node.
+    fn is_repairing_model(&self, node: usize) -> bool {
+        let process = self.hosts[node].process.as_ref();
+        let mut pools = process.into_iter().flat_map(|process| process.pools.values());
+        self.scenario.sharing.is_some()
+            && self.faults.is_wrong_forever
+            && pools.any(|pool| pool.is_withdrawn && pool.uncancelled_set.is_some())
+    }
+
+    /// Runs for [`IDLE_TIME`], and returns the payload bytes that the miscomputing node has received
+    /// while it was repairing a model.
+    fn measure_model_repair(&mut self) -> Result<u64, Violation> {
+        let Some(node) = self.faults.wrong_node else { return self.run_for(IDLE_TIME).map(|()| 0) };
+        let count_bytes = |world: &Self| world.network.interfaces[node].traffic.payload_received;
+        let (end_time, mut repair_bytes) = (self.now + IDLE_TIME, 0);
+        while self.now < end_time {
+            let (start_count, was_repairing) = (count_bytes(self), self.is_repairing_model(node));
+            self.run_for(CHECK_INTERVAL)?;
+            if was_repairing || self.is_repairing_model(node) {
+                repair_bytes += count_bytes(self) - start_count;
+            }
+        }
+        Ok(repair_bytes)
+    }
+
     fn check_idle_traffic(&mut self) -> Result<(), Violation> {
         let count_sent_bytes = |world: &Self| -> u64 {
             let traffic = world.network.interfaces.iter().map(|interface| interface.traffic);
             traffic.map(|traffic| traffic.control_sent + traffic.payload_sent).sum()
         };
+        let repair_deadline = self.now + self.get_convergence_timeout();
         self.run_for(QUIET_TIME)?;
         loop {
             let (start_count, flip_count) = (count_sent_bytes(self), self.count_flipped_chunks());
             let loss_count = self.count_discovered_losses();
-            self.run_for(IDLE_TIME)?;
+            let may_repair_model = self.now < repair_deadline;
+            let patch_bytes = self.measure_model_repair()?;
             let node_seconds = IDLE_TIME.as_secs() * self.iter_processes().count() as u64;
             let sent_bytes = count_sent_bytes(self) - start_count;
             let rate = sent_bytes / node_seconds;
@@ -278,7 +305,11 @@ impl World {
             // A node that repairs an old flip is not idle. Each flip excuses one chunk, and the
             // measurement is repeated.
             let repair_count = flip_count.saturating_sub(self.count_flipped_chunks());
-            let other_bytes = sent_bytes.saturating_sub(repair_count * CHUNK_SIZE as u64);
+            // Convergence accepts the miscomputing node's withdrawal, after which it may still fetch
+            // the patches of a right model. That must end.
+            let excused_bytes =
+                repair_count * CHUNK_SIZE as u64 + if may_repair_model { patch_bytes } else { 0 };
+            let other_bytes = sent_bytes.saturating_sub(excused_bytes);
             if other_bytes / node_seconds > MAX_IDLE_BYTES_PER_SECOND {
                 let message = format!("an idle node sends {rate} B/s");
                 self.report_violation(Check::BoundedIdleTraffic, message);
@@ -287,3 +318,6 @@ impl World {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
