@@ -24,6 +24,8 @@ pub struct PromoteParameters {
     pub head: Option<Hash>,
     /// Any text that all attempts of this request share, and no other request has.
     pub request_id: Option<String>,
+    /// The pin or the channel from which the digest in `version` was read, so that its slots are kept.
+    pub slots_from: Option<String>,
 }
 
 /// What the request has promoted. After a duplicate, the channel may have moved on.

@@ -10,6 +10,8 @@ pub struct PinParameters {
     pub version: Option<String>,
     /// To pin an unpinned name and digest again: the unpinned revision plus 1. Default 0.
     pub revision: Option<u32>,
+    /// The pin or the channel from which the digest in `version` was read, so that its slots are kept.
+    pub slots_from: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

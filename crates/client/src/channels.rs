@@ -9,6 +9,12 @@ use reqwest::Method;
 
 use crate::{Client, ClientError, failover::Operation, slots::generate_request_id};
 
+/// Returns whether a node of an earlier release, whose versions have no slots, has refused `slots_from`.
+pub(crate) fn is_slots_from_unknown(error: &ClientError) -> bool {
+    error.get_code() == Some(ErrorCode::InvalidParameter)
+        && error.to_string().contains("slots_from")
+}
+
 impl Client {
     pub async fn list_channels(&self, pool: &PoolAddress) -> Result<ChannelList, ClientError> {
         self.get_json(&["pools", &pool.to_string(), "channels"]).await
@@ -35,6 +41,7 @@ impl Client {
         name: &str,
         observed: Option<&ChannelEntry>,
         set_digest: Option<Hash>,
+        slots_from: Option<String>,
         expect: Option<Hash>,
     ) -> Result<PromoteResponse, ClientError> {
         validate_channel_name(name)?;
@@ -47,19 +54,30 @@ impl Client {
             );
             return Err(ApiError::new(ErrorCode::Conflict, message).into());
         }
+        let slots_from = if set_digest.is_some() { slots_from } else { Some(name.to_owned()) };
         let previous = observed.and_then(|channel| channel.previous.first().copied());
         let set_digest = set_digest.or(previous).ok_or_else(|| {
             let message = format!("channel {name} has no previous version");
             ApiError::new(ErrorCode::VersionNotFound, message)
         })?;
-        let parameters = PromoteParameters {
+        let mut parameters = PromoteParameters {
             version: Some(set_digest.to_string()),
             previous: false,
             expect,
             head: Some(observed.map(|channel| channel.head).unwrap_or_default()),
             request_id: generate_request_id(),
+            slots_from,
         };
         let segments = ["pools", &pool.to_string(), "channels", name];
-        self.call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None).await
+        loop {
+            match self
+                .call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None)
+                .await
+            {
+                Err(error)
+                    if is_slots_from_unknown(&error) && parameters.slots_from.take().is_some() => {}
+                result => return result,
+            }
+        }
     }
 }

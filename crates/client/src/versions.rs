@@ -9,7 +9,7 @@ use mergemesh_api::{
 };
 use reqwest::Method;
 
-use crate::{Client, ClientError, Freshness, failover::Operation};
+use crate::{Client, ClientError, Freshness, channels::is_slots_from_unknown, failover::Operation};
 
 impl Client {
     /// The version is resolved to its digest before the first attempt, so retries pin the same one.
@@ -25,13 +25,27 @@ impl Client {
             VersionSelector::parse(parameters.version.as_deref())?,
             VersionSelector::Digest(_)
         ) {
+            if let VersionSelector::Name(source) =
+                VersionSelector::parse(parameters.version.as_deref())?
+            {
+                parameters.slots_from = Some(source.to_owned());
+            }
             let version = VersionParameters { version: parameters.version, ..Default::default() };
             let client = self.with_freshness(Freshness::Required);
             parameters.version =
                 Some(client.get_manifest(pool, &version).await?.set_digest.to_string());
         }
         let segments = ["pools", &pool.to_string(), "pins", name];
-        self.call_json(Operation::IdempotentWrite, Method::PUT, &segments, &parameters, None).await
+        loop {
+            match self
+                .call_json(Operation::IdempotentWrite, Method::PUT, &segments, &parameters, None)
+                .await
+            {
+                Err(error)
+                    if is_slots_from_unknown(&error) && parameters.slots_from.take().is_some() => {}
+                result => return result,
+            }
+        }
     }
 
     /// Unless `parameters` has a version and a revision, an attempt with an unknown outcome is not

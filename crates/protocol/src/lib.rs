@@ -73,6 +73,7 @@ pub use self::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,
         PinError, PolicyError, PoolError, PromoteRequest, Requester, SlotAck, SlotError, SlotGuard,
         SlotPush, SlotTarget, TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken,
+        compute_rollback_write_id,
     },
 };
 

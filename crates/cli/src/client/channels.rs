@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::{
     prefix::{resolve_generation, resolve_pool},
-    versions::{create_table, format_time, resolve_digest},
+    versions::{create_table, format_time, resolve_digest, select_source_name},
 };
 use crate::output::{Output, format_fields, join_values};
 
@@ -37,15 +37,21 @@ pub async fn promote_version(
     let PromoteArguments { pool, name, version, previous, expect } = arguments;
     let pool = resolve_generation(client, &pool).await?;
     let observed = client.find_channel(&pool, &name).await?;
-    let (mut set_digest, mut expected_digest) = (None, None);
+    let (mut set_digest, mut slots_from, mut expected_digest) = (None, None, None);
     if !previous {
-        set_digest = Some(resolve_digest(client, &pool, version).await?);
+        let digest = resolve_digest(client, &pool, version.clone()).await?;
+        // The digest that confirms a move of `--previous` must not change that move's slots.
+        let is_confirmation = version == Some(digest.to_string())
+            && observed.as_ref().is_some_and(|it| it.reversed && it.set_digest == digest);
+        slots_from = select_source_name(version, digest).or(is_confirmation.then(|| name.clone()));
+        set_digest = Some(digest);
     }
     if expect.is_some() {
         expected_digest = Some(resolve_digest(client, &pool, expect).await?);
     }
-    let result =
-        client.promote_version(&pool, &name, observed.as_ref(), set_digest, expected_digest).await;
+    let result = client
+        .promote_version(&pool, &name, observed.as_ref(), set_digest, slots_from, expected_digest)
+        .await;
     let previous_digest = observed.as_ref().and_then(|channel| channel.previous.first());
     let promoted = match (result, previous_digest.filter(|_| previous)) {
         (Err(error), Some(digest)) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {

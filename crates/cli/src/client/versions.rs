@@ -74,8 +74,9 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
     match command {
         VersionCommand::Pin { pool, name, version, repin } => {
             let pool = resolve_generation(client, &pool).await?;
-            let set_digest = resolve_digest(client, &pool, version).await?;
-            pin_version(client, &pool, &name, set_digest, repin, output).await
+            let set_digest = resolve_digest(client, &pool, version.clone()).await?;
+            let slots_from = select_source_name(version, set_digest);
+            pin_version(client, &pool, &name, set_digest, slots_from, repin, output).await
         }
         VersionCommand::Unpin { pool, name, version } => {
             let pool = resolve_generation(client, &pool).await?;
@@ -152,15 +153,25 @@ pub async fn resolve_digest(
     Ok(client.get_manifest(pool, &parameters).await?.set_digest)
 }
 
+/// Returns `version` if it is the name of a pin or a channel, which has resolved to `set_digest`.
+pub fn select_source_name(version: Option<String>, set_digest: Hash) -> Option<String> {
+    version.filter(|text| {
+        matches!(VersionSelector::parse(Some(text)), Ok(VersionSelector::Name(_)))
+            && !set_digest.to_string().starts_with(&text.to_ascii_lowercase())
+    })
+}
+
 async fn pin_version(
     client: &Client,
     pool: &PoolAddress,
     name: &str,
     set_digest: Hash,
+    slots_from: Option<String>,
     is_repin: bool,
     output: Output,
 ) -> Result<()> {
-    let mut parameters = PinParameters { version: Some(set_digest.to_string()), revision: None };
+    let mut parameters =
+        PinParameters { version: Some(set_digest.to_string()), revision: None, slots_from };
     if is_repin {
         // The number is fixed before the first attempt, so a retry cannot undo a later unpin.
         let pins = client.list_pins(pool).await?.pins;

@@ -33,6 +33,7 @@ impl OrSet {
         for id in ids.filter(|id| self.get_saved_by_id(id).is_some()) {
             let (prefixes, mut slots) = (known_slots.list_slots(&id), self.list_slots(&id));
             if !prefixes.is_empty() {
+                slots.extend(self.list_predecessor_slots(&id));
                 slots.retain(|slot| prefixes.binary_search(&slot.compute_prefix()).is_ok());
             } else if slots.len() > 1 {
                 unknown_ids.push(id);

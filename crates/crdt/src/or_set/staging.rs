@@ -1,6 +1,6 @@
 //! The slots that the activation of a staged contribution takes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,29 @@ pub struct Staging {
     pub replaced_id: Option<Hash>,
 }
 
+/// Returns the team, the target and the write hash of a `Stage` record that has a target.
+fn decode_staging(record: &Record) -> Option<(String, (Staging, u64))> {
+    let decoded = postcard::from_bytes(record.as_bytes()).ok()?;
+    let (_, operation, _, details): (u64, _, AddDetails, StagingDetails) = decoded;
+    let Operation::Stage(stage) = operation else { return None };
+    let slot = SlotKey { team: stage.add.team.clone(), name: stage.slot };
+    let staging = Staging { slot, replaced_id: details.replaced_id };
+    Some((stage.add.team, (staging, details.write_hash)))
+}
+
 impl OrSet {
+    /// Lists every slot that a staged replacement could have taken from its predecessors. A variant
+    /// may have the contribution in one of them, although no record of the contribution names it.
+    pub(super) fn list_predecessor_slots(&self, contribution_id: &Hash) -> BTreeSet<SlotKey> {
+        let records = self.get_tag(contribution_id).into_iter().flat_map(|tag| &tag.add_records);
+        let mut slots = BTreeSet::new();
+        for (team, (Staging { replaced_id, .. }, _)) in records.filter_map(decode_staging) {
+            let replaced_slots = replaced_id.into_iter().flat_map(|id| self.list_slots(&id));
+            slots.extend(replaced_slots.filter(|slot| slot.team == team));
+        }
+        slots
+    }
+
     /// Hashes the ids of the contribution's last writes in the slots that `staging` may take.
     fn hash_last_writes(&self, contribution_id: &Hash, staging: &Staging) -> u64 {
         let mut slots = staging.replaced_id.map(|id| self.list_slots(&id)).unwrap_or_default();
@@ -43,14 +65,6 @@ impl OrSet {
 
     /// Returns each team's last staging with a target, or `None` if that has been activated.
     pub(super) fn list_last_stagings(&self, id: &Hash) -> HashMap<String, Option<Staging>> {
-        let decode_staging = |record: &Record| {
-            let decoded = postcard::from_bytes(record.as_bytes()).ok()?;
-            let (_, operation, _, details): (u64, _, AddDetails, StagingDetails) = decoded;
-            let Operation::Stage(stage) = operation else { return None };
-            let slot = SlotKey { team: stage.add.team.clone(), name: stage.slot };
-            let staging = Staging { slot, replaced_id: details.replaced_id };
-            Some((stage.add.team, (staging, details.write_hash)))
-        };
         let records = self.get_tag(id).into_iter().flat_map(|tag| &tag.add_records);
         let stagings: HashMap<_, _> = records.filter_map(decode_staging).collect();
         let keep_pending = |(team, (staging, write_hash)): (String, (Staging, u64))| {

@@ -3,7 +3,7 @@
 use mergemesh_types::Hash;
 
 use super::OrSet;
-use crate::{Membership, Status};
+use crate::{Membership, Operation, Status};
 
 impl OrSet {
     /// Lists the ids of the writes that selected the contribution with another weight than their
@@ -26,11 +26,23 @@ impl OrSet {
         write_ids
     }
 
+    /// Returns whether the team of the plain push `membership` has a plain push with another weight.
+    /// A team stores a second one only concurrently, whereas another team's copies the live weight.
+    fn has_concurrent_plain_push(&self, contribution_id: &Hash, membership: &Membership) -> bool {
+        let mut records = self.get_tag(contribution_id).into_iter().flat_map(|it| &it.add_records);
+        records.any(|record| {
+            matches!(record.decode_operation(), Some(Operation::Add(add))
+                if add.team == membership.slot.team && add.weight != membership.weight)
+        })
+    }
+
     /// Returns whether the contribution is live, and a write to it has named another weight.
     pub fn has_weight_conflict(&self, contribution_id: &Hash) -> bool {
         let mut live = self.list_memberships(contribution_id);
         live.retain(Membership::is_live);
         let has_conflict = live.iter().any(|membership| membership.weight != live[0].weight)
+            || live.iter().all(Membership::is_plain)
+                && live.iter().any(|it| self.has_concurrent_plain_push(contribution_id, it))
             || !self.list_overridden_writes(contribution_id).is_empty();
         has_conflict && self.get_status(contribution_id) == Some(Status::Live)
     }

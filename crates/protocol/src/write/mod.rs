@@ -29,6 +29,7 @@ pub(crate) use self::{
 };
 pub use self::{
     error::{BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError, WriteError},
+    plan::compute_rollback_write_id,
     policy::{Action, ActionKind, PolicyError},
     request::{
         ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush, SlotTarget,

@@ -18,6 +18,7 @@ use crate::{
     service::{
         channels::reads::find_channel,
         channels::rollback_states::RollbackStates,
+        contributions::retries::convert_retry_error,
         convert_write_error,
         upload::convert_disk_error,
         writes::{create_requester, wait_for_result},
@@ -60,7 +61,7 @@ fn get_pins(core: &Core, pool_id: Hash) -> Option<&PinSet> {
 }
 
 /// Returns the version of a pin or a channel. Concurrent writes can give one name to several.
-pub(super) fn find_named_digest(core: &Core, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
+pub(crate) fn find_named_digest(core: &Core, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
     let channel = find_channel(core, pool_id, name).ok();
     let channel_digest = channel.map(|channel| channel.get_head().1.current.version.set_digest);
     let elements = get_pins(core, pool_id).into_iter().flat_map(|pins| pins.iter_named(name));
@@ -165,6 +166,16 @@ impl Node {
         wait_for_result(self.settle_loan(result, loan)).await
     }
 
+    /// Returns whether `name` has a live pin that an earlier attempt with `selector` may have created.
+    fn has_matching_pin(&self, pool_id: Hash, name: &str, selector: &VersionSelector) -> bool {
+        let core = &self.read_state().core;
+        let elements = get_pins(core, pool_id).into_iter().flat_map(|pins| pins.iter_named(name));
+        elements.filter_map(PinElement::get_live).any(|pin| match selector {
+            VersionSelector::Digest(set_digest) => pin.set_digest == *set_digest,
+            _ => true,
+        })
+    }
+
     pub async fn pin_version(
         &self,
         address: &PoolAddress,
@@ -174,9 +185,27 @@ impl Node {
     ) -> Result<PinCreated, ApiError> {
         validate_pin_name(name)?;
         let selector = VersionSelector::parse(parameters.version.as_deref())?;
+        let pool_id = self.resolve_pool(address).await?;
+        let has_earlier_attempt = || self.has_matching_pin(pool_id, name, &selector);
+        // The write's plan accepts a retry, and applies the policy to any other request.
+        let permission =
+            self.check_policy(pool_id, principal, |_| Action::new(ActionKind::Pin)).await;
+        if !has_earlier_attempt() {
+            permission?;
+        }
+        let result = self.write_pin(address, name, principal, &parameters).await;
+        result.map_err(|error| convert_retry_error(error, has_earlier_attempt))
+    }
+
+    async fn write_pin(
+        &self,
+        address: &PoolAddress,
+        name: &str,
+        principal: &Principal,
+        parameters: &PinParameters,
+    ) -> Result<PinCreated, ApiError> {
+        let selector = VersionSelector::parse(parameters.version.as_deref())?;
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
-        let describe_action = |_: &_| Action::new(ActionKind::Pin);
-        self.check_policy(self.resolve_pool(address).await?, principal, describe_action).await?;
         let version = self.select_written_version(address, parameters.version.clone()).await?;
         let revision = parameters.revision.unwrap_or(0);
         let create_request = |description: &VersionDescription, version: PinnedVersion| {
@@ -191,7 +220,14 @@ impl Node {
         let resolved = self.resolve_written_version(address, &version, create_request).await?;
         let description = resolved.description.clone();
         let VersionDescription { set_digest, model_hash, .. } = description;
-        let manifest_hash = self.find_named_manifest(&description, parameters.version.as_deref());
+        let (version, slots_from) =
+            (parameters.version.as_deref(), parameters.slots_from.as_deref());
+        let manifest_hash = match self.find_source_manifest(&description, version, slots_from).await
+        {
+            // A duplicate keeps its manifest, and its source may have been unpinned since.
+            Err(_) if self.has_matching_pin(description.pool_id, name, &selector) => None,
+            result => result?,
+        };
         let slots = self.find_version_slots(&description, manifest_hash).await?;
         let (pinned_version, staged) = self.stage_version(resolved, slots).await?;
         let request = create_request(&description, pinned_version);

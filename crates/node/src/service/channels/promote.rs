@@ -19,7 +19,7 @@ use crate::{
             pins::{StagedVersion, encode_manifest},
             reads::find_channel,
         },
-        contributions::slots::create_guard,
+        contributions::{retries::convert_retry_error, slots::create_guard},
         convert_write_error,
         upload::convert_disk_error,
         writes::create_requester,
@@ -34,7 +34,7 @@ struct PreparedVersion {
 }
 
 fn check_parameters(parameters: &PromoteParameters) -> Result<(), ApiError> {
-    let PromoteParameters { version, previous, expect, head, request_id } = parameters;
+    let PromoteParameters { version, previous, expect, head, request_id, .. } = parameters;
     let message = match previous {
         true if version.is_some() => "give version or previous, not both",
         true if expect.is_none() && head.is_none() && request_id.is_none() => {
@@ -81,8 +81,8 @@ impl Node {
     async fn prepare_version(
         &self,
         address: &PoolAddress,
-        name: &str,
         version: Option<String>,
+        slots_from: Option<&str>,
         create_request: impl Fn(PinnedVersion, ContributionSet, bool) -> WriteRequest,
     ) -> Result<PreparedVersion, ApiError> {
         let parameters = self.select_written_version(address, version.clone()).await?;
@@ -93,9 +93,8 @@ impl Node {
             let error = ChannelError::Retracted { set_digest, contribution_id };
             return Err(convert_write_error(error.into()));
         }
-        // A version that the channel pins keeps its manifest, so that a repetition is no move.
-        let manifest_hash = (self.find_named_manifest(&description, Some(name)))
-            .or_else(|| self.find_named_manifest(&description, version.as_deref()));
+        let manifest_hash =
+            self.find_source_manifest(&description, version.as_deref(), slots_from).await?;
         let slots = self.find_version_slots(&description, manifest_hash).await?;
         let (manifest, _) = encode_manifest(&contributions, &slots).map_err(convert_disk_error)?;
         let manifest_hash = manifest_hash.unwrap_or(manifest.hash);
@@ -111,6 +110,34 @@ impl Node {
         Ok(PreparedVersion { version, contributions, uploads: Some(uploads) })
     }
 
+    /// Returns whether the channel has a promotion that an earlier attempt may have made.
+    fn has_matching_promotion(
+        &self,
+        pool_id: Hash,
+        name: &str,
+        team: &str,
+        parameters: &PromoteParameters,
+    ) -> bool {
+        let core = &self.read_state().core;
+        let Ok(channel) = find_channel(core, pool_id, name) else { return false };
+        let guard = create_guard(parameters.head, parameters.request_id.as_deref());
+        if let Some(write_id) = guard.request_id {
+            return channel.find_promotion(team, write_id).is_some();
+        }
+        let selector = VersionSelector::parse(parameters.version.as_deref());
+        channel.iter_promotions().any(|(_, promotion)| {
+            let has_version = match selector {
+                Ok(VersionSelector::Digest(digest)) => {
+                    digest == promotion.current.version.set_digest
+                }
+                _ => true,
+            };
+            promotion.team == team
+                && has_version
+                && guard.head.is_none_or(|head| head == promotion.observed_head)
+        })
+    }
+
     pub async fn promote_version(
         &self,
         address: &PoolAddress,
@@ -120,9 +147,25 @@ impl Node {
     ) -> Result<PromoteResponse, ApiError> {
         validate_channel_name(name)?;
         check_parameters(&parameters)?;
-        let PromoteParameters { mut version, previous, expect, head, request_id } = parameters;
-        let mut guard = create_guard(head, request_id.as_deref());
         let pool_id = self.resolve_pool(address).await?;
+        let has_earlier_attempt =
+            || self.has_matching_promotion(pool_id, name, &principal.team, &parameters);
+        let result =
+            self.write_promotion(address, pool_id, name, principal, parameters.clone()).await;
+        result.map_err(|error| convert_retry_error(error, has_earlier_attempt))
+    }
+
+    async fn write_promotion(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        name: &str,
+        principal: &Principal,
+        parameters: PromoteParameters,
+    ) -> Result<PromoteResponse, ApiError> {
+        let PromoteParameters { mut version, previous, expect, head, request_id, mut slots_from } =
+            parameters;
+        let mut guard = create_guard(head, request_id.as_deref());
         // An earlier attempt, or the head that `previous` refers to, may be on other nodes only.
         self.refresh_heads().await?;
         let repeated = guard.request_id.and_then(|write_id| {
@@ -135,7 +178,7 @@ impl Node {
         } else if previous {
             let (head, set_digest) = self.find_previous(pool_id, name)?;
             guard.head.get_or_insert(head);
-            version = Some(set_digest.to_string());
+            (version, slots_from) = (Some(set_digest.to_string()), Some(name.to_owned()));
         }
         // A request id tells that this is no retry, so a refusal need not wait for the model.
         if repeated.is_none() && guard.request_id.is_some() {
@@ -160,8 +203,20 @@ impl Node {
                 Some(version) => {
                     PreparedVersion { version, contributions: Default::default(), uploads: None }
                 }
-                None => self.prepare_version(address, name, version, create_request).await?,
+                None => {
+                    self.prepare_version(
+                        address,
+                        version.clone(),
+                        slots_from.as_deref(),
+                        create_request,
+                    )
+                    .await?
+                }
             };
+            // The next iteration promotes the same digest, with the same slots.
+            if let VersionSelector::Name(source) = VersionSelector::parse(version.as_deref())? {
+                slots_from.get_or_insert_with(|| source.to_owned());
+            }
             version = Some(requested.set_digest.to_string());
             let request = create_request(requested, contributions, uploads.is_some());
             match self.write_version(uploads, request).await {

@@ -106,7 +106,7 @@ impl Node {
         self.run_decoding(payload.size, validate).await.map(|norm| (payload, Some(norm)))
     }
 
-    /// Hashes the body of a push that the policy refuses, without storing it. Returns its payload and
+    /// Hashes the body of a push that an early check refuses, without storing it. Returns its payload and
     /// norm if the team has pushed that before, since the write's plan accepts a retry.
     pub(super) async fn find_retried_payload(
         &self,

@@ -4,7 +4,7 @@ use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
     ErrorCode, PageParameters, PoolAddress,
 };
-use mergemesh_crdt::{Add, Operation, OrSet, SlotKey, SlotOrder, Status, Tag};
+use mergemesh_crdt::{Add, OrSet, SlotKey, SlotOrder, Status, Tag};
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Hash, PayloadId};
 
@@ -15,15 +15,6 @@ use crate::{
         pools::listing::get_pool,
     },
 };
-
-/// Returns whether concurrent pushes without a slot had different weights.
-fn has_weight_conflict(tag: &Tag) -> bool {
-    let plain_adds = tag
-        .decode_adds()
-        .filter(|(record, _)| matches!(record.decode_operation(), Some(Operation::Add(_))));
-    let weights: Vec<_> = plain_adds.map(|(_, add)| add.weight).collect();
-    weights.iter().any(|weight| *weight != weights[0])
-}
 
 /// Adds up one order for each of the contribution's slots, in a range that JSON represents exactly.
 fn compute_slot_sequence(
@@ -78,8 +69,7 @@ pub(crate) fn create_entry(
         conflict: status == Status::Inactive { is_conflict: true }
             || !set.list_tag_spared_pushes(tag).is_empty()
             || status == Status::Live && set.has_overridden_deactivation(&tag.payload_hash)
-            || set.has_weight_conflict(contribution_id)
-            || membership.is_some_and(|own| own.is_plain()) && has_weight_conflict(tag),
+            || set.has_weight_conflict(contribution_id),
     })
 }
 

@@ -5,6 +5,7 @@ pub(super) mod lineage;
 pub(super) mod listing;
 mod plausibility;
 pub(super) mod push;
+pub(crate) mod retries;
 pub(super) mod slots;
 pub(super) mod teams;
 pub(super) mod version_slots;

@@ -17,7 +17,10 @@ use mergemesh_types::{BlobRef, Hash, Weight};
 use crate::{
     Node,
     service::{
-        contributions::slots::{create_guard, create_outcome},
+        contributions::{
+            retries::{convert_retry_error, is_unavailability_error},
+            slots::{create_guard, create_outcome},
+        },
         describe_missing_pool,
         upload::DeltaRules,
         writes::create_requester,
@@ -49,20 +52,29 @@ impl Node {
         };
         // A known payload may be that of a retry, which only the write's plan recognizes.
         let mut body = pin!(body);
+        // A client that encodes its body has offered the hash of a duplicate before.
+        let is_body_plain = content_type != Some(mergemesh_codec::CONTENT_TYPE);
         if !matches!(duplicate, Some(Ok(_)))
             && let Err(refusal) = self.check_push_policy(pool_id, principal, &parameters).await
         {
-            // A client that encodes its body has offered the hash of a duplicate before.
             let may_be_retry = duplicate.is_none()
-                && refusal.code == ErrorCode::Forbidden
-                && content_type != Some(mergemesh_codec::CONTENT_TYPE);
+                && (refusal.code == ErrorCode::Forbidden || is_unavailability_error(&refusal))
+                && is_body_plain;
             if !may_be_retry {
                 return Err(refusal);
             }
             let retried = self.find_retried_payload(pool_id, principal, &rules, &mut body).await;
             duplicate = Some(Ok(retried.ok_or(refusal)?));
         }
-        self.check_parent_slot(address, pool_id, &principal.team, &parameters).await?;
+        if let Err(error) =
+            self.check_parent_slot(address, pool_id, &principal.team, &parameters).await
+        {
+            if duplicate.is_none() && is_body_plain && is_unavailability_error(&error) {
+                duplicate =
+                    self.find_retried_payload(pool_id, principal, &rules, &mut body).await.map(Ok);
+            }
+            return Err(convert_retry_error(error, || matches!(duplicate, Some(Ok(_)))));
+        }
         let ((payload, norm), upload) = match duplicate {
             Some(result) => (result?, None),
             None => {

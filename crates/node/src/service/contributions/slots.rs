@@ -5,11 +5,12 @@ use std::{collections::BTreeSet, io, time::Duration};
 use mergemesh_api::{
     ActivationParameters, ActivationResponse, ApiError, ContributionState, DeactivationParameters,
     ErrorCode, HeadParameters, HeadResponse, PoolAddress, Principal, RollbackParameters,
-    RollbackPlan, RollbackResponse, SlotOutcome, validate_slot_name,
+    RollbackPlan, RollbackResponse, SlotOutcome, VersionSelector, validate_slot_name,
 };
 use mergemesh_crdt::{OrSet, SlotKey, SlotName, Status};
 use mergemesh_protocol::{
     Action, ActionKind, SlotAck, SlotGuard, WriteAck, WriteError, WriteRequest,
+    compute_rollback_write_id,
 };
 use mergemesh_tensor::{Ingest, IngestError, IngestLimits};
 use mergemesh_types::{Hash, Norm, VersionSlots, Weight, count_chunks};
@@ -17,6 +18,8 @@ use mergemesh_types::{Hash, Norm, VersionSlots, Weight, count_chunks};
 use crate::{
     Node, OpenBlob, VersionDescription,
     service::{
+        channels::pins::find_named_digest,
+        contributions::retries::convert_retry_error,
         convert_write_error, describe_missing_pool,
         writes::{create_requester, wait_for_result},
     },
@@ -65,6 +68,17 @@ pub(crate) fn convert_version_error(set_digest: Hash, error: WriteError) -> ApiE
         "version {set_digest} has contribution {contribution_id}, which was retracted and cannot return; nothing was changed"
     );
     ApiError::new(ErrorCode::Retracted, message)
+}
+
+/// Without a request id, attempts that name the same heads are one request.
+fn compute_rollback_request_id(
+    set_digest: Hash,
+    request_id: Option<&str>,
+    heads: &BTreeSet<Hash>,
+) -> Hash {
+    let request_bytes: Vec<u8> =
+        request_id.map_or_else(|| heads.iter().flat_map(|head| head.0).collect(), Vec::from);
+    Hash::hash_parts(&[&set_digest.0, &request_bytes])
 }
 
 /// Returns the norm of the payload.
@@ -253,7 +267,43 @@ impl Node {
         Ok(RollbackPlan { set_digest: Some(version.set_digest), heads, manifest_hash })
     }
 
+    /// Returns whether this node has the batch of an earlier attempt of the rollback.
+    fn has_rollback_batch(
+        &self,
+        pool_id: Hash,
+        parameters: &RollbackParameters,
+        plan: Option<&RollbackPlan>,
+    ) -> bool {
+        let core = &self.read_state().core;
+        let selected_digest = match VersionSelector::parse(Some(&parameters.version)) {
+            Ok(VersionSelector::Digest(set_digest)) => Some(set_digest),
+            Ok(VersionSelector::Name(name)) => find_named_digest(core, pool_id, name).ok(),
+            _ => None,
+        };
+        let Some(set_digest) = plan.and_then(|plan| plan.set_digest).or(selected_digest) else {
+            return false;
+        };
+        let heads = plan.into_iter().flat_map(|plan| plan.heads.iter().copied()).collect();
+        let request_id =
+            compute_rollback_request_id(set_digest, parameters.request_id.as_deref(), &heads);
+        let write_id = compute_rollback_write_id(request_id);
+        let pool = core.get_pools().get_pool(&pool_id);
+        pool.is_some_and(|pool| pool.contributions.find_batch(write_id).is_some())
+    }
+
     pub async fn roll_back_pool(
+        &self,
+        address: &PoolAddress,
+        parameters: RollbackParameters,
+        plan: Option<RollbackPlan>,
+    ) -> Result<RollbackResponse, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let has_earlier_attempt = || self.has_rollback_batch(pool_id, &parameters, plan.as_ref());
+        let result = self.write_rollback(address, parameters.clone(), plan.clone()).await;
+        result.map_err(|error| convert_retry_error(error, has_earlier_attempt))
+    }
+
+    async fn write_rollback(
         &self,
         address: &PoolAddress,
         RollbackParameters { version: selector, request_id }: RollbackParameters,
@@ -276,10 +326,7 @@ impl Node {
         };
         let VersionDescription { pool_id, set_digest, contributions, .. } = version;
         let heads = BTreeSet::from_iter(heads);
-        // Without a request id, attempts that name the same heads are one request.
-        let request_bytes = request_id
-            .map_or_else(|| heads.iter().flat_map(|head| head.0).collect(), String::into_bytes);
-        let request_id = Hash::hash_parts(&[&set_digest.0, &request_bytes]);
+        let request_id = compute_rollback_request_id(set_digest, request_id.as_deref(), &heads);
         let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } =

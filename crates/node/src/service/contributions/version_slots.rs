@@ -29,6 +29,25 @@ impl Node {
         Some(version.manifest.hash)
     }
 
+    /// Like [`Self::find_named_manifest`], but fails if the name `slots_from` lacks the version.
+    pub(crate) async fn find_source_manifest(
+        &self,
+        description: &VersionDescription,
+        version: Option<&str>,
+        slots_from: Option<&str>,
+    ) -> Result<Option<Hash>, ApiError> {
+        let Some(name) = slots_from else {
+            return Ok(self.find_named_manifest(description, version));
+        };
+        self.refresh_heads().await?;
+        self.find_named_manifest(description, slots_from).map(Some).ok_or_else(|| {
+            let set_digest = description.set_digest;
+            let message =
+                format!("slots_from {name} is no pin or channel with version {set_digest}");
+            ApiError::new(ErrorCode::Conflict, message)
+        })
+    }
+
     /// Returns `None` for a manifest of an earlier release.
     async fn read_pinned_slots(
         &self,
@@ -82,8 +101,12 @@ impl Node {
         if manifest_hash.is_some() && find_named().is_none() {
             self.synchronize_records().await?;
         }
-        if let Some(slots) = self.read_pinned_slots(find_named()).await? {
-            return Ok(slots);
+        let named = find_named();
+        if named.is_some() {
+            // A manifest without slots is older than any publication that has recorded them.
+            if let Some(slots) = self.read_pinned_slots(named).await? {
+                return Ok(slots);
+            }
         } else if let Some(slots) = self.find_local_slots(pool_id, set_digest).await {
             return Ok(slots);
         } else if let Some(slots) =
@@ -101,7 +124,8 @@ impl Node {
         };
         let entries = description.contributions.to_vec();
         let mut candidates = self.map_in_batches(pool_id, &entries, list_slots).await;
-        if candidates.iter().any(|(_, slots)| slots.len() > 1)
+        if named.is_none()
+            && candidates.iter().any(|(_, slots)| slots.len() > 1)
             && let Some(slots) = self.fetch_version_slots(pool_id, set_digest).await?
         {
             return Ok(slots);

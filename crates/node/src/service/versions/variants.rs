@@ -140,9 +140,11 @@ impl Node {
         origin: &VersionDescription,
         variant: &VersionDescription,
         additions: Additions,
+        origin_selector: Option<&str>,
     ) -> Result<(), ApiError> {
+        let manifest_hash = self.find_named_manifest(origin, origin_selector);
         // A read must not fail for them. A rollback then derives the missing ones, or refuses.
-        let origin_slots = self.find_version_slots(origin, None).await.unwrap_or_default();
+        let origin_slots = self.find_version_slots(origin, manifest_hash).await.unwrap_or_default();
         let (archive, variant) = (self.0.components.archive.clone(), variant.clone());
         run_and_wait(move || {
             let mut slots = VersionSlots::default();
@@ -197,7 +199,8 @@ impl Node {
             };
             let variant = self.derive_unpublished(variant).await?;
             if !has_other_recipe {
-                self.record_variant_slots(&origin, &variant, additions).await?;
+                let origin_selector = parameters.version.as_deref();
+                self.record_variant_slots(&origin, &variant, additions, origin_selector).await?;
             }
             return Ok(variant);
         };

@@ -18,7 +18,7 @@ use crate::{
     },
 };
 
-/// Returns one staging in the pool `pool_id` for each team that has pushed the contribution. They
+/// Returns one staging in the pool `pool_id` for the contribution's owner and each team in `slots`. They
 /// keep the time of its pushes, and so the order of its owners. `fork_time_ms` makes them differ from
 /// those of a concurrent fork, so that a purge of that one has not observed them.
 fn copy_adds(
@@ -32,6 +32,10 @@ fn copy_adds(
     let (mut records, mut teams, mut min_time_ms) = (Vec::new(), BTreeSet::new(), 0);
     for (record, add) in tag.decode_adds().filter(|(_, add)| teams.insert(add.team.clone())) {
         let slot = slots.iter().find(|slot| slot.team == add.team);
+        // A staging would turn this team's first push to the fork into a duplicate without a slot.
+        if slot.is_none() && !records.is_empty() {
+            continue;
+        }
         let slot = slot.map_or(SlotName::Implicit(entry.contribution_id), |slot| slot.name.clone());
         let stage =
             Operation::Stage(Stage { add: Add { pool_id, weight: entry.weight, ..add }, slot });

@@ -20,6 +20,7 @@ mod topics;
 use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
 use mergemesh_types::{BlobRef, Hash, Weight};
 
+pub use self::slots::compute_rollback_write_id;
 use self::{contributions::check_weight, slots::SlotPlanner};
 use super::{
     error::WriteError,

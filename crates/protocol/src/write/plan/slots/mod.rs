@@ -22,6 +22,7 @@ use mergemesh_crdt::{
 use mergemesh_types::{Hash, Weight};
 use serde::Serialize;
 
+pub use self::rollback::compute_rollback_write_id;
 use super::Plan;
 use crate::write::{
     error::{BlobOwner, SlotError, WriteError},

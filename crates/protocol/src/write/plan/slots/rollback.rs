@@ -12,6 +12,11 @@ use crate::write::{
     tuning::MAX_BULK_RECORD_SIZE,
 };
 
+/// Returns the id of the batch that the rollback `request_id` writes.
+pub fn compute_rollback_write_id(request_id: Hash) -> Hash {
+    derive_rollback_id(compute_write_id(&("rollback", request_id)))
+}
+
 impl SlotPlanner<'_> {
     pub(in crate::write) fn plan_rollback(
         mut self,
@@ -20,7 +25,7 @@ impl SlotPlanner<'_> {
         heads: &BTreeSet<Hash>,
         request_id: Hash,
     ) -> Result<Plan, WriteError> {
-        let write_id = derive_rollback_id(compute_write_id(&("rollback", request_id)));
+        let write_id = compute_rollback_write_id(request_id);
         let batch = self.set.find_batch(write_id);
         if batch.is_none() {
             target.iter().try_for_each(|entry| self.check_saved(entry.contribution_id))?;

@@ -522,3 +522,20 @@ fn an_activation_that_beats_an_admins_deactivation_is_a_conflict_until_an_admin_
     other_node.deactivate(1, "admin").unwrap();
     assert!(!has_conflict(&node) && !has_conflict(&other_node));
 }
+
+#[test]
+fn a_second_owners_copy_of_the_live_weight_is_no_conflict() {
+    let mut node = Node::new();
+    node.push_plain(1, "a");
+    node.activate(1, "admin", create_weight(3.0)).unwrap();
+    node.push_plain(1, "b");
+    node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap();
+    assert_eq!(node.get_weight(1), create_weight(3.0));
+    assert!(!node.get_set().has_weight_conflict(&get_id(1)));
+
+    let (pool_id, payload) = (create_definition().compute_pool_id(), create_blob(1));
+    let (weight, team) = (Weight::ONE, "b".into());
+    let concurrent_add = Add { pool_id, payload, revision: 0, weight, team, label: None };
+    node.store_records(&[Record::new(0, &Operation::Add(concurrent_add))]);
+    assert!(node.get_set().has_weight_conflict(&get_id(1)));
+}
