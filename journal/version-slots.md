@@ -7,6 +7,7 @@ A set digest covers contribution ids and weights, so it cannot say in which slot
 - The publisher keeps pairs of 8-byte prefixes: a contribution id and a slot's hash. A merge job has those of its set, including predecessors that stand in.
 - A history frame ends with their difference. A write that changes slots and not the set starts no job, so the next frame also amends its predecessor.
 - A pinned manifest ends with the pairs. A name therefore keeps its slots, and `manifest_hash` carries that choice from a plan to its request.
+- A pin or a promotion has no plan, so `slots_from` names its source. The node refuses if that name no longer has the digest.
 - For a digest, a node reads the served version, its history, a pin, and then asks the fleet. It asks only if a contribution has had several slots.
 - Without pairs, `assign_slots` eliminates the slots that other contributions need, leaves a live contribution where it is, and otherwise refuses.
 
