@@ -48,6 +48,23 @@ fn refuses_a_new_download_of_a_retracted_version() {
 }
 
 #[test]
+fn requests_without_weights_start_no_download() {
+    let cluster = TestCluster::start_with_pool();
+    let version = push_version(&cluster, 2.0);
+    let token = cluster.create_token("readers", "read");
+    let get_status = |method: &str, name: &str| {
+        let request_line =
+            format!("{method} /mergemesh/chat/resolve/{}/{name}", version.set_digest);
+        let request = cluster.build_anonymous_request(0, &request_line).bearer_auth(&token);
+        request.send().unwrap().status()
+    };
+    get_status("HEAD", "config.json");
+    assert_eq!(get_status("HEAD", "model.safetensors"), 200);
+    retract_version(&cluster, &version);
+    assert_eq!(get_status("GET", "model.safetensors"), 410);
+}
+
+#[test]
 fn other_reads_do_not_end_a_running_load() {
     let variables = [("MERGEMESH_VERSION_CACHE_MIB", "0")];
     let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), &variables);
@@ -59,7 +76,9 @@ fn other_reads_do_not_end_a_running_load() {
         let request_line = format!("{method} {}", build_paths(&version)[0]);
         cluster.build_anonymous_request(0, &request_line).bearer_auth(&token).send().unwrap()
     };
-    assert_eq!(send_request("HEAD").status(), 200);
+    let request_line = format!("GET {}", build_paths(&version)[0]);
+    let request = cluster.build_anonymous_request(0, &request_line).bearer_auth(&token);
+    assert_eq!(request.header("range", "bytes=0-7").send().unwrap().bytes().unwrap().len(), 8);
     (3..12).for_each(|value| drop(push_version(&cluster, value as f32)));
     retract_version(&cluster, &version);
     assert!(send_request("GET").bytes().unwrap() == version.model);

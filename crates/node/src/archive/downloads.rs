@@ -76,6 +76,11 @@ impl Download {
         state.weak_model.upgrade().filter(|model| may_continue && !model.is_corrupt())
     }
 
+    /// Returns whether a response has had weights. A load from the client's cache sends requests too.
+    pub(crate) fn has_sent_weights(&self) -> bool {
+        self.state.lock().pending_files.is_some()
+    }
+
     /// Notes that the version has been gone since `gone_time` at the latest, or that it is available.
     pub(crate) fn set_gone_time(&self, gone_time: Option<Instant>) {
         let mut state = self.state.lock();

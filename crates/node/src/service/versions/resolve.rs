@@ -255,6 +255,7 @@ impl Node {
             Access::Resumed { token_hash, is_range } => archive
                 .downloads
                 .find_download(ReaderKey { token_hash, pool_id }, set_digest)
+                .filter(|download| is_complete || download.has_sent_weights())
                 .and_then(|download| download.find_model(is_range)),
         };
         let local = served.or(cached.and_then(|entry| entry.model)).or(resumed).filter(|model| {
