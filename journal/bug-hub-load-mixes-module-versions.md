@@ -5,4 +5,4 @@
 - **Cause:** `load_dir_path` resolves the name again for each module.
 - **Fix:** A module is of the version of its token's unfinished load. See [running downloads](running-downloads.md).
 - **Test:** `a_module_is_of_its_transformers_version_or_is_refused` in the system tests.
-- **Cost:** The request is refused if the token has unfinished loads of two versions. A load from the client's cache counts as unfinished for 60 s.
+- **Cost:** The request is refused if the token has unfinished loads of two versions.

@@ -3,11 +3,16 @@
 A node remembers which token has a download of which version, in memory. That decides who may continue after a retraction, and keeps the model
 between two requests. The 60 s start when the node finds the version retracted, replaced and unpinned, which it checks each second.
 
-A download is complete once the last byte of every weight file has been sent. It may then request only ranges, since the node cannot know what
+Only a response with weights gives that right, since a load from the client's cache sends HEAD requests too. A download is complete once the last byte of every weight file has been sent. It may then request only ranges, since the node cannot know what
 has arrived. Readers that share a token count as one.
 
-Older Hub clients resolve a name for each file. transformers sends a session id, so its loads are told apart exactly. sentence-transformers sends
-none, so its request is matched by token, and refused if that is ambiguous. After a refusal it uses the commit in its own cache, or fails.
+Older Hub clients resolve a name for each file. transformers sends a session id, which identifies a process. A shard belongs to the
+process's load that has not yet passed it, since shards are requested in order. sentence-transformers sends no id, so its request is matched by token.
+A load ends once the name has been resolved for each directory in `modules.json`, or each module's file has been requested by the name. Requests by
+commit say nothing about a load: a cache omits them, and other readers send them.
+
+An ambiguous request is refused, after which sentence-transformers uses the commit in its own cache, or fails. A load that was refused or aborted, or
+that reads only the transformer, looks like a slow one for 60 s. So while pushes flow, one token's retries within that time can keep refusing each other.
 A node refuses a shard of a load that it does not know, unless the name is a pin. It cannot refuse such a module, since a load may begin with that
 request, and two nodes cannot know that each has seen the start of one load. So these clients need a commit behind a load balancer.
 
@@ -16,4 +21,6 @@ request, and two nodes cannot know that each has seen the start of one load. So 
 | Patches from a retracted version for tokens that have pulled it | The node cannot know that the token still has it, and the bytes would stay on its disk for a day |
 | The commit in the names of shards | `snapshot_download` with `local_dir` would keep the shards of every version, and modules have fixed names |
 | One version of `main` for each token | A new load would miss an acknowledged push or retraction |
+| Forgetting the loads after a refusal | One of them may still run, and would get the modules of a later version |
+| Matching a module by its connection | A proxy shares connections among clients |
 | Refusing names for pools with several files | It breaks programs that work |

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::support::*;
+use crate::{
+    support::*,
+    weights_output::{write_module_base, write_module_delta},
+};
 
 const TENSOR_NAMES: [&str; 3] = ["first", "second", "2_Dense/model.safetensors:linear.bias"];
 const MODULE_AGENT: &str = "sentence-transformers/None; hf_hub/0.26.5";
@@ -50,6 +53,63 @@ fn a_process_gets_all_shards_of_one_version() {
     for name in [index, shard] {
         assert_eq!(download_file(&cluster, 1, name), second_commit);
     }
+}
+
+#[test]
+fn another_thread_does_not_move_a_load_of_shards() {
+    let cluster = start_with_shards();
+    let index = "model.safetensors.index.json";
+    let build_request = |name: &str| {
+        let request = cluster.build_request(0, &format!("GET /mergemesh/chat/resolve/main/{name}"));
+        request.header("user-agent", "transformers/4.46.3; session_id/1")
+    };
+    let commit = download_file(&cluster, 1, index);
+    push_delta(&cluster, 0.25);
+    build_request("config.json").send().unwrap();
+    assert_eq!(download_file(&cluster, 1, "model-00001-of-00003.safetensors"), commit);
+    assert_ne!(download_file(&cluster, 1, index), commit);
+    let request = build_request("model-00002-of-00003.safetensors");
+    assert_hub_error(request, 409, "conflict", "pass a commit as revision");
+}
+
+/// Starts a cluster whose pool `chat` has `modules.json` and one module directory.
+fn start_with_module() -> TestCluster {
+    let cluster = TestCluster::start();
+    write_module_base(&cluster);
+    cluster.run_json("pool create chat --base base --strategy average");
+    cluster.wait_for_contribution_count(0);
+    cluster
+}
+
+fn push_module_delta(cluster: &TestCluster, value: f32) {
+    write_module_delta(cluster, value);
+    cluster.run_json("push chat delta.safetensors --force --wait fleet");
+}
+
+fn resolve_module_commit(cluster: &TestCluster) -> serde_json::Value {
+    let request = cluster.build_request(0, &format!("GET {REVISION_PATH}"));
+    send_request(request.header("user-agent", MODULE_AGENT)).1["sha"].clone()
+}
+
+#[test]
+fn a_load_from_the_cache_ends_with_its_last_module_directory() {
+    let cluster = start_with_module();
+    for session_id in 1..4 {
+        let commit = download_file(&cluster, session_id, "config.json");
+        assert_eq!(resolve_module_commit(&cluster), commit);
+        push_module_delta(&cluster, session_id as f32);
+    }
+}
+
+#[test]
+fn a_download_by_commit_does_not_end_a_load_of_modules() {
+    let cluster = start_with_module();
+    let commit = download_file(&cluster, 1, "model.safetensors");
+    let request_line = format!("GET /mergemesh/chat/resolve/{commit}/2_Dense/model.safetensors");
+    let request = cluster.build_request(0, &request_line).header("user-agent", MODULE_AGENT);
+    assert_eq!(request.send().unwrap().status(), 200);
+    push_module_delta(&cluster, 2.0);
+    assert_eq!(resolve_module_commit(&cluster), commit);
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn create_vector(name: &str, value: f32) -> Vec<u8> {
 }
 
 /// Writes `base`, a sharded sentence-transformers model with a `Dense` module.
-fn write_module_base(cluster: &TestCluster) {
+pub fn write_module_base(cluster: &TestCluster) {
     let shard_name = "model-00001-of-00001.safetensors";
     let modules = [("", "Transformer"), ("2_Dense", "Dense")].map(
         |(path, kind)| json!({"path": path, "type": format!("sentence_transformers.models.{kind}")}),
@@ -30,7 +30,7 @@ fn write_module_base(cluster: &TestCluster) {
     write_file(cluster, "base/2_Dense/model.safetensors", create_vector("linear.bias", 1.0));
 }
 
-fn write_module_delta(cluster: &TestCluster, value: f32) {
+pub fn write_module_delta(cluster: &TestCluster, value: f32) {
     let delta = create_vector("2_Dense/model.safetensors:linear.bias", value);
     write_file(cluster, "delta.safetensors", delta);
 }

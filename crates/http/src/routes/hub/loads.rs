@@ -2,7 +2,8 @@
 //!
 //! transformers 4.46 requests every shard by the name, and its `User-Agent` identifies the process.
 //! sentence-transformers 3.3 loads its transformer in that way, and then resolves the name for each
-//! module with a `User-Agent` that identifies only the library.
+//! module with a `User-Agent` that identifies only the library. A load ends with its last request by
+//! the name, since a client requests no file by a commit that it has cached.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -10,23 +11,32 @@ use std::{
 };
 
 use axum::http::{HeaderMap, header::USER_AGENT};
+use futures::TryStreamExt;
 use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_node::{CONFIG_NAME, OpenPoolFile};
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use serde::Deserialize;
 
-use super::HubPath;
+use super::{HubPath, INDEX_SUFFIX};
 use crate::state::RequestState;
 
 /// Of pairs of a token and a pool.
 const MAX_READER_COUNT: usize = 4096;
 const MAX_LOADS_PER_READER: usize = 1024;
+const MAX_MODULE_LIST_SIZE: u64 = 1 << 20;
 
 /// The library that has sent a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Loader {
-    Transformers { session_hash: Hash },
-    SentenceTransformers,
+    Transformers {
+        session_hash: Hash,
+    },
+    /// Releases that resolve the name for each module directory use huggingface_hub 0.x.
+    SentenceTransformers {
+        has_old_hub_client: bool,
+    },
     Other,
 }
 
@@ -35,22 +45,57 @@ impl Loader {
         let agent = headers.get(USER_AGENT).and_then(|value| value.to_str().ok()).unwrap_or("");
         match agent.split("; ").find_map(|field| field.strip_prefix("session_id/")) {
             Some(id) => Self::Transformers { session_hash: Hash::hash_bytes(id.as_bytes()) },
-            None if agent.starts_with("sentence-transformers/") => Self::SentenceTransformers,
+            None if agent.starts_with("sentence-transformers/") => {
+                Self::SentenceTransformers { has_old_hub_client: agent.contains("hf_hub/0.") }
+            }
             None => Self::Other,
         }
     }
+
+    pub fn is_sentence_transformers(self) -> bool {
+        matches!(self, Self::SentenceTransformers { .. })
+    }
 }
 
-/// The version to which a process has last resolved `revision`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LoadStage {
+    /// The process has read the config, and needs no request for weights that it has cached.
+    Config,
+    /// It has requested the model as one file, which it also does if it has cached every shard.
+    Weights,
+    /// It has requested the index or a shard.
+    Shards,
+}
+
+/// A version to which a process has resolved `revision`. Its threads may load several.
 struct Load {
     loader: Loader,
     revision: Option<String>,
     set_digest: Hash,
-    /// The weight files of modules that have not been requested yet.
+    stage: LoadStage,
+    /// The shards that follow the last requested one.
+    pending_shards: BTreeSet<String>,
+    /// The weight files of modules that have not been requested by the name.
     pending_modules: BTreeSet<String>,
+    /// The module directories for which the name has not been resolved.
+    pending_directory_count: usize,
 }
 
-/// The loads by token hash and pool, oldest first.
+impl Load {
+    fn has_pending_modules(&self) -> bool {
+        !self.pending_modules.is_empty() && self.pending_directory_count > 0
+    }
+}
+
+/// An entry of `modules.json`.
+#[derive(Deserialize)]
+struct ModuleEntry {
+    path: String,
+    #[serde(rename = "type")]
+    class_name: String,
+}
+
+/// The loads by token hash and pool, least recently used first.
 pub(crate) struct HubLoads(Cache<(Hash, String), Arc<Mutex<VecDeque<Load>>>>);
 
 impl Default for HubLoads {
@@ -64,51 +109,127 @@ impl HubPath {
         (self.token_hash, self.pool.to_string())
     }
 
-    pub(super) fn start_load(
+    fn is_own_load(&self, load: &Load) -> bool {
+        (load.loader, &load.revision) == (self.loader, &self.revision)
+    }
+
+    /// Returns how often sentence-transformers 3.3 resolves the name after it has loaded the transformer.
+    async fn count_module_directories(&self, state: &RequestState) -> Option<usize> {
+        let OpenPoolFile { bundle, offset, content } =
+            state.node.open_file(&self.pool, "modules.json").await.ok()?;
+        let range = offset..offset + content.size.min(MAX_MODULE_LIST_SIZE);
+        let parts = state.node.read_blob(bundle, range).map_ok(|part| part.bytes.to_vec());
+        let modules: Vec<ModuleEntry> =
+            serde_json::from_slice(&parts.try_concat().await.ok()?).ok()?;
+        let has_directory = |module: &&ModuleEntry| {
+            !module.path.is_empty() && !module.class_name.ends_with(".Normalize")
+        };
+        Some(modules.iter().filter(has_directory).count())
+    }
+
+    /// Notes that this request for the config, the model or the index has resolved to `set_digest`.
+    pub(super) async fn start_load(
         &self,
         state: &RequestState,
         set_digest: Hash,
-        pending_modules: BTreeSet<String>,
+        view_names: impl Iterator<Item = String>,
     ) {
+        let (pending_modules, pending_shards): (BTreeSet<_>, BTreeSet<_>) = view_names
+            .filter(|name| !name.ends_with(INDEX_SUFFIX))
+            .partition(|name| name.contains('/'));
+        let pending_directory_count = match pending_modules.is_empty() {
+            true => 0,
+            false => self.count_module_directories(state).await.unwrap_or(usize::MAX),
+        };
         let create_loads = || Ok::<_, std::convert::Infallible>(Arc::default());
         let Ok(loads) = state.hub_loads.0.get_or_insert_with(&self.get_reader_key(), create_loads);
-        let (mut loads, loader, revision) = (loads.lock(), self.loader, self.revision.clone());
-        loads.retain(|load| (load.loader, &load.revision) != (loader, &revision));
+        let mut loads = loads.lock();
+        let index =
+            loads.iter().position(|load| self.is_own_load(load) && load.set_digest == set_digest);
+        let previous = index.and_then(|index| loads.remove(index));
+        let (stage, pending_shards) = if self.path == CONFIG_NAME {
+            // Any thread may read the config, so that changes the shards of no load.
+            previous
+                .map_or((LoadStage::Config, BTreeSet::new()), |it| (it.stage, it.pending_shards))
+        } else {
+            let may_move = |load: &Load| self.is_own_load(load) && load.stage != LoadStage::Shards;
+            // Without a read of this version's config, the name has moved during the last load.
+            if let Some(index) = loads.iter().rposition(may_move).filter(|_| previous.is_none()) {
+                loads.remove(index);
+            }
+            // These have found their shards in the cache.
+            loads.iter_mut().filter(|it| may_move(it)).for_each(|it| it.pending_shards.clear());
+            let is_index = self.path.ends_with(INDEX_SUFFIX);
+            (if is_index { LoadStage::Shards } else { LoadStage::Weights }, pending_shards)
+        };
+        loads.retain(|load| {
+            !self.is_own_load(load) || load.has_pending_modules() || !load.pending_shards.is_empty()
+        });
         if loads.len() == MAX_LOADS_PER_READER {
             loads.pop_front();
         }
-        loads.push_back(Load { loader, revision, set_digest, pending_modules });
+        loads.push_back(Load {
+            loader: self.loader,
+            revision: self.revision.clone(),
+            set_digest,
+            stage,
+            pending_shards,
+            pending_modules,
+            pending_directory_count,
+        });
     }
 
-    /// Notes that one load of the version with `set_digest` has requested the file of this path.
-    pub(super) fn record_module(&self, state: &RequestState, set_digest: Hash) {
-        if let Some(loads) = state.hub_loads.0.get(&self.get_reader_key()) {
-            (loads.lock().iter_mut().filter(|load| load.set_digest == set_digest))
-                .any(|load| load.pending_modules.remove(&self.path));
-        }
+    /// Makes the last load of this process the most recently used one. Of the loads of one version,
+    /// that one is the likeliest sender of a module's request, which follows the tokenizer's.
+    pub(super) fn touch_load(&self, state: &RequestState) {
+        let Some(loads) = state.hub_loads.0.get(&self.get_reader_key()) else { return };
+        let mut loads = loads.lock();
+        let load =
+            loads.iter().rposition(|it| self.is_own_load(it)).and_then(|it| loads.remove(it));
+        loads.extend(load);
     }
 
-    /// Returns the set digest of the running load that this request for a shard or module continues.
-    pub(super) async fn find_load(&self, state: &RequestState) -> Result<Option<Hash>, ApiError> {
+    /// Returns the set digest of the running load that this request for a shard or module continues,
+    /// and notes the request in that load.
+    pub(super) async fn advance_load(
+        &self,
+        state: &RequestState,
+    ) -> Result<Option<Hash>, ApiError> {
         let Some(loads) = state.hub_loads.0.get(&self.get_reader_key()) else { return Ok(None) };
         let running = state.node.list_downloaded_digests(self.token_hash, &self.pool).await?;
         let mut loads = loads.lock();
         loads.retain(|load| running.contains(&load.set_digest));
-        let is_continued = |load: &&Load| match self.loader {
-            Loader::SentenceTransformers => !load.pending_modules.is_empty(),
-            loader => load.loader == loader,
+        let is_continued = |load: &Load| match self.loader.is_sentence_transformers() {
+            true => load.revision == self.revision && load.has_pending_modules(),
+            false => self.is_own_load(load) && load.pending_shards.contains(&self.path),
         };
-        let candidates = loads.iter().filter(|load| load.revision == self.revision);
-        let mut digests = candidates.filter(is_continued).map(|load| load.set_digest);
-        let set_digest = digests.next();
-        if digests.any(|other| Some(other) != set_digest) {
+        // A process may also repeat the request for a shard.
+        let is_repeated = |load: &Load| self.is_own_load(load) && load.stage != LoadStage::Config;
+        let index =
+            loads.iter().rposition(is_continued).or_else(|| loads.iter().rposition(is_repeated));
+        let Some(index) = index else { return Ok(None) };
+        let set_digest = loads[index].set_digest;
+        if loads.iter().any(|load| is_continued(load) && load.set_digest != set_digest) {
             let message = format!(
-                "this token is loading several versions of pool {}, and sentence-transformers does \
-                 not say to which one a module belongs; pass a commit as revision",
+                "this token is loading several versions of pool {}, and the client does not say to \
+                 which one a shard or module belongs; pass a commit as revision",
                 self.pool
             );
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
-        Ok(set_digest)
+        let load = &mut loads[index];
+        if load.pending_shards.contains(&self.path) {
+            load.stage = LoadStage::Shards;
+            load.pending_shards.retain(|name| *name > self.path);
+        } else if !self.path.is_empty() {
+            // Another load of this version may have been credited with the module.
+            let mut candidates = (loads.iter_mut().rev())
+                .filter(|load| load.set_digest == set_digest && load.revision == self.revision)
+                .filter(|load| load.has_pending_modules());
+            candidates.any(|load| load.pending_modules.remove(&self.path));
+        } else if self.loader == (Loader::SentenceTransformers { has_old_hub_client: true }) {
+            load.pending_directory_count -= 1;
+        }
+        Ok(Some(set_digest))
     }
 }

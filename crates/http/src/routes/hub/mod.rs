@@ -162,8 +162,9 @@ impl HubPath {
         Ok((version, download))
     }
 
-    /// Counts a request without weights as a part of the token's download, since a load starts with
-    /// such requests. It needs no version, so it succeeds even if that is gone.
+    /// Keeps the model for the token, since a load starts with requests without weights. These give
+    /// no right to a retracted version.
+    /// It needs no version, so it succeeds even if that is gone.
     async fn track_request(&self, node: &Node, set_digest: Hash) {
         let parameters = select_version(Some(set_digest.to_string()));
         if let Ok(description) = node.describe_version(&self.pool, &parameters).await {
@@ -173,8 +174,8 @@ impl HubPath {
 
     /// Replaces the revision by the set digest of the load that the request continues, if any.
     async fn continue_load(self, state: &RequestState) -> Result<Self, ApiError> {
-        let set_digest = self.find_load(state).await?;
-        if set_digest.is_none() && self.loader != Loader::SentenceTransformers {
+        let set_digest = self.advance_load(state).await?;
+        if set_digest.is_none() && !self.loader.is_sentence_transformers() {
             self.require_pin(&state.node).await?;
         }
         Ok(Self { revision: set_digest.map(|digest| digest.to_string()).or(self.revision), ..self })
@@ -200,6 +201,7 @@ impl HubPath {
         let is_commit = self.revision.as_deref().and_then(Commit::parse).is_some();
         let is_relevant = self.is_weights() || self.path == CONFIG_NAME;
         if is_commit || !is_relevant || self.loader == Loader::Other {
+            self.touch_load(state);
             return self.resolve_snapshot(&state.node).await;
         }
         let views = list_weight_files(state, &self.pool).await?.views;
@@ -208,11 +210,10 @@ impl HubPath {
             return self.clone().continue_load(state).await?.resolve_snapshot(&state.node).await;
         }
         let snapshot = self.resolve_snapshot(&state.node).await?;
-        if !views.is_empty() && self.loader != Loader::SentenceTransformers {
+        if !views.is_empty() && !self.loader.is_sentence_transformers() {
             // Only a running download keeps a load.
             self.track_request(&state.node, snapshot.set_digest).await;
-            let modules = views.into_iter().map(|view| view.name).filter(|name| name.contains('/'));
-            self.start_load(state, snapshot.set_digest, modules.collect());
+            self.start_load(state, snapshot.set_digest, views.into_iter().map(|it| it.name)).await;
         }
         Ok(snapshot)
     }
@@ -252,7 +253,7 @@ pub async fn get_hub_revision(
     path: HubPath,
 ) -> Result<Json<HubModel>, HttpError> {
     let path = match path.loader {
-        Loader::SentenceTransformers => path.continue_load(&state).await?,
+        Loader::SentenceTransformers { .. } => path.continue_load(&state).await?,
         _ => path,
     };
     let Snapshot { commit, files, .. } = path.resolve_snapshot(&state.node).await?;
@@ -341,7 +342,6 @@ pub async fn get_hub_file(
                 .into_response(),
         };
         if has_file_content(&request, &response) {
-            path.record_module(&state, set_digest);
             let file_names = (views.iter().map(|view| view.name.clone()))
                 .chain(whole_name.map(|_| MODEL_FILE_NAME.to_owned()));
             let file_name = view.map_or(MODEL_FILE_NAME, |view| &view.name);
