@@ -98,8 +98,9 @@ fn pull_refuses_an_output_with_other_files_that_a_loader_reads() {
 fn pull_refuses_edited_weights_that_still_have_their_digest() {
     let cluster = TestCluster::start_with_pool();
     let path = cluster.get_path("output/model.safetensors");
-    // The inventory does not list weights that were pulled as a file.
+    // No inventory lists the weights of an earlier release.
     cluster.run_json("pull chat --output output/model.safetensors");
+    fs::remove_file(cluster.get_path("output/.mergemesh-files.json")).unwrap();
     cluster.push_as_team("red", 2.0, "");
     cluster.run_json("pull chat --output output");
     let mut edited = fs::read(&path).unwrap();
@@ -108,6 +109,23 @@ fn pull_refuses_edited_weights_that_still_have_their_digest() {
     let mut command = cluster.build_command("pull chat --output output");
     assert_command_fails(&mut command, "loaded: model.safetensors;");
     assert!(fs::read(&path).unwrap() == edited);
+}
+
+#[test]
+fn pull_replaces_unedited_weights_of_another_recipe_or_pool() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("red", 2.0, "");
+    cluster.run_json("pull chat --lambda 0.7 --output variant/model.safetensors");
+    cluster.run_json("pull chat --output variant");
+
+    cluster.write_checkpoint("other.safetensors", 3.0);
+    cluster.run_json("pool create other --base other.safetensors --strategy average");
+    // Like an earlier release, this writes no inventory.
+    cluster.run_json("pull other --output earlier/other.safetensors");
+    let [source, target] =
+        ["other", "model"].map(|name| cluster.get_path(&format!("earlier/{name}.safetensors")));
+    fs::rename(source, target).unwrap();
+    cluster.run_json("pull chat --output earlier");
 }
 
 #[test]

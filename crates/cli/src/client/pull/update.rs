@@ -148,6 +148,7 @@ impl PullOutput {
             inventory.insert((model_name.to_owned(), model.model_hash));
             changes.extend(stale_names.into_iter().map(|name| (name.into(), None)));
         } else {
+            inventory.insert((model_name.to_owned(), model.model_hash));
             inventory = update_inventory(directory, inventory).await;
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
