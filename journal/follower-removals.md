@@ -20,7 +20,7 @@ When a contribution leaves the output, the follower notes its `slot_sequence`. I
 live, or its `selection_sequence` is that high. A retracted one never returns.
 
 A node that lacks a winner's payload serves the predecessor. If that version also removes a retracted contribution from the output, no published version
-has both removals. The retraction prevails, provided that the node has the replacement's record. Deriving a variant without the predecessor was
+has both removals. The retraction prevails, provided that the node has the replacement's record, and also if the predecessor was deactivated since. Deriving a variant without the predecessor was
 rejected, since no other reader has that model. Admitting a predecessor while the pool has an alarm was rejected, since a partition raises one too.
 
 ## Cost and limits

@@ -1,6 +1,9 @@
 //! `watch`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::StreamExt;
@@ -8,8 +11,14 @@ use mergemesh_api::{EventParameters, VersionEvent};
 use mergemesh_client::{Client, is_transient};
 use mergemesh_types::Hash;
 
-use super::followed_pool::FollowedPool;
-use crate::{output::Output, process::wait_until_stdout_closes};
+use super::{
+    followed_pool::{FollowedPool, RETRY_DELAY},
+    pull::removals::SetChange,
+};
+use crate::{
+    output::{Output, print_warning},
+    process::wait_until_stdout_closes,
+};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
@@ -36,10 +45,13 @@ async fn print_versions(
     let subscribe = async || Ok(client.subscribe_events(&pool.address, &parameters).await?);
     // An error such as an unknown channel is final only for the first stream.
     let mut events = pool.repeat_request(is_transient, subscribe).await?;
-    let (mut printed, mut printed_ids) = (None::<(Hash, u64)>, BTreeSet::new());
+    let (mut printed, mut printed_ids) = (None::<(Hash, u64)>, HashSet::new());
+    // The removals that earlier streams have printed. One node's own order needs no check.
+    let mut removals = HashMap::new();
     loop {
+        let (node, mut stream_removals) = (client.restrict_to_preferred_node(), HashMap::new());
         // The differences add up to the set of this stream's node.
-        let mut ids = BTreeSet::new();
+        let mut ids = HashSet::new();
         while let Some(Ok(mut event)) = events.next().await {
             ids.extend(&event.added);
             event.removed.iter().for_each(|id| _ = ids.remove(id));
@@ -54,19 +66,38 @@ async fn print_versions(
             if previous.is_some_and(|(set_digest, _)| set_digest == event.set_digest) {
                 continue;
             }
+            if parameters.channel.is_none() {
+                let change = SetChange { old_ids: &printed_ids, new_ids: &ids };
+                let get_sequence = |id: &Hash| removals.get(id).copied();
+                let source = "an earlier event";
+                match change.check_removals(&node, &pool.address, get_sequence, source).await {
+                    Ok(sequences) => stream_removals.extend(sequences),
+                    Err(error) => {
+                        print_warning(&format!("{error:#}; retrying"));
+                        printed = previous;
+                        client.prefer_next_node();
+                        tokio::time::sleep(RETRY_DELAY).await;
+                        break;
+                    }
+                }
+            }
             rebase_event(&mut event, &ids, &mut printed_ids);
+            event.added.iter().for_each(|id| _ = removals.remove(id));
             let changes = format!("+{} -{}", event.added.len(), event.removed.len());
             output.print_result(&event, vec![vec![event.set_digest.to_string(), changes]])?;
         }
+        removals.extend(stream_removals);
         tokio::time::sleep(RECONNECT_DELAY).await;
         events = pool.retry_request(subscribe).await?;
     }
 }
 
 /// Makes `event`, whose set is `ids`, the difference from `printed_ids`, and updates those.
-fn rebase_event(event: &mut VersionEvent, ids: &BTreeSet<Hash>, printed_ids: &mut BTreeSet<Hash>) {
+fn rebase_event(event: &mut VersionEvent, ids: &HashSet<Hash>, printed_ids: &mut HashSet<Hash>) {
     event.added = ids.difference(printed_ids).copied().collect();
     event.removed = printed_ids.difference(ids).copied().collect();
+    event.added.sort_unstable();
+    event.removed.sort_unstable();
     printed_ids.extend(&event.added);
     event.removed.iter().for_each(|id| _ = printed_ids.remove(id));
 }

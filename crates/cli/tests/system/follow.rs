@@ -490,6 +490,50 @@ fn returns_to_a_predecessor_only_after_a_later_write() {
     }
 }
 
+#[test]
+fn applies_a_retraction_although_a_deactivated_predecessor_returns() {
+    let [first, second] = start_two_sides();
+    let [old_id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, "--slot math"));
+    let [other_id, _] = [&first, &second].map(|side| side.push_as_team("blue", 4.0, ""));
+    let entry = Arc::new(Mutex::new(Value::Null));
+    let (proxy_entry, path) = (entry.clone(), format!("/contributions/{old_id}"));
+    let url = start_proxy(second.get_url(0), move |request| {
+        request.contains(&path).then(|| format_response("200 OK", &proxy_entry.lock().unwrap()))
+    });
+    let mut follower = start_logged_follower(&first, [first.get_url(0), &url]);
+    follower.read_update().unwrap();
+    first.push_as_team("red", 3.0, "--slot math");
+    follower.read_update().unwrap();
+    first.run_json(&format!("deactivate chat {old_id} --wait fleet"));
+    let inactive_entry = first.get_json(0, &format!("/v1/pools/chat/contributions/{old_id}"));
+    assert_eq!(inactive_entry["state"], "inactive");
+    *entry.lock().unwrap() = inactive_entry;
+    let previous = read_visible_files(&first.get_path("served"));
+    first.kill_node(0);
+    wait_for_refusal(&first, &previous);
+    second.run_json(&format!("retract chat {other_id} --wait fleet"));
+    wait_until_equal(|| read_visible_files(&first.get_path("served")) != previous, true);
+    assert_eq!(follower.read_update().unwrap()["set_digest"], get_latest_digest(&second));
+}
+
+#[test]
+fn a_watcher_does_not_go_back_past_a_retraction() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+    let arguments = format!("watch chat --url {},{}", first.get_url(0), second.get_url(0));
+    let warnings = fs::File::create(first.get_path("warnings")).unwrap();
+    let mut watcher = Follower::start(first.build_command(&arguments).stderr(warnings));
+    assert_eq!(watcher.read_update().unwrap()["added"], json!([id]));
+    first.run_json(&format!("retract chat {id} --wait fleet"));
+    assert_eq!(watcher.read_update().unwrap()["removed"], json!([id]));
+    first.kill_node(0);
+    let read_warnings = || fs::read_to_string(first.get_path("warnings")).unwrap();
+    wait_until_equal(|| read_warnings().contains("so its node lags"), true);
+    second.run_json(&format!("retract chat {id} --wait fleet"));
+    let next_id = second.push_as_team("blue", 4.0, "");
+    assert_eq!(watcher.read_update().unwrap()["added"], json!([next_id]));
+}
+
 /// Starts a proxy whose first event stream ends after the served version of `pool`, and that refuses
 /// the next `failure_count` streams.
 fn start_interrupting_proxy(cluster: &TestCluster, pool: &str, failure_count: usize) -> String {

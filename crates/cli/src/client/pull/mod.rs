@@ -3,7 +3,7 @@
 mod follow;
 mod pool_files;
 mod progress_log;
-mod removals;
+pub(super) mod removals;
 mod stale_files;
 mod update;
 mod weights;

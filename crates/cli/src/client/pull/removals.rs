@@ -65,7 +65,10 @@ fn get_return_sequence(entry: &ContributionEntry, removes_retracted: bool) -> Op
     match entry.state {
         ContributionState::Live | ContributionState::Pending => entry.slot_sequence,
         // A retraction waits for no transfer, so it is applied even if a slot shows its predecessor.
-        ContributionState::Replaced if removes_retracted => entry.slot_sequence,
+        // That may have been deactivated after its replacement.
+        ContributionState::Replaced | ContributionState::Inactive if removes_retracted => {
+            entry.slot_sequence
+        }
         ContributionState::Replaced => entry.selection_sequence,
         ContributionState::Inactive | ContributionState::Retracted => None,
     }
@@ -96,27 +99,51 @@ impl Removals {
         log: &ProgressLog,
     ) -> Result<NextVersion, ClientError> {
         let manifest = node.get_manifest(pool, &VersionParameters::default()).await?;
-        let ids = list_ids(&manifest);
+        let get_sequence = |id: &Hash| log.get_sequence(&id.to_string());
+        let source = format!("{:?}", log.path);
+        let change = SetChange { old_ids: &self.output_ids, new_ids: &list_ids(&manifest) };
+        let removals = change.check_removals(node, pool, get_sequence, &source).await?;
+        let log_entries = removals.into_iter().map(|(id, sequence)| (id.to_string(), sequence));
+        Ok(NextVersion { manifest, log_entries: log_entries.collect() })
+    }
+}
+
+/// A reader's step from one version to the next.
+pub struct SetChange<'a> {
+    pub old_ids: &'a HashSet<Hash>,
+    pub new_ids: &'a HashSet<Hash>,
+}
+
+impl SetChange<'_> {
+    /// Returns the sequence of each removal in this change. It fails with `catching_up` if the change
+    /// undoes an earlier removal, whose sequence `get_sequence` reads from `source`. `node` must have
+    /// published the new version.
+    pub async fn check_removals(
+        &self,
+        node: &Client,
+        pool: &PoolAddress,
+        get_sequence: impl Fn(&Hash) -> Option<u64>,
+        source: &str,
+    ) -> Result<HashMap<Hash, u64>, ClientError> {
         let fetch_removal = async |id: Hash| {
             let sequence = fetch_removal_sequence(node, pool, id).await?;
-            Ok::<_, ClientError>((id.to_string(), sequence))
+            Ok::<_, ClientError>(sequence.map(|sequence| (id, sequence)))
         };
-        let requests = stream::iter(&self.output_ids - &ids).map(fetch_removal);
-        let sequences: HashMap<_, _> =
+        let requests = stream::iter(self.old_ids - self.new_ids).map(fetch_removal);
+        let removals: Vec<_> =
             requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
-        let removes_retracted = sequences.values().any(|it| *it == Some(RETRACTION_SEQUENCE));
-        for id in ids.difference(&self.output_ids) {
-            let Some(removal_sequence) = log.get_sequence(&id.to_string()) else { continue };
+        let removals: HashMap<_, _> = removals.into_iter().flatten().collect();
+        let removes_retracted = removals.values().any(|it| *it == RETRACTION_SEQUENCE);
+        for id in self.new_ids.difference(self.old_ids) {
+            let Some(removal_sequence) = get_sequence(id) else { continue };
             let entry = node.get_contribution(pool, id).await?;
             if get_return_sequence(&entry, removes_retracted) < Some(removal_sequence) {
                 let message = format!(
-                    "version {} has contribution {id}, which {:?} lists as removed from the output, so its node lags",
-                    manifest.set_digest, log.path
+                    "the next version has contribution {id}, which {source} lists as removed, so its node lags"
                 );
                 return Err(ApiError::new(ErrorCode::CatchingUp, message).into());
             }
         }
-        let log_entries = sequences.into_iter().filter_map(|(id, sequence)| Some((id, sequence?)));
-        Ok(NextVersion { manifest, log_entries: log_entries.collect() })
+        Ok(removals)
     }
 }
