@@ -74,6 +74,10 @@ impl SpaceHost for RecordingHost {
 }
 
 impl StorageHost for RecordingHost {
+    fn is_caught_up(&self) -> bool {
+        true
+    }
+
     fn find_model(&self, _: mergemesh_types::BlobRef) -> Option<crate::OpenBlob> {
         None
     }

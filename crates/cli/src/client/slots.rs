@@ -89,7 +89,13 @@ pub async fn run_command(client: &Client, command: SlotCommand, output: Output) 
             let pool = resolve_generation(client, &pool).await?;
             let id = resolve_contribution(client, &pool, &id).await?;
             let response = client.deactivate_contribution(&pool, id).await?;
-            let condition = WaitParameters { excludes: Some(id), ..Default::default() };
+            // Another team's slot may keep it live.
+            let condition = match response.outcome.state {
+                mergemesh_api::ContributionState::Live => {
+                    WaitParameters { includes: Some(id), ..Default::default() }
+                }
+                _ => WaitParameters { excludes: Some(id), ..Default::default() },
+            };
             finish_activation(client, &pool, response, condition, wait, output).await
         }
         SlotCommand::Rollback { pool, version, wait } => {

@@ -195,6 +195,10 @@ impl StorageHost for DriverHandle {
         self.read_core(Core::list_files_with_purged_base)
     }
 
+    fn is_caught_up(&self) -> bool {
+        self.call_driver(|driver| Some(driver.read_state().core.is_caught_up())).unwrap_or(true)
+    }
+
     fn list_records(&self) -> Option<Vec<Record>> {
         self.read_core(|core| Some(core.get_records().iter().cloned().collect()))
     }

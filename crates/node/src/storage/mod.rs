@@ -61,6 +61,7 @@ pub(crate) trait StorageHost: EventSink {
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
     /// Returns the held files that are all that keeps the base of a purged pool.
     fn list_files_with_purged_base(&self) -> Vec<BlobFile>;
+    fn is_caught_up(&self) -> bool;
     /// Returns every stored record, or `None` once the node is dropped.
     fn list_records(&self) -> Option<Vec<Record>>;
     /// Returns the records that may use the reserve, and the others.

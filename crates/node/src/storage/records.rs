@@ -44,6 +44,10 @@ impl Storage {
         if !lacks_space(&result) {
             return self.report_append(records, result);
         }
+        // The catch-up may need these records, and no merge reuses those files before it.
+        if !self.host.is_caught_up() {
+            self.disk.directory.earlier_models.delete_files();
+        }
         let (removals, others) = self.host.partition_removals(records);
         if !removals.is_empty() {
             let result = log.append_removals(&removals, reserve);

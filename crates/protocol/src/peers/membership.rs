@@ -78,6 +78,10 @@ impl Membership {
         let own = Member::new(identity.clone(), now.unix_ms);
         for mut member in restored.into_iter().chain([Arc::new(own)]) {
             let key = hash_address(&member.identity.address);
+            // It may have started again since the save. Its peers repeat an announcement that holds.
+            if member.has_stopped && member.identity.node_id != identity.node_id {
+                Arc::make_mut(&mut member).has_stopped = false;
+            }
             if member.is_outdated() {
                 membership.down_before_upgrade.extend(member.down_at_ms.map(|_| key));
                 Arc::make_mut(&mut member).down_at_ms.get_or_insert(now.unix_ms);

@@ -340,7 +340,7 @@ impl Node {
             set_digest,
             changed_count: slots.changed_count as u64,
             concurrent_count: slots.concurrent_count as u64,
-            write_id: Some(self.create_wait_id(&pool_id, batch_id, None)),
+            write_id: Some(self.create_wait_id(&pool_id, batch_id, None, &[])),
             duplicate: is_duplicate,
             replicas: replicas.to_vec(),
             replica_regions,

@@ -128,7 +128,8 @@ impl Node {
         let retracted_ids = if action == TeamAction::Retract { &contribution_ids[..] } else { &[] };
         let (count, by) = (contribution_ids.len(), &principal.team);
         tracing::info!(pool = %address, team, %action, count, by, "changed a team's contributions");
-        let write_id = self.create_wait_id(&pool_id, ack.slots.write_id, Some(&team));
+        let write_id =
+            self.create_wait_id(&pool_id, ack.slots.write_id, Some(&team), retracted_ids);
         Ok(TeamResponse {
             team,
             live_in: self.list_pools_with_payloads(&pool_id, retracted_ids),

@@ -4,7 +4,7 @@
 //! request also rely on records of other requests, or on only a part of a batch. Their ids encode
 //! that, so that every node can check them without a stored record of the request.
 
-use mergemesh_crdt::OrSet;
+use mergemesh_crdt::{OrSet, Record};
 use mergemesh_protocol::{Core, WriteAck, compute_team_id};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use crate::Node;
 const CONTRIBUTION_TAG: u64 = u64::from_be_bytes(*b"wait-one");
 const POOL_TAG: u64 = u64::from_be_bytes(*b"wait-all");
 const TEAM_TAG: u64 = u64::from_be_bytes(*b"waitteam");
-/// Stands for the prefix of the batch's id if there is no batch.
+/// Without a batch, its prefix is replaced by that of a record's id, or by this in a pool without one.
 const NO_BATCH: u64 = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,13 +27,14 @@ pub(crate) struct WaitTarget {
     pub(super) contribution_prefix: Option<u64>,
     pub(super) cutoff: Option<Cutoff>,
     /// Whether the batch has left its deselected contributions live in no other slot. An id with a
-    /// cutoff implies it.
+    /// team implies it. A rollback may keep them in slots that it does not write.
     pub(super) is_removal: bool,
 }
 
 impl WaitTarget {
-    fn encode_id(&self) -> Hash {
-        let batch_prefix = self.batch_id.map_or(NO_BATCH, |id| id.get_prefix());
+    /// Without a batch, `record_id` names a record that a node must have to answer.
+    fn encode_id(&self, record_id: Option<Hash>) -> Hash {
+        let batch_prefix = self.batch_id.or(record_id).map_or(NO_BATCH, |id| id.get_prefix());
         let words = match (self.contribution_prefix, self.cutoff) {
             (Some(prefix), _) => [batch_prefix, prefix, self.is_removal.into(), CONTRIBUTION_TAG],
             (_, Some(Cutoff { time_ms, team_id: None })) => [batch_prefix, time_ms, 0, POOL_TAG],
@@ -45,8 +46,8 @@ impl WaitTarget {
         Hash(std::array::from_fn(|index| words[index / 8].to_be_bytes()[index % 8]))
     }
 
-    /// Returns `None` if `find_batch_id` does not know the prefix of the batch's id.
-    fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Hash>) -> Option<Self> {
+    /// Returns `None` if `find_batch_id` knows neither a batch nor a record with the prefix.
+    fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Option<Hash>>) -> Option<Self> {
         let [batch_prefix, value, detail, tag] =
             std::array::from_fn(|index| u64::from_be_bytes(id.0.as_chunks().0[index]));
         let (contribution_prefix, cutoff) = match tag {
@@ -55,9 +56,8 @@ impl WaitTarget {
             TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(detail) })),
             _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
         };
-        let batch_id =
-            if batch_prefix == NO_BATCH { None } else { Some(find_batch_id(batch_prefix)?) };
-        let is_removal = cutoff.is_some() || detail == 1;
+        let batch_id = if batch_prefix == NO_BATCH { None } else { find_batch_id(batch_prefix)? };
+        let is_removal = tag == TEAM_TAG || detail == 1;
         Some(Self { batch_id, contribution_prefix, cutoff, is_removal })
     }
 
@@ -68,7 +68,12 @@ impl WaitTarget {
             // In a batch's record, the write id follows the pool id.
             let mut ids = iter_pool_records(core.get_records(), pool_id)
                 .filter_map(|(_, fields)| Some(Hash(*fields.first_chunk()?)));
-            ids.find(|id| id.get_prefix() == prefix && set.find_batch(*id).is_some())
+            let batch_id =
+                ids.find(|id| id.get_prefix() == prefix && set.find_batch(*id).is_some());
+            let mut records = iter_pool_records(core.get_records(), pool_id);
+            (batch_id.is_some()
+                || records.any(|(record, _)| record.get_id().get_prefix() == prefix))
+            .then_some(batch_id)
         })
     }
 }
@@ -80,20 +85,30 @@ fn has_other_contribution(set: &OrSet, batch_id: Hash, contribution_id: Hash) ->
 
 impl Node {
     /// Returns the `write_id` that covers the batch `batch_id` and the pool's writes so far. With
-    /// `team`, it covers only the removals of that team's contributions among those.
+    /// `team`, it covers only the removals of that team's contributions among those. Without a batch,
+    /// a node must have the retraction of one of `retracted_ids`, or else the pool's latest record.
     pub(crate) fn create_wait_id(
         &self,
         pool_id: &Hash,
         batch_id: Option<Hash>,
         team: Option<&str>,
+        retracted_ids: &[Hash],
     ) -> Hash {
         let state = self.read_state();
         // Another node's clock may be ahead, and this node may not have stored its own write yet.
-        let time_ms = iter_pool_records(state.core.get_records(), pool_id)
-            .map(|(record, _)| record.get_timestamp_ms())
-            .fold(mergemesh_api::get_unix_time_ms(), u64::max);
+        let records =
+            iter_pool_records(state.core.get_records(), pool_id).map(|(record, _)| record);
+        let latest = records.max_by_key(|record| record.get_sort_key());
+        let time_ms =
+            latest.map_or(0, Record::get_timestamp_ms).max(mergemesh_api::get_unix_time_ms());
+        let retractions = retracted_ids.iter().filter_map(|id| {
+            let set = &state.core.get_pools().get_pool(pool_id)?.contributions;
+            set.get_tag(id).and_then(|tag| set.get_retraction(&tag.payload_hash, tag.revision))
+        });
+        let record = retractions.max_by_key(|record| record.get_sort_key()).or(latest);
         let cutoff = Some(Cutoff { time_ms, team_id: team.map(compute_team_id) });
-        WaitTarget { batch_id, contribution_prefix: None, cutoff, is_removal: true }.encode_id()
+        WaitTarget { batch_id, contribution_prefix: None, cutoff, is_removal: team.is_some() }
+            .encode_id(record.map(|it| *it.get_id()))
     }
 
     /// A request that changes nothing confirms the batch of its contribution's last write. If that has
@@ -112,7 +127,7 @@ impl Node {
                 cutoff: None,
                 is_removal,
             };
-            ack.slots.write_id = Some(target.encode_id());
+            ack.slots.write_id = Some(target.encode_id(None));
         }
         ack
     }
@@ -130,13 +145,20 @@ mod tests {
             (Some(id), None, None, false, false),
             (Some(id), Some(7), None, false, true),
             (Some(id), Some(7), None, true, true),
-            (Some(id), None, create_cutoff(None), true, true),
+            (Some(id), None, create_cutoff(None), false, true),
             (None, None, create_cutoff(Some(9)), true, false),
         ] {
             let target = WaitTarget { batch_id, contribution_prefix, cutoff, is_removal };
-            let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(id);
-            assert_eq!(WaitTarget::decode_id(target.encode_id(), find_batch_id), Some(target));
-            assert_eq!(WaitTarget::decode_id(target.encode_id(), |_| None).is_none(), needs_batch);
+            let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(Some(id));
+            assert_eq!(WaitTarget::decode_id(target.encode_id(None), find_batch_id), Some(target));
+            assert_eq!(
+                WaitTarget::decode_id(target.encode_id(None), |_| None).is_none(),
+                needs_batch
+            );
+            assert_eq!(
+                WaitTarget::decode_id(target.encode_id(Some(id)), |_| None).is_none(),
+                needs_batch || cutoff.is_some()
+            );
         }
     }
 }

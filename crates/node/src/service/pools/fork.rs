@@ -95,7 +95,8 @@ impl Node {
         let batch_id = ack.slots.write_id.filter(|_| !ack.is_duplicate);
         Ok(ForkResponse {
             plan,
-            write_id: batch_id.or_else(|| Some(self.create_wait_id(&ack.subject_id, None, None))),
+            write_id: batch_id
+                .or_else(|| Some(self.create_wait_id(&ack.subject_id, None, None, &[]))),
             duplicate: ack.is_duplicate,
             replicas: ack.replicas.to_vec(),
             replica_regions: ack.replica_regions,

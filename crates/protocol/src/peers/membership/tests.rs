@@ -40,3 +40,17 @@ fn an_announced_shutdown_outranks_a_mark_until_the_node_restarts() {
     }
     assert_ne!(roots[0], roots[1], "a repair would not spread the announcement");
 }
+
+#[test]
+fn a_start_trusts_only_its_own_saved_shutdown() {
+    let moved = crate::Identity { address: "earlier".into(), ..create_identity(0) };
+    let members = [moved, create_identity(1)].map(|identity| {
+        Arc::new(Member { down_at_ms: Some(0), has_stopped: true, ..Member::new(identity, 1) })
+    });
+    let membership =
+        super::Membership::new(&create_identity(0), members.to_vec(), Default::default());
+    assert_eq!(
+        members.map(|it| membership.has_member_stopped(&it.identity.address)),
+        [true, false]
+    );
+}
