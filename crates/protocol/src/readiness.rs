@@ -14,8 +14,8 @@ pub enum NotReady {
     )]
     NoMajority { heard_count: usize, known_count: usize },
     #[error(
-        "this new node has not caught up, since it waits for the nodes that have run before; their \
-         /readyz says whether one of them needs --whole-fleet-start"
+        "this new node has not caught up, since it waits for the nodes that have run before; if they \
+         are gone for good or their /readyz says so, restart one node with --whole-fleet-start"
     )]
     NewInStoppedFleet,
     #[error(

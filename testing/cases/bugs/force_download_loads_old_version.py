@@ -83,7 +83,9 @@ def check_load(is_control, interpreter, method, lost_index):
 def run_test(is_control):
     interpreters = {sys.executable, os.environ.get("HUB_CLIENT_PYTHON", sys.executable)}
     cases = [(sys.executable, "force_download", 0)]
-    cases += [(interpreter, "commit", index) for interpreter in interpreters for index in ([0] if is_control else [0, 1])]
+    cases += [
+        (interpreter, "commit", index) for interpreter in interpreters for index in ([0] if is_control else [0, 1])
+    ]
     return [fault for case in cases for fault in check_load(is_control, *case)]
 
 

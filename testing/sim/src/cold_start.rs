@@ -125,12 +125,17 @@ impl World {
         }
     }
 
-    /// Acts as the operator whom `/readyz` tells that most of the known nodes are gone for good.
+    /// Acts as the operator whom `/readyz` tells that most of the known nodes are gone for good, or
+    /// the last that remembered the fleet.
     pub(crate) fn declare_start_of_shrunken_fleet(&mut self) {
         let (destroyed, remaining): (Vec<_>, Vec<_>) =
             self.hosts.iter().partition(|host| host.is_destroyed);
         let node_ids = BTreeSet::from_iter(remaining.iter().map(|host| host.disk.node_id));
-        if destroyed.len() >= node_ids.len()
+        let is_new = |process: &crate::driver::Process| {
+            process.core.check_readiness() == Err(mergemesh_protocol::NotReady::NewInStoppedFleet)
+        };
+        let has_only_new_nodes = self.iter_processes().all(|(_, process)| is_new(process));
+        if (destroyed.len() >= node_ids.len() || !destroyed.is_empty() && has_only_new_nodes)
             && !self.iter_processes().any(|(_, process)| process.core.is_caught_up())
             && let Some(process) = self.get_process(0)
         {

@@ -137,8 +137,13 @@ impl ColdStart {
         let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
         check_running_count(members, &running)?;
         if self.remembered_ids.is_empty() {
+            // One that is down may have handed over stale records. One that was wiped is not listed.
             let is_new = |node_id: &Hash| !self.remembering_ids.contains(&node_id.get_prefix());
-            return running.values().all(is_new).then_some(()).ok_or(NotReady::NewInStoppedFleet);
+            let mut members = membership.iter_members();
+            return members
+                .all(|(_, identity, _)| is_new(&identity.node_id))
+                .then_some(())
+                .ok_or(NotReady::NewInStoppedFleet);
         }
         check_running_count(self.remembered_ids.clone().into_iter(), &running)
     }
@@ -197,14 +202,22 @@ mod tests {
     }
 
     #[test]
-    fn a_new_node_waits_only_while_a_node_that_remembers_the_fleet_runs() {
+    fn a_new_node_waits_for_a_node_that_remembers_the_fleet_until_that_is_wiped() {
         let mut peers = Peers::new(&create_identity(0), Vec::new(), Vec::new(), Now::default());
-        let mut cold_start = ColdStart::new(&peers);
+        let (mut cold_start, context) = (ColdStart::new(&peers), &mut create_context());
         let running_ids = Vec::from_iter((0..4).map(|it| create_identity(it).node_id.get_prefix()));
         let remembering_ids = vec![running_ids[2]];
         let report = StartReport { running_ids, remembering_ids, ..StartReport::default() };
         cold_start.merge_report(&report, Duration::ZERO);
         (1..3).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
+        assert_eq!(
+            cold_start.check_majority(peers.get_membership()),
+            Err(NotReady::NewInStoppedFleet)
+        );
+        let stopped = Member { down_at_ms: Some(0), ..Member::new(create_identity(2), 1) };
+        merge_member(&mut peers, stopped);
+        crate::test_support::advance_time(context, 60_000);
+        peers.update_overlay(context, Duration::ZERO);
         assert_eq!(
             cold_start.check_majority(peers.get_membership()),
             Err(NotReady::NewInStoppedFleet)
