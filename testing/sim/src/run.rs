@@ -7,8 +7,8 @@ use std::{
 };
 
 use mergemesh_crdt::{Operation, PoolDefinition, Record};
-use mergemesh_protocol::{REPLICA_COUNT, WriteRequest};
-use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash};
+use mergemesh_protocol::{REPLICA_COUNT, UNAVAILABLE_TIMEOUT, WriteRequest};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, PayloadId};
 use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
@@ -275,13 +275,24 @@ impl World {
         Ok(repair_bytes)
     }
 
+    /// Returns the time until the last timeout of a blob without an intact copy. Such a blob may raise no
+    /// alarm for the cleanup to wait for, and the fleet searches for it once before that timeout.
+    fn get_remaining_search_time(&self) -> Duration {
+        let is_lost = |hash: &&Hash| !self.hosts.iter().any(|it| it.disk.has_intact_copy(**hash));
+        let idle_times = self.oracle.upload_times.keys().filter(is_lost).flat_map(|hash| {
+            (self.iter_processes())
+                .filter_map(|(_, process)| process.core.get_transfer_idle_time(&PayloadId(*hash)))
+        });
+        idle_times.min().map_or(Duration::ZERO, |time| UNAVAILABLE_TIMEOUT.saturating_sub(time))
+    }
+
     fn check_idle_traffic(&mut self) -> Result<(), Violation> {
         let count_sent_bytes = |world: &Self| -> u64 {
             let traffic = world.network.interfaces.iter().map(|interface| interface.traffic);
             traffic.map(|traffic| traffic.control_sent + traffic.payload_sent).sum()
         };
         let repair_deadline = self.now + self.get_convergence_timeout();
-        self.run_for(QUIET_TIME)?;
+        self.run_for(QUIET_TIME.max(self.get_remaining_search_time()))?;
         loop {
             let (start_count, flip_count) = (count_sent_bytes(self), self.count_flipped_chunks());
             let loss_count = self.count_discovered_losses();

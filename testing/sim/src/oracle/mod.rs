@@ -113,7 +113,7 @@ pub(crate) struct Oracle {
     /// The payload hash of each upload key. A file without chunks keeps the key as its name.
     sealed_uploads: BTreeMap<Hash, Hash>,
     /// By payload hash, when its last upload ended.
-    upload_times: HashMap<Hash, Duration>,
+    pub upload_times: BTreeMap<Hash, Duration>,
     /// Every record that any node has sent or tried to store.
     ledger: Ledger,
     /// The payload hash and revision behind each contribution id.
