@@ -3,7 +3,7 @@
 Promise: a node with an old or empty disk answers nothing before it has caught up. New nodes do not count in a cold
 start, and wait for the nodes that have run before (gossip.md, promise 28).
 Trigger: 1 of 4 nodes is stopped before a retraction. It starts beside 5 new nodes, and they do not reach the other
-3. All 6 wait. The stale node is then stopped for 25 s, as for a reboot, and starts with the same disk.
+3. All 6 wait. The stale node is then killed, and after up to 25 s starts with the same disk.
 Expected: all 6 nodes still wait.
 With the bug: the new nodes complete their catch-up with the stale node's records, since no node that remembers the
 fleet runs. The stale node then catches up with them, and all 6 serve the retracted delta.
@@ -27,7 +27,7 @@ def check_case(is_control):
         cluster.start_nodes(nodes)
         assert not wait_until(lambda: any(map(cluster.is_ready, nodes)), 15), "a node is ready before the restart"
         if not is_control:
-            cluster.stop_nodes([STALE_NODE])
+            cluster.kill_nodes([STALE_NODE])
             wait_until(lambda: all(map(cluster.is_ready, NEW_NODES)), 25)
             cluster.start_nodes([STALE_NODE])
         wait_until(lambda: all(cluster.get_markers(node) == [1] for node in nodes), 15)

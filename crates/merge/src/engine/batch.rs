@@ -16,6 +16,8 @@ const MAX_CACHED_FACTOR_SIZE: u64 = 32 << 20;
 const MAX_BATCH_SIZE: u64 = 2 << 20;
 /// Bounds the sums of one batch that the memory budget does not count.
 const MAX_BATCH_SUMS_SIZE: u64 = 32 << 20;
+/// The batches of all threads together get a quarter of the memory budget's size, and at least this.
+const MIN_TOTAL_SUMS_SIZE: u64 = 128 << 20;
 /// The size of the smallest float dtype.
 const MIN_ELEMENT_SIZE: u64 = 2;
 
@@ -41,9 +43,12 @@ impl BatchLength {
             }
             let plane_count =
                 if has_all_groups { engine.count_planes() } else { engine.planes.count_planes() };
+            let total_size = MIN_TOTAL_SUMS_SIZE.max(engine.memory_budget.get_limit() as u64 / 4);
+            let thread_count = engine.indexer.workers.count_threads(u64::MAX).max(1) as u64;
+            let sums_size = MAX_BATCH_SUMS_SIZE.min(total_size / thread_count);
             // With as many elements as the factor, decoding it costs as much as a dense delta.
             let element_count = (factor_sizes.max().unwrap_or(0) / size_of::<f32>() as u64)
-                .min(MAX_BATCH_SUMS_SIZE / (plane_count * size_of::<i64>()) as u64);
+                .min(sums_size / (plane_count * size_of::<i64>()) as u64);
             ((element_count * MIN_ELEMENT_SIZE).min(MAX_BATCH_SIZE) / engine.tile_size) as usize
         });
         let tile_count = 1 << tile_count.max(1).ilog2();
