@@ -83,7 +83,10 @@ def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
 def test_log_names_the_team_and_the_outcome_of_each_write(monitored_cluster):
     log = (monitored_cluster.cluster_key_file.parent / "node-0.log").read_text()
     entries = [json.loads(line) for line in log.splitlines()]
-    pushes = [entry for entry in entries if entry.get("path") == PUSH_PATH]
+    entries = [entry for entry in entries if entry.get("path") == PUSH_PATH]
+    pushes = [entry for entry in entries if entry["message"] == "request"]
+    starts = [entry for entry in entries if entry["message"] == "started a write"]
+    assert [entry["token_id"] for entry in starts] == [entry["token_id"] for entry in pushes]
     outcomes = [(entry["team"], entry["status"], entry.get("error_code")) for entry in pushes]
     assert outcomes == [("admin", 201, None), ("admin", 422, "invalid_payload")]
     assert monitored_cluster.admin_token not in log

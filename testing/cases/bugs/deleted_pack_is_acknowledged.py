@@ -30,6 +30,8 @@ def check_pack(is_control):
         time.sleep(6)
 
         cluster.kill_nodes(first_nodes)
+        # A survivor that was restarted is no majority of the nodes that it remembers.
+        cluster.node_flags.append("--whole-fleet-start")
         cluster.start_nodes(last_nodes)
         cluster.wait_until_ready(last_nodes, 90)
         print(f"survivor: served deltas {cluster.get_markers(1)}, expected [2, 3]")

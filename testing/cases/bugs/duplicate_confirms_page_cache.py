@@ -47,6 +47,8 @@ def check_duplicate(is_control):
 
         cluster.kill_nodes(first_nodes)
         cluster.remount_disks([1])
+        # A survivor that was restarted is no majority of the nodes that it remembers.
+        cluster.node_flags.append("--whole-fleet-start")
         cluster.start_nodes(last_nodes)
         cluster.wait_until_ready(last_nodes, 90)
         response = cluster.send_request(1, "GET", f"/v1/payloads/{pushed['payload_hash']}")

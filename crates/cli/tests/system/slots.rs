@@ -295,7 +295,8 @@ fn a_node_fetches_a_replaced_payload_for_a_read_and_names_one_that_is_gone() {
     });
     assert_eq!(list_states(&cluster, [&new_id, &staged_id]), ["live", "inactive"]);
     assert!(holds_payload(&cluster, 0, &staged_id));
-    push_delta(&cluster, 2.0, "--slot run");
+    // Since their start, the others cannot know that the fourth node is still stopped.
+    push_delta(&cluster, 2.0, "--slot run --allow-unreachable");
     assert_eq!(get_digest(&cluster), old_digest);
 }
 
