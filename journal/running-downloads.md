@@ -13,8 +13,10 @@ commit say nothing about a load: a cache omits them, and other readers send them
 
 An ambiguous request is refused, after which sentence-transformers uses the commit in its own cache, or fails. A load that was refused or aborted, or
 that reads only the transformer, looks like a slow one for 60 s. So while pushes flow, one token's retries within that time can keep refusing each other.
-A node refuses a shard of a load that it does not know, unless the name is a pin. It cannot refuse such a module, since a load may begin with that
-request, and two nodes cannot know that each has seen the start of one load. So these clients need a commit behind a load balancer.
+A node refuses a shard of a load that it does not know, unless the name is a pin. It cannot refuse such a module, since a load may begin with that request.
+
+Matching by token is therefore only the fallback. huggingface_hub keeps cookies, so the response to `modules.json` sets one, the transformer's requests
+store their version in it, and any node serves the modules of that version. From release 1.0 on, threads share the cookie, so it must also agree with the node's loads.
 
 | Rejected | Why |
 |---|---|

@@ -159,3 +159,65 @@ fn a_refused_name_is_a_missing_revision_with_a_status_below_500() {
     let (status, body) = send_request("/api/models/mergemesh/absent");
     assert_eq!((status, get_text(&body["code"])), (429, "catching_up"));
 }
+
+/// The HTTP session of one thread of huggingface_hub 0.x.
+#[derive(Default)]
+struct HubSession {
+    cookie: String,
+}
+
+impl HubSession {
+    /// Returns the commit to which a node resolves the file `name`, or the revision if that is empty.
+    fn resolve_commit(
+        &mut self,
+        cluster: &TestCluster,
+        index: usize,
+        name: &str,
+    ) -> Option<String> {
+        let file_path = format!("/mergemesh/chat/resolve/main/{name}");
+        let (path, agent) = match name {
+            "" => (REVISION_PATH, MODULE_AGENT),
+            "modules.json" => (&*file_path, MODULE_AGENT),
+            _ => (&*file_path, "transformers/4.46.3; session_id/0"),
+        };
+        let request = cluster.build_request(index, &format!("GET {path}"));
+        let request = request.header("user-agent", agent).header("cookie", &self.cookie);
+        let client =
+            reqwest::blocking::Client::builder().redirect(reqwest::redirect::Policy::none());
+        let response =
+            client.no_proxy().build().unwrap().execute(request.build().unwrap()).unwrap();
+        let get_header = |name| Some(response.headers().get(name)?.to_str().unwrap());
+        if let Some(cookie) = get_header("set-cookie") {
+            self.cookie = cookie.split(';').next().unwrap().to_owned();
+        }
+        match get_header("location") {
+            Some(location) => location.split('/').nth(4).map(str::to_owned),
+            None => {
+                response.json::<serde_json::Value>().unwrap()["sha"].as_str().map(str::to_owned)
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cookie_gives_modules_their_transformers_version_on_every_node() {
+    let (cluster, mut session) = (start_with_module(), HubSession::default());
+    let mut resolve_commit = |index, name| session.resolve_commit(&cluster, index, name);
+    // This load of another process requests no module.
+    download_file(&cluster, 1, "model.safetensors");
+    for index in 0..2 {
+        resolve_commit(0, "modules.json");
+        resolve_commit(0, "config.json");
+        push_module_delta(&cluster, 2.0 + index as f32);
+        let commit = resolve_commit(0, "model.safetensors").unwrap();
+        push_module_delta(&cluster, 4.0 + index as f32);
+        resolve_commit(0, "config.json");
+        assert_eq!(resolve_commit(index, "").unwrap(), commit);
+        assert_ne!(resolve_commit(2, "").unwrap(), commit, "the load has ended");
+    }
+    resolve_commit(0, "modules.json");
+    resolve_commit(0, "config.json");
+    push_module_delta(&cluster, 6.0);
+    resolve_commit(0, "config.json");
+    assert_eq!(resolve_commit(1, ""), None, "the cached weights may be of either version");
+}

@@ -25,6 +25,7 @@ use crate::state::RequestState;
 /// Of pairs of a token and a pool.
 const MAX_READER_COUNT: usize = 4096;
 const MAX_LOADS_PER_READER: usize = 1024;
+pub(super) const MODULE_LIST_NAME: &str = "modules.json";
 const MAX_MODULE_LIST_SIZE: u64 = 1 << 20;
 
 /// The library that has sent a request.
@@ -114,9 +115,9 @@ impl HubPath {
     }
 
     /// Returns how often sentence-transformers 3.3 resolves the name after it has loaded the transformer.
-    async fn count_module_directories(&self, state: &RequestState) -> Option<usize> {
+    pub(super) async fn count_module_directories(&self, state: &RequestState) -> Option<usize> {
         let OpenPoolFile { bundle, offset, content } =
-            state.node.open_file(&self.pool, "modules.json").await.ok()?;
+            state.node.open_file(&self.pool, MODULE_LIST_NAME).await.ok()?;
         let range = offset..offset + content.size.min(MAX_MODULE_LIST_SIZE);
         let parts = state.node.read_blob(bundle, range).map_ok(|part| part.bytes.to_vec());
         let modules: Vec<ModuleEntry> =
@@ -189,18 +190,52 @@ impl HubPath {
         loads.extend(load);
     }
 
-    /// Returns the set digest of the running load that this request for a shard or module continues,
-    /// and notes the request in that load.
-    pub(super) async fn advance_load(
+    fn describe_ambiguity(&self) -> ApiError {
+        let message = format!(
+            "this token is loading several versions of pool {}, and the client does not say to \
+             which one a shard or module belongs; pass a commit as revision",
+            self.pool
+        );
+        ApiError::new(ErrorCode::Conflict, message)
+    }
+
+    /// Returns the set digest of the running load that this request for a shard or module continues.
+    pub(super) async fn find_load_digest(
         &self,
         state: &RequestState,
+    ) -> Result<Option<Hash>, ApiError> {
+        let (Some(cookie), Loader::SentenceTransformers { has_old_hub_client }) =
+            (self.cookie, self.loader)
+        else {
+            return self.advance_load(state, None).await;
+        };
+        let set_digest = cookie.get_digest().ok_or_else(|| self.describe_ambiguity())?;
+        // Only huggingface_hub 0.x has a session for each thread. In a later release, the cookie may
+        // be that of another thread's load.
+        let known_digest = has_old_hub_client.then_some(set_digest);
+        match self.advance_load(state, known_digest).await? {
+            Some(other) if other != set_digest => Err(self.describe_ambiguity()),
+            _ => Ok(Some(set_digest)),
+        }
+    }
+
+    /// Notes this request in the load of this node that it continues, and returns its set digest.
+    /// With `known_digest`, only the loads of that version are candidates.
+    async fn advance_load(
+        &self,
+        state: &RequestState,
+        known_digest: Option<Hash>,
     ) -> Result<Option<Hash>, ApiError> {
         let Some(loads) = state.hub_loads.0.get(&self.get_reader_key()) else { return Ok(None) };
         let running = state.node.list_downloaded_digests(self.token_hash, &self.pool).await?;
         let mut loads = loads.lock();
         loads.retain(|load| running.contains(&load.set_digest));
         let is_continued = |load: &Load| match self.loader.is_sentence_transformers() {
-            true => load.revision == self.revision && load.has_pending_modules(),
+            true => {
+                load.revision == self.revision
+                    && load.has_pending_modules()
+                    && known_digest.is_none_or(|digest| digest == load.set_digest)
+            }
             false => self.is_own_load(load) && load.pending_shards.contains(&self.path),
         };
         // A process may also repeat the request for a shard.
@@ -210,12 +245,7 @@ impl HubPath {
         let Some(index) = index else { return Ok(None) };
         let set_digest = loads[index].set_digest;
         if loads.iter().any(|load| is_continued(load) && load.set_digest != set_digest) {
-            let message = format!(
-                "this token is loading several versions of pool {}, and the client does not say to \
-                 which one a shard or module belongs; pass a commit as revision",
-                self.pool
-            );
-            return Err(ApiError::new(ErrorCode::Conflict, message));
+            return Err(self.describe_ambiguity());
         }
         let load = &mut loads[index];
         if load.pending_shards.contains(&self.path) {

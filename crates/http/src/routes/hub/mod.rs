@@ -5,6 +5,7 @@ mod checksums;
 mod commit;
 mod errors;
 pub(super) mod history;
+mod load_cookie;
 mod loads;
 pub(super) mod tree;
 mod weights;
@@ -27,7 +28,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub(crate) use self::{checksums::ChecksumCache, errors::convert_hub_errors, loads::HubLoads};
-use self::{commit::Commit, loads::Loader, weights::list_weight_files};
+use self::{
+    commit::Commit,
+    load_cookie::{LoadCookie, format_cookie_name},
+    loads::Loader,
+    weights::list_weight_files,
+};
 use super::{
     base::{BinaryFile, create_file_response, join_segments},
     versions::create_version_headers,
@@ -61,6 +67,7 @@ pub(crate) struct HubPath {
     path: String,
     token_hash: Hash,
     loader: Loader,
+    cookie: Option<LoadCookie>,
 }
 
 /// Clients refuse some pool names, such as `a--b`. In a name that starts with `_`, which no pool's
@@ -82,6 +89,7 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
         let PathParameters(RawPath { pool, revision, path, rest }) =
             PathParameters::from_request_parts(parts, state).await?;
         let revision = revision.filter(|revision| revision != "main");
+        let cookie_name = format_cookie_name(&pool, revision.as_deref());
         Ok(Self {
             pool: unescape_pool_name(&pool).parse()?,
             repository: pool,
@@ -89,6 +97,7 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
             path: join_segments(path, rest),
             token_hash: hash_token(&parts.headers),
             loader: Loader::from_headers(&parts.headers),
+            cookie: LoadCookie::from_headers(&parts.headers, &cookie_name),
         })
     }
 }
@@ -174,7 +183,7 @@ impl HubPath {
 
     /// Replaces the revision by the set digest of the load that the request continues, if any.
     async fn continue_load(self, state: &RequestState) -> Result<Self, ApiError> {
-        let set_digest = self.advance_load(state).await?;
+        let set_digest = self.find_load_digest(state).await?;
         if set_digest.is_none() && !self.loader.is_sentence_transformers() {
             self.require_pin(&state.node).await?;
         }
@@ -198,9 +207,8 @@ impl HubPath {
 
     /// Resolves the revision of a request for a file, which may start or continue a load.
     async fn resolve_file_snapshot(&self, state: &RequestState) -> Result<Snapshot, ApiError> {
-        let is_commit = self.revision.as_deref().and_then(Commit::parse).is_some();
         let is_relevant = self.is_weights() || self.path == CONFIG_NAME;
-        if is_commit || !is_relevant || self.loader == Loader::Other {
+        if self.has_commit() || !is_relevant || self.loader == Loader::Other {
             self.touch_load(state);
             return self.resolve_snapshot(&state.node).await;
         }
@@ -216,6 +224,10 @@ impl HubPath {
             self.start_load(state, snapshot.set_digest, views.into_iter().map(|it| it.name)).await;
         }
         Ok(snapshot)
+    }
+
+    fn has_commit(&self) -> bool {
+        self.revision.as_deref().and_then(Commit::parse).is_some()
     }
 
     fn is_weights(&self) -> bool {
@@ -248,27 +260,22 @@ struct HubSibling {
     params(("pool" = String, Path), ("revision" = String, Path)),
     responses((status = 200, description = "The repository", body = HubModel)),
 )]
-pub async fn get_hub_revision(
-    state: RequestState,
-    path: HubPath,
-) -> Result<Json<HubModel>, HttpError> {
-    let path = match path.loader {
-        Loader::SentenceTransformers { .. } => path.continue_load(&state).await?,
-        _ => path,
+pub async fn get_hub_revision(state: RequestState, path: HubPath) -> Result<Response, HttpError> {
+    let resolved_path = match path.loader {
+        Loader::SentenceTransformers { .. } => path.clone().continue_load(&state).await?,
+        _ => path.clone(),
     };
-    let Snapshot { commit, files, .. } = path.resolve_snapshot(&state.node).await?;
+    let Snapshot { set_digest, commit, files } =
+        resolved_path.resolve_snapshot(&state.node).await?;
+    let cookie_header = path.create_cookie_header(&state, set_digest).await?;
     let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
     let names = (files.into_iter().map(|file| file.name))
         .chain(whole_name.map(str::to_owned))
         .chain(views.into_iter().map(|view| view.name));
     let sha = commit.to_string();
     let siblings = names.map(|rfilename| HubSibling { rfilename }).collect();
-    Ok(Json(HubModel {
-        id: format!("mergemesh/{}", path.repository),
-        sha,
-        private: true,
-        siblings,
-    }))
+    let id = format!("mergemesh/{}", path.repository);
+    Ok((cookie_header, Json(HubModel { id, sha, private: true, siblings })).into_response())
 }
 
 /// Hub protocol: resolve `main` to a commit
@@ -276,10 +283,7 @@ pub async fn get_hub_revision(
     get, path = "/api/models/mergemesh/{pool}", params(("pool" = String, Path)),
     responses((status = 200, description = "The repository", body = HubModel)),
 )]
-pub async fn get_hub_model(
-    state: RequestState,
-    path: HubPath,
-) -> Result<Json<HubModel>, HttpError> {
+pub async fn get_hub_model(state: RequestState, path: HubPath) -> Result<Response, HttpError> {
     get_hub_revision(state, path).await
 }
 
@@ -320,7 +324,8 @@ pub async fn get_hub_file(
     if is_redirected {
         let name = utf8_percent_encode(&path.path, NON_ALPHANUMERIC);
         let location = format!("/mergemesh/{}/resolve/{commit}/{name}", path.pool);
-        return Ok(Redirect::temporary(&location).into_response());
+        let cookie_header = path.create_cookie_header(&state, set_digest).await?;
+        return Ok((cookie_header, Redirect::temporary(&location)).into_response());
     }
     let response = if path.is_weights() {
         let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;

@@ -1,0 +1,151 @@
+//! Stores the version of a sentence-transformers load in its client, so that any node can continue it.
+//!
+//! huggingface_hub sends the requests of all libraries through one HTTP session, which keeps cookies.
+//! A load starts with `modules.json`, and the requests of its transformer then determine the version.
+
+use std::fmt;
+
+use axum::http::{
+    HeaderMap, HeaderName,
+    header::{COOKIE, SET_COOKIE},
+};
+use mergemesh_api::ApiError;
+use mergemesh_node::{CONFIG_NAME, WeightFiles};
+use mergemesh_types::Hash;
+
+use super::{
+    HubPath, INDEX_SUFFIX,
+    loads::{Loader, MODULE_LIST_NAME},
+    weights::list_weight_files,
+};
+use crate::state::RequestState;
+
+/// The request that has determined the version of a load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum VersionSource {
+    ModuleList,
+    /// The client needs no further request if it has cached the weights of this version.
+    Config,
+    Weights,
+    /// The client has read the configs of two versions, and may have cached the weights of either.
+    Ambiguous,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct LoadCookie {
+    set_digest: Hash,
+    source: VersionSource,
+    /// A client resolves the name either for each module's weight file or for each directory.
+    pending_file_count: usize,
+    pending_directory_count: usize,
+}
+
+pub(super) fn format_cookie_name(repository: &str, revision: Option<&str>) -> String {
+    let key = format!("{repository}/{}", revision.unwrap_or_default());
+    format!("mergemesh-load-{:.16}", Hash::hash_bytes(key.as_bytes()))
+}
+
+impl LoadCookie {
+    pub fn from_headers(headers: &HeaderMap, name: &str) -> Option<Self> {
+        use VersionSource::*;
+        let lines = headers.get_all(COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+        let value = (lines.flat_map(|line| line.split(';')))
+            .find_map(|pair| pair.trim().strip_prefix(name)?.strip_prefix('='))?;
+        let [set_digest, source, file_count, directory_count]: [&str; 4] =
+            Vec::from_iter(value.splitn(4, '.')).try_into().ok()?;
+        let sources = [ModuleList, Config, Weights, Ambiguous];
+        Some(Self {
+            set_digest: set_digest.parse().ok()?,
+            source: sources.into_iter().find(|it| format!("{it:?}") == source)?,
+            pending_file_count: file_count.parse().ok()?,
+            pending_directory_count: directory_count.parse().ok()?,
+        })
+        .filter(Self::has_pending_modules)
+    }
+
+    /// Returns `None` if the transformer may be of several versions.
+    pub fn get_digest(self) -> Option<Hash> {
+        (self.source != VersionSource::Ambiguous).then_some(self.set_digest)
+    }
+
+    fn has_pending_modules(&self) -> bool {
+        self.pending_file_count > 0 && self.pending_directory_count > 0
+    }
+
+    fn record_config(self, set_digest: Hash) -> Self {
+        match self.source {
+            VersionSource::ModuleList => Self { set_digest, source: VersionSource::Config, ..self },
+            VersionSource::Config if set_digest != self.set_digest => {
+                Self { source: VersionSource::Ambiguous, ..self }
+            }
+            _ => self,
+        }
+    }
+}
+
+impl fmt::Display for LoadCookie {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { set_digest, source, pending_file_count, pending_directory_count } = self;
+        write!(formatter, "{set_digest}.{source:?}.{pending_file_count}.{pending_directory_count}")
+    }
+}
+
+impl HubPath {
+    /// Returns the cookie after this request has resolved to `set_digest`, or `None` if the request
+    /// is no step of a load.
+    async fn compute_next_cookie(
+        &self,
+        state: &RequestState,
+        set_digest: Hash,
+        WeightFiles { whole_name, views }: WeightFiles,
+    ) -> Option<LoadCookie> {
+        let mut module_names = views.iter().map(|it| &it.name).filter(|name| name.contains('/'));
+        if self.path == MODULE_LIST_NAME {
+            let pending_file_count = Some(module_names.count()).filter(|count| *count > 0)?;
+            return Some(LoadCookie {
+                set_digest,
+                source: VersionSource::ModuleList,
+                pending_file_count,
+                pending_directory_count: self.count_module_directories(state).await?,
+            });
+        }
+        let mut cookie = self.cookie?;
+        // A client with cached shards also requests the model as one file, which does not exist.
+        let is_model = match whole_name {
+            Some(name) => self.path == name,
+            None => self.path.ends_with(INDEX_SUFFIX),
+        };
+        match self.loader {
+            Loader::Transformers { .. } if self.path == CONFIG_NAME => {
+                cookie = cookie.record_config(set_digest);
+            }
+            Loader::Transformers { .. } if is_model => {
+                cookie = LoadCookie { set_digest, source: VersionSource::Weights, ..cookie };
+            }
+            Loader::SentenceTransformers { has_old_hub_client: true } if self.path.is_empty() => {
+                cookie.pending_directory_count -= 1;
+            }
+            _ if module_names.any(|name| *name == self.path) => cookie.pending_file_count -= 1,
+            _ => return None,
+        }
+        Some(cookie)
+    }
+
+    /// Returns the header that stores or deletes the cookie, if this request changes it.
+    pub(super) async fn create_cookie_header(
+        &self,
+        state: &RequestState,
+        set_digest: Hash,
+    ) -> Result<Option<[(HeaderName, String); 1]>, ApiError> {
+        let is_start = self.loader.is_sentence_transformers() && self.path == MODULE_LIST_NAME;
+        if self.has_commit() || !is_start && self.cookie.is_none() {
+            return Ok(None);
+        }
+        let files = list_weight_files(state, &self.pool).await?;
+        let name = format_cookie_name(&self.repository, self.revision.as_deref());
+        Ok(self.compute_next_cookie(state, set_digest, files).await.map(|cookie| {
+            let expiry = if cookie.has_pending_modules() { "" } else { "; Max-Age=0" };
+            [(SET_COOKIE, format!("{name}={cookie}; Path=/{expiry}"))]
+        }))
+    }
+}
