@@ -389,3 +389,25 @@ def test_averages_the_running_statistics_of_a_second_round(cluster, client, tmp_
     push_checkpoint(2.25, 0.5, f"--parent={tmp_path / 'parent'}")
     merged = load_file(client.pull("statistics", tmp_path / "merged.safetensors").path)
     assert (merged["weight"], merged["bn.running_var"]) == (2.75, 4.0)
+
+
+@pytest.mark.parametrize("changed_count", [1, 8, 4096])
+def test_an_ambiguous_bf16_checkpoint_keeps_its_known_id(changed_count, client):
+    pool, base = f"ambiguous-{changed_count}", 1.25 + 0.5 * torch.rand(4096)
+    trained = base.bfloat16()
+    trained[:changed_count] += 2**-7
+    client.create_pool(pool, {"weight": base}, strategy="average")
+    known_id = client.push(pool, {"weight": trained.float() - base}).contribution_id
+
+    def push_checkpoint(**options):
+        return client.push(pool, {"weight": trained}, checkpoint=True, **options).contribution_id
+
+    if changed_count == len(base):
+        # The training has evidently started from the rounded base, so the known delta is wrong.
+        assert push_checkpoint() != known_id
+        return
+    assert push_checkpoint() == known_id
+    client.retract(pool, known_id)
+    with pytest.raises(mergemesh.MergemeshError, match="retracted"):
+        push_checkpoint()
+    assert push_checkpoint(resubmit=True) != known_id

@@ -47,6 +47,8 @@ struct Evidence {
     /// The sum of the base's rounding error divided by the change from the rounded base.
     alignment: f64,
     alignment_variance: f64,
+    /// Whether a changed value needs more precision than the dtype has.
+    has_unrounded_value: bool,
 }
 
 /// The evidence of the elements by the exponent of their value in the base.
@@ -72,6 +74,8 @@ fn add_sample(strata: &mut Strata, update: &Update, dtype: FloatDtype) -> io::Re
             let ratio = (change - difference) / change;
             evidence.alignment += ratio;
             evidence.alignment_variance += ratio * ratio;
+        } else if change != 0.0 {
+            evidence.has_unrounded_value = true;
         }
     }
     Ok(())
@@ -101,6 +105,7 @@ impl Evidence {
         self.square_sum += other.square_sum;
         self.alignment += other.alignment;
         self.alignment_variance += other.alignment_variance;
+        self.has_unrounded_value |= other.has_unrounded_value;
         self
     }
 
@@ -110,6 +115,13 @@ impl Evidence {
     fn is_rounded_after_training(&self) -> bool {
         self.alignment > MIN_ALIGNMENT_SIGNIFICANCE * self.alignment_variance.sqrt()
             && self.alignment > MIN_RELATIVE_ALIGNMENT * self.alignment_variance
+    }
+
+    /// Returns whether too few elements have changed to exclude a rounding after the training.
+    fn may_be_rounded_after_training(&self) -> bool {
+        let margin = MIN_ALIGNMENT_SIGNIFICANCE * self.alignment_variance.sqrt();
+        !self.has_unrounded_value
+            && self.alignment + margin >= MIN_RELATIVE_ALIGNMENT * self.alignment_variance
     }
 
     fn is_rounded_before_training(&self) -> bool {
@@ -161,4 +173,14 @@ pub(crate) fn assign_start_dtypes(updates: &mut [Update]) -> io::Result<bool> {
     let Some((dtype, indexes)) = selection else { return Ok(false) };
     indexes.into_iter().for_each(|index| updates[index].start_dtype = Some(dtype));
     Ok(true)
+}
+
+/// Returns whether the rounded base is subtracted from some `updates`, although a training from the
+/// stored base could have given them too.
+pub(crate) fn has_ambiguous_start(mut updates: Vec<Update>) -> io::Result<bool> {
+    let (is_rounded, mut strata) = (assign_start_dtypes(&mut updates)?, Strata::new());
+    for update in &updates {
+        update.start_dtype.map_or(Ok(()), |dtype| add_sample(&mut strata, update, dtype))?;
+    }
+    Ok(is_rounded && sum_strata([&strata], u8::MAX).may_be_rounded_after_training())
 }

@@ -12,6 +12,7 @@ const MAX_TENSOR_COUNT: usize = 16;
 const MAX_VALUE_COUNT: u64 = 128;
 /// Fewer values could be close to the base's by chance.
 const MIN_VALUE_COUNT: u64 = 32;
+const MAX_DIVISOR_EXPONENT: u32 = 63;
 
 fn select_range(tensor: &Tensor) -> Range<u64> {
     let count = tensor.count_elements().min(MAX_VALUE_COUNT);
@@ -68,6 +69,12 @@ fn compute_squared_distance(values: &[f32], others: impl IntoIterator<Item = f32
     differences.map(|difference| difference * difference).sum()
 }
 
+/// Returns whether `values` are too far from `base_values` for any fine-tuning of them.
+pub(crate) fn is_closer_to_zero(values: &[f32], base_values: &[f32]) -> bool {
+    compute_squared_distance(values, std::iter::repeat(0.0))
+        < compute_squared_distance(values, base_values.iter().copied())
+}
+
 /// Returns the names of the suspect tensors if they are the majority.
 pub(crate) fn find_majority(verdicts: Vec<(&str, bool)>) -> Option<Vec<String>> {
     let suspects = verdicts.iter().filter(|(_, is_suspect)| *is_suspect);
@@ -96,6 +103,23 @@ fn is_near_base(values: &[f32], base_values: &[f32]) -> Option<bool> {
     let max_distance = (spread / 4.0).max(magnitude / 256.0);
     let is_known = is_informative(base_values) || is_informative(values) && magnitude.is_normal();
     is_known.then(|| compute_squared_distance(base_values, values.iter().copied()) < max_distance)
+}
+
+/// Returns the power of two above 1 by which `checkpoint` is a fine-tuned `base` divided, if any.
+pub(crate) fn find_divisor(
+    base: &FloatTensor,
+    checkpoint: &FloatTensor,
+) -> io::Result<Option<u64>> {
+    let range = select_range(base.get_tensor());
+    let (base_values, values) = (base.read_values(range.clone())?, checkpoint.read_values(range)?);
+    let scale_values = |divisor: u64| values.iter().map(move |value| value * divisor as f32);
+    let compute_distance = |divisor| compute_squared_distance(&base_values, scale_values(divisor));
+    let divisors = (0..=MAX_DIVISOR_EXPONENT).map(|exponent| 1 << exponent);
+    let closest = divisors.min_by(|a, b| compute_distance(*a).total_cmp(&compute_distance(*b)));
+    Ok(closest.filter(|&divisor| {
+        divisor > 1
+            && is_near_base(&Vec::from_iter(scale_values(divisor)), &base_values) == Some(true)
+    }))
 }
 
 fn check_verdicts(verdicts: Vec<(&str, bool)>) -> Result<()> {
@@ -143,9 +167,8 @@ pub(crate) fn check_checkpoint<'a>(
         let (base_values, values) =
             (base.read_values(range.clone())?, checkpoint.read_values(range)?);
         if is_informative(&base_values) {
-            let is_closer_to_zero = compute_squared_distance(&values, std::iter::repeat(0.0))
-                < compute_squared_distance(&values, base_values);
-            verdicts.push((&*checkpoint.get_tensor().name, is_closer_to_zero));
+            verdicts
+                .push((&*checkpoint.get_tensor().name, is_closer_to_zero(&values, &base_values)));
         }
     }
     find_majority(verdicts).map_or(Ok(()), |names| Err(CheckpointError::NotACheckpoint(names)))

@@ -166,16 +166,28 @@ impl Client {
         payload_hash: &Hash,
     ) -> Result<u32, ClientError> {
         let mut revision = 0;
-        loop {
-            let contribution_id = derive_contribution_id(payload_hash, revision);
-            match self.get_contribution(pool, &contribution_id).await {
-                Ok(entry) if entry.state == ContributionState::Retracted => revision += 1,
-                Err(error) if error.get_code() == Some(ErrorCode::Retracted) => revision += 1,
-                Err(error) if error.get_code() != Some(ErrorCode::NotObserved) => {
-                    return Err(error);
-                }
-                _ => return Ok(revision),
-            }
+        while self.find_revision_state(pool, payload_hash, revision).await?
+            == Some(ContributionState::Retracted)
+        {
+            revision += 1;
+        }
+        Ok(revision)
+    }
+
+    /// Returns `None` if the pool has never had this `revision` of `payload_hash`.
+    pub async fn find_revision_state(
+        &self,
+        pool: &PoolAddress,
+        payload_hash: &Hash,
+        revision: u32,
+    ) -> Result<Option<ContributionState>, ClientError> {
+        match self.get_contribution(pool, &derive_contribution_id(payload_hash, revision)).await {
+            Ok(entry) => Ok(Some(entry.state)),
+            Err(error) => match error.get_code() {
+                Some(ErrorCode::Retracted) => Ok(Some(ContributionState::Retracted)),
+                Some(ErrorCode::NotObserved) => Ok(None),
+                _ => Err(error),
+            },
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{
     error::{Result, list_names},
     names::{has_suffix, split_layer_index},
     read_json_file,
-    sample::{find_majority, read_sampled_values},
+    sample::{find_majority, is_closer_to_zero, read_sampled_values},
     tensors::round_value,
 };
 
@@ -43,7 +43,8 @@ fn open_named_base(adapter: &Source) -> Option<(String, Source)> {
 }
 
 /// Returns whether `model` has other values than `sample`, or `None` if it lacks that tensor.
-fn compare_tensor(model: &Source, sample: &TensorSample) -> Result<Option<bool>> {
+/// With `is_version`, only unrelated values count.
+fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Result<Option<bool>> {
     let tensors = model.reader.get_layout().get_tensors().iter().enumerate();
     // A class with a head has a prefix that one without it lacks.
     let matches: Vec<_> = tensors
@@ -51,6 +52,9 @@ fn compare_tensor(model: &Source, sample: &TensorSample) -> Result<Option<bool>>
         .collect();
     let [(index, _)] = matches[..] else { return Ok(None) };
     let Some(values) = read_sampled_values(&model.reader, index, sample)? else { return Ok(None) };
+    if is_version {
+        return Ok(Some(is_closer_to_zero(&values, &sample.values)));
+    }
     let is_different = |&(&value, &other): &(&f32, &f32)| {
         let dtypes = [FloatDtype::BF16, FloatDtype::F16];
         dtypes.iter().all(|&dtype| round_value(value, dtype) != round_value(other, dtype))
@@ -67,13 +71,13 @@ pub fn check_named_base(adapter: &Source, sample: &BaseSample) -> Result<()> {
     let weights_path = &model.list_shard_paths()[0];
     let has_version_mark = read_json_file::<Value>(&weights_path.with_file_name(CONFIG_NAME))
         .is_ok_and(|config| config["_mergemesh_version"].is_string());
-    if has_version_mark || read_metadata(weights_path)?.contains_key("set_digest") {
-        return Ok(());
-    }
+    let is_version = has_version_mark || read_metadata(weights_path)?.contains_key("set_digest");
     let mut verdicts = Vec::new();
     // A head or an embedding may have been replaced before the pool was created.
     for tensor in sample.tensors.iter().filter(|tensor| split_layer_index(&tensor.name).is_some()) {
-        verdicts.extend(compare_tensor(&model, tensor)?.map(|differs| (&*tensor.name, differs)));
+        verdicts.extend(
+            compare_tensor(&model, tensor, is_version)?.map(|differs| (&*tensor.name, differs)),
+        );
     }
     find_majority(verdicts).map_or(Ok(()), |names| {
         Err(CheckpointError::Mismatch(format!(

@@ -2,6 +2,7 @@
 
 mod completeness;
 mod omitted;
+mod rescaling;
 mod sharing;
 mod sinusoidal;
 mod ties;
@@ -28,7 +29,7 @@ use crate::{
     labels::is_headless,
     mapping::{Content, Mapper, Operand, list_operands},
     names::is_running_statistic,
-    rounding::assign_start_dtypes,
+    rounding::{assign_start_dtypes, has_ambiguous_start},
     sample::check_checkpoint,
     tensors::FloatTensor,
 };
@@ -172,12 +173,13 @@ impl<'a> Conversion<'a> {
     }
 
     /// Fails if the base plus the delta would not be the trained model, because of the base's config,
-    /// its ties, or weights that the input lacks.
+    /// its ties, or weights that the input lacks or has rescaled.
     pub fn check_compatibility(&self) -> Result<()> {
         check_architecture(&self.file_differences)?;
         self.adapter_config.as_ref().map_or(Ok(()), AdapterConfig::check_unknown_options)?;
         self.check_undecided_tie()?;
         self.check_ties()?;
+        self.check_scales()?;
         self.check_completeness()
     }
 
@@ -209,6 +211,13 @@ impl<'a> Conversion<'a> {
     pub fn disable_base_rounding(&mut self) -> Result<bool> {
         self.rounds_base = false;
         Ok(assign_start_dtypes(&mut self.list_changes()?)?)
+    }
+
+    /// Returns the difference from the stored base, if [`Self::create_delta`] subtracts the rounded
+    /// one and the input does not show from which of them its training started.
+    pub fn create_alternative_delta(&self) -> Result<Option<Delta>> {
+        let changes = self.list_changes()?;
+        has_ambiguous_start(changes.clone())?.then(|| Delta::new(changes)).transpose()
     }
 
     /// Returns the original base's tensor, if that is subtracted instead of `tensor`.

@@ -113,6 +113,33 @@ impl Pusher<'_> {
         Ok(self.create_upload(reader, base))
     }
 
+    /// Returns whether a push of `upload` would name a contribution that the pool has or has had.
+    async fn is_known_contribution(&self, upload: &Upload) -> Result<bool> {
+        let payload_hash = upload.compute_hash().await?;
+        let revision = match self.input.is_resubmission {
+            true => self.client.find_next_revision(self.pool, &payload_hash).await?,
+            false => 0,
+        };
+        Ok(self.client.find_revision_state(self.pool, &payload_hash, revision).await?.is_some())
+    }
+
+    /// An input with two possible deltas keeps the one that the pool knows, so that it neither counts
+    /// twice nor escapes its retraction.
+    async fn select_upload(
+        &self,
+        conversion: &Conversion<'_>,
+        base: Arc<Base>,
+    ) -> Result<(Upload, ConversionReport)> {
+        let (delta, report) = self.input.arguments.create_delta(conversion)?;
+        if let Some(alternative) = conversion.create_alternative_delta()? {
+            let upload = self.create_upload(Arc::new(alternative), base.clone());
+            if self.is_known_contribution(&upload).await? {
+                return Ok((upload, report));
+            }
+        }
+        Ok((self.create_upload(Arc::new(delta), base), report))
+    }
+
     async fn prepare_conversion(&mut self) -> Result<(Upload, ConversionReport)> {
         let (client, arguments) = (self.client, self.input.arguments);
         let (directory, paths) = (create_cache_directory()?, self.source.list_model_files()?);
@@ -127,24 +154,21 @@ impl Pusher<'_> {
             check_named_base(&self.source, &sample)?;
         }
         let source = self.source.clone();
-        let create_delta = |base: &Arc<CheckpointReader>| {
-            arguments.create_delta(&Conversion::new(base, &base_files, &source)?)
-        };
         if let Some(parent) = self.input.parent.as_ref().map(|parent| parent.model.clone()) {
             let mut conversion = Conversion::new(&parent, &base_files, &source)?;
             if conversion.has_running_statistics() {
                 conversion.set_original_base(self.open_base(&directory).await?.reader.clone());
             }
-            let (delta, report) = arguments.create_delta(&conversion)?;
             let layout = client.fetch_base_layout(&self.reference).await?;
             let base = Base::without_elements(self.reference.hash, Arc::new(layout));
-            return Ok((self.create_upload(Arc::new(delta), base), report));
+            return self.select_upload(&conversion, base).await;
         }
         if self.base.is_none() && self.source.is_adapter() {
             // Factors need only the base's names and shapes. Saved modules need its values.
             let layout = client.fetch_base_layout(&self.reference).await?;
             let reader = Arc::new(CheckpointReader::for_layout(layout.clone()));
-            match create_delta(&reader) {
+            let conversion = Conversion::new(&reader, &base_files, &source);
+            match conversion.and_then(|conversion| arguments.create_delta(&conversion)) {
                 Err(CheckpointError::Io(error)) if error.kind() == io::ErrorKind::Unsupported => {}
                 result => {
                     let base = Base::without_elements(self.reference.hash, Arc::new(layout));
@@ -154,8 +178,8 @@ impl Pusher<'_> {
             }
         }
         let copy = self.open_base(&directory).await?;
-        let (delta, report) = create_delta(&copy.reader)?;
-        Ok((self.create_upload(Arc::new(delta), copy.create_base()), report))
+        let conversion = Conversion::new(&copy.reader, &base_files, &source)?;
+        self.select_upload(&conversion, copy.create_base()).await
     }
 
     async fn prepare_upload(&mut self) -> Result<(Upload, Option<ConversionReport>)> {
