@@ -8,6 +8,10 @@ use std::{
 use crate::Client;
 
 impl Client {
+    pub fn count_nodes(&self) -> usize {
+        self.endpoints.len()
+    }
+
     /// Returns a client that makes one attempt for each request, at the node that answered last.
     pub fn restrict_to_preferred_node(&self) -> Self {
         let index = self.preferred_index.load(Ordering::Relaxed);

@@ -35,6 +35,6 @@ pub use payload::{
     ElementRange, OpenPayload, PayloadReader, PayloadScan, PayloadTensor, ScanDigests,
     VisitElements, select_sample_indexes,
 };
-pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size};
+pub use plan::{MAX_CONTRIBUTION_COUNT, compute_model_size, create_model_layout};
 pub use recipe::{Recipe, RecipeOptions, SPEC_VERSION, STATISTIC_SUFFIXES};
 pub use tie_groups::TieGroups;

@@ -17,10 +17,7 @@ pub fn compute_model_size(base: &Layout) -> Result<u64, PayloadError> {
     Ok(create_model_layout(base, &Hash::default())?.get_size())
 }
 
-pub(crate) fn create_model_layout(
-    base: &Layout,
-    set_digest: &Hash,
-) -> Result<Layout, PayloadError> {
+pub fn create_model_layout(base: &Layout, set_digest: &Hash) -> Result<Layout, PayloadError> {
     // transformers reads `format` to tell which framework saved the file.
     let metadata = [("format", "pt"), ("set_digest", &set_digest.to_string())];
     base.clone().with_metadata(&BTreeMap::from(metadata))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use mergemesh_api::{ErrorCode, PoolAddress};
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_client::{Client, ClientError, is_transient};
 
 use super::prefix::resolve_generation;
@@ -25,11 +25,45 @@ async fn fetch_deletion_count(client: &Client, name: &str) -> Result<Option<u64>
     Ok(counts.map(|counts| counts.get(name).copied().unwrap_or(0)))
 }
 
+fn is_missing_pool(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref::<ClientError>().and_then(ClientError::get_code);
+    code.or(error.downcast_ref::<ApiError>().map(|it| it.code)) == Some(ErrorCode::PoolNotFound)
+}
+
 impl<'a> FollowedPool<'a> {
-    pub async fn resolve_address(client: &'a Client, text: &str) -> Result<Self> {
-        // The count comes first, so that it cannot include the deletion of the resolved pool.
-        let deletion_count = fetch_deletion_count(client, PoolAddress::split_text(text)?.0).await?;
-        Ok(Self { client, address: resolve_generation(client, text).await?, deletion_count })
+    /// Asks each node until one has the pool. `known_count` is the deletion count at which an earlier
+    /// command has followed it. Only a higher one then shows that the pool no longer exists.
+    pub async fn resolve_address(
+        client: &'a Client,
+        text: &str,
+        known_count: Option<u64>,
+    ) -> Result<Self> {
+        let (name, mut failure_count) = (PoolAddress::split_text(text)?.0, 0);
+        let mut max_count = None;
+        loop {
+            // The count comes first, so that it cannot include the deletion of the resolved pool.
+            let deletion_count = fetch_deletion_count(client, name).await?;
+            max_count = max_count.max(deletion_count);
+            let error = match resolve_generation(client, text).await {
+                Ok(address) if deletion_count == max_count => {
+                    return Ok(Self { client, address, deletion_count });
+                }
+                Ok(address) => {
+                    ApiError::new(ErrorCode::PoolNotFound, format!("pool {address} was deleted"))
+                        .into()
+                }
+                Err(error) if is_missing_pool(&error) => error,
+                Err(error) => return Err(error),
+            };
+            failure_count += 1;
+            if known_count.is_some_and(|count| max_count.is_some_and(|max| max <= count)) {
+                print_warning(&format!("{error:#}, but no deletion is known; retrying"));
+                tokio::time::sleep(RETRY_DELAY).await;
+            } else if failure_count >= client.count_nodes() {
+                return Err(error);
+            }
+            client.prefer_next_node();
+        }
     }
 
     /// Repeats `request` through outages of any length, and while a node lags.

@@ -1,6 +1,10 @@
 //! The lockfiles of `pull`.
 
-use std::{collections::BTreeMap, future::ready, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
@@ -111,6 +115,28 @@ fn add_locked_weights(variant: VersionParameters, locked: &Manifest) -> VersionP
     VersionParameters { with_weights, ..variant }
 }
 
+/// Returns `variant`, which gives `actual` since a slot has changed, with the ids that make it give
+/// `locked` again.
+fn correct_variant(
+    variant: &VersionParameters,
+    locked: &Manifest,
+    actual: &Manifest,
+) -> Result<VersionParameters> {
+    let actual_set: ContributionSet = actual.contributions.iter().copied().collect();
+    let locked_set: ContributionSet = locked.contributions.iter().copied().collect();
+    let extend_ids = |ids, entries: Vec<&Contribution>| {
+        let mut ids = BTreeSet::from_iter(IdList::get_ids(ids).iter().copied());
+        ids.extend(entries.iter().map(|entry| entry.contribution_id));
+        IdList::new(Vec::from_iter(ids))
+    };
+    let missing = locked.contributions.iter().filter(|it| !actual_set.contains(it));
+    let extra =
+        actual.contributions.iter().filter(|it| !locked_set.contains_id(&it.contribution_id));
+    let with = extend_ids(&variant.with, missing.collect())?;
+    let without = extend_ids(&variant.without, extra.collect())?;
+    Ok(add_locked_weights(VersionParameters { with, without, ..variant.clone() }, locked))
+}
+
 /// Fails unless `actual`, the digest that a node has derived, is the `locked` one.
 pub fn check_derived_digest(path: &Path, locked: Hash, actual: Hash) -> Result<()> {
     ensure!(
@@ -132,15 +158,21 @@ pub async fn select_locked_version(
         mergemesh_checkpoint::read_json_file(path).context("cannot read lockfile")?;
     let derived_from = derived_from.map(|variant| add_locked_weights(variant, &locked));
     // A model of another recipe cannot be requested by its digest.
+    let by_digest = VersionParameters::for_digest(locked.set_digest);
     let version = derived_from.clone().filter(VersionParameters::has_recipe);
-    let version = version.unwrap_or_else(|| VersionParameters::for_digest(locked.set_digest));
-    let actual = match (client.get_manifest(pool, &version).await, derived_from) {
+    let mut version = version.unwrap_or_else(|| by_digest.clone());
+    let mut actual = match (client.get_manifest(pool, &version).await, derived_from) {
         (Err(error), Some(variant)) if error.get_code() == Some(ErrorCode::VersionNotFound) => {
-            client.get_manifest(pool, &variant).await?
+            version = variant;
+            client.get_manifest(pool, &version).await?
         }
         (result, _) => result?,
     };
+    if actual.set_digest != locked.set_digest {
+        version = correct_variant(&version, &locked, &actual)?;
+        actual = client.get_manifest(pool, &version).await?;
+    }
     check_derived_digest(path, locked.set_digest, actual.set_digest)?;
     compare_manifests(path, &locked, &actual)?;
-    Ok((version, locked.set_digest))
+    Ok((if version.has_recipe() { version } else { by_digest }, locked.set_digest))
 }

@@ -25,6 +25,9 @@ const MIN_AMBIGUOUS_NAME_LENGTH: usize = 8;
 /// only other nodes have published.
 const DIGEST_LIKE_LENGTHS: Range<usize> = 12..40;
 
+/// The pairs of digits in `YYYYMMDDhhmm`. One digest in 5 million starts with such a timestamp.
+const TIMESTAMP_RANGES: [Range<u8>; 6] = [20..21, 0..100, 1..13, 1..32, 0..24, 0..60];
+
 const MAX_LISTED_MATCHES: usize = 5;
 
 /// Runs `look_up`, and again at a node that has synchronized with its peers if a prefix has no match.
@@ -119,6 +122,13 @@ pub async fn resolve_version(client: &Client, pool: &PoolAddress, text: String) 
     look_up_prefix(client, async |client| expand_digest(client, pool, text.clone()).await).await
 }
 
+fn starts_with_timestamp(text: &str) -> bool {
+    TIMESTAMP_RANGES.iter().enumerate().all(|(index, range)| {
+        let number = text.get(2 * index..2 * index + 2).and_then(|pair| pair.parse().ok());
+        number.is_some_and(|number| range.contains(&number))
+    })
+}
+
 async fn expand_digest(client: &Client, pool: &PoolAddress, text: String) -> Result<String> {
     let mut pins = client.list_pins(pool).await?.pins;
     pins.retain(|pin| pin.state != PinState::Unpinned);
@@ -141,7 +151,9 @@ async fn expand_digest(client: &Client, pool: &PoolAddress, text: String) -> Res
         let prefix = text.to_ascii_lowercase();
         let mut others = digests.iter().filter(|digest| !named_digests.contains(digest));
         let has_prefix = |digest: &Hash| digest.to_string().starts_with(&prefix);
-        let is_digest_like = DIGEST_LIKE_LENGTHS.contains(&text.len()) && !has_prefix(named_digest);
+        let is_digest_like = DIGEST_LIKE_LENGTHS.contains(&text.len())
+            && !starts_with_timestamp(&text)
+            && !has_prefix(named_digest);
         let other = match others.find(|digest| has_prefix(digest)) {
             Some(other) => format!("is a prefix of {other}"),
             None if is_digest_like && !is_read => "may be a prefix of another digest".to_owned(),

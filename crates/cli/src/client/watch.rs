@@ -41,7 +41,7 @@ async fn print_versions(
     parameters: EventParameters,
     output: Output,
 ) -> Result<()> {
-    let pool = FollowedPool::resolve_address(client, pool).await?;
+    let pool = FollowedPool::resolve_address(client, pool, None).await?;
     let subscribe = async || Ok(client.subscribe_events(&pool.address, &parameters).await?);
     // An error such as an unknown channel is final only for the first stream.
     let mut events = pool.repeat_request(is_transient, subscribe).await?;

@@ -631,3 +631,39 @@ fn the_lockfile_of_another_recipe_gives_its_model_or_fails() {
     let request_line = format!("GET /v1/pools/chat/manifest?with={id}&with_weights=1,2");
     assert_error(cluster.build_request(0, &request_line), 422, "invalid_parameter", "2 weights");
 }
+
+#[test]
+fn the_lockfile_of_another_recipe_is_independent_of_later_slots() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("red", 2.0, "--slot math");
+    cluster.push_as_team("red", 4.0, "--slot code");
+    let id = cluster.push_as_team("red", 3.0, "--slot math --stage");
+    let pull = "pull chat --output trial.safetensors --lockfile lock.json";
+    let expected = cluster.run_json(&format!("{pull} --with {id} --strategy task_arithmetic"));
+    cluster.push_as_team("red", 3.0, "--slot code --stage");
+    assert_eq!(cluster.run_json(pull)["model_hash"], expected["model_hash"]);
+}
+
+#[test]
+fn starts_at_a_node_that_lacks_the_pool() {
+    let [first, second] = start_two_sides();
+    first.run_json("pool create other --base base.safetensors --strategy average");
+    let arguments = format!("pull other --follow --output served --url {}", second.get_url(0));
+    assert_command_fails(&mut first.build_command(&arguments), "other");
+    let mut follower =
+        Follower::start(&mut first.build_command(&format!("{arguments},{}", first.get_url(0))));
+    assert!(follower.read_update().unwrap()["set_digest"].is_string());
+    follower.process.stop(Signal::TERM);
+
+    let mut command = first.build_command(&arguments);
+    let _follower =
+        Follower::start(command.stderr(fs::File::create(first.get_path("warnings")).unwrap()));
+    let is_retrying =
+        || fs::read_to_string(first.get_path("warnings")).unwrap().contains("no deletion is known");
+    wait_until_equal(is_retrying, true);
+
+    first.run_json("pool delete other");
+    let mut follower =
+        Follower::start(&mut first.build_command(&format!("{arguments},{}", first.get_url(0))));
+    assert_eq!(follower.read_update().unwrap()["error"]["code"], "pool_not_found");
+}

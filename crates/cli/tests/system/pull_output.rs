@@ -237,3 +237,17 @@ fn pull_changes_nothing_behind_a_linked_subdirectory() {
     assert!(read_visible_files(&cluster.get_path("first")) == first);
     assert!(read_visible_files(&cluster.get_path("elsewhere")).is_empty());
 }
+
+#[test]
+fn pull_replaces_unlisted_weights_of_a_deleted_pool_and_keeps_a_backup() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.write_checkpoint("other.safetensors", 3.0);
+    cluster.run_json("pool create other --base other.safetensors --strategy average");
+    let pulled = cluster.run_json("pull other --output earlier");
+    fs::remove_file(cluster.get_path("earlier/.mergemesh-files.json")).unwrap();
+    let expected = fs::read(cluster.get_path("earlier/model.safetensors")).unwrap();
+    cluster.run_json("pool delete other");
+    cluster.run_json("pull chat --output earlier");
+    let name = format!("earlier/.unverified-weights-{:.16}", get_text(&pulled["model_hash"]));
+    assert!(fs::read(cluster.get_path(&name)).unwrap() == expected);
+}

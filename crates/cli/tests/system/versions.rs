@@ -266,7 +266,8 @@ fn refuses_a_name_that_is_a_prefix_of_another_version() {
         "may be a prefix",
     );
     let latest_digest = get_digest();
-    let name = &get_text(&latest_digest)[..12];
-    cluster.run_json(&format!("pin chat {name}"));
-    assert_eq!(cluster.run_json(&format!("rollback chat {name}"))["set_digest"], latest_digest);
+    for name in [&get_text(&latest_digest)[..12], "202701081930", "20270108193059"] {
+        cluster.run_json(&format!("pin chat {name}"));
+        assert_eq!(cluster.run_json(&format!("rollback chat {name}"))["set_digest"], latest_digest);
+    }
 }

@@ -5,7 +5,8 @@ use std::{fs::File, io, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use mergemesh_api::{
-    ApiError, ErrorCode, EventParameters, VersionEvent, VersionParameters, VersionSelector,
+    ApiError, ErrorCode, EventParameters, PoolAddress, VersionEvent, VersionParameters,
+    VersionSelector,
 };
 use mergemesh_client::{Client, DownloadedModel, is_transient};
 use mergemesh_types::BlobRef;
@@ -69,12 +70,14 @@ async fn resolve_current_pool<'a>(
 ) -> Result<FollowedPool<'a>> {
     let target = PullOutput::new(arguments.output.clone());
     let log = ProgressLog::read_file(&target.model_path)?;
+    let key = format_deletion_key(PoolAddress::split_text(&arguments.pool)?.0);
+    let min_count = log.get_sequence(&key).filter(|_| target.find_model_path().exists());
+    // Another address of this name may never have existed.
+    let known_count = min_count.filter(|_| log.pool.starts_with(&arguments.pool));
     loop {
-        let pool = FollowedPool::resolve_address(client, &arguments.pool).await?;
-        let min_count = log.get_sequence(&format_deletion_key(&pool.address.name));
-        if pool.deletion_count >= min_count
+        let pool = FollowedPool::resolve_address(client, &arguments.pool, known_count).await?;
+        if pool.deletion_count.unwrap_or(0) >= min_count.unwrap_or(0)
             || pool.address.to_string() == log.pool
-            || !target.find_model_path().exists()
         {
             return Ok(pool);
         }
@@ -104,7 +107,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let mut log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;
     let deletion_count = pool.deletion_count.filter(|count| *count > 0);
     let key = format_deletion_key(&pool.address.name);
-    log.raise_sequences(Vec::from_iter(deletion_count.map(|count| (key, count))))?;
+    log.raise_sequences(Vec::from_iter(deletion_count.map(|count| (key.clone(), count))))?;
     let removals = Removals::default();
     let mut follower = Follower { pull, channel, current: None, log, removals };
     pool.repeat_request(is_transient, async || follower.load_output_set().await).await?;
@@ -115,6 +118,8 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
         }
         None => pool.retry_request(async || follower.wait_for_update().await).await?,
     };
+    // With this entry, a restart knows that the pool has existed.
+    follower.log.raise_sequences(Vec::from_iter(pool.deletion_count.map(|count| (key, count))))?;
     let mut old_file = None;
     loop {
         let (value, rows) =

@@ -110,6 +110,13 @@ impl Node {
     ) -> Result<(ContributionSet, Additions), ApiError> {
         let [with, without] = [&parameters.with, &parameters.without].map(IdList::get_ids);
         let weights = list_requested_weights(parameters)?;
+        // An id that only gets a weight takes no slot, and so displaces nothing.
+        let is_reweighted = |id: &Hash| {
+            weights.contains_key(id)
+                && origin.contributions.contains_id(id)
+                && !without.contains(id)
+        };
+        let with = &Vec::from_iter(with.iter().copied().filter(|id| !is_reweighted(id)));
         let look_up = |core: &Core| {
             let pool = core.get_pools().get_pool(&origin.pool_id);
             let pool = pool.ok_or_else(|| convert_write_error(WriteError::PoolNotFound))?;
@@ -120,6 +127,9 @@ impl Node {
             .map_in_batches(origin.pool_id, &origin.contributions.to_vec(), |_, set, entry| {
                 match without.contains(&entry.contribution_id) {
                     true => None,
+                    false if is_reweighted(&entry.contribution_id) => {
+                        Some(Contribution { weight: weights[&entry.contribution_id], ..*entry })
+                    }
                     false if additions.is_empty() => Some(*entry),
                     false => apply_additions(set, &additions, *entry),
                 }
