@@ -39,6 +39,8 @@ def client(cluster):
 @pytest.fixture
 def pool(client, request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+    # PEFT looks a deleted model directory up on the Hub.
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
     build_model().save_pretrained("base")
     name = re.sub(r"[^a-z0-9]", "", request.node.name.lower())[-POOL_NAME_LENGTH:]
     return client.create_pool(name, "base", strategy="task_arithmetic").pool

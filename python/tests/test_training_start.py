@@ -158,10 +158,51 @@ def test_refuses_the_saved_matrices_of_an_evaluated_rwkv_model(client, pool):
         create_trainer(model, callback, evaluation, max_steps=2).train()
 
 
+def test_refuses_the_checkpoint_of_an_evaluated_rwkv_model(client, pool):
+    save_rwkv_model("rwkv")
+    pool = client.create_pool(f"{pool}-rwkv", "rwkv", strategy="average").pool
+    model = evaluate_model(perturb_parameters(load_model("rwkv")))
+    model.save_pretrained("evaluated")
+    for checkpoint in "evaluated", model.state_dict():
+        with pytest.raises(mergemesh.InvalidInputError, match="rescale_every"):
+            client.push(pool, checkpoint, checkpoint=True)
+    model.train()(torch.tensor([[1]]))
+    assert_pool_has(client, pool, client.push(pool, model.state_dict(), checkpoint=True), model)
+
+
 @pytest.mark.filterwarnings("ignore:1 frozen tensors")
 def test_compares_a_frozen_scalar(client, pool):
     pool = test_training.create_multimodal_pool(client, pool)
     assert_saves_only_factors(transformers.CLIPModel.from_pretrained("base"))
     model = perturb_parameters(create_adapter(transformers.CLIPModel.from_pretrained("base")))
     model.logit_scale.data += 0.25
+    assert_pool_has(client, pool, client.push(pool, model), model)
+
+
+def test_keeps_the_loaded_version_after_a_pull_before_the_training(client, pool):
+    digest = push_other_delta(client, pool)
+    model = load_model("start")
+    model.save_pretrained("resaved")
+    push_other_delta(client, pool, value=0.0625)
+    callback = PushCallback(pool, "run", client=client, parent="start")
+    create_trainer(model, callback, max_steps=2).train()
+    assert get_parent(client, pool, callback.results[2]) == digest
+    trainer = create_trainer(load_model("resaved"), callback)
+    with pytest.raises(mergemesh.InvalidInputError, match=digest):
+        trainer.train()
+    assert trainer.state.global_step == 0
+
+
+def test_pushes_no_checkpoint_of_an_earlier_run(client, pool, monkeypatch):
+    create_trainer(load_model(), max_steps=2).train()
+    trainer = create_trainer(load_model(), PushCallback(pool, "run", client=client), max_steps=2)
+    monkeypatch.setattr(trainer, "_get_output_dir", lambda trial: "run/run-0")
+    with pytest.raises(mergemesh.InvalidInputError, match="earlier run"):
+        trainer.train()
+
+
+@pytest.mark.filterwarnings("ignore:1 frozen tensors")
+def test_pushes_a_frozen_tensor_that_was_copied_from_another(client, pool):
+    model = perturb_parameters(create_adapter())
+    model.get_output_embeddings().weight.data.copy_(model.get_input_embeddings().weight)
     assert_pool_has(client, pool, client.push(pool, model), model)

@@ -25,6 +25,10 @@ def _list_marked_configs(model: Any) -> list[Any]:
     return [config for config in configs if hasattr(config, VERSION_KEY)]
 
 
+def get_version_mark(model: Any) -> str | None:
+    return next((getattr(config, VERSION_KEY) for config in _list_marked_configs(model)), None)
+
+
 def select_parent(
     parent: StrPath, model: Any, *, is_resumed: bool, resumed_digest: str | None
 ) -> Path | str:
@@ -49,15 +53,21 @@ def select_parent(
     # The Hub's cache does not tell which of its revisions was loaded.
     is_local = source is not None and not is_hub_snapshot(source)
     source_digest = read_set_digest(source) if source is not None and is_local else None
+    start: Path | str | None = source
+    if source_digest is not None and (mark := get_version_mark(model)) not in (None, source_digest):
+        # The directory was pulled again after the model was loaded.
+        if path is not None and path.resolve().is_relative_to(Path(str(source)).resolve()):
+            return str(mark)
+        start = source_digest = mark
     if path is None:
         name = str(parent)
-        if source is None or source_digest is None:
+        if start is None or source_digest is None:
             return name
         # `load_state_dict` may have replaced the weights of `source`.
         is_other_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and not source_digest.startswith(
             name
         )
-        return name if is_other_digest else source
+        return name if is_other_digest else start
     if source_digest not in (None, read_set_digest(path)):
         message = f"the model was loaded from version {source_digest}, which parent {path} is not"
         raise InvalidInputError("invalid_parameter", message)

@@ -143,8 +143,10 @@ class StoredTensors:
         return all(self._find_slices(name, value) for name, value in tensors.items())
 
     def has_tensor(self, name: str, value: Any) -> bool:
-        """Return whether `value` is stored. Loaders rename tensors, so `name` is only a hint."""
-        slices = self._find_slices(name, value) + self._slices_by_shape[tuple(value.shape)]
+        """Return whether `value` is stored. Loaders rename tensors, so `name` may be absent."""
+        slices = self._find_slices(name, value)
+        if not slices or _normalize_name(name) not in self._slices_by_name:
+            slices += self._slices_by_shape[tuple(value.shape)]
         if value.ndim == 0:
             return any(_is_loaded_from(value, stored[...]) for stored in slices)
         first_row = value[:1].cpu()

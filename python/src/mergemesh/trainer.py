@@ -14,7 +14,13 @@ from transformers import TrainerCallback, TrainerControl, TrainerState, Training
 from mergemesh._changed_tensors import ChangeDetector, PushTarget, provide_config_directory
 from mergemesh._client import Client
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, UnavailableError
-from mergemesh._parent import DIGEST_PATTERN, PARENT_FILE_NAME, replace_version_mark, select_parent
+from mergemesh._parent import (
+    DIGEST_PATTERN,
+    PARENT_FILE_NAME,
+    get_version_mark,
+    replace_version_mark,
+    select_parent,
+)
 from mergemesh._peft import (
     find_adapted_model,
     get_active_adapter,
@@ -215,6 +221,13 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         parent = select_parent(parent, model, is_resumed=is_resumed, resumed_digest=digest)
         if isinstance(parent, str) and not DIGEST_PATTERN.fullmatch(parent):
             parent = self._resolve_parent(parent, model)
+        elif isinstance(parent, str):
+            # The cached copy outlasts a retraction. Each push repeats a download that has failed.
+            with suppress(MergemeshError):
+                self._resolve_parent(parent, model)
+        elif not is_resumed and get_version_mark(model) not in (None, read_set_digest(parent)):
+            # A resumption trusts the recorded parent, so it must pass the check of a push now.
+            self._resolve_parent(str(parent), model)
         self._retain_parent(parent, Path(args.output_dir))
         if self._parent_digest is not None:
             self._recorded_digests[pool_name] = self._parent_digest
@@ -240,6 +253,12 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self.failures.pop(step, None)
         try:
             with convert_save_errors():
+                if (step, _list_save_times(args).get(step)) in self._initial_save_times.items():
+                    message = (
+                        f"{checkpoint} is of an earlier run; this one saves to another directory, "
+                        "as a trial of hyperparameter_search does"
+                    )
+                    raise InvalidInputError("invalid_payload", message)
                 snapshot = _create_snapshot(checkpoint)
                 (snapshot / PARENT_FILE_NAME).unlink(missing_ok=True)
                 (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
