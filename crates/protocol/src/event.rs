@@ -191,6 +191,8 @@ pub struct MergeOutput {
     pub model_hash: Hash,
     /// Whether peers computed a part of the model, in a shared merge.
     pub is_copy: bool,
+    /// The estimated duration of a local merge, if the merge was shared.
+    pub local_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

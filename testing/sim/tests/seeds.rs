@@ -292,12 +292,9 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
 /// has not fixed it.
 #[test]
 fn the_seeds_of_open_bugs_still_fail() {
-    for (seed, check) in
-        [(130_002_107, Check::PromptRetraction), (130_002_125, Check::CorrectResponse)]
-    {
-        let scenario = Scenario::generate_from_seed(seed);
-        let sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
-        let violation = run_scenario(Scenario { sharing, ..scenario }, None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
-    }
+    let (seed, check) = (130_002_125, Check::CorrectResponse);
+    let scenario = Scenario::generate_from_seed(seed);
+    let sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
+    let violation = run_scenario(Scenario { sharing, ..scenario }, None).err();
+    assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
 }

@@ -123,6 +123,7 @@ impl Merger {
             set_digest: merged.set_digest,
             model_hash: merged.model.hash,
             is_copy: false,
+            local_time: None,
         })
     }
 

@@ -151,8 +151,12 @@ fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
         ..RestoredState::default()
     };
     let mut fixture = Fixture::new(restored, &[1, 2]);
-    let output =
-        MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
+    let output = MergeOutput {
+        set_digest: Hash([1; 32]),
+        model_hash: Hash([2; 32]),
+        is_copy: false,
+        local_time: None,
+    };
     fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
     let is_withdrawal = |effect: &Effect| matches!(effect, Effect::Withdraw { .. });
     fixture.run_for(Duration::from_millis(200));
@@ -181,8 +185,12 @@ fn consecutive_slow_stores_of_different_retractions_withdraw_no_pool() {
         ..RestoredState::default()
     };
     let mut fixture = Fixture::new(restored, &[1, 2]);
-    let output =
-        MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
+    let output = MergeOutput {
+        set_digest: Hash([1; 32]),
+        model_hash: Hash([2; 32]),
+        is_copy: false,
+        local_time: None,
+    };
     fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
     let mut effects = fixture.run_for(Duration::from_millis(200));
 

@@ -190,7 +190,7 @@ mod tests {
             (Divergence::default(), &mut Context::new(0, Now::default()));
         let hash = Hash::default();
         divergence.record_version(
-            MergeOutput { set_digest: hash, model_hash: hash, is_copy: false },
+            MergeOutput { set_digest: hash, model_hash: hash, is_copy: false, local_time: None },
             false,
         );
         for (index, &(agrees, is_copy)) in reports.iter().enumerate() {

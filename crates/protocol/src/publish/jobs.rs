@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::tuning::{MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY};
-use crate::MergeFailure;
+use crate::{MergeFailure, MergeOutput};
 
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -15,7 +15,8 @@ pub(super) struct Jobs {
     next_attempt: Duration,
     /// The last failure of a job, and how many jobs have failed in a row.
     failure: Option<(MergeFailure, u32)>,
-    /// The duration of the last job that succeeded.
+    /// The duration of the last job that succeeded. A shared one counts as at most a local merge, since
+    /// the jobs after a cancelled one do not repeat its wait for peers.
     merge_time: Duration,
     /// The duration of the jobs that were discarded or have failed since the last publication.
     unpublished_time: Duration,
@@ -103,12 +104,13 @@ impl Jobs {
         is_rebuild
     }
 
-    pub fn end_job(&mut self, now: Duration, is_success: bool) -> Option<EndedJob> {
+    pub fn end_job(&mut self, now: Duration, output: Option<MergeOutput>) -> Option<EndedJob> {
         let RunningJob { start_time, is_rebuild, .. } = self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
-        if is_success {
-            (self.merge_time, self.failure) = (duration, None);
+        if let Some(output) = output {
+            self.merge_time = duration.min(output.local_time.unwrap_or(Duration::MAX));
+            self.failure = None;
         } else {
             self.must_merge = true;
             self.must_rebuild |= is_rebuild;

@@ -326,7 +326,7 @@ impl Publisher {
         result: Result<MergeOutput, MergeFailure>,
         gossip: &Gossip,
     ) -> Option<PublishOutput> {
-        let job = self.jobs.end_job(context.now, result.is_ok())?;
+        let job = self.jobs.end_job(context.now, result.ok())?;
         match result {
             Ok(output) => self.divergence.record_version(output, job.is_rebuild),
             Err(MergeFailure::Cancelled) => {}

@@ -21,8 +21,12 @@ use crate::{
     wire::Availability,
 };
 
-const OUTPUT: MergeOutput =
-    MergeOutput { set_digest: Hash([1; 32]), model_hash: Hash([2; 32]), is_copy: false };
+const OUTPUT: MergeOutput = MergeOutput {
+    set_digest: Hash([1; 32]),
+    model_hash: Hash([2; 32]),
+    is_copy: false,
+    local_time: None,
+};
 
 macro_rules! get_view {
     ($node:ident) => {
@@ -249,6 +253,25 @@ fn an_outpaced_pool_is_withdrawn_until_a_gap_between_retractions() {
     }
     assert_eq!(node.publish_version(), Some(vec![4]));
     assert!(!node.publishers.is_outpaced());
+}
+
+#[test]
+fn the_wait_of_a_shared_merge_does_not_delay_the_withdrawal_of_an_outpaced_pool() {
+    let (mut node, local_time) = (Node::new(&[1, 2, 3]), Duration::from_millis(300));
+    node.push_payload(4);
+    node.start_merge();
+    node.context.now += Duration::from_secs(5);
+    assert!(node.finish_merge(Ok(MergeOutput { local_time: Some(local_time), ..OUTPUT })));
+    node.apply_record(&node.create_retraction(1));
+    for (number, duration, expected) in
+        [(2, MIN_OUTPACED_TIME + 2 * local_time, false), (3, local_time, true)]
+    {
+        assert!(node.start_merge().is_some());
+        node.context.now += duration;
+        node.apply_record(&node.create_retraction(number));
+        node.finish_merge(Err(MergeFailure::Cancelled));
+        assert_eq!(node.publishers.is_outpaced(), expected);
+    }
 }
 
 #[test]

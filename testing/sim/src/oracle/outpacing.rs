@@ -20,7 +20,7 @@ pub(super) struct Outpacing {
     /// Whether the set of the last job has a contribution whose retraction the node has received.
     is_job_invalidated: bool,
     is_job_deferring: bool,
-    /// The duration of the last job that succeeded.
+    /// The duration of the last job that succeeded. A shared one counts as at most a local merge.
     merge_time: Duration,
     /// When the first retraction of a contribution of the last version was stored.
     retraction_time: Option<Duration>,
@@ -90,8 +90,9 @@ impl World {
             } => {
                 let Some(state) = self.get_outpacing(node, *pool_id) else { return };
                 let job_start = state.job_start;
-                if result.is_ok() {
-                    state.merge_time = now - job_start;
+                if let Ok(output) = result {
+                    state.merge_time =
+                        (now - job_start).min(output.local_time.unwrap_or(Duration::MAX));
                 }
                 if !state.is_job_invalidated {
                     if state.is_job_deferring {

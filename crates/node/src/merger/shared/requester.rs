@@ -134,13 +134,13 @@ impl Merger {
         tracing::debug!(pool_id = %job.pool_id, is_once, "starting a shared merge");
         let reference = reference.filter(|_| !pool.sharing.lock().is_reference_suspect);
         let own_stripes = cell.list_own_stripes(layout.count_stripes());
-        let (merge, kept_stripes) = {
+        let (merge, local_time, kept_stripes) = {
             let mut sharing = pool.sharing.lock();
             let work = engine.estimate_work(job.contributions.len()).rebuild;
             let local_time = sharing.costs.estimate_local_time(work, self.thread_count);
             let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start)
                 .limit_wait(local_time, job.discarded_time);
-            (merge, sharing.start_shared_merge(&own_stripes, is_once))
+            (merge, local_time, sharing.start_shared_merge(&own_stripes, is_once))
         };
         if let Some(kept_stripes) = kept_stripes {
             engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
@@ -181,7 +181,8 @@ impl Merger {
         }
         self.record_outcome(pool, outcome);
         let set_digest = engine.compute_set_digest(&job.contributions);
-        Ok(MergeOutput { set_digest, model_hash: combine_chunk_hashes(&chunk_hashes), is_copy })
+        let model_hash = combine_chunk_hashes(&chunk_hashes);
+        Ok(MergeOutput { set_digest, model_hash, is_copy, local_time: Some(local_time) })
     }
 
     /// Returns the hashes of the model's chunks.

@@ -245,7 +245,8 @@ impl World {
         let (job, layout) = (requester.job.clone(), sharing.get_layout());
         let own_stripes = requester.cell.list_own_stripes(layout.count_stripes());
         let errors = requester.written.iter().map(|it| it.expect("it was accepted").error);
-        let version = Version::new(&job, errors.collect(), outcome.received_size > 0);
+        let mut version = Version::new(&job, errors.collect(), outcome.received_size > 0);
+        version.output.local_time = Some(self.scenario.merge_time);
         let version = self.check_shared_version(node, version, &outcome);
 
         let report = &mut self.report.sharing;
