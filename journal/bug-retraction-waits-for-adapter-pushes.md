@@ -7,11 +7,9 @@
 **Cause.** Every job had the whole ready set, so the retraction's job also scanned and added those adapters.
 
 **Fix.** If 2 or more additions are ready, a job first removes the retracted contributions from the published set. That is the version that the node
-would have published if the retraction had arrived first. Such jobs defer other writes for at most 10 s, so a stream of retractions starves none.
+would have published if the retraction had arrived first. Such jobs defer other writes for a bounded time, so a stream of retractions starves none.
 
-**Tests.** `publish::tests::retraction_jobs`. The simulation checks that such a job removes only retracted winners, and changes nothing else.
+**Tests.** `publish::tests::retraction_jobs`.
 
-**Cost.** One more version, and the deferred writes wait for its merge, which `NoStarvation` therefore excludes for 10 s.
-Tiles that a cancelled job had updated subtract its additions again.
-
-**What remains.** If the contribution's slot has a later write, the slot must not be served empty, so the retraction is merged with all ready pushes.
+**Cost.** One more version, and the deferred writes wait for its merge. The fix caused [one bug](bug-late-retraction-undoes-burst.md) and
+[a weaker check](bug-retractions-defer-pushes-too-long.md), and missed [replaced contributions](bug-replaced-retraction-waits-for-pushes.md).

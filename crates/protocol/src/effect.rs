@@ -120,9 +120,9 @@ pub struct MergeJob {
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.
     pub has_removal: bool,
-    /// Whether the set is the published one without its retracted contributions, although other writes
-    /// are ready. The next job has those.
+    /// Whether only the slots of retracted contributions advance, although other writes are ready.
+    /// Another job always follows.
     pub is_deferring: bool,
-    /// The duration of the jobs that failed, or were cancelled or discarded, since the last version.
+    /// The duration of the jobs since a version last had all ready writes.
     pub discarded_time: Duration,
 }

@@ -1,7 +1,7 @@
 //! The tiles of one engine that are in memory, and how engines compete for that memory.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -19,6 +19,8 @@ pub(super) struct ResidentTile {
     pub summed_set: Arc<SummedSet>,
     pub sums: TileSums,
     pub reservation: Reservation,
+    /// The sums of another set. They have no alternate themselves.
+    pub alternate: Option<Box<ResidentTile>>,
 }
 
 /// The deltas that recent merges would have read without accumulators. That is what a byte of
@@ -40,8 +42,9 @@ impl Demand {
 pub(super) struct Accumulators {
     /// Boxed, since the budget does not count the slots of absent tiles.
     pub tiles: Vec<Mutex<Option<Box<ResidentTile>>>>,
-    /// Only its holder changes `tiles`.
+    /// Only its holder changes `tiles`, other than by dropping alternates.
     pub merge_lock: Mutex<()>,
+    pub keeps_alternates: AtomicBool,
     demand: Mutex<Demand>,
 }
 
@@ -50,6 +53,7 @@ impl Accumulators {
         let accumulators = Arc::new(Self {
             tiles: (0..tile_count).map(|_| Mutex::new(None)).collect(),
             merge_lock: Mutex::default(),
+            keeps_alternates: AtomicBool::default(),
             demand: Mutex::new(Demand { delta_count: 0.0, time: Instant::now() }),
         });
         let mut owners = budget.owners.lock();

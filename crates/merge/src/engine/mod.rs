@@ -6,6 +6,7 @@
 //! a direct merge are one code path.
 
 mod accumulators;
+mod alternates;
 mod batch;
 mod bracket;
 mod cache;

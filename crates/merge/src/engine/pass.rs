@@ -48,6 +48,7 @@ pub(super) struct BatchTile<'a> {
 struct TakenSums<'a> {
     sums: TileSums,
     reservation: Option<Reservation>,
+    alternate: Option<Box<ResidentTile>>,
     changes: &'a [Change],
     /// Replaces the tile's mask if that is redrawn.
     rotating_mask: Option<TileMask>,
@@ -117,6 +118,7 @@ impl<'a> Pass<'a> {
     ) -> Result<TilePlan, PassError> {
         let (engine, tensors) = (self.engine, self.engine.find_tensors(tile_index));
         let slot = &engine.accumulators.tiles[tile_index];
+        engine.select_closest_sums(tile_index, &mut self.updater);
         let resident_set = engine.accumulators.get_summed_set(tile_index);
         let stored_set =
             self.snapshot.as_ref().and_then(|snapshot| snapshot.get_summed_set(tile_index));
@@ -367,6 +369,10 @@ impl<'a> Pass<'a> {
         let TilePlan { origin: Some(origin), additions } = self.get_tile_plan(*index) else {
             return Ok(None);
         };
+        if let (Origin::Memory(changes), Some(resident)) = (origin, &mut *slot) {
+            engine.create_alternate(resident, changes);
+        }
+        let alternate = slot.as_mut().and_then(|resident| resident.alternate.take());
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
         let (mut sums, reservation) = match slot.take().map(|resident| *resident) {
             Some(ResidentTile { sums, reservation, .. }) => (sums, Some(reservation)),
@@ -389,13 +395,13 @@ impl<'a> Pass<'a> {
             _ => additions.as_deref().unwrap_or_default(),
         };
         let rotating_mask = self.is_redrawn.then(|| engine.derive_accumulator_mask(tile)).flatten();
-        Ok(Some(TakenSums { sums, reservation, changes, rotating_mask }))
+        Ok(Some(TakenSums { sums, reservation, alternate, changes, rotating_mask }))
     }
 
     /// Leaves the updated sums in `slot`, or returns them if the memory budget has no room.
     fn store_accumulators(
         &self,
-        TakenSums { mut sums, reservation, .. }: TakenSums<'_>,
+        TakenSums { mut sums, reservation, alternate, .. }: TakenSums<'_>,
         slot: &mut Option<Box<ResidentTile>>,
     ) -> Option<TileSums> {
         if reservation.is_some() {
@@ -410,6 +416,7 @@ impl<'a> Pass<'a> {
             summed_set: self.updater.target.clone(),
             sums,
             reservation,
+            alternate,
         }));
         None
     }

@@ -225,6 +225,7 @@ fn run_random_history(subject: &mut Subject, rng: &mut StdRng, step_count: usize
             subject.set.payloads.insert(*payload_hash, payloads[payload_hash].clone());
         }
         if rng.random_ratio(1, 4) {
+            subject.engine.keep_alternate_sums();
             subject.cancel_merge(rng.random_range(0..100));
         } else if rng.random() {
             subject.merge_checked();
@@ -322,6 +323,29 @@ fn a_cancelled_merge_stops_within_a_tile_and_its_work_is_not_repeated() {
     // The first reads are the scan's 2 chunks. Then each of the 69 tiles has about one.
     assert!(subject.cancel_merge(50).is_some_and(|read_count| read_count <= 52));
     assert_eq!(subject.cancel_merge(30), None, "at most 30 reads remain");
+}
+
+#[test]
+fn a_retraction_late_in_a_burst_neither_subtracts_nor_repeats_the_burst() {
+    for options in ["average", "ties density=0.2", "dare_ties density=0.5 mask=rotate"] {
+        let mut subject = Subject::with_vectors(options, 40, usize::MAX);
+        subject.options.thread_count = 1;
+        subject.options.tuning.tile_size = Some(4096);
+        subject.restart_engine();
+        subject.merge_checked();
+        let expected_size = subject.options.memory_budget.get_used_size();
+        subject.engine.keep_alternate_sums();
+        (0..6).for_each(|_| subject.add_contribution());
+        // Each of the 69 tiles reads each addition about once.
+        assert!(subject.cancel_merge(6 * 55).is_some(), "{options}");
+        let burst = subject.set.contributions.split_off(40);
+        subject.retract_contribution(0);
+        assert_eq!(subject.merge_checked().delta_count, 1, "{options}");
+        subject.set.contributions.extend(burst);
+        assert_eq!(subject.cancel_merge(6 * 40), None, "{options}");
+        subject.engine.drop_alternate_sums();
+        assert_eq!(subject.options.memory_budget.get_used_size(), expected_size, "{options}");
+    }
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Driver {
                 }
                 if let Some(version) = pool.get_served() {
                     archive.record_publication(pool_id, version);
+                    merger.record_publication(&pool_id);
                     let model_id = version.model.get_blob().get_payload_id();
                     if state.core.has_any_file(&model_id)
                         && state.core.get_file(&model_id).is_none()

@@ -31,6 +31,8 @@ impl Merger {
         }
         let engine =
             self.open_engine(pool, &recipe).map_err(|error| self.convert_error(&recipe, error))?;
+        pool.drop_obsolete_alternates();
+        engine.keep_alternate_sums();
         let served_digest = previous.as_ref().map(|previous| &previous.set_digest);
         let sharing = self.plan_sharing(job, pool, &engine, served_digest);
         if sharing.is_none() {

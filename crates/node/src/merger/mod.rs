@@ -1,5 +1,6 @@
 //! Executes merge jobs, and owns each pool's engine.
 
+mod alternates;
 mod defects;
 mod job;
 mod model_files;
@@ -186,6 +187,8 @@ struct PoolMerger {
     progress: Mutex<Progress>,
     /// Held while a snapshot is written.
     snapshot_lock: Mutex<()>,
+    /// Held while alternate sums are dropped, so that those of the next job stay.
+    alternates_lock: Mutex<()>,
     sharing: Mutex<SharingState>,
     stripe_queue: StripeQueue,
 }
@@ -195,7 +198,10 @@ struct Progress {
     engine: Option<Arc<Engine>>,
     /// Of the running job.
     cancellation: Arc<CancellationFlag>,
-    /// The last job that was not cancelled.
+    /// Whether the last job defers writes.
+    is_deferring: bool,
+    has_obsolete_alternates: bool,
+    /// The last job that was not cancelled, and deferred no write.
     finished_job_number: u64,
     /// How many unchanged deltas the next job will read, unless that may be all.
     repeated_delta_count: Option<usize>,
@@ -208,8 +214,17 @@ struct Progress {
 
 impl PoolMerger {
     fn new(pool_id: Hash) -> Arc<Self> {
-        let (spare_model, progress, snapshot_lock, sharing, stripe_queue) = Default::default();
-        Arc::new(Self { pool_id, spare_model, progress, snapshot_lock, sharing, stripe_queue })
+        let (spare_model, progress, snapshot_lock, alternates_lock, sharing, stripe_queue) =
+            Default::default();
+        Arc::new(Self {
+            pool_id,
+            spare_model,
+            progress,
+            snapshot_lock,
+            alternates_lock,
+            sharing,
+            stripe_queue,
+        })
     }
 
     fn get_engine(&self) -> Option<Arc<Engine>> {

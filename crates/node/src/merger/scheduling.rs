@@ -69,7 +69,10 @@ impl Merger {
             .entry(job.pool_id)
             .or_insert_with(|| PoolMerger::new(job.pool_id))
             .clone();
-        pool.progress.lock().cancellation = Arc::default();
+        {
+            let mut progress = pool.progress.lock();
+            (progress.cancellation, progress.is_deferring) = (Arc::default(), job.is_deferring);
+        }
         let task = MergeTask { job, pool, previous, discarded };
         let (traffic_size, has_removal) = (task.estimate_traffic_size(), task.job.has_removal);
         let started = self.queue.lock().submit_job(task, traffic_size, has_removal);
@@ -118,6 +121,9 @@ impl Merger {
                 counters.merge_time += start.elapsed();
             }
             let result = result.unwrap_or(Err(MergeFailure::Other));
+            if result.as_ref().is_err_and(|failure| *failure != MergeFailure::Cancelled) {
+                pool.get_engine().inspect(|engine| engine.drop_alternate_sums());
+            }
             if is_urgent {
                 return merger.finish_merge(&job, &pool, result);
             }
@@ -138,8 +144,12 @@ impl Merger {
         let mut result = Some(result);
         self.host.finish_merge(job.pool_id, &mut || {
             let result = result.take_if(|_| self.is_current(pool))?;
-            // The tiles that a cancelled job did not reach still hold the payloads that left the set.
-            let needs_retired_payloads = matches!(result, Err(MergeFailure::Cancelled)) || {
+            // The tiles that a cancelled job did not reach still hold the payloads that left the set,
+            // as do the alternate sums of deferred writes.
+            let is_continued = result
+                .as_ref()
+                .map_or_else(|failure| *failure == MergeFailure::Cancelled, |_| job.is_deferring);
+            let needs_retired_payloads = is_continued || {
                 let mut progress = pool.progress.lock();
                 progress.finished_job_number = job.number;
                 progress.is_writing_snapshot

@@ -36,10 +36,18 @@ impl Assignments {
         self.job.clone()
     }
 
-    /// Returns the slots of a job that only removes `retracted_ids` from the published version.
-    pub fn record_retraction_job(&mut self, retracted_ids: &BTreeSet<Hash>) -> VersionSlots {
+    /// Returns the slots of a job that changes only `ids` in the published version.
+    pub fn record_retraction_job(
+        &mut self,
+        slots: &Slots,
+        set: &OrSet,
+        ids: &BTreeSet<Hash>,
+    ) -> VersionSlots {
         self.job = self.published.clone().unwrap_or_default();
-        retracted_ids.iter().for_each(|id| self.job.set_slots(id, std::iter::empty()));
+        for id in ids {
+            self.job
+                .set_slots(id, slots.list_next_slots(set, id).iter().map(SlotKey::compute_prefix));
+        }
         self.job.clone()
     }
 

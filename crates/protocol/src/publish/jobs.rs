@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::tuning::{MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY};
+use super::tuning::{
+    MAX_DEFERRAL_TIME, MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY,
+};
 use crate::{MergeFailure, MergeOutput};
 
 #[derive(Default)]
@@ -18,8 +20,12 @@ pub(super) struct Jobs {
     /// The duration of the last job that succeeded. A shared one counts as at most a local merge, since
     /// the jobs after a cancelled one do not repeat its wait for peers.
     merge_time: Duration,
-    /// The duration of the jobs that were discarded or have failed since the last publication.
+    /// The duration of the jobs since a version last had the whole ready set.
     unpublished_time: Duration,
+    /// The part of `unpublished_time` in which jobs deferred writes.
+    deferral_time: Duration,
+    /// Whether the last job defers writes.
+    is_deferring: bool,
 }
 
 struct RunningJob {
@@ -94,7 +100,7 @@ impl Jobs {
     /// Returns whether the job is a rebuild.
     pub fn start_job(&mut self, now: Duration) -> bool {
         let is_rebuild = std::mem::take(&mut self.must_rebuild);
-        (self.must_merge, self.has_started) = (false, true);
+        (self.must_merge, self.has_started, self.is_deferring) = (false, true, false);
         self.running = Some(RunningJob {
             start_time: now,
             is_rebuild,
@@ -104,10 +110,27 @@ impl Jobs {
         is_rebuild
     }
 
+    pub fn may_defer_writes(&self) -> bool {
+        self.deferral_time < MAX_DEFERRAL_TIME
+    }
+
+    /// Notes that the running job defers writes. Another one follows even if those are undone, since
+    /// the merger keeps their sums and the retracted payloads until then.
+    pub fn defer_writes(&mut self) {
+        (self.is_deferring, self.must_merge) = (true, true);
+    }
+
+    pub fn is_deferring(&self) -> bool {
+        self.is_deferring
+    }
+
     pub fn end_job(&mut self, now: Duration, output: Option<MergeOutput>) -> Option<EndedJob> {
         let RunningJob { start_time, is_rebuild, .. } = self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
+        if self.is_deferring {
+            self.deferral_time += duration;
+        }
         if let Some(output) = output {
             self.merge_time = duration.min(output.local_time.unwrap_or(Duration::MAX));
             self.failure = None;
@@ -128,6 +151,8 @@ impl Jobs {
     }
 
     pub fn record_valid_result(&mut self) {
-        self.unpublished_time = Duration::ZERO;
+        if !self.is_deferring {
+            (self.unpublished_time, self.deferral_time) = Default::default();
+        }
     }
 }

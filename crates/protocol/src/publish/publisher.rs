@@ -19,8 +19,8 @@ use super::{
     retraction_job::RetractionJob,
     slots::{PoolView, Slots},
     tuning::{
-        MAX_BLOCKED_RETRACTION_TIME, MAX_DEFERRAL_TIME, MAX_UNSTORED_REMOVAL_TIME,
-        PAUSE_ALARM_DELAY, SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
+        MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY,
+        SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
     },
 };
 use crate::{
@@ -46,10 +46,6 @@ pub(super) struct Publisher {
     is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
-    /// When the first job started that only retracts, since a version last had the whole ready set.
-    deferral_time: Option<Duration>,
-    /// Whether the last job only retracts.
-    is_deferring: bool,
     /// The base, while the node lacks it.
     missing_base: Option<PayloadId>,
     pause_cause: Option<PoolProblem>,
@@ -292,8 +288,8 @@ impl Publisher {
             slots,
             published_slots: self.assignments.get_published(),
             must_rebuild,
-            has_removal: has_removal || self.is_deferring,
-            is_deferring: self.is_deferring,
+            has_removal: has_removal || self.jobs.is_deferring(),
+            is_deferring: self.jobs.is_deferring(),
             discarded_time: self.jobs.get_unpublished_time(),
         }));
         true
@@ -304,19 +300,22 @@ impl Publisher {
         let may_defer = self.retraction_time.is_some()
             && !must_rebuild
             && !self.divergence.is_withdrawn()
-            && self.deferral_time.is_none_or(|time| view.now < time + MAX_DEFERRAL_TIME);
+            && self.jobs.may_defer_writes();
         let job = may_defer.then(|| RetractionJob::plan(view, &self.slots, &self.ready)).flatten();
-        self.is_deferring = job.is_some();
-        let Some(RetractionJob { retracted_ids, entries }) = job else {
+        let Some(RetractionJob { retracted_ids, successor_ids, entries }) = job else {
             self.ready.apply_changes(job_number);
             self.slots.record_job();
             return self.assignments.record_job();
         };
-        self.deferral_time.get_or_insert(view.now);
+        self.jobs.defer_writes();
         self.ready.apply_changes_except(job_number, &entries);
         self.slots.record_retraction_job(view, &retracted_ids);
         self.update_ready_set(view);
-        self.assignments.record_retraction_job(&retracted_ids)
+        self.assignments.record_retraction_job(
+            &self.slots,
+            view.set,
+            &(&retracted_ids | &successor_ids),
+        )
     }
 
     pub fn handle_merge_finished(
@@ -361,7 +360,6 @@ impl Publisher {
         self.slots.record_publication(view, self.ready.get_merged());
         self.assignments.record_publication();
         self.update_ready_set(view);
-        self.deferral_time.take_if(|_| !self.is_deferring || !self.ready.has_changes());
     }
 
     fn publish_version(&mut self, context: &mut Context, view: PoolView, output: MergeOutput) {

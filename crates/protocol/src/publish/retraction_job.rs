@@ -1,7 +1,7 @@
-//! The job that only removes retracted contributions from the published version.
+//! The job that advances only the slots of the published version's retracted contributions.
 //!
 //! A retraction must not wait for the merge of a burst of pushes. This job gives the version that the
-//! node would have published if the retractions had arrived before every other unpublished write.
+//! node would have published if the retractions, and the writes to their slots, had arrived first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,17 +15,19 @@ use super::{
 
 pub(super) struct RetractionJob {
     pub retracted_ids: BTreeSet<Hash>,
-    /// The job's entry for each id in which the ready set differs from the published one.
+    /// The contributions that replace them in their slots.
+    pub successor_ids: BTreeSet<Hash>,
+    /// The job's entry for each id in which the ready set differs from the published one, except for
+    /// `successor_ids`.
     pub entries: BTreeMap<Hash, Option<Contribution>>,
 }
 
 impl RetractionJob {
-    /// Returns `None` if the job of the ready set is about as short, or if the published version
-    /// without its retracted contributions is not permitted.
+    /// Returns `None` if the job of the ready set is about as short, or if the retractions
+    /// permit no version without the other writes.
     pub fn plan(view: PoolView, slots: &Slots, ready: &ReadySet) -> Option<Self> {
         let published = slots.get_published()?;
-        let (mut retracted_ids, mut entries, mut addition_count) =
-            (BTreeSet::new(), BTreeMap::new(), 0);
+        let (mut retracted_ids, mut entries) = (BTreeSet::new(), BTreeMap::new());
         for id in ready.list_differing_ids(published) {
             let tag = view.set.get_tag(&id)?;
             let mut entry = published.find_contribution(&id).copied();
@@ -37,12 +39,13 @@ impl RetractionJob {
             {
                 return None;
             }
-            addition_count += usize::from(ready.contains_id(&id));
             entries.insert(id, entry);
         }
-        let is_planned = addition_count > MAX_ADDITIONS_WITH_RETRACTION
-            && !retracted_ids.is_empty()
-            && slots.are_emptied_by_retraction(view, &retracted_ids);
-        is_planned.then_some(Self { retracted_ids, entries })
+        let successor_ids = slots.find_successors(view, &retracted_ids)?;
+        entries.retain(|id, _| !successor_ids.contains(id));
+        let addition_count = entries.keys().filter(|id| ready.contains_id(id)).count();
+        let is_planned =
+            addition_count > MAX_ADDITIONS_WITH_RETRACTION && !retracted_ids.is_empty();
+        is_planned.then_some(Self { retracted_ids, successor_ids, entries })
     }
 }

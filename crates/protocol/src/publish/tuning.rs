@@ -23,10 +23,11 @@ pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
 /// after the retraction of one of its contributions. So a short burst of retractions ends no event stream.
 pub const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
 pub const OUTPACED_MERGE_COUNT: u32 = 2;
-/// A retraction's job adds at most this many contributions, which costs about as much as the retraction.
+/// A retraction's job adds at most this many contributions of other slots, which costs about as much as
+/// the retraction.
 pub const MAX_ADDITIONS_WITH_RETRACTION: usize = 1;
-/// Jobs that only retract defer the other writes for at most this long, so that those cannot starve.
-pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(10);
+/// No job defers writes once such jobs have run this long in total, so that the writes cannot starve.
+pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(2);
 /// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
 /// Subtracting them is cheaper than a rebuild, but they must not stay for good.
 pub const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);

@@ -151,8 +151,6 @@ pub(crate) struct Observation {
     /// Since when each pool's served set differs from the ready set in a contribution id, given the
     /// weight that it serves. A publication that changes this weight has ended the earlier difference.
     differences: BTreeMap<(Hash, Hash, Option<u32>), Duration>,
-    /// When the first job started that has deferred each of those differences.
-    deferral_times: BTreeMap<(Hash, Hash, Option<u32>), Duration>,
     /// Since when each pool has been served with a contribution id whose retraction is stored.
     served_retractions: BTreeMap<(Hash, Hash), Duration>,
     /// The latest loss of each blob that the process has lacked at its catch-up or lost since.

@@ -19,7 +19,6 @@ pub(super) struct Outpacing {
     job_start: Duration,
     /// Whether the set of the last job has a contribution whose retraction the node has received.
     is_job_invalidated: bool,
-    is_job_deferring: bool,
     /// The duration of the last job that succeeded. A shared one counts as at most a local merge.
     merge_time: Duration,
     /// When the first retraction of a contribution of the last version was stored.
@@ -44,11 +43,10 @@ impl World {
         Some(self.get_process(node)?.observation.outpacing.entry(pool_id).or_default())
     }
 
-    pub(super) fn observe_job_start(&mut self, node: usize, pool_id: Hash, is_deferring: bool) {
+    pub(super) fn observe_job_start(&mut self, node: usize, pool_id: Hash) {
         let now = self.now;
         if let Some(state) = self.get_outpacing(node, pool_id) {
             (state.job_start, state.is_job_invalidated) = (now, false);
-            state.is_job_deferring = is_deferring;
         }
     }
 
@@ -95,9 +93,6 @@ impl World {
                         (now - job_start).min(output.local_time.unwrap_or(Duration::MAX));
                 }
                 if !state.is_job_invalidated {
-                    if state.is_job_deferring {
-                        self.discount_deferring_job(node, *pool_id, job_start);
-                    }
                     return;
                 }
                 let timeout = MIN_OUTPACED_TIME + 2 * state.merge_time;

@@ -177,6 +177,7 @@ impl<'a> JobCheck<'a> {
         let ids = self.job.contributions.iter().map(|entry| entry.contribution_id);
         let candidates: BTreeMap<_, _> = ids
             .filter(|id| self.slots.get_plain_weight(*id).is_none())
+            .filter(|id| !(self.job.is_deferring && self.previous_ids.contains(id)))
             .map(|id| (id, self.list_candidate_slots(id)))
             .collect();
         let mut assignment = BTreeMap::new();
@@ -396,18 +397,14 @@ impl<'a> JobCheck<'a> {
             .or_else(|| push.map(|((_, id), _)| format!("of {id:?}, whose payload may arrive")))
     }
 
-    /// A deferring job only removes retracted winners from the last version. Their slots become empty,
-    /// and every other slot keeps its value.
-    fn check_deferring_job(&self) -> Result<SlotHistories, Failure> {
-        let Self { process, job, slots, .. } = *self;
+    /// A deferring job advances only the slots of the last version's retracted contributions. That of a
+    /// winner becomes empty, and that of a replaced one follows the rules of every job.
+    fn check_deferring_job(mut self) -> Result<SlotHistories, Failure> {
+        let Self { process, job, slots, .. } = self;
         let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
         let published = latest.map_or(&[][..], |latest| &latest.contributions);
         let (kept, removed): (Vec<&Contribution>, Vec<_>) =
             published.iter().partition(|entry| job.contributions.contains(entry));
-        if removed.is_empty() || kept.len() != job.contributions.len() {
-            let message = "with deferred writes, but not as a part of its last version".to_owned();
-            return Err((Check::SlotOrder, message));
-        }
         let mut histories = self.histories.clone();
         for id in removed.iter().map(|entry| entry.contribution_id) {
             if !self.is_retracted(id) {
@@ -415,16 +412,44 @@ impl<'a> JobCheck<'a> {
             }
             for slot in slots.iter_heads().map(|head| &head.content.slot) {
                 let values = slots.list_values(slot);
-                if values.iter().all(|value| value.selected_id != Some(id)) {
-                    continue;
+                if let Some(winner) = values.last().filter(|it| it.selected_id == Some(id)) {
+                    let history = self.extend_history(slot, std::slice::from_ref(winner));
+                    histories.extend(history.map(|history| (slot.clone(), history)));
+                } else if values.iter().any(|value| value.selected_id == Some(id)) {
+                    self.values.insert(slot, self.list_permitted_values(slot));
                 }
-                let Some(winner) = values.last().filter(|it| it.selected_id == Some(id)) else {
-                    let message = format!("with neither {id:?} nor its successor in {slot:?}");
-                    return Err((Check::NoSlotGap, message));
-                };
-                let history = self.extend_history(slot, std::slice::from_ref(winner));
-                histories.extend(history.map(|history| (slot.clone(), history)));
             }
+        }
+        // A kept contribution is served through another slot, so it explains none of these.
+        for values in self.values.values_mut() {
+            values.retain(|value| {
+                kept.iter().all(|it| value.selected_id != Some(it.contribution_id))
+            });
+        }
+        let mut added = job.contributions.iter().filter(|entry| !kept.contains(entry));
+        if removed.is_empty()
+            || added.any(|entry| self.list_candidate_slots(entry.contribution_id).is_empty())
+        {
+            let message =
+                "with deferred writes, but not only for the slots of retractions".to_owned();
+            return Err((Check::SlotOrder, message));
+        }
+        for (slot, values) in self.infer_values()? {
+            let is_new_rollback = |value: &SlotValue| {
+                value.write.is_some_and(Write::is_rollback)
+                    && self.values[slot]
+                        .iter()
+                        .rfind(|it| {
+                            it.selected_id.is_some_and(|id| self.previous_ids.contains(&id))
+                        })
+                        .is_some_and(|it| it.order < value.order)
+            };
+            if let [value] = &values[..]
+                && is_new_rollback(value)
+            {
+                return Err((Check::AtomicRollback, format!("with a rollback of only {slot:?}")));
+            }
+            histories.extend(self.extend_history(slot, &values).map(|it| (slot.clone(), it)));
         }
         Ok(histories)
     }

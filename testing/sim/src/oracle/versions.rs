@@ -19,8 +19,6 @@ use crate::{
 const SPREAD_TIME: Duration = Duration::from_secs(20);
 /// A healthy node publishes a change within this time plus [`STARVATION_MERGE_COUNT`] merges.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// No job that defers a change starts later than this after the first one.
-const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(10);
 const STARVATION_MERGE_COUNT: u32 = 6;
 /// A merge, disk operation or retry that started during a fault may outlast it by this much.
 pub(super) const RECOVERY_TIME: Duration = Duration::from_secs(20);
@@ -169,7 +167,7 @@ impl World {
 
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
-        self.observe_job_start(node, job.pool_id, job.is_deferring);
+        self.observe_job_start(node, job.pool_id);
         let result = self.check_job(node, job).and_then(|()| self.check_slots(node, job));
         match result.and_then(|histories| Ok((self.check_omissions(node, job)?, histories))) {
             Ok((hashes, histories)) => {
@@ -367,25 +365,6 @@ impl World {
         }
     }
 
-    /// Takes a job that only retracts out of the starvation times, up to [`MAX_DEFERRAL_TIME`].
-    pub(super) fn discount_deferring_job(
-        &mut self,
-        node: usize,
-        pool_id: Hash,
-        job_start: Duration,
-    ) {
-        let now = self.now;
-        let Some(Process { observation, .. }) = self.get_process(node) else { return };
-        let recovery_end = observation.last_impairment + RECOVERY_TIME;
-        for (key, start) in observation.differences.iter_mut().filter(|(key, _)| key.0 == pool_id) {
-            let first_start = *observation.deferral_times.entry(*key).or_insert(job_start);
-            if job_start < first_start + MAX_DEFERRAL_TIME {
-                *start = recovery_end.max(*start);
-                *start += now.saturating_sub(job_start.max(*start));
-            }
-        }
-    }
-
     pub(super) fn check_publisher(&mut self, node: usize) {
         let differences =
             if self.is_node_healthy(node) { self.list_differences(node) } else { Vec::new() };
@@ -396,7 +375,6 @@ impl World {
         let get_start = |key| (key, observation.differences.get(&key).copied().unwrap_or(now));
         observation.differences =
             differences.into_iter().map(get_start).collect::<BTreeMap<_, _>>();
-        observation.deferral_times.retain(|key, _| observation.differences.contains_key(key));
         let recovery_end = observation.last_impairment + RECOVERY_TIME;
         let starved = observation
             .differences
