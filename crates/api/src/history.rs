@@ -33,8 +33,10 @@ pub struct VersionEntry {
     pub published_at_ms: u64,
     #[schema(value_type = String)]
     pub set_digest: Hash,
-    #[schema(value_type = String)]
-    pub model_hash: Hash,
+    /// Null if the node has rebuilt the pool since, or peers contradict its model, since the hash may
+    /// then be wrong.
+    #[schema(value_type = Option<String>)]
+    pub model_hash: Option<Hash>,
     pub contribution_count: u64,
     pub added_count: u64,
     pub removed_count: u64,

@@ -287,7 +287,7 @@ class LogEntry(_Result):
     sequence: int
     published_at_ms: int
     set_digest: str
-    model_hash: str
+    model_hash: str | None
     contribution_count: int
     added_count: int
     removed_count: int

@@ -15,14 +15,15 @@ use crate::{Node, service::contributions::listing::create_entry};
 
 const MAX_DETAILED_PAGE_LIMIT: usize = 100;
 
-fn convert_entry(entry: LogEntry) -> VersionEntry {
+/// Omits the model hash of an entry until `rebuild_time_ms`, since it may be wrong.
+fn convert_entry(entry: LogEntry, rebuild_time_ms: Option<u64>) -> VersionEntry {
     let LogEntry { publication, contribution_count, added_count, removed_count } = entry;
     let Publication { sequence, unix_ms: published_at_ms, set_digest, model_hash } = publication;
     VersionEntry {
         sequence,
         published_at_ms,
         set_digest,
-        model_hash,
+        model_hash: (Some(published_at_ms) > rebuild_time_ms).then_some(model_hash),
         contribution_count,
         added_count,
         removed_count,
@@ -78,7 +79,15 @@ impl Node {
         let has_more = entries.len() > limit;
         entries.truncate(limit);
         let next_cursor = entries.last().filter(|_| has_more).map(|last| last.publication.sequence);
-        let mut versions: Vec<_> = entries.into_iter().map(convert_entry).collect();
+        // The rebuild of an outvoted pool may be minutes away.
+        let is_outvoted = self.read_state().core.list_withdrawn_pools().contains(&pool_id);
+        let rebuild_time_ms = if is_outvoted {
+            Some(u64::MAX)
+        } else {
+            self.0.components.archive.read_rebuild_time_ms(pool_id).await
+        };
+        let mut versions: Vec<_> =
+            entries.into_iter().map(|entry| convert_entry(entry, rebuild_time_ms)).collect();
         if has_details {
             self.add_details(pool_id, &mut versions).await?;
         }
