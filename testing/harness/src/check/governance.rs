@@ -50,9 +50,13 @@ fn has_lost_rule(policy: &Policy, write: &Write, writes: &[&Write]) -> bool {
         get_policies(write).map(|(observed, new)| (observed.split_rules(), new.split_rules()))
     };
     let Some((observed, new)) = split_policies(write) else { return false };
+    // A duplicate sets nothing, and stands for the request's first attempt.
+    let is_duplicate = matches!(write.response, Response::Acknowledged { is_duplicate: true, .. });
+    let first = writes.iter().find(|it| is_duplicate && get_policies(it) == get_policies(write));
+    let start = first.map_or(write.time, |first| first.time);
     policy.split_rules().iter().enumerate().any(|(index, rule)| {
         let keeps_rule = |rules: &[Policy]| is_as_strict(&rules[index], &new[index]);
-        let later = writes.iter().filter(|other| other.get_end() >= write.time);
+        let later = writes.iter().filter(|other| other.get_end() >= start);
         let mut changes = later.filter_map(|other| split_policies(other));
         observed[index] != new[index]
             && !is_as_strict(rule, &new[index])

@@ -160,3 +160,18 @@ fn detects_a_push_that_each_of_two_consecutive_policies_forbids() {
         builder.set_final_pool("source", Some((block_team("a"), &[2, 3, 5])));
     });
 }
+
+#[test]
+fn a_late_duplicate_does_not_set_its_policy_again() {
+    assert_governance_failures(&[], |builder| {
+        let action =
+            GovernedAction::SetPolicy { observed: Policy::default(), policy: block_team("c") };
+        let replicas = [0, 1, 2].map(get_node_id).to_vec();
+        builder.add_governed(
+            "source",
+            10.0,
+            action,
+            Response::Acknowledged { replicas, is_duplicate: true },
+        );
+    });
+}
