@@ -33,6 +33,7 @@ use crate::{
     },
     recorder::Recorder,
     schedule::build_zipf,
+    slots::SavedWrite,
 };
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -134,7 +135,7 @@ pub struct Client {
     /// The slot of each contribution that this client has prepared.
     pub(crate) slot_by_id: Mutex<HashMap<Hash, u32>>,
     /// By slot, and `None` for a rollback.
-    pub(crate) last_write_ids: Mutex<HashMap<Option<u32>, Hash>>,
+    pub(crate) last_write_ids: Mutex<HashMap<Option<u32>, SavedWrite>>,
 }
 
 impl Client {

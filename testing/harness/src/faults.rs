@@ -130,6 +130,10 @@ impl FaultIndex {
         self.get_degradations(node, start, end).any(|cause| cause == Degradation::DiskErrors)
     }
 
+    pub fn has_full_disk(&self, node: usize, start: Micros, end: Micros) -> bool {
+        self.get_degradations(node, start, end).any(|cause| cause == Degradation::DiskFull)
+    }
+
     pub fn has_other_key(&self, node: usize, start: Micros, end: Micros) -> bool {
         let mut intervals = self.other_keys.iter().filter(|(other, _)| *other == node);
         intervals.any(|(_, time)| time.start <= end && time.end > start)

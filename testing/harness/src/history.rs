@@ -20,7 +20,7 @@ use crate::{
         Version, Write,
     },
     recorder::{FILE_EXTENSION, read_records},
-    slots::{GuardedWrite, Listing},
+    slots::{GuardedWrite, Listing, LostConflict},
     versions::{PinWrite, Pull},
 };
 
@@ -96,6 +96,7 @@ pub struct History {
     pub governed_writes: Vec<Timed<GovernedWrite>>,
     pub final_pools: Vec<FinalPool>,
     pub listings: Vec<Timed<Listing>>,
+    pub lost_conflicts: Vec<Timed<LostConflict>>,
     pub downloads: Vec<Timed<Download>>,
     pub pin_writes: Vec<Timed<PinWrite>>,
     pub pulls: Vec<Timed<Pull>>,
@@ -124,6 +125,7 @@ impl History {
             governed_writes: Vec::new(),
             final_pools: Vec::new(),
             listings: Vec::new(),
+            lost_conflicts: Vec::new(),
             downloads: Vec::new(),
             pin_writes: Vec::new(),
             pulls: Vec::new(),
@@ -202,6 +204,7 @@ impl History {
             Record::GovernedWrite(value) => self.governed_writes.push(Timed { time, value }),
             Record::FinalPool(value) => self.final_pools.push(value),
             Record::Listing(value) => self.listings.push(Timed { time, value }),
+            Record::LostConflict(value) => self.lost_conflicts.push(Timed { time, value }),
             Record::Download(value) => self.downloads.push(Timed { time, value }),
             Record::PinWrite(value) => self.pin_writes.push(Timed { time, value }),
             Record::Pull(value) => self.pulls.push(Timed { time, value }),

@@ -33,7 +33,7 @@ pub fn find_or_build_binary() -> Result<PathBuf> {
 }
 
 /// Returns a command that does not inherit `MERGEMESH_*` variables, which would configure it.
-pub(crate) fn build_command(binary: impl AsRef<OsStr>) -> Command {
+pub fn build_command(binary: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(binary);
     remove_variables(&mut command, "MERGEMESH_");
     command

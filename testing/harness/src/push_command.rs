@@ -157,7 +157,7 @@ impl Client {
                 if let (DeltaKey::Slot(slot, _), Ok(id)) =
                     (write.delta, Hash::deserialize(&body["write_id"]))
                 {
-                    self.last_write_ids.lock().insert(Some(slot), id);
+                    self.set_last_write(Some(slot), id);
                 }
                 parse_output(&output.stdout, body["duplicate"] == true, write)
             }

@@ -13,7 +13,7 @@ use crate::{
     governance::{FinalPool, GovernedWrite},
     post_load::{FollowMeasurement, PromotionMeasurement},
     probe,
-    slots::{GuardedWrite, Listing},
+    slots::{GuardedWrite, Listing, LostConflict},
     versions::{PinWrite, Pull},
 };
 
@@ -75,6 +75,7 @@ pub enum Record {
     FinalPool(FinalPool),
     /// The (index, id) pairs of the nodes that answered a client.
     NodeIds(Vec<(usize, ShortHash)>),
+    LostConflict(LostConflict),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,9 @@ impl Checker<'_> {
             self.require(Check::NoCrash, node_history.unexpected_exits.is_empty(), || {
                 format!("node {node} exited with {}", node_history.unexpected_exits[0])
             });
+            self.require(Check::CompleteHistory, !history.is_machine_lost(node), || {
+                format!("node {node} was lost with its history, so the product may have stopped its machine")
+            });
         }
         let is_healed =
             history.faults.iter().all(|f| f.end < FOREVER || matches!(f.kind, FaultKind::Down(..)));

@@ -1,6 +1,8 @@
 //! Checks of the responses to writes to slots and channels.
 
-use super::{Check, Checker, format_time, writes::Attempt};
+use super::{
+    Check, Checker, format_time, registers::RegisterWrite, slots::SlotRegisters, writes::Attempt,
+};
 use crate::{
     history::Timed,
     record::{Response, ShortHash, WriteKind},
@@ -52,37 +54,82 @@ impl Checker<'_> {
         }
         let is_retracted =
             || ids.iter().any(|&id| self.was_requested(WriteKind::Retraction, id, end));
+        let request = (write.node, write.time, end);
+        let may_be_gone = || {
+            is_retracted()
+                || ids.iter().any(|&id| self.may_be_evicted_by_replicas(id, write.node, end))
+                || self.had_outage(write, &ids)
+        };
         let is_documented = match &write.response {
             Response::Error { status, code, .. } => match (status, code.as_str()) {
                 (409, "retracted") => is_retracted(),
                 (409, "conflict") => self.may_conflict(write),
                 (410, "version_gone") if target.is_none() => {
-                    let is_gone =
-                        is_retracted() || ids.iter().any(|&id| self.may_be_evicted(id, end));
-                    self.require(
-                        Check::ReplacedIsRetained,
-                        is_gone || self.had_outage(write),
-                        describe,
-                    );
+                    self.require(Check::ReplacedIsRetained, may_be_gone(), describe);
                     true
                 }
-                (404, "not_observed") => {
-                    !matches!(target, Some(PushTarget::Implicit | PushTarget::Named))
-                }
+                // A retry cannot say that nothing was changed, if an earlier attempt has taken effect.
+                (504, "outcome_unknown") if self.has_other_attempt(write) && may_be_gone() => true,
+                (404, "not_observed") => match target {
+                    Some(PushTarget::Implicit | PushTarget::Named) => false,
+                    Some(PushTarget::Replaces(id)) => {
+                        !self.must_know_contribution(id.into(), request)
+                    }
+                    None => !ids.iter().all(|&id| self.must_know_contribution(id, request)),
+                },
                 (404, "version_not_found") => action.get_version().is_some(),
-                _ => self.is_transient_error(write.node, write.time, end, &write.response),
+                _ => self.is_transient_error(request, &write.response),
             },
             response => !matches!(response, Response::Malformed(_)),
         };
         self.require(Check::DocumentedResponse, is_documented, describe);
     }
 
-    /// Returns true if the holders of a payload may have been unreachable from the entry node.
-    fn had_outage(&self, write: &Timed<GuardedWrite>) -> bool {
-        let mut nodes = 0..self.history.nodes.len();
-        nodes.any(|node| {
-            self.faults.get_reachable_until(write.node, node, write.time) <= write.get_end()
+    fn has_other_attempt(&self, write: &Timed<GuardedWrite>) -> bool {
+        self.history.guarded_writes.iter().any(|other| {
+            other.request_id == write.request_id
+                && !std::ptr::eq(other, write)
+                && other.time <= write.get_end() + self.tolerance
+                && other.response.may_take_effect()
         })
+    }
+
+    /// Returns true if a node was unreachable during `write`, and no replica could supply one of `ids`.
+    fn had_outage(&self, write: &Timed<GuardedWrite>, ids: &[ShortHash]) -> bool {
+        let (mut nodes, end) = (0..self.history.nodes.len(), write.get_end());
+        nodes.any(|node| self.faults.get_reachable_until(write.node, node, write.time) <= end)
+            && ids.iter().any(|&id| self.list_suppliers(id, write.node, end).next().is_none())
+    }
+
+    /// A node may say that a write has lost only if another write of its slot may be concurrent.
+    pub(super) fn check_lost_conflicts(&self, registers: &SlotRegisters) {
+        for conflict in &self.history.lost_conflicts {
+            let mut candidates = self.history.guarded_writes.iter().filter(|write| {
+                write.action.get_delta().map(|delta| delta.slot) == conflict.slot
+                    && (write.time..=write.get_end()).contains(&(conflict.time - conflict.age))
+            });
+            let is_contested = candidates.any(|write| {
+                // A request that changes no slot returns the id of an earlier write.
+                let is_unchanged = matches!(write.action, GuardedAction::Stage(..))
+                    || matches!(write.response, Response::Acknowledged { is_duplicate: true, .. });
+                let value = write.action.get_delta().map(|it| it.get_contribution_id().into());
+                let is_named = |other: &RegisterWrite| {
+                    let first = other.get_first();
+                    first.request_id == write.request_id
+                        || is_unchanged
+                            && first.time <= write.get_end()
+                            && (value.is_none() || other.value == value)
+                };
+                registers.iter().any(|(&slot, register)| {
+                    conflict.slot.is_none_or(|own| own == slot)
+                        && register.is_contested(is_named, conflict.time + self.tolerance)
+                })
+            });
+            self.require(Check::WriteOrder, is_contested, || {
+                let time = format_time(conflict.time);
+                format!("{:?} at {time} has no concurrent write", conflict.value)
+            });
+        }
     }
 
     /// Returns true if another write may have changed the head, or replaced the named contribution.

@@ -2,6 +2,7 @@
 
 mod channels;
 mod convergence;
+mod errors;
 mod governance;
 mod guarded_writes;
 mod pins;
@@ -39,6 +40,8 @@ use crate::{
 };
 
 pub const CONVERGENCE_LIMIT: Micros = 60 * SECOND;
+/// Time for a node to link with its peers again, or to use its disk again, after a fault.
+const RECOVERY_MARGIN: Micros = 10 * SECOND;
 const EXAMPLE_LIMIT: usize = 5;
 
 /// `docs/promises.md` maps each promise to these checks.
@@ -135,6 +138,8 @@ struct ContributionHistory {
     delta: DeltaKey,
     push: WriteTimes,
     retraction: WriteTimes,
+    /// Each with its time.
+    push_acknowledgements: Vec<(Response, Micros)>,
     /// Indexes in [`History::writes`].
     retraction_acknowledgements: Vec<usize>,
 }
@@ -195,6 +200,7 @@ pub fn run_checks(history: &History, should_fold: bool) -> Result<Verdict> {
     checker.check_writes();
     checker.check_guarded_writes();
     checker.check_slots(&registers);
+    checker.check_lost_conflicts(&registers);
     checker.check_listings();
     checker.check_channels();
     checker.check_governance();
@@ -228,6 +234,15 @@ impl WriteTimes {
     }
 }
 
+impl ContributionHistory {
+    fn add_push(&mut self, response: &Response, start: Micros, end: Micros) {
+        self.push.add_request(response, start, end);
+        if response.is_acknowledged() {
+            self.push_acknowledgements.push((response.clone(), end));
+        }
+    }
+}
+
 fn get_or_insert_contribution(
     contributions: &mut HashMap<ShortHash, ContributionHistory>,
     delta: DeltaKey,
@@ -240,6 +255,7 @@ fn get_or_insert_contribution(
         delta,
         push: WriteTimes::NONE,
         retraction: WriteTimes::NONE,
+        push_acknowledgements: Vec::new(),
         retraction_acknowledgements: Vec::new(),
     })
 }
@@ -253,18 +269,18 @@ fn index_contributions(history: &History) -> HashMap<ShortHash, ContributionHist
             write.payload_hash,
             write.revision,
         );
-        let is_push = write.kind == WriteKind::Push;
-        let times = if is_push { &mut entry.push } else { &mut entry.retraction };
-        times.add_request(&write.response, write.time, write.get_end());
-        if !is_push && write.is_acknowledged() {
-            entry.retraction_acknowledgements.push(index);
+        if write.kind == WriteKind::Push {
+            entry.add_push(&write.response, write.time, write.get_end());
+        } else {
+            entry.retraction.add_request(&write.response, write.time, write.get_end());
+            entry.retraction_acknowledgements.extend(write.is_acknowledged().then_some(index));
         }
     }
     for write in &history.guarded_writes {
         let Some(delta) = write.action.get_upload() else { continue };
         let entry =
             get_or_insert_contribution(&mut contributions, delta.get_key(), delta.payload_hash, 0);
-        entry.push.add_request(&write.response, write.time, write.get_end());
+        entry.add_push(&write.response, write.time, write.get_end());
     }
     contributions
 }
@@ -289,6 +305,10 @@ impl Checker<'_> {
             let times = if kind == WriteKind::Push { entry.push } else { entry.retraction };
             times.first_start <= time + self.tolerance
         })
+    }
+
+    fn get_push_acknowledgements(&self, contribution_id: ShortHash) -> &[(Response, Micros)] {
+        self.contributions.get(&contribution_id).map_or(&[], |entry| &entry.push_acknowledgements)
     }
 
     fn find_nodes(&self, node_id: &ShortHash) -> impl Iterator<Item = usize> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use mergemesh_types::Hash;
 
-use super::{Check, Checker, format_time};
+use super::{Check, Checker, RECOVERY_MARGIN, format_time};
 use crate::{
     clock::{Micros, SECOND},
     faults::{DownCause, Outage},
@@ -16,8 +16,6 @@ use crate::{
 
 /// Time for an acknowledged record to reach every connected node.
 pub(super) const SPREAD_MARGIN: Micros = 2 * SECOND;
-/// Time for a node to link with its peers again after a partition or a pause.
-const RECOVERY_MARGIN: Micros = 10 * SECOND;
 
 /// A digest that some pull concerns.
 struct KnownVersion {
@@ -104,8 +102,8 @@ impl Checker<'_> {
                 true
             }
             Response::Error { status, code, .. } => {
-                is_read_error(*status, code)
-                    || matches!((status, &**code), (503, "refused") | (504, "outcome_unknown"))
+                let request = (write.node, write.time, write.time + write.duration);
+                is_version_error(*status, code) || self.is_transient_error(request, &write.response)
             }
             response => !matches!(response, Response::Malformed(_)),
         };
@@ -256,14 +254,21 @@ impl Checker<'_> {
             self.require(Check::DocumentedResponse, is_documented, describe);
             return false;
         };
-        self.require(Check::DocumentedResponse, is_read_error(*status, code), describe);
+        let request = (pull.node, pull.time, pull.time + pull.duration);
+        let is_documented = match (status, code.as_str()) {
+            (429, "overloaded") | (503, "catching_up") => true,
+            (404, "pool_not_found") => self.may_lack_pool(request),
+            (507, "disk_full") => self.may_lack_space(request),
+            _ => is_version_error(*status, code),
+        };
+        self.require(Check::DocumentedResponse, is_documented, describe);
         if let Some(version) = version.filter(|_| code == "version_gone") {
             let words = message.split(|character: char| !character.is_ascii_hexdigit());
             let mut ids = words.filter_map(|word| word.parse::<Hash>().ok()).map(ShortHash::from);
             let is_gone = |id| {
                 self.is_retracted_member(id, version, pull)
                     || version.members.contains(&id)
-                        && self.may_be_evicted(id, pull.time + pull.duration)
+                        && self.may_be_evicted_by_replicas(id, pull.node, pull.time + pull.duration)
             };
             if self.history.guarded_writes.is_empty()
                 || version.members.iter().copied().any(is_gone)
@@ -294,14 +299,6 @@ impl Checker<'_> {
     }
 }
 
-fn is_read_error(status: u16, code: &str) -> bool {
-    matches!(
-        (status, code),
-        (404, "version_not_found" | "pool_not_found")
-            | (409, "conflict")
-            | (410, "version_gone")
-            | (429, "overloaded")
-            | (503, "catching_up")
-            | (507, "disk_full")
-    )
+fn is_version_error(status: u16, code: &str) -> bool {
+    matches!((status, code), (404, "version_not_found") | (409, "conflict") | (410, "version_gone"))
 }

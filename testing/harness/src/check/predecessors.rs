@@ -53,7 +53,7 @@ impl Fallback<'_> {
         });
         write.is_push()
             && write.value != register.writes[self.winner].value
-            && write.value.is_some_and(|id| !checker.may_be_evicted(id, time))
+            && write.value.is_some_and(|id| !checker.may_be_evicted_by_replicas(id, node, time))
             && !is_deactivated
             && !checker.may_be_masked(write, time)
             && !checker.may_be_unavailable(write, node, time)

@@ -5,16 +5,13 @@
 
 use std::collections::HashMap;
 
-use super::Checker;
+use super::{Checker, RECOVERY_MARGIN};
 use crate::{
-    clock::{FOREVER, Micros, SECOND},
+    clock::{FOREVER, Micros},
     history::Timed,
     record::{Response, ShortHash},
     slots::{GuardedAction, GuardedWrite},
 };
-
-/// Time for a node to link with its peers again after a partition, a pause or a start.
-const RECOVERY_MARGIN: Micros = 10 * SECOND;
 
 /// A request, with all its attempts that may have taken effect.
 pub(super) struct RegisterWrite<'a> {
@@ -65,6 +62,17 @@ impl Register<'_> {
         self.writes[later].predecessors.get(earlier) == Some(&true)
     }
 
+    /// Returns true if a write that started by `time` may be concurrent with one that `is_selected`.
+    pub fn is_contested(&self, is_selected: impl Fn(&RegisterWrite) -> bool, time: Micros) -> bool {
+        let iter_writes = || self.writes.iter().enumerate();
+        iter_writes().filter(|(_, write)| is_selected(write)).any(|(own, _)| {
+            iter_writes().any(|(other, write)| {
+                let is_ordered = self.precedes(own, other) || self.precedes(other, own);
+                other != own && write.get_first().time <= time && !is_ordered
+            })
+        })
+    }
+
     /// A deactivation of another contribution does not write the slot.
     pub fn supersedes(&self, later: usize, earlier: usize) -> bool {
         self.precedes(earlier, later)
@@ -111,14 +119,10 @@ impl<'a> Checker<'a> {
         write: &RegisterWrite,
         observation: (usize, Micros, Micros),
     ) -> bool {
-        let (node, start, end) = observation;
+        let (node, ..) = observation;
         let was_served = || {
             let changes = write.value.map_or(&[][..], |id| self.timelines[node].get_changes(id));
-            changes.iter().any(|change| {
-                change.time + self.tolerance <= start
-                    && !self.faults.has_lost_disk(node, change.time, end)
-                    && !self.faults.has_disk_errors(node, change.time, end)
-            })
+            changes.iter().any(|change| self.has_kept_records(change.time, observation))
         };
         // Each attempt without a head may be a write of its own, so a version identifies none.
         write.is_push() && write.get_first().head_read.is_some() && was_served()

@@ -9,7 +9,6 @@ use super::{
 };
 use crate::{
     clock::{FOREVER, Micros, to_micros},
-    faults::{Degradation, FaultKind},
     record::{ShortHash, WriteKind},
     slots::{GuardedAction, ListedState},
 };
@@ -37,16 +36,39 @@ impl Checker<'_> {
         self.contributions.keys().filter_map(find_time).collect()
     }
 
-    /// Returns true if the retention period of `id` may have ended by `time`, or a node needed space.
-    pub(super) fn may_be_evicted(&self, id: ShortHash, time: Micros) -> bool {
+    /// Returns true if the retention period of `id` may have ended by `time`, or `node` has needed
+    /// space since the replacement.
+    pub(super) fn may_be_evicted(&self, id: ShortHash, node: usize, time: Micros) -> bool {
         let start = self.replacement_times.get(&id).copied().unwrap_or(FOREVER) - self.tolerance;
-        let needed_space = self.history.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Degraded(_, Degradation::DiskFull))
-                && fault.start <= time
-                && fault.end >= start
-        });
         let period = to_micros(self.history.run.workload.replaced_retention);
-        start <= time && needed_space || start + period <= time
+        start <= time && self.faults.has_full_disk(node, start, time) || start + period <= time
+    }
+
+    /// Returns true if evictions may have left no replica that can supply `id` to `node`.
+    pub(super) fn may_be_evicted_by_replicas(
+        &self,
+        id: ShortHash,
+        node: usize,
+        time: Micros,
+    ) -> bool {
+        let may_evict = |holder| self.may_be_evicted(id, holder, time);
+        (0..self.history.nodes.len()).any(may_evict)
+            && self.list_suppliers(id, node, time).all(may_evict)
+    }
+
+    /// Lists the replicas of `id` that have kept their disks, and that `node` reaches at `time`.
+    pub(super) fn list_suppliers(
+        &self,
+        id: ShortHash,
+        node: usize,
+        time: Micros,
+    ) -> impl Iterator<Item = usize> {
+        let acknowledgements = self.get_push_acknowledgements(id).iter();
+        let earlier = acknowledgements.filter(move |(_, end)| *end <= time);
+        earlier.flat_map(move |(response, end)| {
+            self.list_replica_nodes(response)
+                .filter(move |&replica| self.can_supply(replica, node, *end, time))
+        })
     }
 
     pub(super) fn check_listings(&self) {

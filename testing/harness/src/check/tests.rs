@@ -1,6 +1,7 @@
 //! Each test adds one violation to a correct history, and requires exactly the expected checks to fail.
 
 mod builder;
+mod errors;
 mod governance;
 mod pins;
 mod slots;
@@ -38,6 +39,7 @@ fn assert_failures(expected: &[Check], change: impl FnOnce(&mut Builder)) {
 #[test]
 fn correct_history_passes_and_gives_every_check_a_case() {
     let history = build_history(|builder| {
+        builder.degrade_entry_node(5.0);
         builder.add_write(WriteKind::Push, 2, 5.0, build_error(503, "refused"));
         builder.add_write(WriteKind::Push, 0, 12.0, build_error(409, "retracted"));
         builder.add_payload_probe(1, 3.0, ProbeReason::Replica, true);
@@ -68,9 +70,9 @@ fn detects_a_lost_push_unless_all_its_replicas_were_destroyed() {
 }
 
 #[test]
-fn a_replica_without_observations_is_a_violation_unless_it_is_down() {
+fn a_node_without_observations_is_a_violation_also_if_its_machine_is_lost() {
     assert_failures(&[NoLostWrite, CompleteHistory], |builder| builder.remove_observations(2));
-    assert_failures(&[], |builder| {
+    assert_failures(&[CompleteHistory], |builder| {
         builder.remove_observations(2);
         builder.add_fault(15.0, f64::INFINITY, FaultKind::Down(2, DownCause::DiskLost));
     });
@@ -120,6 +122,7 @@ fn detects_a_visible_refused_write_but_allows_an_unknown_outcome() {
     ] {
         let list_failures = |response| {
             let history = build_history(|builder| {
+                builder.degrade_entry_node(20.0);
                 builder.add_write(kind, delta, 20.0, response);
                 builder.publish_everywhere(21.0, set);
             });
@@ -133,6 +136,7 @@ fn detects_a_visible_refused_write_but_allows_an_unknown_outcome() {
 #[test]
 fn detects_a_slow_refusal() {
     assert_failures(&[PromptRefusal], |builder| {
+        builder.degrade_entry_node(20.0);
         builder.add_write(WriteKind::Push, 2, 20.0, build_error(503, "refused"));
         builder.history.writes[3].value.duration = 7 * SECOND;
     });
@@ -144,9 +148,9 @@ fn times_a_refusal_from_the_loss_of_the_quorum() {
         (37.0, vec![], &[][..]),
         (32.0, vec![], &[PromptRefusal]),
         (19.0, vec![], &[PromptRefusal]),
-        (40.0, vec![], &[PromptRefusal]),
+        (40.0, vec![], &[PromptRefusal, DocumentedResponse]),
         (37.0, vec![0], &[]),
-        (37.0, vec![0, 1], &[PromptRefusal]),
+        (37.0, vec![0, 1], &[PromptRefusal, DocumentedResponse]),
     ] {
         assert_failures(expected, |builder| {
             builder.add_write(WriteKind::Push, 2, 20.0, build_error(503, "refused"));
@@ -305,6 +309,7 @@ fn detects_a_contribution_that_returns_with_an_old_disk_only_if_its_retraction_w
         (build_error(504, "outcome_unknown"), &[]),
     ] {
         assert_failures(expected, |builder| {
+            builder.degrade_entry_node(5.0);
             builder.add_write(WriteKind::Retraction, 1, 14.0, response);
             builder.publish(3, 14.5, &[]);
             builder.add_fault(15.0, 19.0, FaultKind::Down(3, DownCause::DiskLost));
@@ -385,6 +390,7 @@ fn detects_late_and_missing_convergence() {
         });
     }
     assert_failures(&[Convergence], |builder| {
+        builder.degrade_entry_node(20.0);
         builder.add_write(WriteKind::Push, 2, 20.0, build_error(504, "outcome_unknown"));
         builder.publish(0, 21.0, &[1, 2]);
     });

@@ -145,7 +145,7 @@ impl Checker<'_> {
                 let push_start =
                     self.contributions.get(&id).map_or(probe.time, |c| c.push.first_start);
                 self.was_requested(WriteKind::Retraction, id, end)
-                    || self.may_be_evicted(id, end)
+                    || self.may_be_evicted(id, node, end)
                     || self.faults.has_disk_errors(node, probe.time, end)
                     || probe.reason == ProbeReason::Replica
                         && (self.faults.has_lost_disk(node, push_start, end)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::{Check, Checker, format_time};
+use super::{Check, Checker, RECOVERY_MARGIN, format_time};
 use crate::{
     clock::{FOREVER, Micros, SECOND},
     history::Timed,
@@ -11,8 +11,6 @@ use crate::{
 
 /// The documented 5 s, plus time for the end of the body to leave the socket buffers.
 const REFUSAL_LIMIT: Micros = 6 * SECOND;
-/// Time for nodes to notice that another region is reachable again.
-const RECOVERY_MARGIN: Micros = 10 * SECOND;
 /// How far a fault's recorded start and end may be from the real ones.
 const FAULT_MARGIN: Micros = SECOND;
 /// A node ends an upload only when it is this far behind the minimum rate.
@@ -80,6 +78,7 @@ impl Checker<'_> {
 
     fn check_response(&self, write: &Timed<Write>, push_starts: &[Micros]) {
         let end = write.get_end();
+        let request = (write.node, write.time, end);
         let is_documented = match &write.response {
             Response::Acknowledged { is_duplicate: true, .. } => {
                 push_starts.iter().filter(|&&start| start <= end + self.tolerance).count() > 1
@@ -90,9 +89,11 @@ impl Checker<'_> {
                     write.get_contribution_id().into(),
                     end,
                 ),
-                (404, "not_observed", WriteKind::Retraction) => true,
+                (404, "not_observed", WriteKind::Retraction) => {
+                    !self.must_know_contribution(write.get_contribution_id().into(), request)
+                }
                 (408, "request_timeout", WriteKind::Push) => write.duration >= UPLOAD_TIMEOUT,
-                _ => self.is_transient_error(write.node, write.time, end, &write.response),
+                _ => self.is_transient_error(request, &write.response),
             },
             Response::Malformed(_) => false,
             Response::Acknowledged { .. } | Response::NotConnected | Response::Interrupted(_) => {
@@ -102,27 +103,6 @@ impl Checker<'_> {
         self.require(Check::DocumentedResponse, is_documented, || {
             format!("{} got {:?}", describe_write(write), write.response)
         });
-    }
-
-    /// Returns true for an error that any write may get.
-    pub(super) fn is_transient_error(
-        &self,
-        node: usize,
-        start: Micros,
-        end: Micros,
-        response: &Response,
-    ) -> bool {
-        let Response::Error { status, code, .. } = response else { return false };
-        match (status, code.as_str()) {
-            (404, "pool_not_found")
-            | (429, "overloaded")
-            | (503, "refused" | "catching_up")
-            | (504, "outcome_unknown")
-            | (507, "disk_full") => true,
-            (401, "unauthenticated") => self.faults.has_other_key(node, start, end),
-            (500, "internal") => self.faults.has_disk_errors(node, start, end),
-            _ => false,
-        }
     }
 
     pub(super) fn check_attempt(&self, write: &Attempt) {

@@ -140,6 +140,24 @@ pub struct GuardedWrite {
     pub response: Response,
 }
 
+/// The acknowledgement of a write to slots.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedWrite {
+    pub write_id: Hash,
+    /// `None` for a rollback.
+    pub slot: Option<u32>,
+    pub time: Micros,
+}
+
+/// A node's answer that a [`SavedWrite`] has lost against a concurrent write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostConflict {
+    pub node: usize,
+    pub slot: Option<u32>,
+    /// The time from the write's acknowledgement to the answer.
+    pub age: Micros,
+}
+
 impl Timed<GuardedWrite> {
     pub fn get_end(&self) -> Micros {
         self.time + self.duration

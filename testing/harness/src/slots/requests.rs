@@ -14,8 +14,8 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 use super::{
-    GuardedAction, GuardedWrite, HeadRead, ListedContribution, ListedState, Listing, PushTarget,
-    SlotDelta, TargetVersion,
+    GuardedAction, GuardedWrite, HeadRead, ListedContribution, ListedState, Listing, LostConflict,
+    PushTarget, SavedWrite, SlotDelta, TargetVersion,
 };
 use crate::{
     client::{Client, Delivery, PreparedWrite},
@@ -251,7 +251,7 @@ impl Client {
             ensure!(named == expected || is_repeated, "the acknowledgement names {named:?}");
             if let Some(write_id) = body.write_id {
                 let slot = action.get_delta().map(|delta| delta.slot);
-                self.last_write_ids.lock().insert(slot, write_id);
+                self.set_last_write(slot, write_id);
             }
             let replicas = body.replicas.into_iter().map(Into::into).collect();
             Ok(Response::Acknowledged { replicas, is_duplicate: body.duplicate })
@@ -266,20 +266,28 @@ impl Client {
         write.response
     }
 
+    pub(crate) fn set_last_write(&self, slot: Option<u32>, write_id: Hash) {
+        self.last_write_ids.lock().insert(slot, SavedWrite { write_id, slot, time: get_time() });
+    }
+
     /// Returns the write ids of the last acknowledged rollback, and write to each slot.
-    pub fn list_last_write_ids(&self) -> Vec<Hash> {
+    pub fn list_last_write_ids(&self) -> Vec<SavedWrite> {
         self.last_write_ids.lock().values().copied().collect()
     }
 
-    /// Fails unless `node` says that it serves each of `write_ids`, or a later write of its slots.
-    pub async fn check_writes_are_served(&self, node: usize, write_ids: &[Hash]) -> Result<()> {
-        for write_id in write_ids {
+    /// Fails unless `node` says that it serves each of `writes`, or a later write of its slots.
+    pub async fn check_writes_are_served(&self, node: usize, writes: &[SavedWrite]) -> Result<()> {
+        for &SavedWrite { write_id, slot, time } in writes {
             let suffix = format!("/wait?write={write_id}&timeout=1");
             let result = self.read_json::<Value>(node, &suffix, None).await;
             let is_served = match &result {
                 Ok(body) => body["complete"] == true,
                 // The write has lost against a concurrent one, which the node must serve instead.
+                // The checker requires that one to exist.
                 Err(response) if response.get_error_code() == Some("conflict") => {
+                    let now = get_time();
+                    let conflict = LostConflict { node, slot, age: now - time };
+                    self.recorder.append_at(now, Record::LostConflict(conflict));
                     self.fleet.get_version(node).await?.pending_count == 0
                 }
                 Err(response) => response.get_error_code() == Some("retracted"),

@@ -154,6 +154,11 @@ impl Builder {
         self.history.faults.push(Fault { start: convert_time(start), end, kind });
     }
 
+    /// Explains a refusal or an unknown outcome of a request that node 0 gets at `seconds`.
+    pub fn degrade_entry_node(&mut self, seconds: f64) {
+        self.add_fault(seconds, seconds + 0.1, FaultKind::Degraded(0, Degradation::Network));
+    }
+
     /// Removes what the observer of `node` recorded, and keeps only the id that a client saw.
     pub fn remove_observations(&mut self, node: usize) {
         let discovered_ids = vec![get_node_id(node)];

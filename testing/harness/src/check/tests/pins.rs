@@ -113,6 +113,7 @@ fn detects_a_pull_of_another_version_or_of_wrong_bytes() {
         _ = b.add_pull(5.0, b.select_digest(&[0]), SET, &[])
     });
     assert_failures(&[PullMatchesVersion], |builder| {
+        builder.degrade_entry_node(5.0);
         builder.add_pin_write(false, 5.0, build_error(503, "refused")).model_hash = None;
         builder.add_pull(6.0, select_pin(), SET, &[]);
     });

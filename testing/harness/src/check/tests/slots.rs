@@ -240,6 +240,7 @@ fn an_unavailable_winner_gives_way_only_to_the_latest_predecessor_after_the_last
                 builder.add_guarded(35.0, Deactivate(builder.get_slot_delta(4)));
                 builder.publish_everywhere(35.5, &[1, 7]);
             }
+            builder.degrade_entry_node(40.0);
             builder.add_guarded(40.0, builder.build_push(5)).response =
                 build_error(504, "outcome_unknown");
             builder.publish_everywhere(40.5, &[1, 5, 7]);
@@ -373,6 +374,7 @@ fn detects_a_rollback_without_an_earlier_write_to_a_slot_that_it_leaves_unchange
 #[test]
 fn detects_the_return_of_a_retracted_contribution() {
     assert_slot_failures(&[RetractionIsFinal], |builder| {
+        builder.degrade_entry_node(40.0);
         builder.add_write(WriteKind::Retraction, 4, 40.0, build_error(504, "outcome_unknown"));
         builder.publish_everywhere(40.5, &[1, 7]);
         builder.add_guarded(50.0, Activate(builder.get_slot_delta(4)));
@@ -461,6 +463,86 @@ fn detects_a_retracted_contribution_in_a_version_that_three_moves_have_released(
             let model = builder.history.pulls.last_mut().unwrap().value.result.as_mut().unwrap();
             (model.retracted, model.retracted_count) = (retracted, 1);
             builder.pull_channel(200.0, Ok(later_sets[move_count - 1]));
+        });
+    }
+}
+
+#[test]
+fn a_full_disk_excuses_an_eviction_only_on_its_own_node() {
+    for (full_node, expected) in [(1, &[][..]), (3, &[PublishedWithPayload])] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_fault(35.0, 36.0, FaultKind::Degraded(full_node, Degradation::DiskFull));
+            builder.add_payload_probe(3, 37.0, ProbeReason::Published, false);
+        });
+    }
+}
+
+#[test]
+fn a_version_is_gone_only_if_no_replica_can_supply_its_payload() {
+    let fill_disk = |node| FaultKind::Degraded(node, Degradation::DiskFull);
+    for (faults, expected) in [
+        (vec![fill_disk(3)], &[ReplacedIsRetained][..]),
+        (vec![fill_disk(0), fill_disk(1)], &[ReplacedIsRetained]),
+        (vec![FaultKind::Down(3, DownCause::Killed)], &[ReplacedIsRetained]),
+        (vec![fill_disk(0), fill_disk(1), FaultKind::Down(2, DownCause::Killed)], &[]),
+    ] {
+        assert_slot_failures(expected, |builder| {
+            faults.into_iter().for_each(|fault| builder.add_fault(35.0, 38.0, fault));
+            builder.add_guarded(37.0, Activate(builder.get_slot_delta(3))).response =
+                build_error(410, "version_gone");
+        });
+    }
+}
+
+#[test]
+fn detects_an_activation_that_does_not_observe_a_saved_push() {
+    for (delta, expected) in [(3, &[DocumentedResponse][..]), (5, &[])] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(40.0, Activate(builder.get_slot_delta(delta))).response =
+                build_error(404, "not_observed");
+        });
+    }
+}
+
+#[test]
+fn detects_a_pull_that_lacks_the_pool_or_space_without_a_fault() {
+    for response in [build_error(404, "pool_not_found"), build_error(507, "disk_full")] {
+        assert_slot_failures(&[DocumentedResponse], |builder| {
+            let selector = Selector::Digest(builder.compute_hashes(&[1, 3, 6]).0);
+            builder.add_slot_pull(0, 40.0, selector, Err(response));
+        });
+    }
+}
+
+#[test]
+fn a_write_loses_a_conflict_only_against_a_concurrent_write_of_its_slot() {
+    // Delta 4 is pushed to slot 0 at 30 s.
+    for (delta, seconds, set, expected) in [
+        (5, 30.08, [1, 5, 7], &[][..]),
+        (5, 35.0, [1, 5, 7], &[WriteOrder]),
+        (8, 30.08, [1, 4, 8], &[WriteOrder]),
+    ] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(seconds, builder.build_push(delta));
+            builder.publish_everywhere(36.0, &set);
+            let conflict = LostConflict { node: 3, slot: Some(0), age: 10 * SECOND };
+            insert_in_order(&mut builder.history.lost_conflicts, 40.05, conflict);
+        });
+    }
+}
+
+#[test]
+fn only_a_retry_gets_an_unknown_outcome_for_a_retracted_contribution() {
+    for (is_retry, expected) in [(true, &[][..]), (false, &[DocumentedResponse])] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_write(WriteKind::Retraction, 4, 40.0, build_acknowledgement(&[0, 1, 2]));
+            builder.publish_everywhere(40.5, &[1, 7]);
+            let first = builder.history.guarded_writes[2].value.clone();
+            let write = builder.add_guarded(50.0, first.action);
+            write.response = build_error(504, "outcome_unknown");
+            if is_retry {
+                write.request_id = first.request_id;
+            }
         });
     }
 }
