@@ -12,8 +12,13 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use mergemesh_harness::{
-    client::PreparedWrite, cluster::spawn_child, deltas::DeltaKey, faults::FaultKind,
-    load::wait_until, product::generate_cluster_key,
+    client::PreparedWrite,
+    cluster::spawn_child,
+    command::run_command,
+    deltas::DeltaKey,
+    faults::FaultKind,
+    load::wait_until,
+    product::{build_command, generate_cluster_key},
 };
 use mergemesh_types::defects::Defect;
 use reqwest::{Body, Method};
@@ -228,4 +233,34 @@ pub async fn reject_wrong_version(context: &Context) -> Result<()> {
     std::fs::remove_file(trigger_path)?;
     context.start_nodes(&[7])?;
     context.wait_until_recovered().await
+}
+
+/// Returns the local address of each listening TCP socket and UDP socket of the process `pid`.
+fn list_listeners(pid: u32) -> Result<Vec<String>> {
+    let sockets = run_command(Command::new("ss").args(["-Hlnptu"]))?;
+    let lines = sockets.lines().filter(|line| line.contains(&format!("pid={pid},")));
+    Ok(lines.filter_map(|line| Some(line.split_whitespace().nth(4)?.to_owned())).collect())
+}
+
+/// A node without `--listen` and `--http-listen` listens only on loopback. The default ports are free,
+/// since the case has its own network namespace.
+pub async fn listen_on_loopback_by_default(context: &Context) -> Result<()> {
+    let cluster = context.get_cluster();
+    let mut command = build_command(cluster.build_node_command(0).get_program());
+    command.args(["node", "--cluster-key-file"]).arg(cluster.get_key_path());
+    command.arg("--data-dir").arg(cluster.get_directory().join("defaults"));
+    let mut child = spawn_child(command)?;
+    let pid = child.id();
+    let listeners = wait_until(PROGRESS_TIMEOUT, || async {
+        let listeners = list_listeners(pid)?;
+        ensure!(listeners.len() >= 2, "expected a peer and an HTTP listener, found {listeners:?}");
+        Ok(listeners)
+    });
+    let listeners = listeners.await;
+    child.kill()?;
+    child.wait()?;
+    for address in listeners? {
+        ensure!(address.starts_with("127.0.0.1:"), "a node listens on {address} by default");
+    }
+    Ok(())
 }

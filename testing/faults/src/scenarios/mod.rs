@@ -29,6 +29,7 @@ mod slot_conflicts;
 mod slots;
 mod snapshot_payloads;
 mod snapshots;
+mod traffic;
 mod unmergeable_pools;
 mod upgrade;
 mod waiting;
@@ -277,6 +278,9 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("cloned-disk", admission::clone_disk, quick_load: NORMAL, configure: admission::configure_clone),
     define_scenario!("old-disk", retractions::restore_old_disks, quick_load: NORMAL, configure: Setup::use_large_set),
     define_scenario!("retry-across-partition", retractions::retry_across_partition, quick_load: NORMAL),
+    define_scenario!("retracted-files", retractions::delete_retracted_files, configure: Setup::use_large_set),
+    define_scenario!("region-traffic", traffic::measure_region_ingress, loads: &[Load::Normal], configure: traffic::configure_setup),
+    define_scenario!("default-listeners", admission::listen_on_loopback_by_default, loads: &[Load::Normal], quick_load: NORMAL),
     define_scenario!("kill", processes::kill_nodes),
     define_scenario!("restart", processes::restart_each_node),
     define_scenario!("restart-all", processes::restart_all_nodes, configure: Setup::use_large_set),

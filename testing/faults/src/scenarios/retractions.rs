@@ -1,11 +1,18 @@
-//! Attempts to bring a retracted contribution back.
+//! Attempts to bring a retracted contribution back, or to find its bytes.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use mergemesh_harness::load::wait_until;
 
 use crate::{
     context::{Context, sleep_seconds},
     requests::{has_error_code, is_acknowledged},
+    storage::find_bytes,
 };
+
+/// The promise says "within minutes".
+const DELETION_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A client repeats its push on the side that has not seen the retraction. That side knows the
 /// first push in one case, and not in the other.
@@ -65,5 +72,32 @@ pub async fn restore_old_disks(context: &Context) -> Result<()> {
         }
     }
     firewall.heal_network()?;
+    context.wait_until_recovered().await
+}
+
+/// No file of any node keeps the bytes of a retracted payload, also if the node missed the retraction,
+/// was killed just after it, or gets no later write.
+pub async fn delete_retracted_files(context: &Context) -> Result<()> {
+    let nodes = context.shuffle_nodes();
+    let push = context.publish_push(&nodes).await?;
+    let needle = &push.body[push.body.len() - 64..];
+    let find_copies = |node| find_bytes(&context.get_cluster().get_data_directory(node), needle);
+    for &node in &nodes {
+        ensure!(!find_copies(node).is_empty(), "precondition: node {node} lacks the pushed bytes");
+    }
+    // A snapshot then has the contribution, so that a restart would need its payload.
+    sleep_seconds(5.0).await;
+    context.stop_load().await?;
+    context.kill_nodes(&nodes[..1])?;
+    context.publish_write(&push.to_retraction(), &nodes[1..]).await?;
+    context.kill_nodes(&nodes[1..2])?;
+    context.start_nodes(&nodes[..2])?;
+    wait_until(DELETION_TIMEOUT, || async {
+        let copies = nodes.iter().map(|&node| find_copies(node)).find(|copies| !copies.is_empty());
+        ensure!(copies.is_none(), "the retracted bytes are in {copies:?}");
+        Ok(())
+    })
+    .await?;
+    context.log_step("no file has the retracted bytes");
     context.wait_until_recovered().await
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::try_join_all};
 use mergemesh_harness::{
     load::wait_until,
     slots::{GuardedAction, PushTarget, SlotDelta},
@@ -169,7 +169,26 @@ pub async fn evict_replaced(context: &Context) -> Result<()> {
         context.save_action(GuardedAction::Activate(delta), nodes[4]).await?;
         context.wait_for_state(&delta, "live", &nodes).await?;
     }
-    Ok(())
+    evict_after_load(context, &replaced, &nodes).await
+}
+
+/// No reader of the load holds or caches a version from after its end. So the eviction gets one
+/// timeout, and every node must answer its first pull with `version_gone`.
+async fn evict_after_load(context: &Context, first: &SlotDelta, nodes: &[usize]) -> Result<()> {
+    context.stop_load().await?;
+    let replaced = context.replace_in_slot(first, nodes).await?;
+    let version = context.read_served_version(nodes[0]).await?;
+    context.replace_in_slot(first, nodes).await?;
+    context.wait_for_payload(&replaced, false, nodes).await.context("no eviction")?;
+    let pull = async |&node: &usize| {
+        let selector = Selector::Digest(version.set_digest);
+        let result = context.get_client().pull_version(node, selector).await;
+        let is_gone =
+            result.as_ref().is_err_and(|response| has_error_code(response, "version_gone"));
+        ensure!(is_gone, "node {node} gave {result:?} for a version with an evicted payload");
+        Ok(())
+    };
+    try_join_all(nodes.iter().map(pull)).await.map(drop)
 }
 
 /// Both sides change one contribution's weight. The history has no weights, so this uses a pool whose
