@@ -78,6 +78,9 @@ impl World {
         {
             *label = Some(request_id.to_string());
         }
+        if let WriteRequest::RestorePool { pool_id, pinned_ids, .. } = &mut attempt.request {
+            *pinned_ids = self.list_pinned_ids(node, *pool_id);
+        }
         let (mut request, upload_time) =
             (attempt.request.clone(), self.now - attempt.first_byte_time);
         match (self.scenario.defect, &mut request) {
@@ -95,6 +98,9 @@ impl World {
             (Some(Defect::GrantTeamRights), WriteRequest::DeactivateTeam(request)) => {
                 request.requester.is_admin = true
             }
+            (Some(Defect::OmitPinnedIds), WriteRequest::RestorePool { pinned_ids, .. }) => {
+                pinned_ids.clear()
+            }
             (Some(Defect::DropForkEntry), WriteRequest::Fork(request)) => {
                 let first_id =
                     request.contributions.iter().next().map(|entry| entry.contribution_id);
@@ -104,7 +110,11 @@ impl World {
         }
         self.corrupt_slot_request(node, &mut request);
         self.corrupt_promotion(&mut request);
+        let false_error = self.create_false_error(&attempt);
         self.observe_write(request_id, attempt);
+        if let Some(error) = false_error {
+            return self.finish_write(request_id, Err(error));
+        }
         self.deliver_event(node, Event::Write { request_id, request, upload_time, token: None });
     }
 

@@ -139,6 +139,18 @@ pub enum Defect {
     RebindDeletion,
     /// Lets every team act as an admin.
     GrantAdminRights,
+    /// Refuses every write after the run's first fault.
+    RefuseAfterFault,
+    /// Answers `disk_full` while the disk of any other node is full.
+    RefuseForFullPeer,
+    /// Answers an activation with an error that the records contradict.
+    ReturnFalseSlotError,
+    /// Sends a team's activation as a deactivation.
+    DeactivateOnActivation,
+    /// Records no slots for a version.
+    OmitVersionSlots,
+    /// Restores a pool without the replaced payloads of its pinned versions.
+    OmitPinnedIds,
     /// Exempts plain pushes from the pool's policy.
     IgnorePolicy,
     /// Lets every team deactivate all contributions of another.

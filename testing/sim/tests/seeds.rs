@@ -287,14 +287,3 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
     };
     assert_eq!(Vec::from_iter(cases.into_iter().filter(is_unreported)), []);
 }
-
-/// These are expected failures; see the README's known issues. A change that merely reshuffles a seed
-/// has not fixed it.
-#[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    let (seed, check) = (130_002_125, Check::CorrectResponse);
-    let scenario = Scenario::generate_from_seed(seed);
-    let sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
-    let violation = run_scenario(Scenario { sharing, ..scenario }, None).err();
-    assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
-}

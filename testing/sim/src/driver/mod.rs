@@ -1,5 +1,6 @@
 //! A node's process: runs the state machine and executes its effects as `mergemesh-node` does.
 
+mod answer_defects;
 mod bulk;
 mod channels;
 mod encodings;
@@ -270,7 +271,13 @@ impl World {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),
             Effect::DeleteFile(file) => self.delete_file(node, file),
-            Effect::Merge(job) => self.start_merge(node, job),
+            Effect::Merge(mut job) => {
+                if self.scenario.defect == Some(Defect::OmitVersionSlots) {
+                    job.slots = Default::default();
+                }
+                self.check_version_slots(node, &job);
+                self.start_merge(node, job);
+            }
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
             Effect::ServeChannel { .. } => {}

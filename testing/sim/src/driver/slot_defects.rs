@@ -157,6 +157,22 @@ impl World {
     pub fn corrupt_slot_request(&self, node: usize, request: &mut WriteRequest) {
         match (self.scenario.defect, &mut *request) {
             (Some(Defect::DropSlotHead), WriteRequest::SlotPush(push)) => push.guard.head = None,
+            (
+                Some(Defect::DeactivateOnActivation),
+                &mut WriteRequest::Activate {
+                    pool_id, contribution_id, ref requester, guard, ..
+                },
+            ) => {
+                let process = self.hosts[node].process.as_ref();
+                let slots = process.and_then(|it| it.observation.ledger.get_slots(&pool_id));
+                if !requester.is_admin
+                    && slots.is_some_and(|it| it.get_weight(contribution_id).is_none())
+                {
+                    let requester = requester.clone();
+                    *request =
+                        WriteRequest::Deactivate { pool_id, contribution_id, requester, guard };
+                }
+            }
             (Some(Defect::GrantSlotRights), WriteRequest::Deactivate { requester, .. }) => {
                 requester.is_admin = true
             }

@@ -98,6 +98,11 @@ impl Fault {
                 | LostBlob
                 | SlowMerges
                 | FailingMerges
+                | ClockJump
+                | CorruptRecord
+                | CorruptModel
+                | CorruptMergeCache
+                | MiscomputingNode
         )
     }
 }
@@ -137,6 +142,10 @@ pub(crate) struct Condition {
 }
 
 impl Faults {
+    pub fn is_withholding_chunks(&self) -> bool {
+        self.withheld_blob.is_some() || self.starved_node.is_some()
+    }
+
     pub fn get_condition(&self, node: usize) -> Condition {
         self.conditions.get(&node).copied().unwrap_or_default()
     }
@@ -207,6 +216,7 @@ impl World {
         if self.is_fault_possible(fault, node) {
             self.count_fault(fault, node, duration);
             self.inject_network_fault(fault, node, duration);
+            self.observe_network_faults();
             self.inject_process_fault(fault, node, duration);
             self.inject_disk_fault(fault, node, duration);
         }

@@ -20,6 +20,7 @@ impl World {
                 self.degrade_network(duration, |faults| &mut faults.reordering_probability);
             }
             Fault::LinkReset => self.schedule_work(node, Duration::ZERO, move |world| {
+                world.observe_link_fault(node);
                 let links =
                     world.get_process(node).map(|process| process.links.keys().copied().collect());
                 for link in links.unwrap_or(Vec::new()) {
@@ -98,6 +99,10 @@ impl World {
     ) {
         self.write_trace(None, format_args!("partition {sides:?}, is_one_way: {is_one_way}"));
         self.observe_disturbance();
+        // A node may have to replace all its links, although its side has a quorum.
+        for node in self.list_nodes().filter(|node| sides[*node].is_some()) {
+            self.observe_link_fault(node);
+        }
         let id = self.allocate_id();
         self.network.partitions.insert(id, Partition { sides, is_one_way });
         self.schedule_step(duration, move |world| {

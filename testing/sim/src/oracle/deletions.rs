@@ -55,6 +55,15 @@ pub(super) struct RetainedBlobs {
     pub evictable: BTreeSet<Hash>,
 }
 
+impl Deletion {
+    /// A contribution that the purge saw as replaced is live in a `ledger` that lacks its replacement.
+    fn has_purged(&self, ledger: &Ledger, subject: Subject) -> bool {
+        self.purged.contains(&subject)
+            || matches!(subject, Subject::Push(tag)
+                if self.purged_record_counts.get(&tag) > Some(&count_records(ledger, tag)))
+    }
+}
+
 fn count_records(ledger: &Ledger, tag: Tag) -> usize {
     ledger.get_slots(&tag.pool_id).map_or(0, |slots| slots.count_records(tag.get_contribution_id()))
 }
@@ -162,7 +171,7 @@ impl World {
             for subject in Subject::list_content(ledger, pool_id) {
                 if !subject.needs_blob(ledger, hash) {
                     continue;
-                } else if let Some(purge) = purge.filter(|it| it.purged.contains(&subject)) {
+                } else if let Some(purge) = purge.filter(|it| it.has_purged(ledger, subject)) {
                     removals.push((purge.time, Duration::ZERO));
                 } else {
                     let deletion = deletion.filter(|it| it.observed.contains(&subject));
@@ -296,7 +305,7 @@ impl World {
             .map(|pool_id| (pool_id, ledger.get_lifecycle(&pool_id).get_revision()))
             .collect();
         let content = match request {
-            WriteRequest::RestorePool { pool_id, .. } => Subject::list_content(ledger, *pool_id),
+            WriteRequest::RestorePool { pool_id, .. } => self.list_pool_content(ledger, *pool_id),
             _ => Vec::new(),
         };
         StartState { time: self.now, deleted_pools, content }
@@ -344,7 +353,7 @@ impl World {
             return Vec::new();
         };
         let ledger = &process.observation.ledger;
-        let mut content = Subject::list_content(ledger, *pool_id);
+        let mut content = self.list_pool_content(ledger, *pool_id);
         content.retain(|subject| {
             start.content.contains(subject)
                 && !skipped_blobs.iter().any(|hash| subject.needs_blob(ledger, *hash))

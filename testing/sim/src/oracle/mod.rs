@@ -3,9 +3,11 @@
 //! The oracle follows `docs/promises.md`. It interprets records with its own [`Ledger`], and reads
 //! the state machine's state only to find leaks and to learn that a node has caught up.
 
+mod assignments;
 mod channels;
 mod deletions;
 mod durability;
+mod errors;
 mod governance;
 mod guards;
 mod ledger;
@@ -162,6 +164,8 @@ pub(crate) struct Observation {
     unreadable_blobs: BTreeSet<Hash>,
     /// The blob hash and the index of each chunk that a scan has not found valid in those blobs.
     damaged_chunks: BTreeSet<(Hash, u32)>,
+    /// By payload hash, when the process last verified a copy that it had fetched.
+    arrival_times: BTreeMap<Hash, Duration>,
     /// The blobs that a `Prepare` has asked the process to hold.
     leased_blobs: BTreeSet<Hash>,
     /// By file id, the files that the disk has yet to create.
@@ -246,9 +250,15 @@ impl World {
         }
         self.observe_outpacing(node, event);
         let now = self.now;
-        let Some(Process { observation, .. }) = self.hosts[node].process.as_deref_mut() else {
+        let Some(Process { core, observation, .. }) = self.hosts[node].process.as_deref_mut()
+        else {
             return;
         };
+        if let Event::FileChecked { file, is_valid: true }
+        | Event::FileDecoded { file, result: Ok(()) } = event
+        {
+            observation.arrival_times.insert(core.resolve_file(*file).get_payload_id().0, now);
+        }
         match event {
             Event::RecordsStored(records) => {
                 let Observation { waits, ledger, .. } = observation;
@@ -350,7 +360,9 @@ impl World {
     /// Without faults, a query to every node has every node's row.
     pub fn check_query_result(&mut self, node: usize, request_id: RequestId, result: &QueryResult) {
         self.observe_request_end(node, request_id);
-        let is_complete = result.rows.len() == self.hosts.len() && !result.is_partial;
+        let hosts = self.hosts.iter().filter(|host| !host.is_destroyed);
+        let node_ids = BTreeSet::from_iter(hosts.map(|host| host.disk.node_id));
+        let is_complete = result.rows.len() == node_ids.len() && !result.is_partial;
         if !is_complete && self.is_fault_free_since(self.now.saturating_sub(MAX_QUERY_TIMEOUT)) {
             let message =
                 format!("node{node} got {} rows for query {request_id}", result.rows.len());
@@ -358,9 +370,17 @@ impl World {
         }
     }
 
-    /// Returns whether the fleet had formed by `time`, and no fault has occurred.
+    /// Returns whether the fleet had formed by `time`, or recovered from its last fault.
     fn is_fault_free_since(&self, time: Duration) -> bool {
-        self.oracle.last_disturbance.is_none() && time >= WARM_UP_TIME
+        let Some(last_disturbance) = self.oracle.last_disturbance else {
+            return time >= WARM_UP_TIME;
+        };
+        let recovery_start = time.saturating_sub(versions::RECOVERY_TIME);
+        let mut nodes = self.list_nodes().filter(|node| !self.hosts[*node].is_destroyed);
+        last_disturbance < recovery_start
+            && self.is_network_healthy()
+            && !self.faults.is_withholding_chunks()
+            && nodes.all(|node| self.is_healthy_since(node, recovery_start))
     }
 
     /// Runs the checks that depend on time.

@@ -7,7 +7,7 @@ use mergemesh_protocol::{ChunkSet, DecodeFailure, Event, MergeFailure, MergeJob,
 use mergemesh_types::{Hash, PayloadId, count_chunks};
 
 use super::{
-    Observation,
+    Observation, WARM_UP_TIME,
     ledger::{Status, Tag, Write},
     versions::{RECOVERY_TIME, contains_id},
 };
@@ -83,7 +83,7 @@ impl World {
             && process.is_some_and(|process| process.observation.last_impairment <= time)
     }
 
-    fn create_loss(&self, node: usize, hash: Hash, needs_search: bool) -> Loss {
+    pub(super) fn create_loss(&self, node: usize, hash: Hash, needs_search: bool) -> Loss {
         let others = self.list_nodes().filter(|other| *other != node);
         let suppliers = others.filter(|other| self.can_supply(*other, hash)).collect();
         Loss { time: self.now, suppliers, needs_search }
@@ -290,7 +290,15 @@ impl World {
             self.can_supply(**supplier, hash)
                 && self.is_reachable_since(node, **supplier, loss.time)
         });
-        match supplier {
+        // A fault excuses only the wait that it has interrupted, and not all later ones.
+        let last_wait_start = self.now.saturating_sub(PAYLOAD_WAIT);
+        let recovered = || {
+            loss.suppliers.iter().find(|supplier| {
+                self.can_supply_since(**supplier, hash, last_wait_start)
+                    && self.is_reachable_since(node, **supplier, last_wait_start)
+            })
+        };
+        match supplier.or_else(recovered) {
             Some(supplier) => Err(format!("node{supplier} can supply it")),
             None => Ok(()),
         }
@@ -299,7 +307,9 @@ impl World {
     /// Without a fault, every holder is reachable, however long the queues on the way are.
     pub(super) fn check_false_alarm(&mut self, node: usize) {
         let process = self.hosts[node].process.as_ref();
-        let Some(process) = process.filter(|_| self.oracle.last_disturbance.is_none()) else {
+        let Some(process) =
+            process.filter(|_| self.is_fault_free_since(self.now.max(WARM_UP_TIME)))
+        else {
             return;
         };
         // A payload that every node had evicted may just have been uploaded again.

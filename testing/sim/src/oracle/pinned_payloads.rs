@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use mergemesh_types::Hash;
 
-use super::{Ledger, ledger::Tag};
+use super::{Ledger, durability::Subject, ledger::Tag};
 use crate::world::World;
 
 /// Iterates over the manifest hashes of the pool's pins and channels.
@@ -22,6 +22,23 @@ impl World {
 
     pub(super) fn is_pinned(&self, ledger: &Ledger, tag: Tag) -> bool {
         iter_manifests(ledger, tag.pool_id).any(|hash| self.has_contribution(&hash, tag))
+    }
+
+    /// Lists the contributions of the pool's pinned versions, by the records of `node`.
+    pub fn list_pinned_ids(&self, node: usize, pool_id: Hash) -> BTreeSet<Hash> {
+        let processes = self.hosts[node].process.iter();
+        let hashes = processes.flat_map(|it| iter_manifests(&it.observation.ledger, pool_id));
+        let manifests = hashes.filter_map(|hash| self.workload.manifests.get(&hash));
+        manifests.flat_map(|ids| ids.iter().copied()).collect()
+    }
+
+    /// Lists what a restore of the pool must save.
+    pub(super) fn list_pool_content(&self, ledger: &Ledger, pool_id: Hash) -> Vec<Subject> {
+        let pinned = ledger.iter_replaced(pool_id).filter(|tag| self.is_pinned(ledger, *tag));
+        Subject::list_content(ledger, pool_id)
+            .into_iter()
+            .chain(pinned.map(Subject::Push))
+            .collect()
     }
 
     /// Iterates over the replaced payloads that a pin or a channel of the pool has, unless its

@@ -6,7 +6,9 @@ use std::{
 };
 
 use mergemesh_protocol::REPLICA_COUNT;
+use mergemesh_types::Hash;
 
+use super::whole_writes::SYNC_TIME;
 use crate::world::World;
 
 /// After a fault, a member may stay marked down and without a link for this long.
@@ -22,6 +24,14 @@ pub(super) struct Reachability {
     last_outage: Duration,
     /// By node, when its links last led to 2 other nodes that had caught up.
     quorum_times: BTreeMap<usize, Duration>,
+    /// By node, when its links were last reset or cut, or last withheld records or chunks from it.
+    link_fault_times: BTreeMap<usize, Duration>,
+    /// By blob hash, when its chunks were last withheld from every node.
+    withholding_times: BTreeMap<Hash, Duration>,
+    /// By node, when it was last impaired or had no quorum, or an outage last occurred.
+    interruption_times: BTreeMap<usize, Duration>,
+    /// By node, the start of the last [`SYNC_TIME`] without such an interruption.
+    sync_times: BTreeMap<usize, Duration>,
 }
 
 impl World {
@@ -35,15 +45,25 @@ impl World {
         if has_quorum { self.oracle.reachability.last_outage } else { self.now }
     }
 
-    pub(super) fn observe_reachability(&mut self) {
-        let is_any_paused = self.iter_processes().any(|(_, it)| it.paused_tasks.is_some());
-        if is_any_paused || !self.is_network_healthy() {
-            self.observe_outage();
+    pub fn observe_link_fault(&mut self, node: usize) {
+        self.oracle.reachability.link_fault_times.insert(node, self.now);
+    }
+
+    pub(super) fn has_link_fault_since(&self, node: usize, time: Duration) -> bool {
+        self.oracle.reachability.link_fault_times.get(&node) >= Some(&time)
+    }
+
+    pub(super) fn is_withheld_since(&self, hash: &Hash, time: Duration) -> bool {
+        self.oracle.reachability.withholding_times.get(hash) >= Some(&time)
+    }
+
+    /// Notes the nodes and the blob that the active faults of the network affect.
+    pub fn observe_network_faults(&mut self) {
+        for node in self.faults.uninformed_node.into_iter().chain(self.faults.starved_node) {
+            self.observe_link_fault(node);
         }
-        let has_quorum = |node: &usize| self.has_linked_quorum(*node);
-        let nodes: Vec<_> = self.list_nodes().filter(has_quorum).collect();
         let (reachability, now) = (&mut self.oracle.reachability, self.now);
-        reachability.quorum_times.extend(nodes.into_iter().map(|node| (node, now)));
+        reachability.withholding_times.extend(self.faults.withheld_blob.map(|hash| (hash, now)));
         for (id, partition) in &self.network.partitions {
             let create_entry = || (partition.sides.clone(), now);
             reachability.partitions.entry(*id).or_insert_with(create_entry).1 = now;
@@ -51,6 +71,33 @@ impl World {
         if self.faults.loss_probability + self.faults.reordering_probability > 0.0 {
             reachability.last_degradation = Some(now);
         }
+    }
+
+    pub(super) fn observe_reachability(&mut self) {
+        let is_any_paused = self.iter_processes().any(|(_, it)| it.paused_tasks.is_some());
+        if is_any_paused || !self.is_network_healthy() {
+            self.observe_outage();
+        }
+        let has_quorum = |node: &usize| self.has_linked_quorum(*node);
+        let nodes: Vec<_> = self.list_nodes().filter(has_quorum).collect();
+        for node in self.list_nodes() {
+            let is_working = nodes.binary_search(&node).is_ok() && self.is_node_healthy(node);
+            let Reachability { last_outage, interruption_times, sync_times, .. } =
+                &mut self.oracle.reachability;
+            let time = interruption_times.entry(node).or_default();
+            *time = if is_working { (*time).max(*last_outage) } else { self.now };
+            if self.now > *time + SYNC_TIME {
+                sync_times.insert(node, self.now - SYNC_TIME);
+            }
+        }
+        let (reachability, now) = (&mut self.oracle.reachability, self.now);
+        reachability.quorum_times.extend(nodes.into_iter().map(|node| (node, now)));
+        self.observe_network_faults();
+    }
+
+    /// Returns whether the node has had the time to compare its records with its peers' after `time`.
+    pub(super) fn has_synchronized_since(&self, node: usize, time: Duration) -> bool {
+        self.oracle.reachability.sync_times.get(&node) > Some(&time)
     }
 
     /// A search can complete over links that last for less than the interval of the samples.

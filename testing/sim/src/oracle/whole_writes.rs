@@ -21,7 +21,7 @@ use super::{
 use crate::{Check, driver::Process, world::World};
 
 /// A node has compared its records with every peer's within a few heartbeats and one retried session.
-const SYNC_TIME: Duration = Duration::from_secs(10);
+pub(super) const SYNC_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct WholeWrites {
@@ -267,11 +267,13 @@ impl World {
 
     /// The timeout starts no earlier than the pool. The node must then compare its records with its
     /// peers', which an outage delays.
-    fn may_wait_for_record(&self, node: usize, pool_id: Hash, time: Duration) -> bool {
+    pub(super) fn may_wait_for_record(&self, node: usize, pool_id: Hash, time: Duration) -> bool {
         let process = self.hosts[node].process.as_ref();
         let pool_start = process.and_then(|it| it.observation.pool_start_times.get(&pool_id));
         let start_time = time.max(pool_start.copied().unwrap_or(self.now));
-        self.now <= (start_time + UNAVAILABLE_TIMEOUT).max(self.get_last_outage(node)) + SYNC_TIME
+        let deadline = start_time + UNAVAILABLE_TIMEOUT;
+        self.now <= deadline.max(self.get_last_outage(node)) + SYNC_TIME
+            && !self.has_synchronized_since(node, deadline)
     }
 
     pub(super) fn may_wait_for_batch(&self, node: usize, pool_id: Hash) -> bool {

@@ -14,7 +14,7 @@ use super::{
     durability::Subject,
     governance::{check_policy, get_limited_requester, is_governance_origin},
     guards::ReplicaRecords,
-    ledger::{PinTag, Tag, hash_tokens},
+    ledger::{Ledger, PinTag, Tag, hash_tokens},
     slot_writes::is_batch_origin,
 };
 use crate::{Check, clients::Attempt, world::World};
@@ -53,8 +53,8 @@ pub(super) struct PendingWrite {
     /// Whether the write has reached phase two. A duplicate creates no record, so it stays false.
     has_record: bool,
     was_overdue_without_record: bool,
-    /// Whether some disk's space has been limited while the write was pending.
-    has_met_full_disk: bool,
+    /// The node ids whose space has been limited while the write was pending.
+    full_node_ids: BTreeSet<Hash>,
 }
 
 impl Writes {
@@ -141,6 +141,31 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
     }
 }
 
+/// A request that selects a contribution writes a `Keep` only to end the weight conflicts of a live one.
+fn check_keep(
+    ledger: &Ledger,
+    request: &WriteRequest,
+    operation: &Operation,
+) -> Result<(), (Check, &'static str)> {
+    let Operation::Keep(keep) = operation else { return Ok(()) };
+    let is_selection = matches!(request, WriteRequest::Activate { .. })
+        || matches!(request, WriteRequest::SlotPush(push) if !push.is_staged);
+    let Some(slots) = ledger.get_slots(&keep.pool_id).filter(|_| is_selection) else {
+        return Ok(());
+    };
+    let id = keep.contribution_id;
+    let has_selected = |head: &Hash| {
+        slots.iter_writes(&id).any(|it| it.id == *head && it.get_selected_id() == Some(id))
+    };
+    if slots.get_weight(id).is_none() {
+        Err((Check::CorrectResponse, "its contribution is not live"))
+    } else if !keep.heads.iter().all(has_selected) {
+        Err((Check::CorrectResponse, "one of its heads has not selected its contribution"))
+    } else {
+        Ok(())
+    }
+}
+
 impl World {
     pub fn observe_write(&mut self, request_id: RequestId, attempt: Attempt) {
         let write = PendingWrite {
@@ -152,7 +177,7 @@ impl World {
             is_refusal_overdue: false,
             has_record: false,
             was_overdue_without_record: false,
-            has_met_full_disk: false,
+            full_node_ids: BTreeSet::new(),
         };
         self.oracle.writes.pending.insert(request_id, write);
         self.observe_whole_write(request_id);
@@ -265,6 +290,7 @@ impl World {
         let results = origins.iter().map(|request_id| {
             let request = &oracle.writes.pending[request_id].attempt.request.clone();
             check_policy(ledger, request, operation)?;
+            check_keep(ledger, request, operation)?;
             if oracle.ignores_restriction(ledger, request, operation) {
                 return Err((Check::TeamRights, "an admin has deactivated these bytes"));
             }
@@ -450,8 +476,13 @@ impl World {
         let entry = &self.hosts[write.attempt.node];
         let has_remote_node = (self.hosts.iter())
             .any(|host| host.region != entry.region && host.disk.node_id != entry.disk.node_id);
-        let lacks_region = (self.is_fault_free_since(write.start_time) || has_recovered)
-            && has_remote_node
+        let has_unused_remote_node = self.hosts.iter().any(|host| {
+            host.region != entry.region
+                && !host.is_destroyed
+                && !ack.replicas.contains(&host.disk.node_id)
+        });
+        let lacks_region = (self.is_fault_free_since(write.start_time) && has_unused_remote_node
+            || has_recovered && has_remote_node)
             && ack.replica_regions.len() < self.scenario.region_count.min(2);
         if has_wrong_region || lacks_region {
             let message =
@@ -486,6 +517,12 @@ impl World {
         let (node, request) = (write.attempt.node, &write.attempt.request);
         let duration = self.now - write.start_time;
         let message = format!("node{node} answered {request:?} after {duration:?} with {error:?}");
+        let has_quorum =
+            || self.has_healthy_quorum_since(node, write.start_time, &write.full_node_ids);
+        let is_undisturbed = || {
+            (self.is_fault_free_since(write.start_time) || has_quorum())
+                && !self.may_need_faulty_blob(&write.attempt, write.start_time)
+        };
         match (error, request) {
             (
                 WriteError::Refused { .. }
@@ -494,7 +531,7 @@ impl World {
                 | WriteError::OutcomeUnknown { .. }
                 | WriteError::CatchingUp,
                 _,
-            ) if self.is_fault_free_since(write.start_time) => {
+            ) if is_undisturbed() => {
                 self.report_violation(Check::Availability, message);
             }
             (
@@ -504,11 +541,16 @@ impl World {
                 self.report_violation(Check::CorrectResponse, message);
             }
             (WriteError::BaseUnavailable, _)
-                if self.is_fault_free_since(write.start_time) && !self.needs_lost_base(request) =>
+                if is_undisturbed() && !self.needs_lost_base(request) =>
             {
                 self.report_violation(Check::CorrectResponse, message);
             }
-            (WriteError::DiskFull { .. }, _) if !write.has_met_full_disk => {
+            (&WriteError::DiskFull { full_count }, _)
+                if !(1..=write.full_node_ids.len()).contains(&full_count) || has_quorum() =>
+            {
+                self.report_violation(Check::CorrectResponse, message);
+            }
+            (WriteError::Slot(error), _) if !self.is_slot_error_true(node, request, error) => {
                 self.report_violation(Check::CorrectResponse, message);
             }
             (
@@ -533,15 +575,11 @@ impl World {
             }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
             (WriteError::PayloadsGone(gone), _) => {
-                let (start_time, is_fault_free) =
-                    (write.start_time, self.is_fault_free_since(write.start_time));
+                let start_time = write.start_time;
                 // Another client may have uploaded the same bytes after the search for them.
                 let is_held = |hash| {
-                    self.list_nodes().any(|other| {
-                        is_fault_free && self.hosts[other].disk.has_intact_copy(hash)
-                            || self.can_supply(other, hash)
-                                && self.is_reachable_since(node, other, start_time)
-                    }) && self.oracle.upload_times.get(&hash) < Some(&start_time)
+                    self.has_known_holder(node, hash, start_time)
+                        && self.oracle.upload_times.get(&hash) < Some(&start_time)
                 };
                 if gone.0.iter().any(|(hash, _)| is_held(hash.0))
                     || !self.has_had_quorum_since(node, start_time)
@@ -593,16 +631,16 @@ impl World {
             .map(|loss| self.extend_quorum_loss(node, loss))
             .find(|loss| self.is_node_healthy(node) && loss.reached_ids.len() < REPLICA_COUNT);
         // A node learns that its disk has space again only when it has stored its backlog.
-        let has_stale_shortage =
-            self.iter_processes().any(|(_, process)| process.observation.lacks_record_space);
-        let is_any_disk_full = self.list_nodes().any(|node| {
-            let condition = self.faults.get_condition(node);
-            self.hosts[node].disk.capacity < u64::MAX
+        let full_nodes = self.list_nodes().filter(|node| {
+            let (host, condition) = (&self.hosts[*node], self.faults.get_condition(*node));
+            host.disk.capacity < u64::MAX
                 || condition.lacks_record_space
                 || condition.lacks_model_space
+                || host.process.as_ref().is_some_and(|it| it.observation.lacks_record_space)
         });
+        let full_node_ids = Vec::from_iter(full_nodes.map(|node| self.hosts[node].disk.node_id));
         let Some(write) = self.oracle.writes.pending.get_mut(&request_id) else { return };
-        write.has_met_full_disk |= is_any_disk_full || has_stale_shortage;
+        write.full_node_ids.extend(full_node_ids);
         write.is_refusal_overdue |=
             loss.as_ref().is_some_and(|loss| now > loss.start_time + REFUSAL_TIMEOUT);
         write.quorum_loss = loss;

@@ -1,0 +1,15 @@
+# The oracle accepted errors because of unrelated faults
+
+- **Found by:** An independent model-run review of the checks.
+- **Symptom:** Any refusal passed after a run's first fault, and `disk_full` passed if any disk was full. Five slot errors, the `Keep` of an activation, the slots that a version records and the pinned payloads of a restore had no check.
+- **Cause:** The excuses named no node, file or time.
+- **Fix:** See [the excuses](../testing/sim/README.md#excuses).
+- **Test:** `the_oracle_reports_each_deliberate_defect_of_answers`, and `testing/sim/src/oracle/errors/tests.rs`.
+- **Cost:** None in the product.
+
+Stricter rules were tried, and showed two behaviors that the oracle still accepts:
+
+- A node that a partition or a reset has left one link can refuse a write at once, before it has dialed other reachable nodes.
+- A write has one region if the only node of another region is a clone of one of its replicas.
+
+`has_predecessor` still skips every unpublished rollback, `SlotOrder` reads the job's `is_deferring`, and any fault makes `find_missed_write` accept 2 stale contacts.

@@ -1,0 +1,139 @@
+//! An error needs a cause that concerns the write's nodes, its files and its time.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_crdt::SlotName;
+use mergemesh_protocol::{REPLICA_COUNT, SlotError, WriteRequest};
+use mergemesh_types::Hash;
+
+use super::{governance::get_limited_requester, versions::RECOVERY_TIME};
+use crate::{clients::Attempt, world::World};
+
+/// Bounds the time in which the announcement of a new copy is on its way.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(1);
+
+impl World {
+    /// Returns whether the node can supply the blob, and had completed its copy by `time`.
+    pub(super) fn can_supply_since(&self, node: usize, hash: Hash, time: Duration) -> bool {
+        let process = self.hosts[node].process.as_ref();
+        self.can_supply(node, hash)
+            && process.is_some_and(|it| it.observation.arrival_times.get(&hash) <= Some(&time))
+    }
+
+    /// Returns whether a write that `node` started at `start_time` must have found the blob.
+    pub(super) fn has_known_holder(&self, node: usize, hash: Hash, start_time: Duration) -> bool {
+        let is_fault_free = self.is_fault_free_since(start_time);
+        let arrival_time = start_time.max(self.now.saturating_sub(ANNOUNCEMENT_TIME));
+        self.list_nodes().any(|other| {
+            is_fault_free && self.hosts[other].disk.has_intact_copy(hash)
+                || self.can_supply_since(other, hash, arrival_time)
+                    && self.is_reachable_since(node, other, start_time)
+        })
+    }
+
+    /// Returns whether `node` and 2 other node ids had recovered from their faults by `time`, and
+    /// have reached each other since. Clones count as one node, which is full if any of them is.
+    pub(super) fn has_healthy_quorum_since(
+        &self,
+        node: usize,
+        time: Duration,
+        full_node_ids: &BTreeSet<Hash>,
+    ) -> bool {
+        let Some(time) = time.checked_sub(RECOVERY_TIME) else { return false };
+        let is_working = |other: &usize| {
+            let process = self.hosts[*other].process.as_ref();
+            process.and_then(|it| it.observation.catch_up_time).is_some_and(|it| it <= time)
+                && self.is_reachable_since(node, *other, time)
+                && !self.has_link_fault_since(*other, time)
+                && !full_node_ids.contains(&self.hosts[*other].disk.node_id)
+        };
+        let nodes = self.list_nodes().filter(is_working);
+        let node_ids = BTreeSet::from_iter(nodes.map(|other| self.hosts[other].disk.node_id));
+        is_working(&node) && node_ids.len() >= REPLICA_COUNT
+    }
+
+    /// Returns whether a write that started at `time` may have met a fault of its own files or its
+    /// pool's. Damage outlasts its fault, since only a read finds it.
+    pub(super) fn may_need_faulty_blob(&self, attempt: &Attempt, time: Duration) -> bool {
+        if self.oracle.last_disturbance.is_none() {
+            return false;
+        }
+        let ledger = &self.oracle.ledger;
+        let mut hashes = BTreeSet::from_iter(attempt.get_upload().map(|blob| blob.hash));
+        match &attempt.request {
+            WriteRequest::Pin { pin, .. } => hashes.extend(pin.get_blobs().map(|it| it.hash)),
+            WriteRequest::Promote(request) => {
+                hashes.extend(request.version.get_blobs().map(|it| it.hash))
+            }
+            _ => {}
+        }
+        if let Some(pool_id) = attempt.request.get_pool_id() {
+            hashes.extend(ledger.iter_blobs(pool_id));
+            hashes.extend(ledger.iter_replaced(pool_id).map(|tag| tag.payload_hash));
+        }
+        let repair_start = time.saturating_sub(RECOVERY_TIME);
+        hashes.iter().any(|hash| self.is_withheld_since(hash, repair_start))
+            || self.iter_processes().any(|(node, process)| {
+                hashes.iter().any(|hash| {
+                    let was_unreadable = process.observation.unreadable_blobs.contains(hash);
+                    let loss = process.observation.losses.get(hash).filter(|_| was_unreadable);
+                    let was_lost =
+                        was_unreadable || self.oracle.durability.destroyed_blobs.contains(hash);
+                    loss.is_some_and(|loss| loss.time >= repair_start)
+                        || was_lost && !self.can_supply_since(node, *hash, time)
+                        || self.hosts[node].disk.iter_copies(*hash).any(|file| file.was_damaged)
+                })
+            })
+    }
+
+    /// Returns whether the records and the request show what `error` states.
+    pub(super) fn is_slot_error_true(
+        &self,
+        node: usize,
+        request: &WriteRequest,
+        error: &SlotError,
+    ) -> bool {
+        let (Some(process), Some(pool_id)) = (&self.hosts[node].process, request.get_pool_id())
+        else {
+            return false;
+        };
+        let ledger = &process.observation.ledger;
+        let slots = ledger.get_slots(&pool_id);
+        let list_version_slots = |id: &Hash| {
+            let (contributions, slots) = match request {
+                WriteRequest::Rollback { contributions, slots, .. } => (contributions, slots),
+                WriteRequest::Fork(fork) => (&fork.contributions, &fork.slots),
+                _ => return None,
+            };
+            contributions.contains_id(id).then(|| slots.list_slots(id))
+        };
+        match error {
+            SlotError::DeactivatedByAdmin { payload_hash } => {
+                get_limited_requester(request).is_some()
+                    && ledger.is_deactivated_by_admin(&pool_id, payload_hash)
+            }
+            SlotError::ImplicitSlotTaken { contribution_id: id } => slots.is_some_and(|slots| {
+                slots.iter_heads().any(|head| head.content.slot.name == SlotName::Implicit(*id))
+            }),
+            SlotError::RetractedSinceAttempt { contribution_id: id } => {
+                self.oracle.is_removed(ledger, pool_id, id)
+                    && slots.is_some_and(|slots| slots.iter_writes(id).next().is_some())
+            }
+            SlotError::SlotNotObserved { contribution_id: id } => {
+                let known = slots.into_iter().flat_map(|slots| {
+                    slots.list_slots(id).into_iter().chain(slots.list_selecting_slots(*id))
+                });
+                let prefixes = BTreeSet::from_iter(known.map(|slot| slot.compute_prefix()));
+                list_version_slots(id)
+                    .is_some_and(|all| all.iter().any(|it| !prefixes.contains(it)))
+            }
+            SlotError::AmbiguousSlot { contribution_id: id } => {
+                list_version_slots(id).is_some_and(|prefixes| prefixes.is_empty())
+            }
+            _ => true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

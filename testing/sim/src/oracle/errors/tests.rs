@@ -1,0 +1,55 @@
+use super::*;
+use crate::Scenario;
+
+/// Returns a fleet without faults, and the hash of a base that its nodes have just fetched.
+fn create_fleet() -> (World, Hash) {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 5) };
+    let mut world = World::new(scenario, None);
+    world.list_nodes().for_each(|node| world.start_process(node));
+    world.run_for(Duration::from_secs(30)).unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    let hash = world.oracle.ledger.get_base(&pool_id).unwrap().hash;
+    (world, hash)
+}
+
+fn isolate_node(world: &mut World, node: usize, duration: Duration) {
+    let sides = world.list_nodes().map(|other| Some(usize::from(other == node))).collect();
+    world.partition_nodes(sides, false, duration);
+    world.observe_reachability();
+}
+
+#[test]
+fn a_new_copy_contradicts_version_gone_only_after_its_announcement() {
+    let (mut world, hash) = create_fleet();
+    let start_time = world.oracle.upload_times[&hash];
+    let uploader = world.list_nodes().find(|it| world.can_supply_since(*it, hash, start_time));
+    let (uploader, node) = (uploader.unwrap(), (uploader.unwrap() + 1) % 5);
+    isolate_node(&mut world, uploader, Duration::from_secs(10));
+    assert!(world.list_nodes().all(|other| world.can_supply(other, hash)));
+    assert!(world.has_known_holder(uploader, hash, start_time));
+    assert!(!world.has_known_holder(node, hash, start_time));
+    world.run_for(ANNOUNCEMENT_TIME).unwrap();
+    assert!(world.has_known_holder(node, hash, start_time));
+}
+
+#[test]
+fn a_partition_excuses_no_omission_long_after_its_heal() {
+    let (mut world, hash) = create_fleet();
+    let loss = world.create_loss(0, hash, true);
+    isolate_node(&mut world, 0, Duration::from_secs(20));
+    world.run_for(Duration::from_secs(30)).unwrap();
+    assert_eq!(world.check_wait(0, hash, &loss), Ok(()));
+    world.run_for(Duration::from_secs(30)).unwrap();
+    assert_eq!(world.check_wait(0, hash, &loss), Err("node1 can supply it".to_owned()));
+}
+
+#[test]
+fn an_outage_extends_only_a_wait_for_a_record_that_has_not_ended() {
+    let (mut world, _) = create_fleet();
+    let (pool_id, start_time) = (world.workload.pool_ids[0], world.now);
+    world.run_for(Duration::from_secs(40)).unwrap();
+    isolate_node(&mut world, 1, Duration::from_secs(30));
+    world.run_for(Duration::from_secs(30)).unwrap();
+    assert!(world.may_wait_for_record(0, pool_id, start_time + Duration::from_secs(20)));
+    assert!(!world.may_wait_for_record(0, pool_id, start_time));
+}
