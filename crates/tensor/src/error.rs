@@ -17,6 +17,10 @@ pub enum PayloadError {
     MalformedHeader(String),
     #[error("the safetensors header lists no tensors")]
     NoTensors,
+    #[error(
+        "the safetensors header lists over {limit} tensors, which is more than the pool's base can have"
+    )]
+    TooManyTensors { limit: usize },
     #[error("tensor name {prefix:?}... has {size} bytes; the limit is {MAX_NAME_SIZE} bytes")]
     NameTooLong { prefix: String, size: usize },
     #[error("tensor {name:?} is listed more than once")]

@@ -3,7 +3,7 @@
 
 use std::{fmt, ops::Range};
 
-use serde::{Deserialize, Deserializer as _, de};
+use serde::{Deserialize, Deserializer, de};
 
 use crate::{Dtype, PayloadError, TensorSpec};
 
@@ -15,6 +15,9 @@ pub const MAX_MODEL_HEADER_SIZE: u64 = MAX_HEADER_SIZE + 4096;
 pub const MAX_NAME_SIZE: usize = 1024;
 /// The limit on a tensor's dimension count.
 pub const MAX_RANK: usize = 64;
+
+/// No canonical header has room for more tensors, since each takes over 48 bytes of it.
+pub(crate) const MAX_TENSOR_COUNT: usize = MAX_HEADER_SIZE as usize / 48;
 
 pub(crate) const METADATA_KEY: &str = "__metadata__";
 pub(crate) const LENGTH_SIZE: usize = 8;
@@ -117,41 +120,98 @@ fn identify_format(prefix: &[u8]) -> Option<&'static str> {
 }
 
 #[derive(Deserialize)]
-#[serde(expecting = "an object with dtype, shape and data_offsets")]
 struct Entry {
     dtype: String,
+    #[serde(deserialize_with = "deserialize_shape")]
     shape: Vec<u64>,
     data_offsets: [u64; 2],
 }
 
-/// Keeps duplicate names, and records the name whose entry is being parsed.
+/// Accepts an [`Entry`] only as an object. serde would also take an array, which has half the text
+/// for the same memory.
+struct EntryObject;
+
+impl<'de> de::DeserializeSeed<'de> for EntryObject {
+    type Value = Entry;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Entry, D::Error> {
+        deserializer.deserialize_map(self)
+    }
+}
+
+impl<'de> de::Visitor<'de> for EntryObject {
+    type Value = Entry;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object with dtype, shape and data_offsets")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, map: A) -> Result<Entry, A::Error> {
+        Entry::deserialize(de::value::MapAccessDeserializer::new(map))
+    }
+}
+
+/// Stores at most [`MAX_RANK`] lengths, and only counts the others.
+struct ShapeVisitor;
+
+impl<'de> de::Visitor<'de> for ShapeVisitor {
+    type Value = Vec<u64>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an array of lengths")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut lengths: A) -> Result<Vec<u64>, A::Error> {
+        let (mut shape, mut rank) = (Vec::new(), 0);
+        while let Some(length) = lengths.next_element::<u64>()? {
+            rank += 1;
+            shape.extend((rank <= MAX_RANK).then_some(length));
+        }
+        if rank > MAX_RANK {
+            let message = format!("the shape has {rank} dimensions; the limit is {MAX_RANK}");
+            return Err(de::Error::custom(message));
+        }
+        Ok(shape)
+    }
+}
+
+fn deserialize_shape<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
+    deserializer.deserialize_seq(ShapeVisitor)
+}
+
+/// Keeps duplicate names, and records the name whose entry is being parsed. It fails as soon as
+/// `entries` exceed `max_tensor_count`.
 struct EntryVisitor<'a> {
+    entries: &'a mut Vec<(String, Entry)>,
+    max_tensor_count: usize,
     current_name: &'a mut Option<String>,
 }
 
 impl<'de> de::Visitor<'de> for EntryVisitor<'_> {
-    type Value = Vec<(String, Entry)>;
+    type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a JSON object")
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut entries = Vec::new();
         while let Some(name) = map.next_key::<String>()? {
             if name == METADATA_KEY {
                 map.next_value::<de::IgnoredAny>()?;
                 continue;
             }
-            match map.next_value() {
-                Ok(entry) => entries.push((name, entry)),
+            match map.next_value_seed(EntryObject) {
+                Ok(entry) => self.entries.push((name, entry)),
                 Err(error) => {
                     *self.current_name = Some(name);
                     return Err(error);
                 }
             }
+            if self.entries.len() > self.max_tensor_count {
+                return Err(de::Error::custom("too many tensors"));
+            }
         }
-        Ok(entries)
+        Ok(())
     }
 }
 
@@ -160,11 +220,21 @@ pub(crate) fn truncate_text(text: &str) -> String {
     text.chars().take(200).collect()
 }
 
-fn parse_entries(json: &[u8]) -> Result<Vec<(String, Entry)>, PayloadError> {
-    let mut current_name = None;
+fn parse_entries(
+    json: &[u8],
+    max_tensor_count: usize,
+) -> Result<Vec<(String, Entry)>, PayloadError> {
+    let (mut entries, mut current_name) = (Vec::new(), None);
     let mut deserializer = serde_json::Deserializer::from_slice(json);
-    let entries = deserializer.deserialize_map(EntryVisitor { current_name: &mut current_name });
-    entries.and_then(|entries| deserializer.end().map(|()| entries)).map_err(|error| {
+    let result = deserializer.deserialize_map(EntryVisitor {
+        entries: &mut entries,
+        max_tensor_count,
+        current_name: &mut current_name,
+    });
+    if entries.len() > max_tensor_count {
+        return Err(PayloadError::TooManyTensors { limit: max_tensor_count });
+    }
+    result.and_then(|()| deserializer.end().map(|()| entries)).map_err(|error| {
         let cause = truncate_text(&error.to_string());
         PayloadError::MalformedHeader(match current_name {
             Some(name) => format!("tensor {:?}: {cause}", truncate_text(&name)),
@@ -175,7 +245,15 @@ fn parse_entries(json: &[u8]) -> Result<Vec<(String, Entry)>, PayloadError> {
 
 /// Parses the result of [`HeaderBuffer::consume_bytes`].
 pub(crate) fn parse_header(bytes: &[u8]) -> Result<FileHeader, PayloadError> {
-    let mut entries = parse_entries(&bytes[LENGTH_SIZE..])?;
+    parse_header_with_limit(bytes, MAX_TENSOR_COUNT)
+}
+
+/// Like [`parse_header`], with memory in proportion to `max_tensor_count` at most.
+pub(crate) fn parse_header_with_limit(
+    bytes: &[u8],
+    max_tensor_count: usize,
+) -> Result<FileHeader, PayloadError> {
+    let mut entries = parse_entries(&bytes[LENGTH_SIZE..], max_tensor_count)?;
     entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));
     if let Some(pair) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
         return Err(PayloadError::DuplicateTensor { name: truncate_text(&pair[0].0) });

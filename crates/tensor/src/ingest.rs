@@ -7,7 +7,8 @@ use mergemesh_types::Weight;
 
 use crate::{
     FloatDtype, IngestError, Layout, PayloadError, Tensor,
-    header::{FileHeader, HeaderBuffer, parse_header},
+    header::{FileHeader, HeaderBuffer, parse_header_with_limit},
+    layout::compute_max_tensor_count,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +118,8 @@ impl Ingest {
     }
 
     fn accept_header(&self, header: &[u8]) -> Result<Body, PayloadError> {
-        let file_header = parse_header(header)?;
+        let base = self.delta.as_ref().map(|(base, _)| &**base);
+        let file_header = parse_header_with_limit(header, compute_max_tensor_count(base))?;
         let specs = file_header.tensors.iter().map(|(spec, _)| spec);
         let layout = Layout::new(specs.clone().cloned().collect())?;
         let (size, limit) = (layout.get_size(), self.limits.max_payload_size);

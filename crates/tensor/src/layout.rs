@@ -6,11 +6,21 @@ use serde::Serialize;
 use crate::{
     ChunkSource, Dtype, IngestError, MAX_HEADER_SIZE, MAX_NAME_SIZE, MAX_RANK, PayloadError,
     chunk::read_whole_chunk,
-    header::{HeaderBuffer, LENGTH_SIZE, METADATA_KEY, parse_header, truncate_text},
+    header::{
+        HeaderBuffer, LENGTH_SIZE, MAX_TENSOR_COUNT, METADATA_KEY, parse_header,
+        parse_header_with_limit, truncate_text,
+    },
 };
 
 /// The data section starts on a cache line.
 const DATA_ALIGNMENT: usize = 64;
+/// A delta with up to this many tensors more than its base is parsed, so that the error can name one.
+const MAX_EXCESS_TENSOR_COUNT: usize = 1024;
+
+/// Returns how many tensors are parsed of a delta of `base`, or of any payload without it.
+pub(crate) fn compute_max_tensor_count(base: Option<&Layout>) -> usize {
+    base.map_or(MAX_TENSOR_COUNT, |base| base.tensors.len() + MAX_EXCESS_TENSOR_COUNT)
+}
 
 /// A tensor without a position in a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -190,10 +200,19 @@ impl Layout {
 
     /// Parses the canonical `header` of a payload of `payload_size` bytes.
     pub fn parse(header: &[u8], payload_size: u64) -> Result<Self, PayloadError> {
+        Self::parse_with_base(header, payload_size, None)
+    }
+
+    /// Like [`Self::parse`], but it stops early if `header` has far more tensors than `base`.
+    pub fn parse_with_base(
+        header: &[u8],
+        payload_size: u64,
+        base: Option<&Self>,
+    ) -> Result<Self, PayloadError> {
         if header.len() < LENGTH_SIZE {
             return Err(PayloadError::TruncatedHeader { size: header.len() as u64 });
         }
-        let file_header = parse_header(header)?;
+        let file_header = parse_header_with_limit(header, compute_max_tensor_count(base))?;
         file_header.check_file_size(payload_size)?;
         let layout = Self::new(file_header.tensors.into_iter().map(|(spec, _)| spec).collect())?;
         if layout.header == header { Ok(layout) } else { Err(PayloadError::NotCanonical) }

@@ -59,6 +59,14 @@ impl Header {
 
     /// Parses the first bytes of an encoded payload, or returns `None` if it needs more of them.
     pub fn parse_prefix(prefix: &[u8]) -> Result<Option<Self>, PayloadError> {
+        Self::parse_prefix_with_base(prefix, None)
+    }
+
+    /// Like [`Self::parse_prefix`], with the limit of [`Layout::parse_with_base`].
+    pub fn parse_prefix_with_base(
+        prefix: &[u8],
+        base: Option<&Layout>,
+    ) -> Result<Option<Self>, PayloadError> {
         let Some(header) = Self::parse_size(prefix)?.and_then(|size| prefix.get(..size)) else {
             return Ok(None);
         };
@@ -67,7 +75,7 @@ impl Header {
         let version = usize::from(header[MAGIC_SIZE]);
         let (fields, canonical_header) = header.split_at(PREFIX_SIZES[version - 1]);
         Ok(Some(Self {
-            layout: Arc::new(Layout::parse(canonical_header, canonical_size)?),
+            layout: Arc::new(Layout::parse_with_base(canonical_header, canonical_size, base)?),
             base_hash: (base_hash != Hash::default()).then_some(base_hash),
             trim_density: fields.get(PREFIX_SIZES[0]).copied().and_then(Density::from_percent),
             has_prefixes: version > 1,

@@ -27,7 +27,7 @@ impl ServiceLimits {
     pub fn new(download_memory: usize) -> Self {
         let segment_count = download_memory.min(MAX_SEGMENT_MEMORY) / SEGMENT_SIZE as usize;
         Self {
-            header_memory: FairLimit::new(HEADER_BUDGET, "bytes of incomplete safetensors headers"),
+            header_memory: FairLimit::new(HEADER_BUDGET, "bytes of safetensors headers in uploads"),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),
             bulk_reads: BulkReads::default(),

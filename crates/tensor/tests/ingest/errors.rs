@@ -182,3 +182,22 @@ fn stays_failed_after_an_error() {
     assert!(ingest.consume_bytes(&[0; 4], write).is_err());
     assert!(ingest.finish().is_err());
 }
+
+#[test]
+fn stops_parsing_a_delta_with_far_more_tensors_than_its_base() {
+    let base = build_entries(&[["w", "F32", "1", "0,4"]]);
+    let names = Vec::from_iter((0..2000).map(|index| index.to_string()));
+    let mut entries = Vec::from_iter(names.iter().map(|name| [name, "F32", "0", "0,0"]));
+    // A parser that reaches this entry reports it instead.
+    entries.push(["last", "F32", "-1", "0,4"]);
+    assert_refused(
+        || create_delta_ingest(&base, 1.0),
+        &build_entries(&entries),
+        "over 1025 tensors",
+    );
+}
+
+#[test]
+fn refuses_an_entry_that_is_an_array() {
+    assert_invalid_base(&frame_header(r#"{"w":["F32",[1],[0,4]]}"#, &[0; 4]), "expected an object");
+}

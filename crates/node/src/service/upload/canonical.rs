@@ -61,10 +61,6 @@ impl BatchWriter for CanonicalWriter {
         Ok(())
     }
 
-    fn has_layout(&self) -> bool {
-        self.writer.get_layout().is_some()
-    }
-
     fn get_decoded_size(&self) -> Option<u64> {
         None
     }

@@ -51,7 +51,8 @@ impl EncodedWriter {
     fn write_header(&mut self, batch: &[u8]) -> Result<(), IngestError> {
         let Some((progress, mut prefix)) = self.start.take() else { return Ok(()) };
         prefix.extend_from_slice(batch);
-        let Some(header) = Header::parse_prefix(&prefix)? else {
+        let Some(header) = Header::parse_prefix_with_base(&prefix, Some(&self.rules.base_layout))?
+        else {
             self.start = Some((progress, prefix));
             return Ok(());
         };
@@ -76,10 +77,6 @@ impl BatchWriter for EncodedWriter {
         }
         self.upload.iter_mut().filter(|_| should_spread).for_each(GrowingUpload::report_chunks);
         Ok(())
-    }
-
-    fn has_layout(&self) -> bool {
-        self.upload.is_some()
     }
 
     fn get_decoded_size(&self) -> Option<u64> {

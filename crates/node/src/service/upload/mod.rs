@@ -135,8 +135,6 @@ pub(super) fn convert_ingest_error(error: IngestError) -> ApiError {
 trait BatchWriter: Send + 'static {
     /// With `should_spread`, the fleet is told of the new chunks at once.
     fn write_batch(&mut self, batch: &[u8], should_spread: bool) -> Result<(), IngestError>;
-    /// Returns whether the header is complete, and no longer in memory.
-    fn has_layout(&self) -> bool;
     /// Returns the canonical size of the payload, if [`Self::finish`] will decode it.
     fn get_decoded_size(&self) -> Option<u64>;
     fn finish(self) -> Result<UploadedFile, IngestError>;
@@ -183,7 +181,8 @@ async fn read_first_batch(
     Ok(FirstBatch { bytes, is_complete_body })
 }
 
-/// A header stays in memory until it is complete, so those larger than a batch share a budget.
+/// A header stays in memory during its upload, first as text and then as a layout of several times that
+/// size. So those larger than a batch share a budget.
 fn reserve_header_memory(node: &Node, first_batch: &[u8]) -> Result<Option<Permit>, ApiError> {
     // The parsers refuse a header past its limit.
     let size = if is_encoded(first_batch) {
@@ -205,12 +204,10 @@ fn reserve_disk_space(node: &Node, size: u64) -> Result<Permit, ApiError> {
 
 /// Receives the rest of `body` while another thread writes it, starting with `first_batch`.
 async fn write_batches<W: BatchWriter>(
-    node: &Node,
     mut output: W,
     first_batch: Vec<u8>,
     mut body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
 ) -> Result<W, ApiError> {
-    let mut header_permit = reserve_header_memory(node, &first_batch)?;
     let (batch_sender, mut batches) = mpsc::unbounded_channel();
     let (mut buffer_sender, mut buffers) = mpsc::unbounded_channel();
     let _ = batch_sender.send(first_batch);
@@ -226,19 +223,17 @@ async fn write_batches<W: BatchWriter>(
     };
     let write = async move {
         while let Some(first) = batches.recv().await {
-            let has_header_permit = header_permit.is_some();
             // The thread is released when no batch waits, so a slow client holds none.
             let write_waiting_batches = move || {
                 let mut next = Some(first);
                 while let Some(batch) = next {
                     output.write_batch(&batch, true).map_err(convert_ingest_error)?;
                     let _ = buffer_sender.send(batch);
-                    next = if has_header_permit { None } else { batches.try_recv().ok() };
+                    next = batches.try_recv().ok();
                 }
                 Ok::<_, ApiError>((output, batches, buffer_sender))
             };
             (output, batches, buffer_sender) = run_and_wait(write_waiting_batches).await?;
-            header_permit.take_if(|_| output.has_layout());
         }
         Ok(output)
     };
@@ -257,6 +252,7 @@ async fn write_body(
     FirstBatch { bytes, is_complete_body }: FirstBatch,
     body: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
 ) -> Result<UploadedFile, ApiError> {
+    let _header_permit = reserve_header_memory(node, &bytes)?;
     // A packed upload stays in memory, and takes less time than a thread switch.
     let is_packed = is_complete_body
         && !is_encoded(&bytes)
@@ -269,7 +265,7 @@ async fn write_body(
         let write_batch = move || output.write_batch(&bytes, false).map(|()| output);
         run_and_wait(write_batch).await.map_err(convert_ingest_error)?
     } else {
-        write_batches(node, output, bytes, body).await?
+        write_batches(output, bytes, body).await?
     };
     let result = match output.get_decoded_size() {
         Some(size) => node.run_decoding(size, || output.finish()).await,

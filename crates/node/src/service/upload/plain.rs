@@ -158,10 +158,6 @@ impl BatchWriter for PlainWriter {
         self.canonical.iter_mut().try_for_each(|writer| writer.write_batch(batch, should_spread))
     }
 
-    fn has_layout(&self) -> bool {
-        self.encoding.is_some() || self.canonical.as_ref().is_some_and(BatchWriter::has_layout)
-    }
-
     fn get_decoded_size(&self) -> Option<u64> {
         Some(self.encoding.as_ref()?.ingest.get_layout()?.get_size())
     }
