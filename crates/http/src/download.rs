@@ -138,7 +138,7 @@ fn create_range_response<S: Stream<Item = io::Result<BlobPart>> + Send + 'static
 }
 
 struct PermittedBuffer {
-    buffer: Vec<u8>,
+    buffer: Bytes,
     _permit: Permit,
 }
 
@@ -148,9 +148,14 @@ impl AsRef<[u8]> for PermittedBuffer {
     }
 }
 
+/// Returns `buffer` as bytes that hold `permit` for as long as they exist.
+pub(crate) fn attach_permit(buffer: Bytes, permit: Permit) -> Bytes {
+    Bytes::from_owner(PermittedBuffer { buffer, _permit: permit })
+}
+
 /// Returns `value` as JSON, in a buffer that holds `permit` for as long as it exists.
 pub(crate) fn create_json_response(value: &impl Serialize, permit: Permit) -> Response {
     let buffer = serde_json::to_vec(value).expect("API types serialize to JSON");
-    let body = Bytes::from_owner(PermittedBuffer { buffer, _permit: permit });
+    let body = attach_permit(buffer.into_boxed_slice().into(), permit);
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }

@@ -15,6 +15,7 @@ mod openapi;
 mod patches;
 mod priority;
 mod range;
+mod response_memory;
 mod routes;
 mod sendfile;
 mod state;

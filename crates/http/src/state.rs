@@ -7,16 +7,20 @@ use axum::{
 use mergemesh_api::{ApiError, ErrorCode, TokenClaims};
 use mergemesh_auth::TokenAuthority;
 use mergemesh_node::Node;
-use mergemesh_quota::{Account, FairLimit, Permit};
+use mergemesh_quota::{Account, FairLimit, FairQueue, Permit};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     error::{HttpError, HttpResult},
     limits::Limits,
     metrics::Metrics,
+    response_memory::MAX_RESPONSE_MEMORY,
     routes::{ChecksumCache, FleetCache, HubLoads},
     striping::StripedUploads,
 };
+
+/// A diff has no pages, so it takes memory in proportion to its pool while it is computed.
+const MAX_RUNNING_DIFF_COUNT: usize = 4;
 
 pub(crate) type SharedState = State<Arc<ServerState>>;
 
@@ -27,6 +31,8 @@ pub(crate) struct ServerState {
     pub request_limit: FairLimit,
     pub download_limit: FairLimit,
     pub listing_limit: FairLimit,
+    pub response_memory: FairLimit,
+    pub diff_queue: FairQueue,
     pub event_stream_limit: FairLimit,
     pub wait_limit: FairLimit,
     write_limit: FairLimit,
@@ -58,6 +64,8 @@ impl ServerState {
             request_limit: FairLimit::new(limits.get_max_requests(), "concurrent requests"),
             download_limit: FairLimit::new(limits.max_downloads, "concurrent downloads"),
             listing_limit: FairLimit::new(limits.max_listings, "concurrent listings"),
+            response_memory: FairLimit::new(MAX_RESPONSE_MEMORY, "bytes of unsent responses"),
+            diff_queue: FairQueue::new(MAX_RUNNING_DIFF_COUNT),
             event_stream_limit: FairLimit::new(limits.max_event_streams, "event streams"),
             write_limit: FairLimit::new(limits.max_writes, "concurrent writes"),
             removal_limit: FairLimit::new(limits.max_removals, "concurrent removals"),

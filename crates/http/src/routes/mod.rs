@@ -33,7 +33,8 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     admission::admit_request, authentication::authenticate_request, error::HttpError,
-    middleware::observe_request, openapi::complete_document, state::ServerState,
+    middleware::observe_request, openapi::complete_document,
+    response_memory::limit_response_memory, state::ServerState,
     synchronization::synchronize_request,
 };
 
@@ -111,6 +112,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(define_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(from_fn(limit_response_memory))
         .layer(from_fn(synchronize_request))
         .layer(from_fn_with_state(state.clone(), admit_request))
         .layer(from_fn_with_state(state.clone(), authenticate_request))
