@@ -17,10 +17,8 @@ These were compared by reasoning, not by measurement.
 
 ## Details that needed a decision
 
-- A restarted node cannot tell whether its disk is old, so it may have lost a revocation. Refusing every token
-  until it has caught up would hide its status and metrics exactly when it is stuck, and would block reading
-  payloads from a sole survivor. It serves diagnostics to any token, and everything else only to tokens issued
-  after its start, whose revocation no old disk can have lost.
+- A restarted node cannot tell whether its disk is old, so it may have lost a revocation. Until it has caught up,
+  [a token gets only what is public](bug-starting-node-accepts-revoked-token.md).
 - With `iat` in whole seconds, `token revoke --team` followed at once by `token create` either revokes the new
   token or spares one from the same second. `iat` has milliseconds.
 - The client chooses `issued_before`. If the node did, a retry would revoke the replacement token.

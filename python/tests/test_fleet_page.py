@@ -386,8 +386,8 @@ def test_describes_its_own_node_until_that_has_caught_up(tmp_path, open_page):
         cluster.start_nodes([0])
         page = open_page(cluster.nodes[0])
         expect(page.locator("#own-node")).to_contain_text("has not caught up with 2 other nodes")
-        node_id = cluster.nodes[0].http.get("/v1/status").json()["node_id"]
-        expect(page.locator("#own-node td")).to_contain_text([node_id, "region-0", "0"])
+        assert cluster.nodes[0].http.get("/v1/status").status_code == 503
+        expect(page.locator("#own-node td")).to_have_count(0)
         expect(page.locator("#error")).to_be_hidden()
         cluster.start_nodes([1, 2])
         expect(page.locator("#summary")).to_have_text("3 nodes, 0 pools.")

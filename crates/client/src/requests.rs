@@ -1,6 +1,6 @@
 //! The requests whose responses are JSON.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use mergemesh_api::{
@@ -72,7 +72,8 @@ impl Client {
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
-        self.get_json(&["status"]).await
+        // The error of a node that has not caught up has the cause, which retries would only delay.
+        Self { retry_timeout: Duration::ZERO, ..self.clone() }.get_json(&["status"]).await
     }
 
     /// No attempt, however late it arrives, creates the pool again after its deletion.

@@ -13,9 +13,11 @@ use axum::{
 use futures::{StreamExt, TryStreamExt, stream};
 use headers::{Authorization, HeaderMapExt, authorization::Bearer};
 use mergemesh_api::{ApiError, ErrorCode, TokenClaims, get_unix_time_ms};
+use mergemesh_node::NotReady;
 
 use crate::{
     error::{HttpError, HttpResult},
+    metrics::{create_metrics_response, encode_starting_metrics},
     state::{ServerState, SharedState},
 };
 
@@ -23,8 +25,7 @@ fn is_public(path: &str) -> bool {
     matches!(path, "/" | "/healthz" | "/readyz") || path.starts_with("/page/")
 }
 
-/// Returns whether `request` changes nothing and reveals no tensors, labels or teams. An operator
-/// needs these answers most while a node cannot catch up.
+/// Returns whether `request` changes nothing and reveals no tensors, labels or teams.
 fn is_diagnostic(request: &Request) -> bool {
     let path = request.uri().path();
     matches!(path, "/v1/status" | "/metrics" | "/openapi.json")
@@ -40,6 +41,14 @@ pub(crate) async fn authenticate_request(
     if is_public(request.uri().path()) {
         return Ok(next.run(request).await);
     }
+    // Monitoring can tell a starting node from a dead one, and learns only what `/readyz` tells anyone.
+    if request.uri().path() == "/metrics"
+        && request.method().is_safe()
+        && !state.has_early_diagnostics
+        && !state.node.is_caught_up()
+    {
+        return Ok(create_metrics_response(encode_starting_metrics()));
+    }
     let header = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
         let message = "the header \"Authorization: Bearer TOKEN\" is required";
         HttpError::new(ErrorCode::Unauthenticated, message)
@@ -47,9 +56,10 @@ pub(crate) async fn authenticate_request(
     let claims = state.token_authority.verify_token(header.token())?;
     let is_caught_up = state.node.check_revocation(&claims)?;
     // The disk may have lost a revocation. A token's age rules that out only if its issuer's clock was right.
-    if !is_caught_up && !is_diagnostic(&request) {
-        let message = "this node has not caught up with 2 other nodes since it started";
-        return Err(HttpError::new(ErrorCode::CatchingUp, message));
+    let is_exempt = state.has_early_diagnostics && is_diagnostic(&request);
+    if !is_caught_up && !is_exempt {
+        let cause = state.node.check_readiness().err().unwrap_or(NotReady::CatchingUp);
+        return Err(HttpError::new(ErrorCode::CatchingUp, cause));
     }
     request.extensions_mut().insert(claims.principal.clone());
     request.extensions_mut().insert(claims.clone());

@@ -46,6 +46,8 @@ pub struct HttpConfig {
     pub token_authority: TokenAuthority,
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub limits: Limits,
+    /// Whether tokens get the diagnostic paths before the catch-up. Only fault tests set it.
+    pub has_early_diagnostics: bool,
 }
 
 /// Serves until `shutdown` is cancelled and the requests in progress have ended.
@@ -55,8 +57,8 @@ pub async fn serve_http(
     config: HttpConfig,
     shutdown: CancellationToken,
 ) {
-    let HttpConfig { token_authority, tls, limits } = config;
-    let state = Arc::new(ServerState::new(node, token_authority, limits, shutdown.clone()));
+    let (tls, limits) = (config.tls.clone(), config.limits);
+    let state = Arc::new(ServerState::new(node, config, shutdown.clone()));
     let router = routes::create_router(state.clone());
     let context = ConnectionContext { router, tls: tls.map(Into::into), limits, shutdown };
     accept_connections(listener, context, &state.tasks).await;

@@ -2,7 +2,10 @@
 
 use std::{fmt, sync::atomic::AtomicU64, time::Duration};
 
-use axum::http::{Method, StatusCode};
+use axum::{
+    http::{Method, StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
 use mergemesh_api::ErrorCode;
 use mergemesh_node::{LATENCY_BOUNDS, LatencyHistogram, Node};
 use mergemesh_types::Hash;
@@ -95,6 +98,28 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
     registry.register("unavailable_payload", help, unavailable);
 }
 
+fn create_registry(is_ready: bool) -> Registry {
+    let mut registry = Registry::with_prefix("mergemesh");
+    registry.register("ready", "1 while the node is ready", ConstGauge::new(u64::from(is_ready)));
+    registry
+}
+
+fn encode_registry(registry: &Registry) -> String {
+    let mut text = String::new();
+    encode(&mut text, registry).expect("writing to a String cannot fail");
+    text
+}
+
+/// Returns the public metrics of a node that has not caught up.
+pub(crate) fn encode_starting_metrics() -> String {
+    encode_registry(&create_registry(false))
+}
+
+pub(crate) fn create_metrics_response(text: String) -> Response {
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+        .into_response()
+}
+
 impl Default for Metrics {
     fn default() -> Self {
         let create_histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 10));
@@ -135,7 +160,7 @@ impl Metrics {
     /// Returns the request metrics and the node's current values as OpenMetrics text.
     pub async fn encode_text(&self, node: &Node) -> String {
         let (status, internals) = (node.get_status().await, node.get_metrics());
-        let mut registry = Registry::with_prefix("mergemesh");
+        let mut registry = create_registry(status.ready);
         registry.register_with_unit(
             "http_request_duration",
             "Time until the response's headers",
@@ -143,7 +168,6 @@ impl Metrics {
             self.request_durations.clone(),
         );
         for (name, help, value) in [
-            ("ready", "1 once the node has caught up", status.ready.into()),
             ("members", "Members that are considered up", status.member_count),
             ("records", "Stored records", status.record_count),
             ("links", "Links to other nodes", internals.link_count as u64),
@@ -288,9 +312,6 @@ impl Metrics {
             }
         }
         registry.register("contributions", "Contributions that this node knows of", contributions);
-
-        let mut text = String::new();
-        encode(&mut text, &registry).expect("writing to a String cannot fail");
-        text
+        encode_registry(&registry)
     }
 }

@@ -11,6 +11,7 @@ use mergemesh_quota::{Account, FairLimit, FairQueue, Permit};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
+    HttpConfig,
     error::{HttpError, HttpResult},
     limits::Limits,
     metrics::Metrics,
@@ -28,6 +29,7 @@ pub(crate) struct ServerState {
     pub node: Node,
     pub token_authority: TokenAuthority,
     pub limits: Limits,
+    pub has_early_diagnostics: bool,
     pub request_limit: FairLimit,
     pub download_limit: FairLimit,
     pub listing_limit: FairLimit,
@@ -51,16 +53,13 @@ pub(crate) struct ServerState {
 }
 
 impl ServerState {
-    pub fn new(
-        node: Node,
-        token_authority: TokenAuthority,
-        limits: Limits,
-        shutdown: CancellationToken,
-    ) -> Self {
+    pub fn new(node: Node, config: HttpConfig, shutdown: CancellationToken) -> Self {
+        let HttpConfig { token_authority, limits, has_early_diagnostics, .. } = config;
         Self {
             node,
             token_authority,
             limits,
+            has_early_diagnostics,
             request_limit: FairLimit::new(limits.get_max_requests(), "concurrent requests"),
             download_limit: FairLimit::new(limits.max_downloads, "concurrent downloads"),
             listing_limit: FairLimit::new(limits.max_listings, "concurrent listings"),

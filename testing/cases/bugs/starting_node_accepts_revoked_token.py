@@ -5,7 +5,7 @@ Promise: a node with an old disk accepts no revoked token; no guarantee depends 
 Trigger: 4 nodes. Node 3 is down while two admin tokens are revoked, and starts in a partition. One token was
 created on a machine whose clock is 4 minutes ahead, which the revocation API permits. Control: no partition, and
 the node catches up.
-Expected: no request with a revoked token succeeds.
+Expected: no request with a revoked token succeeds, except for the sample `mergemesh_ready 0`, which anyone gets.
 With the bug: both tokens get /v1/status and /metrics, and the second downloads a contribution from /v1/payloads.
 """
 
@@ -22,6 +22,11 @@ int clock_gettime(clockid_t clock_id, struct timespec *time) {
     return result;
 }
 """
+
+
+def is_disclosure(response):
+    lines = response.body.splitlines() if isinstance(response.body, bytes) else []
+    return response.status == 200 and [line for line in lines if line[:1] != b"#"] != [b"mergemesh_ready 0"]
 
 
 def find_faults(is_control):
@@ -59,7 +64,7 @@ def find_faults(is_control):
                 "/v1/pools/sum/base",
             ]
             served_paths = [
-                path[:24] for path in paths if cluster.send_request(3, "GET", path, token=token).status == 200
+                path[:24] for path in paths if is_disclosure(cluster.send_request(3, "GET", path, token=token))
             ]
             faults += [f"the revoked token with a {name} gets {served_paths}"] * bool(served_paths)
         return faults

@@ -24,6 +24,7 @@ def check_case(is_control):
         cluster.client_binary = PREVIOUS_BINARY
         cluster.start_with_pool()
         retracted_id = cluster.push_input([0], 0, "checkpoint", "--wait", "fleet")["contribution_id"]
+        node_by_id = {cluster.get_node_id(node): node for node in cluster.nodes}
         for node in UPGRADED_NODES:
             cluster.upgrade_node(node)
         if not is_control:
@@ -36,7 +37,6 @@ def check_case(is_control):
         print("/readyz of node 0:", cluster.get_readiness(0))
         pushed = cluster.push_input([0, 3], 1, "checkpoint")
         retracted = cluster.run_checked([0, 3], "retract", "chat", retracted_id)
-        node_by_id = {cluster.get_node_id(node): node for node in cluster.nodes}
         print(
             "replicas of the push and of the retraction:",
             [sorted(map(node_by_id.get, write["replicas"])) for write in (pushed, retracted)],

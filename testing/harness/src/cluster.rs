@@ -158,6 +158,7 @@ impl LocalCluster {
         let mut command = product::build_command(&self.binary);
         command
             .args(self.layout.list_node_arguments(node))
+            .env("MERGEMESH_EARLY_DIAGNOSTICS", "true")
             .envs([self.layout.get_memory_variable()]);
         command.args(&self.options.node_arguments).envs(self.options.node_environment.clone());
         command

@@ -205,7 +205,12 @@ fn create_http_config(
     let file_share = raise_open_file_limit() / FILE_LIMIT_DIVISOR;
     limits.max_connections =
         limits.max_connections.min(file_share.try_into().unwrap_or(usize::MAX));
-    Ok(HttpConfig { token_authority: TokenAuthority::new(cluster_key), tls, limits })
+    Ok(HttpConfig {
+        token_authority: TokenAuthority::new(cluster_key),
+        tls,
+        limits,
+        has_early_diagnostics: settings.early_diagnostics == Some(true),
+    })
 }
 
 fn initialize_logging(settings: &NodeSettings) -> Result<()> {

@@ -56,6 +56,11 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_FORCE_SHARING", value_name = "BOOL", hide = true)]
     #[serde(skip)]
     pub force_sharing: Option<bool>,
+    /// Serves the status, the metrics and `HEAD` of payloads before the catch-up, so that fault tests can
+    /// inspect a stale node. A revoked token then gets them too
+    #[arg(long, env = "MERGEMESH_EARLY_DIAGNOSTICS", value_name = "BOOL", hide = true)]
+    #[serde(skip)]
+    pub early_diagnostics: Option<bool>,
     /// The longest delay from a merge to the snapshot of its sums [default: 45]
     #[arg(long, env = "MERGEMESH_CHECKPOINT_INTERVAL", value_name = "SECONDS")]
     pub checkpoint_interval: Option<NonZeroU32>,
@@ -122,6 +127,7 @@ impl NodeSettings {
             merge_threads: self.merge_threads.or(file.merge_threads),
             merge_memory: self.merge_memory.or(file.merge_memory),
             force_sharing: self.force_sharing,
+            early_diagnostics: self.early_diagnostics,
             checkpoint_interval: self.checkpoint_interval.or(file.checkpoint_interval),
             io_threads: self.io_threads.or(file.io_threads),
             hub_file_limit: self.hub_file_limit.or(file.hub_file_limit),

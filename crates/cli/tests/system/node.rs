@@ -63,7 +63,9 @@ fn excludes_a_node_with_another_cluster_key() {
     let directory = cluster.directory.path();
     run_command(&mut build_command(directory, "keygen --output other.key"));
     let seed = get_text(&cluster.description["nodes"][0]["listen"]);
-    let arguments = format!("{NODE_COMMAND} --cluster-key-file other.key --seed {seed}");
+    let arguments = format!(
+        "{NODE_COMMAND} --cluster-key-file other.key --seed {seed} --early-diagnostics true"
+    );
     let (_process, url) = start_node(directory, &mut build_command(directory, &arguments));
     wait_until_equal(|| read_log(directory).contains("different cluster key"), true);
 

@@ -92,7 +92,7 @@ fn ends_event_streams_and_uploads_when_their_token_becomes_invalid() {
 }
 
 #[test]
-fn serves_only_diagnostics_until_it_has_caught_up() {
+fn serves_only_its_readiness_until_it_has_caught_up() {
     let mut cluster = TestCluster::start_with_pool();
     let pool = cluster.get_json(0, "/v1/pools/chat");
     let payload_path = format!("/v1/payloads/{}", get_text(&pool["recipe"]["base_payload_hash"]));
@@ -110,10 +110,19 @@ fn serves_only_diagnostics_until_it_has_caught_up() {
     let build_request = |url: &str, path: &str, token: &str| {
         create_http_client().get(format!("{url}{path}")).bearer_auth(token)
     };
-    for path in ["/v1/pools", "/v1/revocations", &payload_path] {
+    for path in ["/v1/pools", "/v1/revocations", "/v1/status", "/openapi.json", &payload_path] {
         assert_error(build_request(&url, path, &token), 503, "catching_up", "caught up");
     }
-    assert_eq!(send_request(build_request(&url, "/v1/status", &token)).1["ready"], false);
+    let request = create_http_client().head(format!("{url}{payload_path}")).bearer_auth(&token);
+    assert_eq!(request.send().unwrap().status(), 503);
+    for request in [
+        build_request(&url, "/metrics", &token),
+        create_http_client().get(format!("{url}/metrics")),
+    ] {
+        let metrics = request.send().unwrap().error_for_status().unwrap().text().unwrap();
+        let samples = Vec::from_iter(metrics.lines().filter(|line| !line.starts_with('#')));
+        assert_eq!(samples, ["mergemesh_ready 0"]);
+    }
     // It looks the same as a revoked token from a machine with a fast clock.
     let new_token = cluster.create_token("recovery", "admin");
     for path in ["/v1/pools", &payload_path] {

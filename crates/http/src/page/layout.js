@@ -37,7 +37,7 @@ const OWN_NODE_COLUMNS = [
   defineNumericColumn("Payloads received", (status) => formatSize(status.bytes_received.payload)),
 ];
 
-// A node answers `/v1/status` even before it has caught up.
+// A node answers `/v1/status` only once it has caught up. The reason is public.
 function createOwnNodeSection(poller, reason) {
   const status = poller.watchResource("status", () => fetchJson("v1/status")).value;
   return createSection(

@@ -1,9 +1,10 @@
-use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{Json, extract::State, response::Response};
 use mergemesh_api::{ErrorCode, NodeStatus};
 
 use crate::{
     error::{HttpError, HttpResult},
     extract::EmptyQuery,
+    metrics::create_metrics_response,
     state::SharedState,
 };
 
@@ -42,7 +43,6 @@ pub async fn get_readiness(State(state): SharedState) -> HttpResult<&'static str
         content_type = "application/openmetrics-text",
     )),
 )]
-pub async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    let text = state.metrics.encode_text(&state.node).await;
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+pub async fn get_metrics(State(state): SharedState) -> Response {
+    create_metrics_response(state.metrics.encode_text(&state.node).await)
 }

@@ -23,6 +23,10 @@ pub(crate) fn describe_pool_problems(core: &Core, pool_id: &Hash) -> Vec<String>
 }
 
 impl Node {
+    pub fn is_caught_up(&self) -> bool {
+        self.read_state().core.is_caught_up()
+    }
+
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         self.check_core_readiness(&self.read_state().core)
     }
