@@ -13,6 +13,10 @@ pub const RETRACTED_HEADER: &str = "x-retracted";
 pub const RETRACTED_COUNT_HEADER: &str = "x-retracted-count";
 /// Makes a node synchronize its records with its peers before it handles the request.
 pub const SYNCHRONIZE_HEADER: &str = "x-synchronize";
+/// The value of [`SYNCHRONIZE_HEADER`] if no write follows.
+pub const SYNCHRONIZE_FOR_READ: &str = "read";
+/// The value of [`SYNCHRONIZE_HEADER`] before a removal, which the client sends even after `disk_full`.
+pub const SYNCHRONIZE_FOR_REMOVAL: &str = "removal";
 /// Names the delta encodings that a request accepts (RFC 3229).
 pub const ACCEPTED_DELTA_HEADER: &str = "a-im";
 /// Names the delta encoding of a response with status 226.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_api::{ErrorCode, SYNCHRONIZE_HEADER};
+use mergemesh_api::{ErrorCode, SYNCHRONIZE_FOR_READ, SYNCHRONIZE_FOR_REMOVAL, SYNCHRONIZE_HEADER};
 use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};
 use url::Url;
@@ -28,6 +28,26 @@ pub enum Freshness {
     RequiredUnlessDiskFull,
     /// Only a node that has synchronized answers. It suits the choice of a write's target.
     Required,
+    /// Like `Required`, but the node counts no failure as that of a write.
+    RequiredForRead,
+}
+
+impl Freshness {
+    /// Returns the freshness that has the same purpose, and never falls back to `Local`.
+    pub fn require_synchronization(self) -> Self {
+        match self {
+            Self::Local | Self::Preferred | Self::RequiredForRead => Self::RequiredForRead,
+            Self::RequiredUnlessDiskFull | Self::Required => Self::Required,
+        }
+    }
+
+    fn get_header_value(self) -> &'static str {
+        match self {
+            Self::Local | Self::Preferred | Self::RequiredForRead => SYNCHRONIZE_FOR_READ,
+            Self::RequiredUnlessDiskFull => SYNCHRONIZE_FOR_REMOVAL,
+            Self::Required => "true",
+        }
+    }
 }
 
 /// The nodes that have synchronized for a client, and so need not do it again.
@@ -50,7 +70,7 @@ impl Client {
         segments: &[&str],
         query: &(impl Serialize + ?Sized),
     ) -> Result<T, ClientError> {
-        if self.freshness == Freshness::Required {
+        if matches!(self.freshness, Freshness::Required | Freshness::RequiredForRead) {
             return self.read_synchronized(segments, query, &AtomicBool::default()).await;
         } else if self.freshness != Freshness::Local {
             let has_full_disk = AtomicBool::default();
@@ -81,7 +101,7 @@ impl Client {
         self.run_with_failover(Operation::Read, |endpoint| {
             let mut request = endpoint.build_request(Method::GET, segments).query(query);
             if !lock_urls().contains(&endpoint.url) {
-                request = request.header(SYNCHRONIZE_HEADER, "true");
+                request = request.header(SYNCHRONIZE_HEADER, self.freshness.get_header_value());
             }
             async move {
                 let response = endpoint.send_request(request).await.inspect_err(|error| {

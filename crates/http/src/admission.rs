@@ -18,6 +18,7 @@ use crate::{
     activity::Activity,
     error::HttpResult,
     state::{RequestState, SharedState},
+    write_counting::PayloadForm,
 };
 
 /// A pool's summary counts too, since a client reads the generation from it before a removal.
@@ -42,7 +43,8 @@ pub(crate) async fn admit_request(
     // Before the limit, so that a refused request's connection counts as its team's.
     let active_request = activity.start_request(account.clone());
     let guards = (active_request, server.request_limit.acquire_permit(&account)?);
-    request.extensions_mut().insert(RequestState::new(server, account, claims));
+    let state = RequestState::new(server, account, claims, PayloadForm::from_request(&request));
+    request.extensions_mut().insert(state);
     let hold_guards = move |error| {
         let _guards = &guards;
         error

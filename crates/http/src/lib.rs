@@ -24,6 +24,7 @@ mod synchronization;
 mod tls;
 mod tracking;
 mod upload;
+mod write_counting;
 mod write_timeout;
 
 use std::{sync::Arc, time::Duration};

@@ -18,6 +18,7 @@ use crate::{
     response_memory::MAX_RESPONSE_MEMORY,
     routes::{ChecksumCache, FleetCache, HubLoads},
     striping::StripedUploads,
+    write_counting::PayloadForm,
 };
 
 /// A diff has no pages, so it takes memory in proportion to its pool while it is computed.
@@ -86,6 +87,7 @@ impl ServerState {
 pub(crate) struct RequestState {
     server: Arc<ServerState>,
     pub node: Node,
+    payload_form: PayloadForm,
 }
 
 impl Deref for RequestState {
@@ -106,8 +108,17 @@ impl<S: Sync> FromRequestParts<S> for RequestState {
 }
 
 impl RequestState {
-    pub fn new(server: Arc<ServerState>, account: Account, claims: TokenClaims) -> Self {
-        Self { node: server.node.clone_for_account(account).with_token(claims), server }
+    pub fn new(
+        server: Arc<ServerState>,
+        account: Account,
+        claims: TokenClaims,
+        payload_form: PayloadForm,
+    ) -> Self {
+        Self {
+            node: server.node.clone_for_account(account).with_token(claims),
+            server,
+            payload_form,
+        }
     }
 
     pub fn acquire_permit(&self, limit: &FairLimit) -> Result<Permit, ApiError> {
@@ -129,9 +140,13 @@ impl RequestState {
             .acquire_permit(limit)
             .inspect_err(|error| self.metrics.record_write(Some(error.code)))?;
         let (write, metrics) = (write(self.node.clone()), self.metrics.clone());
+        let payload_form = self.payload_form;
         let task = self.tasks.spawn(async move {
             let (result, _permit) = (write.await, permit);
-            metrics.record_write(result.as_ref().err().map(|error| error.code));
+            let error = result.as_ref().err();
+            if !error.is_some_and(|error| payload_form.requires_next_form(error)) {
+                metrics.record_write(error.map(|error| error.code));
+            }
             result
         });
         let result = self.drain_deadline.run_until_cancelled(task).await.ok_or_else(|| {

@@ -36,6 +36,7 @@ pub use config::{
 };
 pub use memory::limit_allocator_arenas;
 pub use mergemesh_checkpoint::{CONFIG_NAME, ModuleFile, WeightFiles};
+pub use mergemesh_codec::CONTENT_TYPE as ENCODED_CONTENT_TYPE;
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
 pub use merger::MergeCounters;
 pub use service::{

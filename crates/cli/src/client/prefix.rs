@@ -39,7 +39,7 @@ async fn look_up_prefix<T>(
     let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ApiError>());
     match error.map(|error| error.code) {
         Some(ErrorCode::PoolNotFound | ErrorCode::NotObserved | ErrorCode::VersionNotFound) => {
-            look_up(&client.with_freshness(Freshness::Required)).await
+            look_up(&client.with_freshness(client.get_freshness().require_synchronization())).await
         }
         _ => result,
     }

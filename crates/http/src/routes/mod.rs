@@ -35,7 +35,7 @@ use crate::{
     admission::admit_request, authentication::authenticate_request, error::HttpError,
     middleware::observe_request, openapi::complete_document,
     response_memory::limit_response_memory, state::ServerState,
-    synchronization::synchronize_request,
+    synchronization::synchronize_request, write_counting::count_failed_preparation,
 };
 
 fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
@@ -114,6 +114,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .method_not_allowed_fallback(reject_method)
         .layer(from_fn(limit_response_memory))
         .layer(from_fn(synchronize_request))
+        .layer(from_fn(count_failed_preparation))
         .layer(from_fn_with_state(state.clone(), admit_request))
         .layer(from_fn_with_state(state.clone(), authenticate_request))
         .layer(from_fn(hub::convert_hub_errors))
