@@ -238,3 +238,36 @@ tests:
             exp_annotations:
               summary: This channel serves a contribution that was retracted after its promotion.
       - {eval_time: 7m, alertname: MergemeshChannelRetracted, exp_alerts: []}
+  - name: two fleets that each agree are silent, and one does not hide the other's lost rollback
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_fleet_info{instance="a", fleet="first"}', values: 1x20}
+      - {series: 'mergemesh_fleet_info{instance="b", fleet="second"}', values: 1x20}
+      - {series: 'mergemesh_served_digest{instance="a", pool="chat"}', values: 1x20}
+      - {series: 'mergemesh_served_digest{instance="b", pool="chat"}', values: 2x20}
+      - {series: 'mergemesh_settled_root{instance="a"}', values: 1x20}
+      - {series: 'mergemesh_settled_root{instance="b"}', values: 2x20}
+      - {series: 'mergemesh_channel_missing_payloads{instance="a", pool="chat", channel="prod"}', values: 0x20}
+      - {series: 'mergemesh_channel_missing_payloads{instance="b", pool="chat", channel="prod"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: MergemeshFleetDisagrees, exp_alerts: []}
+      - eval_time: 15m
+        alertname: MergemeshChannelRollbackLost
+        exp_alerts:
+          - exp_labels: {severity: critical, fleet: second, pool: chat, channel: prod}
+            exp_annotations:
+              summary: No node has every payload of this channel's version, so a rollback to it may fail.
+  - name: a disagreement names its fleet
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_fleet_info{instance="a", fleet="first"}', values: 1x20}
+      - {series: 'mergemesh_fleet_info{instance="b", fleet="first"}', values: 1x20}
+      - {series: 'mergemesh_settled_root{instance="a"}', values: 1x20}
+      - {series: 'mergemesh_settled_root{instance="b"}', values: 2x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: MergemeshFleetDisagrees
+        exp_alerts:
+          - exp_labels: {severity: critical, fleet: first}
+            exp_annotations:
+              summary: Nodes disagree on writes that are several minutes old.

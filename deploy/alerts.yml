@@ -2,6 +2,19 @@
 groups:
   - name: mergemesh
     rules:
+      # Nodes are compared only within their fleet. Those of earlier releases export none.
+      - record: fleet:mergemesh_served_digest
+        expr: |
+          mergemesh_served_digest * on (job, instance) group_left (fleet) mergemesh_fleet_info
+          or on (job, instance) mergemesh_served_digest
+      - record: fleet:mergemesh_settled_root
+        expr: |
+          mergemesh_settled_root * on (job, instance) group_left (fleet) mergemesh_fleet_info
+          or on (job, instance) mergemesh_settled_root
+      - record: fleet:mergemesh_channel_missing_payloads
+        expr: |
+          mergemesh_channel_missing_payloads * on (job, instance) group_left (fleet) mergemesh_fleet_info
+          or on (job, instance) mergemesh_channel_missing_payloads
       - alert: MergemeshDivergence
         expr: increase(mergemesh_divergence_alarms_total[15m]) > 0
         labels: {severity: critical}
@@ -31,10 +44,10 @@ groups:
       - alert: MergemeshFleetDisagrees
         expr: |
           (
-            max by (pool) (mergemesh_served_digest) != min by (pool) (mergemesh_served_digest)
-            and min by (pool) (changes(mergemesh_served_digest[3m]) and mergemesh_served_digest) == 0
+            max by (fleet, pool) (fleet:mergemesh_served_digest) != min by (fleet, pool) (fleet:mergemesh_served_digest)
+            and min by (fleet, pool) (changes(fleet:mergemesh_served_digest[3m]) and fleet:mergemesh_served_digest) == 0
           )
-          or max(mergemesh_settled_root) != min(mergemesh_settled_root)
+          or max by (fleet) (fleet:mergemesh_settled_root) != min by (fleet) (fleet:mergemesh_settled_root)
         for: 4m
         labels: {severity: critical}
         annotations:
@@ -51,7 +64,7 @@ groups:
         annotations:
           summary: This channel serves a contribution that was retracted after its promotion.
       - alert: MergemeshChannelRollbackLost
-        expr: min by (pool, channel) (mergemesh_channel_missing_payloads) > 0
+        expr: min by (fleet, pool, channel) (fleet:mergemesh_channel_missing_payloads) > 0
         for: 10m
         labels: {severity: critical}
         annotations:

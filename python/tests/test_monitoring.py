@@ -61,6 +61,12 @@ def test_metrics_count_writes_and_versions(monitored_cluster):
     assert 0 < available_size < samples[("mergemesh_disk_size_bytes",)]
 
 
+def test_nodes_export_one_fleet_id(monitored_cluster):
+    keys = [key for node in monitored_cluster.nodes for key in get_samples(node)]
+    fleet_ids = [key[1] for key in keys if key[0] == "mergemesh_fleet_info"]
+    assert fleet_ids == [fleet_ids[0]] * 3
+
+
 def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
     # A channel's series exist once the node has read its manifest, which the listing waits for.
     http = monitored_cluster.nodes[0].http

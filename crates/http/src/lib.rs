@@ -47,6 +47,8 @@ pub struct HttpConfig {
     pub token_authority: TokenAuthority,
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub limits: Limits,
+    /// Equal on the nodes with one cluster key, and no secret.
+    pub fleet_id: String,
     /// Whether tokens get the diagnostic paths before the catch-up. Only fault tests set it.
     pub has_early_diagnostics: bool,
 }

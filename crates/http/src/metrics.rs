@@ -17,6 +17,7 @@ use prometheus_client::{
         family::Family,
         gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
+        info::Info,
     },
     registry::{Registry, Unit},
 };
@@ -29,6 +30,7 @@ struct RequestLabels {
 }
 
 pub(crate) struct Metrics {
+    fleet_id: String,
     request_durations: Family<RequestLabels, Histogram>,
     writes: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -120,17 +122,15 @@ pub(crate) fn create_metrics_response(text: String) -> Response {
         .into_response()
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
+impl Metrics {
+    pub fn new(fleet_id: String) -> Self {
         let create_histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 10));
         // A series that starts at 1 has no increase, so its first event would raise no alert.
         let writes = Family::default();
         WRITE_OUTCOMES.iter().for_each(|name| drop(writes.get_or_create(&[("outcome", *name)])));
-        Self { request_durations: Family::new_with_constructor(create_histogram), writes }
+        Self { fleet_id, request_durations: Family::new_with_constructor(create_histogram), writes }
     }
-}
 
-impl Metrics {
     pub fn record_write(&self, error_code: Option<ErrorCode>) {
         let outcome = match error_code {
             None => "acknowledged",
@@ -161,6 +161,8 @@ impl Metrics {
     pub async fn encode_text(&self, node: &Node) -> String {
         let (status, internals) = (node.get_status().await, node.get_metrics());
         let mut registry = create_registry(status.ready);
+        let fleet_info = Info::new([("fleet", self.fleet_id.clone())]);
+        registry.register("fleet", "An id that the nodes with one cluster key share", fleet_info);
         registry.register_with_unit(
             "http_request_duration",
             "Time until the response's headers",

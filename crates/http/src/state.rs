@@ -55,7 +55,7 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub fn new(node: Node, config: HttpConfig, shutdown: CancellationToken) -> Self {
-        let HttpConfig { token_authority, limits, has_early_diagnostics, .. } = config;
+        let HttpConfig { token_authority, limits, has_early_diagnostics, fleet_id, .. } = config;
         Self {
             node,
             token_authority,
@@ -70,7 +70,7 @@ impl ServerState {
             write_limit: FairLimit::new(limits.max_writes, "concurrent writes"),
             removal_limit: FairLimit::new(limits.max_removals, "concurrent removals"),
             wait_limit: FairLimit::new(limits.max_waits, "concurrent waits"),
-            metrics: Arc::default(),
+            metrics: Arc::new(Metrics::new(fleet_id)),
             fleet_cache: FleetCache::default(),
             hub_checksums: ChecksumCache::default(),
             hub_loads: HubLoads::default(),

@@ -22,6 +22,7 @@ use mergemesh_node::{
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
     NodeConfig, bind_listener, limit_allocator_arenas,
 };
+use mergemesh_types::Hash;
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
@@ -209,6 +210,7 @@ fn create_http_config(
         token_authority: TokenAuthority::new(cluster_key),
         tls,
         limits,
+        fleet_id: format!("{:.12}", Hash(cluster_key.derive_key("mergemesh fleet id v1"))),
         has_early_diagnostics: settings.early_diagnostics == Some(true),
     })
 }
