@@ -23,6 +23,7 @@ pub struct FleetStatus {
 #[strum(serialize_all = "snake_case")]
 pub enum NodeState {
     Ready,
+    /// Not ready, for any cause. Clients of earlier releases know no other state for that.
     CatchingUp,
     /// The node did not answer, but is not considered down.
     Silent,
@@ -34,6 +35,9 @@ pub struct FleetNode {
     #[serde(flatten)]
     pub identity: NodeIdentity,
     pub state: NodeState,
+    /// The cause that the node's `/readyz` gives. Null if it is ready or did not answer.
+    #[serde(default)]
+    pub unready_cause: Option<String>,
     /// Null if the node did not answer.
     pub record_count: Option<u64>,
     /// Since the node's start.

@@ -44,6 +44,8 @@ pub enum NotReady {
     RecordLogStalled,
     #[error("the disk is full, so this node cannot write the next model of a pool")]
     NoSpaceForModel,
+    #[error("the disk is full, so this node's versions of a pool omit a live contribution")]
+    NoSpaceForPayload,
     #[error(
         "retractions arrive faster than this node merges a pool, so it does not serve that pool"
     )]

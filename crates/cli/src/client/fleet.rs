@@ -41,7 +41,7 @@ fn count_pending_payloads(node: &FleetNode) -> u64 {
 
 fn format_regions(status: &FleetStatus) -> Rows {
     let mut rows =
-        vec![format_row!["REGION", "READY", "CATCHING UP", "SILENT", "DOWN", "MAX LAG", "PENDING"]];
+        vec![format_row!["REGION", "READY", "NOT READY", "SILENT", "DOWN", "MAX LAG", "PENDING"]];
     for nodes in status.nodes.chunk_by(|left, right| left.identity.region == right.identity.region)
     {
         let count_nodes = |state| nodes.iter().filter(|node| node.state == state).count();
@@ -79,8 +79,9 @@ fn format_versions(status: &FleetStatus) -> Rows {
 }
 
 fn describe_problems(status: &FleetStatus, node: &FleetNode) -> Vec<String> {
-    let mut problems =
-        Vec::from_iter((node.state != NodeState::Ready).then(|| node.state.to_string()));
+    let cause = node.unready_cause.as_ref().map(|cause| format!("not ready: {cause}"));
+    let state = (node.state != NodeState::Ready).then(|| node.state.to_string());
+    let mut problems = Vec::from_iter(cause.or(state));
     if node.divergence_alarm_count > 0 {
         problems.push(format!("{} divergence alarms", node.divergence_alarm_count));
     }

@@ -31,6 +31,12 @@ function findFault(node, statuses) {
   return statuses.some((status) => (status?.version_index ?? null) === null) ? "unserved" : null;
 }
 
+function describeState(node, fault) {
+  const cause = node.unready_cause && `not ready: ${node.unready_cause}`;
+  const texts = [fault && MARKERS[fault].description, cause].filter(Boolean);
+  return texts.join("; ") || formatConstant(node.state);
+}
+
 // Returns the nodes with their state in `pool`, or in all pools together without it.
 export function describeNodes(fleet, pool) {
   const maxRecordCount = Math.max(...fleet.nodes.map((node) => node.record_count));
@@ -53,7 +59,7 @@ export function describeNodes(fleet, pool) {
       hasProblem: stateName !== "current" || node.divergence_alarm_count > 0,
       marker:
         pool && !fault ? getVersionMarker(pool.versions, versionIndex) : getStateMarker(stateName),
-      stateText: fault ? MARKERS[fault].description : formatConstant(node.state),
+      stateText: describeState(node, fault),
       severityRank: Object.keys(MARKERS).indexOf(stateName),
       setDigest: pool?.versions[versionIndex]?.set_digest,
     };

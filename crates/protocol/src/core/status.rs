@@ -63,6 +63,16 @@ impl Core {
         self.check_readiness().is_ok()
     }
 
+    /// The timeout keeps a node ready while it evicts for a payload.
+    fn lacks_space_for_live_payload(&self) -> bool {
+        self.transfers.iter_payload_ids().any(|payload_id| {
+            self.transfers.is_unavailable(&self.blobs, &payload_id)
+                && self.transfers.lacks_space_for_blob(&payload_id)
+                && (self.get_pools().iter_existing())
+                    .any(|(.., pool)| pool.contributions.get_live(&payload_id).is_some())
+        })
+    }
+
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         self.records.get_backlog().check_readiness()?;
         self.catch_up.check_upgrade(self.context.now, &self.peers)?;
@@ -75,6 +85,8 @@ impl Core {
             Err(NotReady::NoSpaceForModel)
         } else if self.publishers.is_outpaced() {
             Err(NotReady::OutpacedByRetractions)
+        } else if self.lacks_space_for_live_payload() {
+            Err(NotReady::NoSpaceForPayload)
         } else if self.is_recovering() {
             Err(NotReady::Recovering)
         } else {

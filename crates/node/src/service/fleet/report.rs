@@ -33,7 +33,7 @@ pub struct FleetAnswers {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub identity: Identity,
-    pub ready: bool,
+    pub unready_cause: Option<String>,
     pub record_count: u64,
     pub record_root: Hash,
     pub divergence_alarm_count: u64,
@@ -86,7 +86,7 @@ impl Node {
         };
         NodeReport {
             identity: self.0.identity.clone(),
-            ready: self.check_core_readiness(core).is_ok(),
+            unready_cause: self.check_core_readiness(core).err().map(|cause| cause.to_string()),
             record_count: core.get_records().get_count() as u64,
             record_root: core.get_records().get_root(),
             divergence_alarm_count: core.get_counters().divergence_alarms,
@@ -202,7 +202,7 @@ mod tests {
         let (node_id, address) = (Hash::default(), format!("node-{index}:7000").into());
         NodeReport {
             identity: Identity { node_id, address, region: "eu".into() },
-            ready: true,
+            unready_cause: None,
             record_count: 1,
             record_root: Hash::default(),
             divergence_alarm_count: 0,

@@ -55,7 +55,12 @@ fn convert_pool_report(report: &PoolReport, versions: &[FleetVersion]) -> NodePo
 
 fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode> {
     let answering_nodes = fleet.answers.into_iter().map(|report| FleetNode {
-        state: if report.ready { NodeState::Ready } else { NodeState::CatchingUp },
+        state: if report.unready_cause.is_none() {
+            NodeState::Ready
+        } else {
+            NodeState::CatchingUp
+        },
+        unready_cause: report.unready_cause.clone(),
         record_count: Some(report.record_count),
         divergence_alarm_count: report.divergence_alarm_count,
         deleted_pending_count: report.deleted_pending_count,
@@ -69,6 +74,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
     let silent_nodes = fleet.silent.into_iter().map(|(identity, is_live)| FleetNode {
         identity: convert_identity(identity),
         state: if is_live { NodeState::Silent } else { NodeState::Down },
+        unready_cause: None,
         record_count: None,
         divergence_alarm_count: 0,
         deleted_pending_count: 0,
