@@ -81,7 +81,8 @@ fn a_node_takes_a_third_of_its_memory_and_local_nodes_divide_that() {
         let prefix = "mergemesh_accumulator_limit_bytes ";
         text.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap()
     };
-    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key");
+    let arguments =
+        format!("{NODE_COMMAND} --cluster-key-file data/cluster.key --early-diagnostics true");
     let directory = cluster.directory.path();
     let (process, url) = start_node(directory, &mut build_command(directory, &arguments));
     let shared_limit = read_limit(cluster.get_url(0));

@@ -43,7 +43,10 @@ fn serves_https_with_settings_from_flags_environment_and_file() {
     let settings = "cluster_key_file = 'cluster.key'\ntls_cert = 'cert.pem'\ntls_key = 'key.pem'\n\
                     region = 'from-file'\ndata_dir = 'from-file'\n";
     fs::write(directory.join("etc/node.toml"), settings).unwrap();
-    let mut command = build_command(directory, &format!("{NODE_COMMAND} --config etc/node.toml"));
+    let mut command = build_command(
+        directory,
+        &format!("{NODE_COMMAND} --config etc/node.toml --early-diagnostics true"),
+    );
     command.envs([("MERGEMESH_REGION", "from-env"), ("MERGEMESH_DATA_DIR", "from-env")]);
     let (mut process, url) = start_node(directory, &mut command);
     assert!(url.starts_with("https://") && directory.join("solo").is_dir());
