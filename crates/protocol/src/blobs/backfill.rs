@@ -162,7 +162,8 @@ impl Collector {
             };
             let candidates =
                 list_candidates(view.pools, &self.config, context.unix_ms, is_unlisted);
-            self.backfill_search = BackfillSearch::Running { candidates, query_id: None };
+            self.backfill_search =
+                BackfillSearch::Running { candidates, query_id: None, retry_time: now };
         }
         let query = self.backfill_search.poll_query(context);
         if matches!(self.backfill_search, BackfillSearch::Complete) {
@@ -177,9 +178,14 @@ impl Collector {
     }
 
     /// Lists the blobs for which the backfill's query has found a holder.
-    pub fn finish_backfill_query(&mut self, held_indexes: &RoaringBitmap) {
+    pub fn finish_backfill_query(
+        &mut self,
+        now: Duration,
+        held_indexes: &RoaringBitmap,
+        is_complete: bool,
+    ) {
         let Backfill::Listing { entries, .. } = &mut self.backfill else { return };
-        for entry in self.backfill_search.finish_query(held_indexes) {
+        for entry in self.backfill_search.finish_query(now, held_indexes, is_complete) {
             entries.entry(entry.1.payload_id).or_insert(entry);
         }
     }
@@ -232,7 +238,7 @@ impl Collector {
             let selected_ids = std::mem::take(selected_ids);
             selected_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));
             self.retention.clear_restored_ages();
-            self.backfill = Backfill::Complete;
+            (self.backfill, self.may_save_ages) = (Backfill::Complete, true);
         }
     }
 }

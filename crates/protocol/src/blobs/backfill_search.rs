@@ -1,7 +1,7 @@
 //! Finds the retained blobs that only unlinked nodes hold. A payload that was replaced before it
 //! spread may have 3 holders, whose replacements would otherwise lose it.
 //!
-//! Only a node that has started without any blob searches, so that restarting a fleet floods nothing.
+//! Only a node that has saved no retention ages searches, so that restarting a fleet floods nothing.
 //! The records' timestamps select what to search for, and give each copy its age.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -11,7 +11,11 @@ use mergemesh_types::{BlobRef, PayloadId, StoredBlob};
 use rand::RngExt;
 use roaring::RoaringBitmap;
 
-use super::{RetentionAge, RetentionConfig, backfill::Entry, tuning::BACKFILL_SEARCH_LENGTH};
+use super::{
+    RetentionAge, RetentionConfig,
+    backfill::Entry,
+    tuning::{BACKFILL_SEARCH_LENGTH, RETENTION_REQUEST_TIMEOUT},
+};
 use crate::{QueryId, context::Context};
 
 #[derive(Default)]
@@ -22,6 +26,7 @@ pub(super) enum BackfillSearch {
         /// Each query asks for the first ones.
         candidates: Vec<Entry>,
         query_id: Option<QueryId>,
+        retry_time: Duration,
     },
     Complete,
 }
@@ -71,9 +76,13 @@ pub(super) fn list_candidates(
 impl BackfillSearch {
     /// Returns the next query and its blobs, unless one is running or none is left.
     pub fn poll_query(&mut self, context: &mut Context) -> Option<(QueryId, Vec<PayloadId>)> {
-        let Self::Running { candidates, query_id: query_id @ None } = self else { return None };
+        let Self::Running { candidates, query_id: query_id @ None, retry_time } = self else {
+            return None;
+        };
         if candidates.is_empty() {
             *self = Self::Complete;
+            return None;
+        } else if context.now < *retry_time {
             return None;
         }
         let batch = candidates.iter().take(BACKFILL_SEARCH_LENGTH).map(|(_, age)| age.payload_id);
@@ -84,11 +93,23 @@ impl BackfillSearch {
         matches!(self, Self::Running { query_id, .. } if *query_id == Some(id))
     }
 
-    /// Ends the running query, and returns its blobs that have a holder.
-    pub fn finish_query(&mut self, held_indexes: &RoaringBitmap) -> Vec<Entry> {
-        let Self::Running { candidates, query_id } = self else { return Vec::new() };
+    /// Ends the running query, and returns its blobs that have a holder. Unless it `is_complete`, the
+    /// others are searched again, since a silent member may hold them.
+    pub fn finish_query(
+        &mut self,
+        now: Duration,
+        held_indexes: &RoaringBitmap,
+        is_complete: bool,
+    ) -> Vec<Entry> {
+        let Self::Running { candidates, query_id, retry_time } = self else { return Vec::new() };
         *query_id = None;
         let batch = (0..).zip(candidates.drain(..candidates.len().min(BACKFILL_SEARCH_LENGTH)));
-        batch.filter(|(index, _)| held_indexes.contains(*index)).map(|(_, entry)| entry).collect()
+        let (held, others): (Vec<_>, Vec<_>) =
+            batch.partition(|(index, _)| held_indexes.contains(*index));
+        if !is_complete {
+            candidates.extend(others.into_iter().map(|(_, entry)| entry));
+            *retry_time = now + RETENTION_REQUEST_TIMEOUT;
+        }
+        held.into_iter().map(|(_, entry)| entry).collect()
     }
 }

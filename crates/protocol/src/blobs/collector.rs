@@ -36,6 +36,8 @@ pub(crate) struct Collector {
     /// Blobs whose size in `retention` may be outdated.
     pub(super) resized_ids: BTreeSet<PayloadId>,
     last_age_save: Duration,
+    /// Whether a backfill has ended on this disk, of which saved ages are the only evidence.
+    pub(super) may_save_ages: bool,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
     requests: BTreeMap<PayloadId, Duration>,
     /// The payloads that each running operation of the driver needs.
@@ -58,12 +60,18 @@ fn is_known_blob(pools: &Pools, payload_id: &PayloadId) -> bool {
 
 impl Collector {
     pub fn new(config: RetentionConfig, restored_ages: Vec<RetentionAge>) -> Self {
+        // Ages are saved only after a backfill, so a start that interrupts one repeats its search.
+        let backfill_search = match restored_ages.is_empty() {
+            true => BackfillSearch::NotStarted,
+            false => BackfillSearch::Complete,
+        };
         Self {
             config,
             candidates: BTreeMap::new(),
             is_caught_up: false,
             may_evict: false,
             is_review_due: false,
+            may_save_ages: !restored_ages.is_empty(),
             retention: Retention::new(restored_ages),
             resized_ids: BTreeSet::new(),
             last_age_save: Duration::ZERO,
@@ -73,7 +81,7 @@ impl Collector {
             are_pins_outdated: true,
             prefetch: Prefetch::default(),
             backfill: Backfill::default(),
-            backfill_search: BackfillSearch::default(),
+            backfill_search,
         }
     }
 
@@ -101,7 +109,6 @@ impl Collector {
     /// Schedules the check of a blob that the disk held at the start.
     pub fn add_restored_blob(&mut self, payload_id: PayloadId, now: Duration) {
         self.candidates.insert(payload_id, now + ORPHAN_RETENTION);
-        self.backfill_search = BackfillSearch::Complete;
     }
 
     /// From the catch-up on, a removal releases its blob, so ticks need not visit every restored file.
@@ -328,7 +335,8 @@ impl Collector {
         let period = self.config.replaced_period.min(self.config.deleted_pool_period);
         let (min_interval, max_interval) = AGE_SAVE_INTERVALS;
         let interval = (period / AGE_SAVES_PER_PERIOD).clamp(min_interval, max_interval);
-        if self.retention.get_size() > 0 && context.now >= self.last_age_save + interval {
+        let is_due = self.may_save_ages && context.now >= self.last_age_save + interval;
+        if is_due && self.retention.get_size() > 0 {
             self.last_age_save = context.now;
             let ages = self.retention.iter_ages(context.now, None).collect();
             context.emit_effect(Effect::SaveRetentionAges(ages));

@@ -118,6 +118,7 @@ impl Fixture {
 
     fn restart(&mut self, ages: Vec<RetentionAge>) {
         self.start_process(ages);
+        self.collector.may_save_ages = true;
         let view = create_view!(self);
         self.collector.handle_catch_up(&mut self.context, view);
     }
@@ -594,8 +595,30 @@ fn a_new_node_copies_the_retained_payloads_that_only_unlinked_nodes_hold() {
     assert_eq!(payload_ids, [1, 2].map(get_id));
     assert!(advance_listing(&mut fixture.collector).is_none());
     assert!(fixture.collector.is_backfill_query(query_id));
-    fixture.collector.finish_backfill_query(&[1].into());
+    fixture.collector.finish_backfill_query(Duration::ZERO, &[1].into(), true);
     assert!(advance_listing(&mut fixture.collector).is_none());
     assert!(!fixture.collector.is_backfill_complete());
+    assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
+}
+
+#[test]
+fn the_search_for_retained_payloads_is_repeated_after_a_restart_and_for_a_silent_member() {
+    let mut fixture = Fixture::new(u64::MAX);
+    [1, 2, 3].into_iter().for_each(|number| fixture.select_payload(number));
+    fixture.blobs.restore_file(create_file(1, 1));
+    fixture.start_process(Vec::new());
+    fixture.collector.handle_catch_up(&mut create_context(), create_view!(fixture));
+    let peers = create_peers(&[]);
+    for held_indexes in [[].into(), [0].into()] {
+        let (view, collector) = (create_view!(fixture), &mut fixture.collector);
+        let query = collector.advance_listing(&mut fixture.context, view, peers.get_links(), true);
+        assert_eq!(query.unwrap().1, [get_id(2)]);
+        collector.finish_backfill_query(view.now, &held_indexes, false);
+        assert_eq!(fixture.collect_after(PERIOD / 10), NOTHING);
+        let effects = take_effects(&mut fixture.context);
+        assert!(!effects.iter().any(|effect| matches!(effect, Effect::SaveRetentionAges(_))));
+    }
+    let view = create_view!(fixture);
+    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), true);
     assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
 }

@@ -19,6 +19,13 @@ impl Core {
         }
     }
 
+    pub(super) fn start_new_pools(&mut self) {
+        let (now, links) = (self.context.now, self.peers.get_links());
+        for pool_id in self.new_pools.take_synced_pools(now, links, &self.anti_entropy) {
+            self.start_pool(pool_id, false);
+        }
+    }
+
     fn start_pool(&mut self, pool_id: Hash, is_catch_up: bool) {
         let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
         if self.publishers.start_publisher(
@@ -48,10 +55,11 @@ impl Core {
     pub(super) fn route_change(&mut self, change: Change) {
         let (context, view) = (&mut self.context, transfer_view!(self));
         match change {
-            Change::PoolCreated(pool_id) => self.start_pool(pool_id, false),
+            Change::PoolCreated(pool_id) => self.new_pools.add_pool(pool_id, context.now),
             // The purge of a deleted pool removes it again, which deletes its history.
             Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
                 self.publishers.remove_publisher(context, self.records.get_pools(), pool_id);
+                self.new_pools.remove_pool(&pool_id);
                 self.channels.remove_pool(&pool_id);
                 self.collector.schedule_review();
             }

@@ -111,6 +111,7 @@ impl Core {
         {
             self.advance_session(link);
         }
+        self.start_new_pools();
         self.advance_refreshes();
     }
 

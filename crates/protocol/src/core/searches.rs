@@ -2,10 +2,7 @@
 //! contributions that slots need.
 
 use super::Core;
-use crate::{
-    query::SearchOutput,
-    transfer::{SearchAction, list_held_indexes},
-};
+use crate::{query::SearchOutput, transfer::SearchAction};
 
 impl Core {
     pub(super) fn advance_searches(&mut self) {
@@ -30,7 +27,9 @@ impl Core {
                 SearchOutput::Finished { query_id, rows }
                     if self.collector.is_backfill_query(query_id) =>
                 {
-                    self.collector.finish_backfill_query(&list_held_indexes(&rows));
+                    let (held_indexes, is_complete) =
+                        self.transfers.finish_backfill_search(context.now, view, &rows);
+                    self.collector.finish_backfill_query(context.now, &held_indexes, is_complete);
                 }
                 SearchOutput::Finished { query_id, rows } => {
                     let actions = self.transfers.finish_search(context, view, query_id, &rows);

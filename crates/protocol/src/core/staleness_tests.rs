@@ -217,3 +217,30 @@ fn a_revocation_does_not_wait_for_the_disk() {
     fixture.receive_message(1, Message::Records(vec![Record::new(1, &operation)]));
     assert!(fixture.core.get_revocations().is_revoked("leaked", "vision", 0));
 }
+
+#[test]
+fn a_pool_that_arrives_after_the_catch_up_starts_with_all_of_its_records() {
+    let (pool_id, creation) = create_pool_record(create_payload(1));
+    let records = [creation, create_add_record(pool_id, create_payload(2))];
+    let durable_files = vec![create_file(1, 1), create_file(2, 1)];
+    let mut fixture =
+        Fixture::new(RestoredState { durable_files, ..RestoredState::default() }, &[1, 2]);
+    fixture.receive_summary(1, 1, Hash([1; 32]));
+    let mut effects = fixture.run_for(Duration::from_millis(100));
+    for (record, is_complete) in records.into_iter().zip([false, true]) {
+        let step = effects.iter().rev().find_map(|effect| match effect {
+            Effect::Send { message: Message::TailRequest { step, .. }, .. } => Some(*step),
+            _ => None,
+        });
+        let (step, records) = (step.unwrap(), vec![record]);
+        let response = Message::TailResponse { step, records: records.clone(), is_complete };
+        fixture.receive_message(1, response);
+        fixture.core.handle_event(fixture.now, Event::RecordsStored(records));
+        effects.extend(fixture.run_for(Duration::from_millis(100)));
+    }
+    let first_count = effects.iter().find_map(|effect| match effect {
+        Effect::Merge(job) => Some(job.contributions.len()),
+        _ => None,
+    });
+    assert_eq!(first_count, Some(1));
+}

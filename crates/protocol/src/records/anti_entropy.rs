@@ -118,6 +118,13 @@ impl AntiEntropy {
         self.is_fetching(now) || now < self.rejection_end
     }
 
+    /// Returns whether a responsive peer has reported a state that this node is not known to contain.
+    pub(super) fn is_behind_peer(&self, links: &Links, now: Duration) -> bool {
+        let responsive = links.iter().filter(|(_, state)| !state.is_quiet(now));
+        let mut peers = responsive.filter_map(|(link, _)| self.peers.get(link));
+        peers.any(|peer| peer.target.is_some() || peer.session.is_some())
+    }
+
     /// Returns the latest time at which no responsive peer had a record that this node lacks now.
     /// `None` unless 2 such peers have caught up, since fewer say nothing about the fleet.
     pub fn get_sync_time(&self, links: &Links, now: Duration) -> Option<Duration> {

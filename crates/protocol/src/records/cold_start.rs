@@ -10,7 +10,7 @@ use mergemesh_types::Hash;
 
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
 use crate::{
-    NotReady, StartReport,
+    NotReady, REPLICA_COUNT, StartReport,
     peers::{Membership, Peers},
 };
 
@@ -112,17 +112,23 @@ impl ColdStart {
         is_due
     }
 
-    /// Fails if upgrading every node that the earlier release listed as up would give no majority. The
-    /// others may be replaced or cut off, and only the operator knows which.
+    /// Fails unless the nodes that the earlier release listed as up are a majority without their last
+    /// one, which serves until then. The others may be replaced or cut off, and only the operator knows which.
     pub fn check_upgrade(&self, membership: &Membership) -> Result<(), NotReady> {
         let members = || self.remembered_ids.clone().into_iter();
         let is_expected = |(key, node_id): &(u64, Hash)| {
             !membership.down_before_upgrade.contains(key) || self.has_heard_node(*node_id)
         };
-        match membership.down_before_upgrade.is_empty() {
-            true => Ok(()),
-            false => check_running_count(members(), &members().filter(is_expected).collect()),
+        if membership.down_before_upgrade.is_empty() {
+            return Ok(());
         }
+        let mut expected = BTreeMap::from_iter(members().filter(is_expected));
+        let last_key = expected.iter().find(|(_, id)| !self.has_heard_node(**id)).map(|it| *it.0);
+        // With 3 nodes, no majority lets the others catch up without the last one.
+        if let Some(key) = last_key.filter(|_| expected.len() > REPLICA_COUNT) {
+            expected.remove(&key);
+        }
+        check_running_count(members(), &expected)
     }
 
     /// Fails unless more than half of the directory's nodes run. Those that are marked down count too,
@@ -180,6 +186,9 @@ mod tests {
     fn an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none() {
         let (mut cold_start, mut peers) = start_upgraded_node();
         let minority = |heard_count| Err(NotReady::NoMajority { heard_count, known_count: 10 });
+        assert_eq!(cold_start.check_upgrade(peers.get_membership()), minority(4));
+        // The 6 expected nodes are a majority only once the last serving one has been stopped.
+        cold_start.add_heard_node(create_identity(5).node_id);
         assert_eq!(cold_start.check_upgrade(peers.get_membership()), minority(5));
         (3..6).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
         assert_eq!(cold_start.check_upgrade(peers.get_membership()), Ok(()));

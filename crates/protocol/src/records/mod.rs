@@ -8,6 +8,7 @@ mod backlog;
 mod catch_up;
 mod cold_start;
 mod gossip;
+mod new_pools;
 mod refresh;
 mod response;
 mod slow_stores;
@@ -26,6 +27,7 @@ pub(crate) use self::{
     backlog::{IsPresent, Urgency},
     catch_up::{CatchUp, CatchUpOutput},
     gossip::{Gossip, decode_removal},
+    new_pools::NewPools,
     refresh::{RefreshPurpose, Refreshes},
 };
 use self::{backlog::Backlog, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT};

@@ -91,10 +91,9 @@ impl SearchAction {
     }
 }
 
-/// Returns the indexes of a question's payloads that any of the answers in `rows` has.
-pub(crate) fn list_held_indexes(rows: &[QueryRow]) -> RoaringBitmap {
-    let answers = rows.iter().filter_map(|row| postcard::from_bytes(&row.value).ok());
-    answers.fold(RoaringBitmap::new(), |all, answer: SearchAnswer| all | answer.held_indexes)
+fn decode_answers(rows: &[QueryRow]) -> Vec<(Hash, SearchAnswer)> {
+    let decode_row = |row: &QueryRow| Some((row.node_id, postcard::from_bytes(&row.value).ok()?));
+    rows.iter().filter_map(decode_row).collect()
 }
 
 fn is_search_complete(view: TransferView, answers: &[(Hash, SearchAnswer)]) -> bool {
@@ -218,6 +217,33 @@ impl Transfers {
         }
     }
 
+    /// Schedules dials of the members without an answer, and returns whether the search is complete.
+    fn record_silent_members(
+        &mut self,
+        now: Duration,
+        view: TransferView,
+        answers: &[(Hash, SearchAnswer)],
+    ) -> bool {
+        let is_complete = is_search_complete(view, answers);
+        self.holder_search.silent_members = (!is_complete).then(|| {
+            let node_ids = answers.iter().map(|(node_id, _)| *node_id).collect();
+            (MemberFilter::LiveExceptNodeIds(node_ids), now + BACKGROUND_SEARCH_INTERVAL)
+        });
+        is_complete
+    }
+
+    /// Returns the indexes of the question's payloads that have a holder, and whether the search is complete.
+    pub fn finish_backfill_search(
+        &mut self,
+        now: Duration,
+        view: TransferView,
+        rows: &[QueryRow],
+    ) -> (RoaringBitmap, bool) {
+        let answers = decode_answers(rows);
+        let held_indexes = answers.iter().flat_map(|(_, answer)| &answer.held_indexes).collect();
+        (held_indexes, self.record_silent_members(now, view, &answers))
+    }
+
     pub fn finish_search(
         &mut self,
         context: &mut Context,
@@ -229,14 +255,8 @@ impl Transfers {
         let Some(search) = running.extract_if(.., |it| it.query_id == query_id).next() else {
             return Vec::new();
         };
-        let answers: Vec<(Hash, SearchAnswer)> = (rows.iter())
-            .filter_map(|row| Some((row.node_id, postcard::from_bytes(&row.value).ok()?)))
-            .collect();
-        let is_complete = is_search_complete(view, &answers);
-        self.holder_search.silent_members = (!is_complete).then(|| {
-            let node_ids = answers.iter().map(|(node_id, _)| *node_id).collect();
-            (MemberFilter::LiveExceptNodeIds(node_ids), now + BACKGROUND_SEARCH_INTERVAL)
-        });
+        let answers = decode_answers(rows);
+        let is_complete = self.record_silent_members(now, view, &answers);
 
         let (mut dialed_ids, mut absent_ids) = (BTreeSet::new(), Vec::new());
         for (index, payload_id) in (0..).zip(search.payload_ids) {

@@ -75,7 +75,7 @@ use self::{
 };
 pub(crate) use self::{
     files::{TransferOutput, has_every_chunk},
-    holders::{SearchAction, list_held_indexes},
+    holders::SearchAction,
 };
 use crate::{
     blobs::Blobs,
