@@ -199,6 +199,11 @@ impl DataDirectory {
         self.path.join(name)
     }
 
+    /// Must precede a shutdown, so that the next start on a full ext4 disk has model files to overwrite.
+    pub fn preserve_models(&self) -> io::Result<()> {
+        EarlierModels::preserve_files(&self.get_path("models"))
+    }
+
     /// Replaces a small file durably, with a checksum after `bytes`.
     pub fn write_checked_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         replace_file(&self.get_path(name), &append_checksum(bytes))

@@ -351,8 +351,11 @@ impl Driver {
     }
 
     pub async fn shut_down(&self) {
-        let Components { tasks, storage, merger, .. } = &self.components;
+        let Components { tasks, storage, merger, disk, .. } = &self.components;
         tasks.shut_down().await;
+        if let Err(error) = disk.directory.preserve_models() {
+            tracing::warn!(%error, "cannot keep the model files for the next start");
+        }
         let mut state = self.lock_state();
         merger.clear_pools();
         state.pools.clear();

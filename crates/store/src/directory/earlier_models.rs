@@ -37,6 +37,24 @@ impl EarlierModels {
         Ok(Self(Mutex::new(files)))
     }
 
+    /// Renames the models in `directory` if the next start needs their blocks, so that their owners
+    /// do not delete them at the shutdown.
+    pub(super) fn preserve_files(directory: &Path) -> io::Result<()> {
+        if !may_lose_freed_blocks(directory)? {
+            return Ok(());
+        }
+        let entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+        let paths = Vec::from_iter(entries.iter().map(fs::DirEntry::path));
+        let mut numbers = (0..u64::MAX).rev();
+        for path in paths.iter().filter(|path| parse_pool_id(path).is_some()) {
+            // The names from the previous shutdown may still have owners.
+            let mut new_paths = numbers.by_ref().map(|it| path.with_extension(it.to_string()));
+            let new_path = new_paths.find(|it| !paths.contains(it)).expect("a number is unused");
+            fs::rename(path, new_path)?;
+        }
+        Ok(())
+    }
+
     /// Moves a file of the pool to `path` for a model of `size` bytes, and deletes the pool's others.
     pub fn reuse_file(
         &self,
