@@ -6,4 +6,4 @@
 - **Fix:** A node that starts without any blob also searches the fleet for the retained blobs that no peer has listed, if their removal is within the
   period. A handover at the shutdown was not built, since payloads of several GB would not finish in its 15 s.
 - **Test:** `a_new_node_copies_the_retained_payloads_that_only_unlinked_nodes_hold`, and the script `replacement_loses_rare_payload`.
-- **Cost:** One fleet-wide query for each 1,024 such blobs, and about 20 s more until the node is ready if one is found. A holder that does not answer that query is missed.
+- **Cost:** One fleet-wide query for each 1,024 such blobs, and about 20 s more until the node is ready if one is found. [A later fix](bug-backfill-search-misses-holder.md) repeats it.

@@ -104,7 +104,8 @@ pub async fn list_contributions(
 ) -> HttpResult<Response> {
     validate_page_limit(parameters.limit)?;
     let permit = state.acquire_permit(&state.listing_limit)?;
-    Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
+    let page = state.node.list_contributions(&pool, parameters).await?;
+    Ok(state.node.run_bulk_read(|| create_json_response(&page, permit)).await)
 }
 
 /// Get one contribution

@@ -69,8 +69,11 @@ pub async fn get_manifest(
         state.node.wait_for_stored_writes(&pool).await?;
     }
     let version = state.node.describe_version(&pool, &parameters).await?;
-    let permit = state.acquire_permit(&state.listing_limit)?;
-    Ok(create_json_response(&version.create_manifest(), permit))
+    let create_response = || {
+        let permit = state.acquire_permit(&state.listing_limit)?;
+        Ok(create_json_response(&version.create_manifest(), permit))
+    };
+    state.node.run_bulk_read(create_response).await
 }
 
 /// Download a version's model

@@ -62,8 +62,8 @@ impl Node {
         results
     }
 
-    /// Runs a `read` that holds the lock for long, in this account's turn.
-    pub(crate) async fn run_bulk_read<T>(&self, read: impl FnOnce() -> T) -> T {
+    /// Runs a `read` that holds the lock or a thread for long, in this account's turn.
+    pub async fn run_bulk_read<T>(&self, read: impl FnOnce() -> T) -> T {
         self.0.limits.bulk_reads.read_at_once(self.get_account(), read).await
     }
 
