@@ -15,25 +15,27 @@ impl Core {
     pub(super) fn start_existing_pools(&mut self) {
         let pools = self.records.get_pools().iter_existing();
         for pool_id in pools.map(|(pool_id, ..)| *pool_id).collect::<Vec<_>>() {
-            self.start_pool(pool_id, true);
+            if self.start_publisher(pool_id, true) {
+                self.start_pool(pool_id);
+            }
         }
     }
 
     pub(super) fn start_new_pools(&mut self) {
         let (now, links) = (self.context.now, self.peers.get_links());
         for pool_id in self.new_pools.take_synced_pools(now, links, &self.anti_entropy) {
-            self.start_pool(pool_id, false);
+            self.start_publisher(pool_id, false);
         }
     }
 
-    fn start_pool(&mut self, pool_id: Hash, is_catch_up: bool) {
+    fn start_publisher(&mut self, pool_id: Hash, is_catch_up: bool) -> bool {
+        let view = publish_view!(self);
+        self.publishers.start_publisher(&mut self.context, view, pool_id, is_catch_up)
+    }
+
+    fn start_pool(&mut self, pool_id: Hash) {
         let Some(pool) = self.records.get_pools().get_pool(&pool_id) else { return };
-        if self.publishers.start_publisher(
-            &mut self.context,
-            publish_view!(self),
-            pool_id,
-            is_catch_up,
-        ) {
+        if pool.get_definition().is_some() {
             pool.iter_blobs().for_each(|blob| self.collector.end_retention(&blob.get_payload_id()));
             self.transfers.fetch_pool_blobs(&self.context, transfer_view!(self), pool);
             self.update_channels(pool_id);
@@ -55,7 +57,10 @@ impl Core {
     pub(super) fn route_change(&mut self, change: Change) {
         let (context, view) = (&mut self.context, transfer_view!(self));
         match change {
-            Change::PoolCreated(pool_id) => self.new_pools.add_pool(pool_id, context.now),
+            Change::PoolCreated(pool_id) => {
+                self.new_pools.add_pool(pool_id, context.now);
+                self.start_pool(pool_id);
+            }
             // The purge of a deleted pool removes it again, which deletes its history.
             Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
                 self.publishers.remove_publisher(context, self.records.get_pools(), pool_id);
