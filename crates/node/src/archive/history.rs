@@ -24,7 +24,7 @@ use crate::{threads::run_and_wait, versions::PublishedVersion};
 const MIN_CLAIMED_SIZE: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) enum LogKind {
+pub(crate) enum LogKind {
     Published,
     /// The sets that were derived for `with` and `without`. A client may promote one much later.
     Variants,

@@ -14,7 +14,7 @@ use crate::threads::run_and_wait;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SegmentKey {
     pub pool_id: Hash,
-    kind: LogKind,
+    pub kind: LogKind,
     first_sequence: u64,
 }
 

@@ -125,7 +125,7 @@ impl Collector {
 
     /// Asks the peers what they retain, and selects what to fetch once they have all answered. The
     /// node must hold the blobs that its records need, including the manifests. Returns a search for
-    /// holders that must start, which only a node with `has_unlinked_members` needs.
+    /// holders that must start, if some member has listed nothing.
     pub fn advance_listing(
         &mut self,
         context: &mut Context,
@@ -157,8 +157,11 @@ impl Collector {
         if is_waiting {
             return None;
         } else if matches!(self.backfill_search, BackfillSearch::NotStarted) {
+            // A peer that is silent or still catching up may be the only survivor of its fleet.
+            let has_unasked_members = has_unlinked_members
+                || links.iter().any(|(link, _)| !matches!(requests.get(link), Some(None)));
             let is_unlisted = |id: &PayloadId| {
-                has_unlinked_members && !entries.contains_key(id) && !view.blobs.is_held(id)
+                has_unasked_members && !entries.contains_key(id) && !view.blobs.is_held(id)
             };
             let candidates =
                 list_candidates(view.pools, &self.config, context.unix_ms, is_unlisted);

@@ -1,4 +1,4 @@
-//! Finds the retained blobs that only unlinked nodes hold. A payload that was replaced before it
+//! Finds the retained blobs that no peer has listed. A payload that was replaced before it
 //! spread may have 3 holders, whose replacements would otherwise lose it.
 //!
 //! Only a node that has saved no retention ages searches, so that restarting a fleet floods nothing.

@@ -622,3 +622,16 @@ fn the_search_for_retained_payloads_is_repeated_after_a_restart_and_for_a_silent
     fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), true);
     assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
 }
+
+#[test]
+fn a_new_node_searches_for_the_retained_payloads_of_a_peer_that_has_listed_nothing() {
+    let mut fixture = Fixture::new(u64::MAX);
+    [1, 2].into_iter().for_each(|number| fixture.select_payload(number));
+    fixture.collector = Collector::new(fixture.config, Vec::new());
+    let (view, peers) = (create_view!(fixture), create_peers(&[1]));
+    fixture.collector.handle_catch_up(&mut fixture.context, view);
+    fixture.context.now += Duration::from_secs(10);
+    let query =
+        fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+    assert_eq!(query.map(|(_, payload_ids)| payload_ids), Some(vec![get_id(1)]));
+}

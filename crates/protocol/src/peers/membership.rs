@@ -44,6 +44,8 @@ pub(crate) struct Membership {
     refuted_incarnation: Option<u64>,
     /// The keys of the members that an earlier release had marked down when it last saved them.
     pub down_before_upgrade: BTreeSet<u64>,
+    /// The node id that the disk listed at this node's address, which may have been another member's.
+    pub previous_id_at_address: Option<Hash>,
     /// Grows whenever the set of live members changes.
     pub(super) view_number: u64,
     saved_view_number: u64,
@@ -65,6 +67,9 @@ impl Membership {
             updates: KeyMap::default(),
             refuted_incarnation: None,
             down_before_upgrade: BTreeSet::new(),
+            previous_id_at_address: (restored.iter())
+                .find(|member| member.identity.address == identity.address)
+                .map(|member| member.identity.node_id),
             view_number: 1,
             saved_view_number: 1,
             may_expire_members: false,

@@ -82,9 +82,14 @@ impl VersionSurvey {
     ) -> Result<(), NotReady> {
         let outdated_count = self.count_outdated_peers();
         let current_count = self.count_current_peers(membership);
+        // An upgrade script stops the next node at this error, so a starting node must be sure of it.
+        let max_current_count = match is_caught_up {
+            true => current_count,
+            false => current_count + self.iter_unsurveyed_members(membership).count(),
+        };
         // In a fleet of 3, the catch-up needs the last node, although it is no majority.
-        let lacks_quorum = !is_caught_up && current_count < REPLICA_COUNT - 1;
-        if outdated_count > current_count || outdated_count > 0 && lacks_quorum {
+        let lacks_quorum = !is_caught_up && max_current_count < REPLICA_COUNT - 1;
+        if outdated_count > max_current_count || outdated_count > 0 && lacks_quorum {
             return Err(NotReady::PeersOutdated { outdated_count, current_count });
         }
         Ok(())
@@ -124,5 +129,31 @@ impl VersionSurvey {
         expired.sort_by_key(|(_, result)| result.time);
         addresses.extend(expired.into_iter().map(|(address, _)| address.clone()));
         addresses
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        MIN_PROTOCOL_VERSION, Member, Now,
+        test_support::{create_context, create_identity},
+    };
+
+    #[test]
+    fn a_starting_node_reports_outdated_peers_only_once_they_are_a_certain_majority() {
+        let members = (0..4).map(|index| {
+            let wire_version = MIN_PROTOCOL_VERSION - 1;
+            Arc::new(Member { wire_version, ..Member::new(create_identity(index), 0) })
+        });
+        let membership = Membership::new(&create_identity(0), members.collect(), Now::default());
+        let mut survey = VersionSurvey::default();
+        let results = [1, 2].map(|index| {
+            let address = create_identity(index).address;
+            survey.record_result(&create_context(), &membership, &address, true);
+            survey.check_peer_versions(&membership, false)
+        });
+        let error = NotReady::PeersOutdated { outdated_count: 2, current_count: 0 };
+        assert_eq!(results, [Ok(()), Err(error)]);
     }
 }

@@ -15,17 +15,19 @@ use crate::{
 };
 
 /// Fails unless more than half of `members` are `running`. Both are address keys with node ids. A member
-/// whose address has another running node is gone, and so cannot be a part of a later fleet.
+/// whose address has a new node is gone, and so cannot be a part of a later fleet. If another member runs
+/// there, the two may only have swapped their addresses.
 fn check_running_count(
     members: impl Iterator<Item = (u64, Hash)>,
     running: &BTreeMap<u64, Hash>,
 ) -> Result<(), NotReady> {
     let running_ids = BTreeSet::from_iter(running.values());
-    let (mut heard_ids, mut known_ids) = (BTreeSet::new(), BTreeSet::new());
+    let members = Vec::from_iter(members);
+    let known_ids = BTreeSet::from_iter(members.iter().map(|(_, node_id)| *node_id));
+    let mut heard_ids = BTreeSet::new();
     for (key, node_id) in members {
-        let is_heard = running.contains_key(&key) || running_ids.contains(&node_id);
-        heard_ids.extend(is_heard.then_some(node_id));
-        known_ids.insert(node_id);
+        let is_replaced = running.get(&key).is_some_and(|id| !known_ids.contains(id));
+        heard_ids.extend((is_replaced || running_ids.contains(&node_id)).then_some(node_id));
     }
     let (heard_count, known_count) = (heard_ids.len(), known_ids.len());
     let has_majority = heard_count * 2 > known_count;
@@ -52,6 +54,8 @@ impl ColdStart {
     pub fn new(peers: &Peers) -> Self {
         let membership = peers.get_membership();
         let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
+        let members =
+            members.chain(membership.previous_id_at_address.map(|id| (peers.get_own_key(), id)));
         let remembered_ids = Some(BTreeMap::from_iter(members)).filter(|ids| ids.len() > 1);
         let own_id = peers.get_identity().node_id.get_prefix();
         let remembering_ids = remembered_ids.iter().map(|_| own_id).collect();
@@ -197,6 +201,24 @@ mod tests {
         assert_eq!(cold_start.check_majority(peers.get_membership()), minority(5));
         merge_member(&mut peers, Member::new(create_identity(5), 1));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+    }
+
+    #[test]
+    fn a_member_at_the_address_of_another_counts_once() {
+        let moved = crate::Identity { node_id: create_identity(2).node_id, ..create_identity(3) };
+        for identity in [create_identity(0), moved.clone()] {
+            let members = (0..6).map(|index| Arc::new(Member::new(create_identity(index), 0)));
+            let mut peers = Peers::new(&identity, Vec::new(), members.collect(), Now::default());
+            let mut cold_start = ColdStart::new(&peers);
+            merge_member(&mut peers, Member::new(moved.clone(), 1));
+            (0..3).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+            assert_eq!(
+                cold_start.check_majority(peers.get_membership()),
+                Err(NotReady::NoMajority { heard_count: 3, known_count: 6 })
+            );
+            cold_start.add_heard_node(create_identity(4).node_id);
+            assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! node therefore lets a peer copy its manifests.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
@@ -201,15 +201,22 @@ impl Node {
     async fn copy_history(&self, node_id: Hash) -> Result<bool> {
         let _guard = self.0.history_copy.lock.lock().await;
         let (pool_ids, mut after) = (self.list_unpurged_pool_ids(), None);
+        let mut pending = Vec::new();
         loop {
             let page = self.ask_peer(node_id, HistoryQuestion::ListSegments { after }).await;
             let SegmentPage { segments, has_more } = page.ok_or(SilentPeer)?;
+            after = segments.last().map(|segment| segment.key).or(after);
+            pending.extend(segments);
+            // The next page may have further segments of the last pool.
+            let open_pool_id = after.filter(|_| has_more).map(|key| key.pool_id);
+            let segments = Vec::from_iter(
+                pending.extract_if(.., |segment| Some(segment.key.pool_id) != open_pool_id),
+            );
             for segments in segments.chunk_by(|left, right| left.key.pool_id == right.key.pool_id) {
                 if pool_ids.binary_search(&segments[0].key.pool_id).is_ok() {
                     self.copy_segments(node_id, segments).await?;
                 }
             }
-            after = segments.last().map(|segment| segment.key).or(after);
             if !has_more {
                 return Ok(after.is_some());
             }
@@ -223,15 +230,18 @@ impl Node {
         for key in archive.list_segments(account, pool_id).await? {
             known_prefixes.extend(archive.list_digest_prefixes(account, key).await?);
         }
+        // A digest is copied once, and its latest entry has the slots that a rollback restores.
+        let logs = segments.chunk_by(|left, right| left.key.kind == right.key.kind);
+        let segments = Vec::from_iter(logs.flat_map(|log| log.iter().rev()));
         for ListedSegment { key, latest_time_ms, rebuild_time_ms, prefixes } in segments {
             if *latest_time_ms < archive.read_min_import_time_ms(account, pool_id).await? {
                 continue;
             }
-            let select_missing = |prefixes: &[u64]| {
-                let bits = prefixes.iter().map(|prefix| u8::from(!known_prefixes.contains(prefix)));
-                bits.rev().fold(0, |byte, bit| byte << 1 | bit)
-            };
-            let selection: Vec<u8> = prefixes.chunks(8).map(select_missing).collect();
+            let last_indexes: HashMap<_, usize> = prefixes.iter().zip(0..).collect();
+            let mut selection = vec![0u8; prefixes.len().div_ceil(8)];
+            for (prefix, index) in last_indexes {
+                selection[index / 8] |= u8::from(!known_prefixes.contains(prefix)) << (index % 8);
+            }
             if selection.iter().any(|byte| *byte != 0) {
                 let bytes = self.download_export(node_id, *key, selection).await?;
                 known_prefixes = archive
