@@ -20,7 +20,9 @@ def check_case(is_control):
     with OperatedCluster(NODE_COUNT + 2, region_count=4, seed_nodes=[0]) as cluster:
         old_nodes, new_nodes = cluster.nodes[:NODE_COUNT], cluster.nodes[NODE_COUNT:]
         cluster.start_with_pool(nodes=old_nodes)
-        cluster.run_checked([0], "pool", "create", "archive", "--base", cluster.inputs.base_path, "--strategy", "average")
+        cluster.run_checked(
+            [0], "pool", "create", "archive", "--base", cluster.inputs.base_path, "--strategy", "average"
+        )
         contribution_ids = []
         for index, pool in enumerate(["chat", "chat", "archive"]):
             arguments = [pool, *cluster.inputs.write_input(index, "checkpoint")[0], "--slot", "run", "--wait", "fleet"]

@@ -69,7 +69,9 @@ def check_case(is_control):
             cluster.binary_by_node[node] = CURRENT_BINARY
             cluster.start_nodes([node])
             time.sleep(3 if is_control else 0.2)
-            read_match = lambda: ((text := cluster.get_readiness(node)) == "ok" or "older wire version" in text) and text
+            read_match = lambda: (
+                ((text := cluster.get_readiness(node)) == "ok" or "older wire version" in text) and text
+            )
             text = wait_until(read_match, 60, 1)
             assert text, f"node {node} answers /readyz with: {cluster.get_readiness(node)}"
             print(f"{get_time() - read_times[0]:.1f} s, node {node}: {text}")
