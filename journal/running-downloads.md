@@ -18,6 +18,10 @@ A node refuses a shard of a load that it does not know, unless the name is a pin
 Matching by token is therefore only the fallback. huggingface_hub keeps cookies, so the response to `modules.json` sets one, the transformer's requests
 store their version in it, and any node serves the modules of that version. From release 1.0 on, threads share the cookie, so it must also agree with the node's loads.
 
+An error for a module's name does not end the load: the client takes the module from the cached commit to which the name last resolved. So a node resolves
+the name of a tokenizer file or a module to the load's commit without looking up the version, and only the request by commit can fail. The config and the
+weights always get the current version, since they may start a new load in a thread that has the cookie of an aborted one.
+
 | Rejected | Why |
 |---|---|
 | Patches from a retracted version for tokens that have pulled it | The node cannot know that the token still has it, and the bytes would stay on its disk for a day |
@@ -25,4 +29,5 @@ store their version in it, and any node serves the modules of that version. From
 | One version of `main` for each token | A new load would miss an acknowledged push or retraction |
 | Forgetting the loads after a refusal | One of them may still run, and would get the modules of a later version |
 | Matching a module by its connection | A proxy shares connections among clients |
+| The cookie's version for the config and the weights too | After an aborted load, the thread's later loads would miss a retraction |
 | Refusing names for pools with several files | It breaks programs that work |

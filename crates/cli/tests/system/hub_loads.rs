@@ -74,7 +74,10 @@ fn another_thread_does_not_move_a_load_of_shards() {
 
 /// Starts a cluster whose pool `chat` has `modules.json` and one module directory.
 fn start_with_module() -> TestCluster {
-    let cluster = TestCluster::start();
+    create_module_pool(TestCluster::start())
+}
+
+fn create_module_pool(cluster: TestCluster) -> TestCluster {
     write_module_base(&cluster);
     cluster.run_json("pool create chat --base base --strategy average");
     cluster.wait_for_contribution_count(0);
@@ -160,6 +163,19 @@ fn a_refused_name_is_a_missing_revision_with_a_status_below_500() {
     assert_eq!((status, get_text(&body["code"])), (429, "catching_up"));
 }
 
+#[test]
+fn a_refused_target_of_a_redirect_is_a_missing_revision() {
+    let cluster = TestCluster::start_with_pool();
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    let request_line = format!("HEAD /mergemesh/chat/resolve/{}/model.safetensors", "a".repeat(40));
+    let response = cluster.build_request(0, &request_line).send().unwrap();
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["x-error-code"], "RevisionNotFound");
+}
+
+/// Stands for the request with which transformers 4.57 resolves the name for all shards.
+const ALL_SHARDS: &str = "*";
+
 /// The HTTP session of one thread of huggingface_hub 0.x.
 #[derive(Default)]
 struct HubSession {
@@ -177,6 +193,7 @@ impl HubSession {
         let file_path = format!("/mergemesh/chat/resolve/main/{name}");
         let (path, agent) = match name {
             "" => (REVISION_PATH, MODULE_AGENT),
+            ALL_SHARDS => (REVISION_PATH, "transformers/4.57.1; session_id/0"),
             "modules.json" => (&*file_path, MODULE_AGENT),
             _ => (&*file_path, "transformers/4.46.3; session_id/0"),
         };
@@ -220,4 +237,48 @@ fn a_cookie_gives_modules_their_transformers_version_on_every_node() {
     push_module_delta(&cluster, 6.0);
     resolve_commit(0, "config.json");
     assert_eq!(resolve_commit(1, ""), None, "the cached weights may be of either version");
+}
+
+#[test]
+fn a_tokenizer_does_not_move_a_load_of_cached_weights() {
+    let (cluster, mut session) = (start_with_module(), HubSession::default());
+    let mut resolve_commit = |name| session.resolve_commit(&cluster, 0, name).unwrap();
+    resolve_commit("modules.json");
+    let commit = resolve_commit("config.json");
+    push_module_delta(&cluster, 2.0);
+    assert_eq!(resolve_commit("tokenizer_config.json"), commit);
+    assert_eq!(resolve_commit("tokenizer.json"), commit);
+    // This request may be the tokenizer's, or start a load that follows an aborted one.
+    let latest_commit = resolve_commit("config.json");
+    assert_ne!(latest_commit, commit);
+    assert_eq!(resolve_commit("tokenizer.json"), latest_commit);
+    assert_eq!(resolve_commit(""), commit);
+}
+
+#[test]
+fn a_node_that_lacks_the_version_of_a_load_resolves_the_name_to_it() {
+    let (cluster, mut session) = (start_with_module(), HubSession::default());
+    let lagging_cluster = start_with_module();
+    push_module_delta(&cluster, 2.0);
+    session.resolve_commit(&cluster, 0, "modules.json");
+    let commit = session.resolve_commit(&cluster, 0, "model.safetensors").unwrap();
+    for name in ["tokenizer_config.json", ""] {
+        assert_eq!(session.resolve_commit(&lagging_cluster, 0, name).unwrap(), commit);
+    }
+    let request_line = format!("GET /mergemesh/chat/resolve/{commit}/2_Dense/model.safetensors");
+    assert_eq!(lagging_cluster.build_request(0, &request_line).send().unwrap().status(), 404);
+}
+
+#[test]
+fn modules_have_the_version_of_shards_that_are_requested_together() {
+    let variables = [("MERGEMESH_HUB_FILE_LIMIT", "0")];
+    let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), &variables);
+    let (cluster, mut session) = (create_module_pool(cluster), HubSession::default());
+    let mut resolve_commit = |name| session.resolve_commit(&cluster, 0, name).unwrap();
+    resolve_commit("modules.json");
+    resolve_commit("model.safetensors.index.json");
+    push_module_delta(&cluster, 2.0);
+    let commit = resolve_commit(ALL_SHARDS);
+    push_module_delta(&cluster, 3.0);
+    assert_eq!(resolve_commit(""), commit);
 }

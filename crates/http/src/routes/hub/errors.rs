@@ -20,6 +20,8 @@ enum Selector {
     Repository,
     /// The path has `main`, a pin or a channel, which the client must resolve.
     Name,
+    /// The path is a file of a commit or a set digest, to which a name may have been redirected.
+    CommitFile,
     Other,
 }
 
@@ -34,6 +36,7 @@ fn classify_path(path: &str) -> Option<Selector> {
         {
             Some(Selector::Name)
         }
+        ["mergemesh", _, "resolve", _, ..] => Some(Selector::CommitFile),
         ["api" | "mergemesh", ..] => Some(Selector::Other),
         _ => None,
     }
@@ -43,6 +46,7 @@ fn classify_path(path: &str) -> Option<Selector> {
 ///
 /// A client that fails to resolve a name loads the version that it last cached under that name, which
 /// may have a retracted contribution. Only `RevisionNotFound` with a status below 500 prevents that.
+/// For the target of a redirect, that code suffices, and a 5xx status lets the client retry a download.
 pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response {
     let Some(selector) = classify_path(request.uri().path()) else {
         return next.run(request).await;
@@ -53,12 +57,12 @@ pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response
     let hub_code = match error.code {
         ErrorCode::NotFound => has_route.then_some("EntryNotFound"),
         ErrorCode::VersionNotFound | ErrorCode::VersionGone => Some("RevisionNotFound"),
-        _ if selector == Selector::Name => Some("RevisionNotFound"),
+        _ if matches!(selector, Selector::Name | Selector::CommitFile) => Some("RevisionNotFound"),
         ErrorCode::PoolNotFound => Some("RepoNotFound"),
         _ => None,
     };
     let (mut parts, _) = response.into_parts();
-    if parts.status.is_server_error() && selector != Selector::Other {
+    if parts.status.is_server_error() && matches!(selector, Selector::Repository | Selector::Name) {
         parts.status = StatusCode::TOO_MANY_REQUESTS;
     }
     parts.headers.remove(CONTENT_LENGTH);

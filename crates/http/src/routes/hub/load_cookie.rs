@@ -2,6 +2,8 @@
 //!
 //! huggingface_hub sends the requests of all libraries through one HTTP session, which keeps cookies.
 //! A load starts with `modules.json`, and the requests of its transformer then determine the version.
+//! The name resolves to that version for the rest of the load, also on a node that lacks it. After any
+//! error, the client takes a module from the cached commit to which the name has last resolved.
 
 use std::fmt;
 
@@ -20,13 +22,20 @@ use super::{
 };
 use crate::state::RequestState;
 
+/// The first file that transformers requests for a tokenizer.
+const TOKENIZER_CONFIG_NAME: &str = "tokenizer_config.json";
+
 /// The request that has determined the version of a load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum VersionSource {
     ModuleList,
     /// The client needs no further request if it has cached the weights of this version.
     Config,
+    /// The client has requested the weights, or the tokenizer that follows cached ones.
     Weights,
+    /// After `Weights`, the client has read another version's config. That may have started a load of
+    /// only a transformer, so the version applies only to modules.
+    Superseded,
     /// The client has read the configs of two versions, and may have cached the weights of either.
     Ambiguous,
 }
@@ -53,7 +62,7 @@ impl LoadCookie {
             .find_map(|pair| pair.trim().strip_prefix(name)?.strip_prefix('='))?;
         let [set_digest, source, file_count, directory_count]: [&str; 4] =
             Vec::from_iter(value.splitn(4, '.')).try_into().ok()?;
-        let sources = [ModuleList, Config, Weights, Ambiguous];
+        let sources = [ModuleList, Config, Weights, Superseded, Ambiguous];
         Some(Self {
             set_digest: set_digest.parse().ok()?,
             source: sources.into_iter().find(|it| format!("{it:?}") == source)?,
@@ -78,6 +87,9 @@ impl LoadCookie {
             VersionSource::Config if set_digest != self.set_digest => {
                 Self { source: VersionSource::Ambiguous, ..self }
             }
+            VersionSource::Weights if set_digest != self.set_digest => {
+                Self { source: VersionSource::Superseded, ..self }
+            }
             _ => self,
         }
     }
@@ -91,6 +103,16 @@ impl fmt::Display for LoadCookie {
 }
 
 impl HubPath {
+    /// Returns the cookie's version if this request is for a file that follows a transformer's config,
+    /// such as a tokenizer's. The config and the weights may start a new load, so they never qualify.
+    pub(super) fn find_transformer_digest(&self) -> Option<Hash> {
+        let cookie = self.cookie?;
+        let is_continuation = matches!(self.loader, Loader::Transformers { .. })
+            && matches!(cookie.source, VersionSource::Config | VersionSource::Weights)
+            && !self.is_config_or_weights();
+        is_continuation.then_some(cookie.set_digest)
+    }
+
     /// Returns the cookie after this request has resolved to `set_digest`, or `None` if the request
     /// is no step of a load.
     async fn compute_next_cookie(
@@ -101,13 +123,14 @@ impl HubPath {
     ) -> Option<LoadCookie> {
         let mut module_names = views.iter().map(|it| &it.name).filter(|name| name.contains('/'));
         if self.path == MODULE_LIST_NAME {
-            let pending_file_count = Some(module_names.count()).filter(|count| *count > 0)?;
-            return Some(LoadCookie {
+            let cookie = LoadCookie {
                 set_digest,
                 source: VersionSource::ModuleList,
-                pending_file_count,
-                pending_directory_count: self.count_module_directories(state).await?,
-            });
+                pending_file_count: module_names.count(),
+                pending_directory_count: self.count_module_directories(state).await.unwrap_or(0),
+            };
+            // A load without modules deletes the cookie of an unfinished one.
+            return (cookie.has_pending_modules() || self.cookie.is_some()).then_some(cookie);
         }
         let mut cookie = self.cookie?;
         // A client with cached shards also requests the model as one file, which does not exist.
@@ -121,6 +144,11 @@ impl HubPath {
             }
             Loader::Transformers { .. } if is_model => {
                 cookie = LoadCookie { set_digest, source: VersionSource::Weights, ..cookie };
+            }
+            Loader::Transformers { .. }
+                if self.path == TOKENIZER_CONFIG_NAME && cookie.source == VersionSource::Config =>
+            {
+                cookie.source = VersionSource::Weights;
             }
             Loader::SentenceTransformers { has_old_hub_client: true } if self.path.is_empty() => {
                 cookie.pending_directory_count -= 1;

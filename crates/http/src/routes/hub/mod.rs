@@ -57,7 +57,6 @@ struct RawPath {
     rest: Option<String>,
 }
 
-#[derive(Clone)]
 pub(crate) struct HubPath {
     pool: PoolAddress,
     /// The pool's name as the client has written it.
@@ -181,13 +180,30 @@ impl HubPath {
         }
     }
 
-    /// Replaces the revision by the set digest of the load that the request continues, if any.
-    async fn continue_load(self, state: &RequestState) -> Result<Self, ApiError> {
-        let set_digest = self.find_load_digest(state).await?;
-        if set_digest.is_none() && !self.loader.is_sentence_transformers() {
+    /// Returns the snapshot of a running load without looking up its version. If this node lacks that,
+    /// only the requests by commit fail, so the client does not fall back to another cached commit.
+    async fn create_load_snapshot(
+        &self,
+        node: &Node,
+        set_digest: Hash,
+    ) -> Result<Snapshot, ApiError> {
+        let files = match node.list_files(&self.pool).await {
+            Err(error) if error.code == ErrorCode::CatchingUp => {
+                node.list_local_files(&self.pool).await?
+            }
+            result => result?,
+        };
+        Ok(Snapshot { set_digest, commit: Commit::new(set_digest, &files), files })
+    }
+
+    /// Resolves the revision to the version of the load that the request continues, if any.
+    async fn continue_load(&self, state: &RequestState) -> Result<Snapshot, ApiError> {
+        if let Some(set_digest) = self.find_load_digest(state).await? {
+            return self.create_load_snapshot(&state.node, set_digest).await;
+        } else if !self.loader.is_sentence_transformers() {
             self.require_pin(&state.node).await?;
         }
-        Ok(Self { revision: set_digest.map(|digest| digest.to_string()).or(self.revision), ..self })
+        self.resolve_snapshot(&state.node).await
     }
 
     /// The other shards of a load that this node does not know may be of any version, unless the
@@ -207,15 +223,17 @@ impl HubPath {
 
     /// Resolves the revision of a request for a file, which may start or continue a load.
     async fn resolve_file_snapshot(&self, state: &RequestState) -> Result<Snapshot, ApiError> {
-        let is_relevant = self.is_weights() || self.path == CONFIG_NAME;
-        if self.has_commit() || !is_relevant || self.loader == Loader::Other {
+        if self.has_commit() || !self.is_config_or_weights() || self.loader == Loader::Other {
             self.touch_load(state);
-            return self.resolve_snapshot(&state.node).await;
+            return match self.find_transformer_digest() {
+                Some(set_digest) => self.create_load_snapshot(&state.node, set_digest).await,
+                None => self.resolve_snapshot(&state.node).await,
+            };
         }
         let views = list_weight_files(state, &self.pool).await?.views;
         let is_view = views.iter().any(|view| view.name == self.path);
         if is_view && !self.path.ends_with(INDEX_SUFFIX) {
-            return self.clone().continue_load(state).await?.resolve_snapshot(&state.node).await;
+            return self.continue_load(state).await;
         }
         let snapshot = self.resolve_snapshot(&state.node).await?;
         if !views.is_empty() && !self.loader.is_sentence_transformers() {
@@ -232,6 +250,10 @@ impl HubPath {
 
     fn is_weights(&self) -> bool {
         self.path.trim_end_matches(INDEX_SUFFIX).ends_with(".safetensors")
+    }
+
+    fn is_config_or_weights(&self) -> bool {
+        self.path == CONFIG_NAME || self.is_weights()
     }
 
     fn describe_absence(&self, kind: &str) -> HttpError {
@@ -260,15 +282,22 @@ struct HubSibling {
     params(("pool" = String, Path), ("revision" = String, Path)),
     responses((status = 200, description = "The repository", body = HubModel)),
 )]
-pub async fn get_hub_revision(state: RequestState, path: HubPath) -> Result<Response, HttpError> {
-    let resolved_path = match path.loader {
-        Loader::SentenceTransformers { .. } => path.clone().continue_load(&state).await?,
-        _ => path.clone(),
-    };
-    let Snapshot { set_digest, commit, files } =
-        resolved_path.resolve_snapshot(&state.node).await?;
-    let cookie_header = path.create_cookie_header(&state, set_digest).await?;
+pub async fn get_hub_revision(
+    state: RequestState,
+    mut path: HubPath,
+) -> Result<Response, HttpError> {
     let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;
+    let index = views.iter().find(|view| view.name.ends_with(INDEX_SUFFIX));
+    let Snapshot { set_digest, commit, files } = match (path.loader, index) {
+        (Loader::SentenceTransformers { .. }, _) => path.continue_load(&state).await?,
+        // transformers 4.57 gets all shards from this commit, so it selects the version as an index does.
+        (Loader::Transformers { .. }, Some(index)) => {
+            path.path.clone_from(&index.name);
+            path.resolve_file_snapshot(&state).await?
+        }
+        _ => path.resolve_snapshot(&state.node).await?,
+    };
+    let cookie_header = path.create_cookie_header(&state, set_digest).await?;
     let names = (files.into_iter().map(|file| file.name))
         .chain(whole_name.map(str::to_owned))
         .chain(views.into_iter().map(|view| view.name));
