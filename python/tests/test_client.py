@@ -225,6 +225,16 @@ def test_pull_derives_another_recipe(cluster, tmp_path):
     assert derived.model_hash == client.pull("trimmed", tmp_path / "expected").model_hash
 
 
+def test_pull_accepts_both_spellings_of_lambda(cluster, tmp_path):
+    client = create_client(cluster.nodes[0])
+    for pool, scale in [("unscaled", 1.0), ("halved", 0.5)]:
+        client.create_pool(pool, BASE, strategy="task_arithmetic", lambda_=scale)
+        client.push(pool, DELTA, wait="fleet")
+    expected = client.pull("halved", tmp_path / "expected").model_hash
+    for name in ["lambda", "lambda_"]:
+        assert client.pull("unscaled", tmp_path / name, recipe={name: 0.5}).model_hash == expected
+
+
 def test_follow_leaves_the_output_alone_until_the_next_item_is_requested(cluster, tmp_path):
     client = create_client(cluster.nodes[0])
     client.create_pool("followed", BASE, strategy="average")

@@ -20,7 +20,12 @@ use mergemesh_types::Weight;
 use serde_json::json;
 
 use crate::{
-    client::{lockfile::describe_origin, parent::Parent, version_mark::create_updated_config},
+    client::{
+        lockfile::{check_lockfile_path, describe_origin},
+        parent::Parent,
+        pull::stale_files::record_foreign_weights,
+        version_mark::create_updated_config,
+    },
     locked_inputs::LockedInputs,
     module_files::{list_module_paths, write_module_files},
     output::{Output, format_fields},
@@ -96,6 +101,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let (base_paths, _joined_base) = list_merge_paths(&base, &output_path)?;
     let (manifest, inputs, skipped_paths) = match lockfile {
         Some(path) => {
+            check_lockfile_path(&path, &output_path)?;
             let manifest: Manifest = read_json_file(&path).context("cannot read lockfile")?;
             check_recipe_flags(options, &manifest.recipe)?;
             let locked_inputs = LockedInputs::new(&manifest, &base, thread_count)?;
@@ -121,6 +127,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
             (manifest, inputs, skipped_paths)
         }
     };
+    record_foreign_weights(&output_path)?;
     write_module_files(&output_path)?;
     // The mark of the replaced weights would make `push` name the wrong parent.
     if let Some(config) = create_updated_config(&output_path, manifest.set_digest) {

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
@@ -126,16 +126,29 @@ fn encode_json_file(value: &impl Serialize) -> Result<Vec<u8>> {
 }
 
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    replace_file(path, &encode_json_file(value)?, 0o666)
+    replace_file(&resolve_symlinks(path), &encode_json_file(value)?, 0o666)
         .with_context(|| format!("cannot write {path:?}"))
 }
 
 /// Does what [`write_json_file`] does unless `path` exists, and returns whether it did.
 pub fn create_json_file(path: &Path, value: &impl Serialize) -> Result<bool> {
-    match mergemesh_client::create_file(path, &encode_json_file(value)?, 0o666) {
+    match mergemesh_client::create_file(&resolve_symlinks(path), &encode_json_file(value)?, 0o666) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.exists() => Ok(false),
         result => result.map(|()| true).with_context(|| format!("cannot write {path:?}")),
     }
+}
+
+/// Returns the target of the symbolic links at `path`, which need not exist. A rename to `path` itself
+/// would replace the link, and leave the target's other readers with the old content.
+fn resolve_symlinks(path: &Path) -> PathBuf {
+    const MAX_LINK_COUNT: usize = 40;
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINK_COUNT {
+        let Ok(target) = path.read_link() else { break };
+        path.pop();
+        path.push(target);
+    }
+    path
 }
 
 #[cfg(test)]

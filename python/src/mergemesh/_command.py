@@ -39,7 +39,7 @@ def format_arguments(
     """Return a command line in which no operand or option value can be read as a flag."""
     flags = []
     for name, value in options.items():
-        flag = "--" + name.replace("_", "-")
+        flag = "--" + name.removesuffix("_").replace("_", "-")
         if value is not None and value is not False:
             flags.append(flag if value is True else f"{flag}={value}")
     return [*command.split(), "--json", *flags, "--", *map(str, operands)]

@@ -59,6 +59,16 @@ pub async fn create_lockfile(
     Lockfile { manifest, derived_from, origins }
 }
 
+/// Fails if the lockfile at `path` and the weights at `model_path` would overwrite each other.
+pub fn check_lockfile_path(path: &Path, model_path: &Path) -> Result<()> {
+    let resolve_path = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path));
+    ensure!(
+        resolve_path(path)? != resolve_path(model_path)?,
+        "the output is also the lockfile {path:?}; choose another --output or --lockfile"
+    );
+    Ok(())
+}
+
 /// Returns the team and the label of a contribution, if the lockfile at `path` has them.
 pub fn describe_origin(path: &Path, contribution_id: Hash) -> Option<String> {
     let lockfile: Lockfile = mergemesh_checkpoint::read_json_file(path).ok()?;

@@ -12,7 +12,7 @@ pub mod parent;
 mod pool;
 mod prefix;
 mod progress;
-mod pull;
+pub mod pull;
 mod resubmission;
 mod slots;
 mod start_model;

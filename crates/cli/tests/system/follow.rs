@@ -667,3 +667,27 @@ fn starts_at_a_node_that_lacks_the_pool() {
         Follower::start(&mut first.build_command(&format!("{arguments},{}", first.get_url(0))));
     assert_eq!(follower.read_update().unwrap()["error"]["code"], "pool_not_found");
 }
+
+#[test]
+fn starts_during_an_outage() {
+    let cluster = TestCluster::start_with_pool();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let node_address = cluster.get_url(0).trim_start_matches("http://").to_owned();
+    let log_path = cluster.get_path("warnings");
+    let log_file = fs::File::create(&log_path).unwrap();
+    // This proxy closes each connection until the follower has exceeded --retry-timeout.
+    thread::spawn(move || {
+        let has_retried = || fs::read_to_string(&log_path).unwrap().contains("; retrying\n");
+        for client in listener.incoming().flatten().filter(|_| has_retried()) {
+            let node = TcpStream::connect(&node_address).unwrap();
+            let reverse = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            for (mut reader, mut writer) in [(client, node), reverse] {
+                thread::spawn(move || io::copy(&mut reader, &mut writer));
+            }
+        }
+    });
+    let arguments = format!("pull chat --follow --output served --retry-timeout 0s --url {url}");
+    let mut follower = Follower::start(cluster.build_command(&arguments).stderr(log_file));
+    assert!(follower.read_update().unwrap()["set_digest"].is_string());
+}

@@ -94,3 +94,49 @@ fn the_mark_of_a_config_follows_its_weights() {
         }
     }
 }
+
+#[test]
+fn pull_refuses_a_directory_with_the_output_of_an_offline_merge() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.write_checkpoint("offline.safetensors", 0.25);
+    fs::create_dir(cluster.get_path("own")).unwrap();
+    cluster.run_json(
+        "merge --base base.safetensors --strategy average --force offline.safetensors --output own/model.safetensors",
+    );
+    let expected = read_visible_files(&cluster.get_path("own"));
+    assert_command_fails(&mut cluster.build_command("pull chat --output own"), "did not write");
+    assert!(read_visible_files(&cluster.get_path("own")) == expected);
+    cluster.run_json("pull chat --output own/model.safetensors");
+    cluster.run_json("pull chat --output own");
+}
+
+#[test]
+fn the_output_cannot_be_the_lockfile() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.run_json("pull chat --output pulled --lockfile lock.safetensors");
+    let expected = fs::read(cluster.get_path("lock.safetensors")).unwrap();
+    for command in ["merge --base base.safetensors", "pull chat"] {
+        let arguments =
+            format!("{command} --lockfile lock.safetensors --output ./lock.safetensors");
+        assert_command_fails(&mut cluster.build_command(&arguments), "is also the lockfile");
+        assert!(fs::read(cluster.get_path("lock.safetensors")).unwrap() == expected);
+    }
+}
+
+#[test]
+fn pull_writes_the_target_of_a_symlinked_lockfile() {
+    let cluster = TestCluster::start_with_pool();
+    let link_path = cluster.get_path("project/chat.lock");
+    fs::create_dir(cluster.get_path("project")).unwrap();
+    std::os::unix::fs::symlink("../shared.lock", &link_path).unwrap();
+    // The first pull creates the target, and the second replaces it.
+    for (value, flags) in [(0.25, "--output pulled"), (0.5, "--output pulled --version latest")] {
+        cluster.write_checkpoint("update.safetensors", value);
+        cluster.run_json("push chat update.safetensors --force --wait fleet");
+        let pulled = cluster.run_json(&format!("pull chat --lockfile project/chat.lock {flags}"));
+        let lockfile: Value =
+            serde_json::from_slice(&fs::read(cluster.get_path("shared.lock")).unwrap()).unwrap();
+        assert_eq!(lockfile["set_digest"], pulled["set_digest"]);
+        assert!(link_path.is_symlink());
+    }
+}

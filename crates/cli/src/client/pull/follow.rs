@@ -75,7 +75,14 @@ async fn resolve_current_pool<'a>(
     // Another address of this name may never have existed.
     let known_count = min_count.filter(|_| log.pool.starts_with(&arguments.pool));
     loop {
-        let pool = FollowedPool::resolve_address(client, &arguments.pool, known_count).await?;
+        let pool = match FollowedPool::resolve_address(client, &arguments.pool, known_count).await {
+            Err(error) if error.downcast_ref().is_some_and(is_transient) => {
+                print_warning(&format!("{error:#}; retrying"));
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+            result => result?,
+        };
         if pool.deletion_count.unwrap_or(0) >= min_count.unwrap_or(0)
             || pool.address.to_string() == log.pool
         {
@@ -101,8 +108,11 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     );
     let channel = arguments.version.clone().filter(|_| selector != VersionSelector::Latest);
     let pool = resolve_current_pool(client, &arguments).await?;
-    let pull =
-        Pull::new(client, pool.address.clone(), arguments.output, arguments.lockfile).await?;
+    let create_pull = async || {
+        let (output_path, lockfile) = (arguments.output.clone(), arguments.lockfile.clone());
+        Pull::new(client, pool.address.clone(), output_path, lockfile).await
+    };
+    let pull = pool.repeat_request(is_transient, create_pull).await?;
     let has_output = pull.target.find_model_path().exists();
     let mut log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;
     let deletion_count = pool.deletion_count.filter(|count| *count > 0);

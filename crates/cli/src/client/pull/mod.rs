@@ -4,7 +4,7 @@ mod follow;
 mod pool_files;
 mod progress_log;
 pub(super) mod removals;
-mod stale_files;
+pub(crate) mod stale_files;
 mod update;
 mod weights;
 
@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use self::update::PullOutput;
 use super::{
-    lockfile::{check_derived_digest, create_lockfile, select_locked_version},
+    lockfile::{check_derived_digest, check_lockfile_path, create_lockfile, select_locked_version},
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_generation, resolve_version},
 };
@@ -166,6 +166,9 @@ impl<'a> Pull<'a> {
         lockfile: Option<PathBuf>,
     ) -> Result<Self> {
         let (target, mut conflicting_files) = (PullOutput::new(output_path), Vec::new());
+        if let Some(path) = &lockfile {
+            check_lockfile_path(path, &target.find_model_path())?;
+        }
         if target.is_directory {
             conflicting_files = client.get_pool(&pool).await?.conflicting_files;
         }

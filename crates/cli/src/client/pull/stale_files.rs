@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use mergemesh_api::{is_valid_directory, validate_file_name};
+use mergemesh_api::{DIFFUSERS_FILE_NAME, MODEL_FILE_NAME, is_valid_directory, validate_file_name};
 use mergemesh_checkpoint::CONFIG_NAME;
 use mergemesh_client::{StagedFile, hash_file};
 use mergemesh_types::Hash;
@@ -39,6 +39,16 @@ pub fn write_inventory(directory: &Path, inventory: &Inventory) -> Result<()> {
         let file = StagedFile::write(&path, &serde_json::to_vec(inventory)?);
         file.and_then(|file| file.persist(&path)).with_context(|| format!("cannot write {path:?}"))
     }
+}
+
+/// Lists the weights at `path`, which `pull` has not written, with a hash that no file has. Unlisted
+/// weights with the header of a merge would count as those of an earlier release's `pull`.
+pub fn record_foreign_weights(path: &Path) -> Result<()> {
+    let name = [MODEL_FILE_NAME, DIFFUSERS_FILE_NAME].into_iter().find(|name| path.ends_with(name));
+    let Some((name, directory)) = name.zip(path.parent()) else { return Ok(()) };
+    let mut inventory = read_inventory(directory);
+    inventory.insert((name.to_owned(), Hash([0; 32])));
+    write_inventory(directory, &inventory)
 }
 
 /// Returns the inventory of `directory` after a pull of only the weights, which will write the files of

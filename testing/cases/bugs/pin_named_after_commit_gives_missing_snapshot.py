@@ -1,0 +1,24 @@
+"""`snapshot_download` accepts a pin as its revision (docs/checkpoints.md), also one that is named after a Git commit.
+
+Trigger: huggingface_hub 2.9 downloads a pin whose name has 40 hexadecimal digits. The control's name has the prefix `git-`.
+Expected: the returned directory has the model. With the bug: the call succeeds, and that directory does not exist.
+"""
+
+from client_support import *
+
+PROGRAM = "import sys, huggingface_hub; print(huggingface_hub.snapshot_download('mergemesh/sum', revision=sys.argv[1]))"
+
+
+def run_test(is_control):
+    with Cluster(3) as cluster:
+        start_cluster(cluster)
+        name = "git-" * is_control + hashlib.sha1(b"training code").hexdigest()
+        run_successfully(cluster, [0], "pin", "sum", name)
+        variables = {"HF_ENDPOINT": get_url(0), "HF_TOKEN": cluster.token, "HF_HOME": str(cluster.directory / "hub")}
+        command = [sys.executable, "-c", PROGRAM, name]
+        result = subprocess.run(command, env=os.environ | variables, check=True, capture_output=True, text=True)
+        path = Path(result.stdout.strip(), "model.safetensors")
+        return [] if path.exists() else [f"{path} does not exist"]
+
+
+run_script(run_test)
