@@ -16,7 +16,9 @@ def run_test(is_control):
     interpreter = find_old_hub_interpreter()
     with Cluster(3) as cluster:
         start_cluster(cluster)
-        create_embedder_pool(cluster, interpreter, {"tokenizer_class": "BertTokenizer"} if is_control else {"do_lower_case": True})
+        create_embedder_pool(
+            cluster, interpreter, {"tokenizer_class": "BertTokenizer"} if is_control else {"do_lower_case": True}
+        )
         assert load_biases(cluster, interpreter, get_url(0)) == ["0.0"] * 2
         has_pushed, has_loaded = threading.Lock(), threading.Lock()
 

@@ -35,7 +35,10 @@ def create_embedder_pool(cluster, interpreter, tokenizer_config=None):
 
 def push_biases(cluster, wait_scope="fleet"):
     """Adds 0.03125 to one bias of the transformer and to that of the Dense module."""
-    names, path = ["embeddings.LayerNorm.bias", "2_Dense/model.safetensors:linear.bias"], cluster.directory / "d.safetensors"
+    names, path = (
+        ["embeddings.LayerNorm.bias", "2_Dense/model.safetensors:linear.bias"],
+        cluster.directory / "d.safetensors",
+    )
     path.write_bytes(encode_tensors({name: np.full(32, 0.03125, "f4") for name in names}))
     return run_successfully(cluster, [0], "push", "embedder", path, "--wait", wait_scope)["contribution_id"]
 
@@ -44,7 +47,9 @@ def load_biases(cluster, interpreter, url):
     """Returns both biases as loaded by a new process with the shared cache, or [] after an error."""
     variables = {"HF_ENDPOINT": url, "HF_TOKEN": cluster.token, "HF_HOME": str(cluster.directory / "hub")}
     variables["HF_HUB_ETAG_TIMEOUT"] = "600"
-    process = subprocess.run([interpreter, "-c", LOAD_PROGRAM], env=os.environ | variables, capture_output=True, text=True)
+    process = subprocess.run(
+        [interpreter, "-c", LOAD_PROGRAM], env=os.environ | variables, capture_output=True, text=True
+    )
     print("biases of the transformer and of the Dense module:", process.stdout.split() or process.stderr[-200:])
     return process.stdout.split()
 

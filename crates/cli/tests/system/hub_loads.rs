@@ -169,7 +169,7 @@ fn a_refused_target_of_a_redirect_is_a_missing_revision() {
     [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
     let request_line = format!("HEAD /mergemesh/chat/resolve/{}/model.safetensors", "a".repeat(40));
     let response = cluster.build_request(0, &request_line).send().unwrap();
-    assert_eq!(response.status(), 503);
+    assert_eq!(response.status(), 429);
     assert_eq!(response.headers()["x-error-code"], "RevisionNotFound");
 }
 

@@ -3,7 +3,7 @@
 use axum::{
     Json,
     extract::{MatchedPath, Request},
-    http::{HeaderValue, StatusCode, header::CONTENT_LENGTH},
+    http::{HeaderValue, Method, StatusCode, header::CONTENT_LENGTH},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -18,15 +18,14 @@ use super::commit::Commit;
 enum Selector {
     /// The path is the repository, which means `main`.
     Repository,
-    /// The path has `main`, a pin or a channel, which the client must resolve.
+    /// The path has `main`, a pin or a channel, which the client must resolve. A `HEAD` request
+    /// for a commit's file counts too, since a name is redirected to it.
     Name,
-    /// The path is a file of a commit or a set digest, to which a name may have been redirected.
-    CommitFile,
     Other,
 }
 
 /// Returns `None` unless `path` belongs to the Hub protocol.
-fn classify_path(path: &str) -> Option<Selector> {
+fn classify_path(path: &str, method: &Method) -> Option<Selector> {
     let is_name = |text: &str| Commit::parse(text).is_none() && text.parse::<Hash>().is_err();
     match path.split('/').skip(1).take(6).collect::<Vec<_>>()[..] {
         ["api", "models", "mergemesh", _] => Some(Selector::Repository),
@@ -36,7 +35,7 @@ fn classify_path(path: &str) -> Option<Selector> {
         {
             Some(Selector::Name)
         }
-        ["mergemesh", _, "resolve", _, ..] => Some(Selector::CommitFile),
+        ["mergemesh", _, "resolve", _, ..] if method == Method::HEAD => Some(Selector::Name),
         ["api" | "mergemesh", ..] => Some(Selector::Other),
         _ => None,
     }
@@ -46,9 +45,8 @@ fn classify_path(path: &str) -> Option<Selector> {
 ///
 /// A client that fails to resolve a name loads the version that it last cached under that name, which
 /// may have a retracted contribution. Only `RevisionNotFound` with a status below 500 prevents that.
-/// For the target of a redirect, that code suffices, and a 5xx status lets the client retry a download.
 pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response {
-    let Some(selector) = classify_path(request.uri().path()) else {
+    let Some(selector) = classify_path(request.uri().path(), request.method()) else {
         return next.run(request).await;
     };
     let has_route = request.extensions().get::<MatchedPath>().is_some();
@@ -57,12 +55,12 @@ pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response
     let hub_code = match error.code {
         ErrorCode::NotFound => has_route.then_some("EntryNotFound"),
         ErrorCode::VersionNotFound | ErrorCode::VersionGone => Some("RevisionNotFound"),
-        _ if matches!(selector, Selector::Name | Selector::CommitFile) => Some("RevisionNotFound"),
+        _ if selector == Selector::Name => Some("RevisionNotFound"),
         ErrorCode::PoolNotFound => Some("RepoNotFound"),
         _ => None,
     };
     let (mut parts, _) = response.into_parts();
-    if parts.status.is_server_error() && matches!(selector, Selector::Repository | Selector::Name) {
+    if parts.status.is_server_error() && selector != Selector::Other {
         parts.status = StatusCode::TOO_MANY_REQUESTS;
     }
     parts.headers.remove(CONTENT_LENGTH);
