@@ -212,7 +212,9 @@ class Cluster:
             return Response(0, "connection_lost", None, {})
         if content and "json" in response.headers.get("Content-Type", ""):
             content = json.loads(content)
-        code = content["error"]["code"] if response.status >= 400 and isinstance(content, dict) else None
+        is_error = response.status >= 400 and isinstance(content, dict)
+        # The Hub protocol has the code at the top level.
+        code = (content.get("code") or content["error"]["code"]) if is_error else None
         return Response(response.status, code, content, response.headers)
 
     def run_client(self, nodes, *arguments, token=None):
