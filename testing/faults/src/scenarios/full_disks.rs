@@ -114,11 +114,16 @@ pub async fn exhaust_reserve_with_records(context: &Context) -> Result<()> {
         context.kill_nodes(stopped_nodes)?;
         context.delete_resource(1, path).await?;
         context.start_nodes(stopped_nodes)?;
-        context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
+        // The freed space suffices for the records and the models, whose causes would precede this one.
+        let lacks_only_payloads = |reply: &Reply| {
+            reply.is_success() || reply.body.to_string().contains("omit a live contribution")
+        };
+        context.wait_for_replies(&[0], "/readyz", lacks_only_payloads).await?;
         wait_for_count(context, &[0], 1 - round).await?;
         context.limit_free_size(0, None);
         let is_complete = |reply: &Reply| reply.body["contribution_count"] == 5000 * (round + 1);
         context.wait_for_replies(&[0], "/v1/pools/small/version", is_complete).await?;
+        context.wait_for_replies(&[0], "/readyz", Reply::is_success).await?;
     }
     context.wait_until_recovered().await
 }
