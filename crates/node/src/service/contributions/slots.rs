@@ -310,17 +310,17 @@ impl Node {
         plan: Option<RollbackPlan>,
     ) -> Result<RollbackResponse, ApiError> {
         let version = self.describe_named_version(address, selector.clone()).await?;
+        // The slots may need a manifest that is still being fetched, and a stale plan needs none.
+        if let Some(planned) = plan.as_ref().and_then(|plan| plan.set_digest)
+            && planned != version.set_digest
+        {
+            let message = format!("the body is for version {planned}, not {}", version.set_digest);
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
         let manifest_hash = (plan.as_ref().and_then(|plan| plan.manifest_hash))
             .or_else(|| self.find_named_manifest(&version, Some(&selector)));
         let slots = self.find_version_slots(&version, manifest_hash).await?;
         let heads = match plan {
-            Some(RollbackPlan { set_digest: Some(planned), .. })
-                if planned != version.set_digest =>
-            {
-                let message =
-                    format!("the body is for version {planned}, not {}", version.set_digest);
-                return Err(ApiError::new(ErrorCode::Conflict, message));
-            }
             Some(plan) => plan.heads,
             None => self.list_rollback_heads(address, &version, &slots).await?,
         };
