@@ -11,9 +11,13 @@ use mergemesh_types::{BlobRef, Hash, PayloadId};
 
 use crate::{Effect, context::Context};
 
+/// The minimum sequence number of a channel without a served version. Its readers get the current
+/// version, which a node can have without the pinned files, so no previous one may follow.
+const CURRENT_ONLY: u64 = u64::MAX;
+
 #[derive(Default)]
 pub(crate) struct ServedChannels {
-    /// By pool id: the existing pools that have a channel, from the catch-up on.
+    /// By pool id: the pools that have a channel, from the catch-up on.
     pools: BTreeMap<Hash, PoolChannels>,
 }
 
@@ -58,7 +62,7 @@ impl PoolChannels {
             // Of the versions with one sequence number, only the current one follows another.
             let next_sequence = selected.map(|selected| selected.sequence.saturating_add(1));
             self.min_sequences
-                .insert(name.to_owned(), next_sequence.or(min_sequence).unwrap_or(u64::MAX));
+                .insert(name.to_owned(), next_sequence.or(min_sequence).unwrap_or(CURRENT_ONLY));
             if let Some(version) = selected.filter(|selected| served != Some(selected)) {
                 self.served.insert(name.to_owned(), version);
                 context.emit_effect(Effect::ServeChannel {
@@ -107,8 +111,13 @@ impl ServedChannels {
         (blobs, before.difference(&channels.pinned_ids).copied().collect())
     }
 
+    /// Keeps the minimum sequence numbers, so that a restore moves no channel back.
     pub fn remove_pool(&mut self, pool_id: &Hash) {
-        self.pools.remove(pool_id);
+        let Some(channels) = self.pools.get_mut(pool_id) else { return };
+        channels.pinned_ids.clear();
+        for (name, served) in std::mem::take(&mut channels.served) {
+            channels.min_sequences.insert(name, served.sequence);
+        }
     }
 
     pub fn handle_blob_held(
@@ -128,7 +137,8 @@ impl ServedChannels {
 
     pub fn handle_blob_lost(&mut self, payload_id: &PayloadId) {
         for channels in self.pools.values_mut() {
-            channels.served.retain(|_, served| !served.version.has_blob(payload_id));
+            let lost = channels.served.extract_if(.., |_, it| it.version.has_blob(payload_id));
+            channels.min_sequences.extend(lost.map(|(name, _)| (name, CURRENT_ONLY)));
         }
     }
 }
@@ -210,7 +220,7 @@ mod tests {
             fixture.promote_version(1);
             fixture.hold_version(1);
             (2..2 + move_count).for_each(|byte| _ = fixture.promote_version(byte));
-            fixture.channels.remove_pool(&POOL_ID);
+            fixture.channels = ServedChannels::default();
             fixture.update_pool();
             assert_eq!(
                 (fixture.get_served(), fixture.hold_version(1 + move_count)),
@@ -228,5 +238,32 @@ mod tests {
         fixture.held.remove(&PayloadId(Hash([2; 32])));
         fixture.channels.handle_blob_lost(&PayloadId(Hash([2; 32])));
         assert_eq!((fixture.hold_version(1), fixture.hold_version(2)), (None, Some(2)));
+    }
+
+    #[test]
+    fn serves_no_skipped_version_after_a_loss_during_a_move() {
+        let mut fixture = Fixture::new();
+        fixture.promote_version(1);
+        fixture.hold_version(1);
+        fixture.promote_version(2);
+        fixture.promote_version(3);
+        fixture.held.remove(&PayloadId(Hash([1; 32])));
+        fixture.channels.handle_blob_lost(&PayloadId(Hash([1; 32])));
+        assert_eq!((fixture.hold_version(2), fixture.hold_version(3)), (None, Some(3)));
+    }
+
+    #[test]
+    fn serves_no_earlier_version_after_a_restore_of_the_pool() {
+        let mut fixture = Fixture::new();
+        fixture.promote_version(1);
+        fixture.promote_version(2);
+        assert_eq!(fixture.hold_version(1), None);
+        fixture.channels.remove_pool(&POOL_ID);
+        fixture.update_pool();
+        assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
+        fixture.channels.remove_pool(&POOL_ID);
+        fixture.held.remove(&PayloadId(Hash([2; 32])));
+        fixture.update_pool();
+        assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
     }
 }

@@ -5,7 +5,7 @@ use mergemesh_protocol::{PromoteRequest, WriteAck};
 use mergemesh_types::Hash;
 
 use super::{
-    Ledger, Oracle,
+    Ledger, Observation, Oracle,
     durability::Subject,
     governance::is_promoter,
     ledger::{ChannelLedger, PINNED_COUNT, hash_name, iter_versions},
@@ -57,6 +57,14 @@ impl Oracle {
     }
 }
 
+impl Observation {
+    /// Returns whether `entry` of `head` precedes a version that this process's readers could get.
+    pub(super) fn is_earlier_move(&self, head: &Promotion, entry: &ChannelVersion) -> bool {
+        let last_sequence = self.channel_sequences.get(&(head.pool_id, hash_name(&head.name)));
+        *entry != head.current && Some(&entry.sequence) < last_sequence
+    }
+}
+
 impl World {
     /// Lists the record and the versions that an acknowledged promotion has saved. Returns `None`
     /// unless `ack` names a promotion of the requested version.
@@ -97,7 +105,10 @@ impl World {
             None if previous.is_some_and(|it| !list_hashes(it).iter().any(was_lost)) => {
                 Err("it has served a version")
             }
-            Some(entry) if previous.is_some_and(|it| it.sequence > entry.sequence) => {
+            Some(entry)
+                if previous.is_some_and(|it| it.sequence > entry.sequence)
+                    || process.observation.is_earlier_move(head, &entry) =>
+            {
                 Err("it has served a later version")
             }
             Some(entry)
@@ -126,11 +137,15 @@ impl World {
                     );
                     return self.report_violation(Check::ChannelResolves, message);
                 }
-                served.extend(resolved.map(|version| (key, version)));
+                // Without a served version, readers get the current one.
+                served.push((key, resolved, resolved.unwrap_or(head.current).sequence));
             }
         }
         if let Some(process) = self.get_process(node) {
-            process.observation.served_channels.extend(served);
+            for (key, resolved, sequence) in served {
+                process.observation.served_channels.extend(resolved.map(|version| (key, version)));
+                process.observation.channel_sequences.insert(key, sequence);
+            }
         }
     }
 }

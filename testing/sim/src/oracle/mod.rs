@@ -183,6 +183,8 @@ pub(crate) struct Observation {
     published_slots: BTreeMap<Hash, SlotHistories>,
     /// By pool id and name hash, the last version to which each channel has resolved.
     served_channels: BTreeMap<(Hash, Hash), ChannelVersion>,
+    /// The last sequence number that each channel's readers could get, also before a deletion.
+    channel_sequences: BTreeMap<(Hash, Hash), u64>,
     /// By id, the records that the process has received and failed to store.
     unstored_records: BTreeMap<Hash, Record>,
     /// The new records that the disk has not answered, with the time at which it got each.
@@ -307,7 +309,7 @@ impl World {
         pool_ids.difference(&old_pool_ids).for_each(|id| self.observe_pool_start(node, *id));
     }
 
-    /// A restored pool starts like a new one.
+    /// A restored pool starts like a new one, except that no channel goes back.
     pub fn observe_pool_removal(&mut self, node: usize, pool_id: Hash) {
         if let Some(Process { observation, .. }) = self.get_process(node) {
             observation.published_slots.remove(&pool_id);

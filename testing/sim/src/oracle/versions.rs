@@ -94,7 +94,9 @@ impl World {
             observation.slot_arrivals.remove(&head.id);
         }
         for (name_hash, channel) in ledger.iter_channels(&pool_id) {
-            let held = (channel.get_head().1.iter_versions())
+            let (_, head) = channel.get_head();
+            let held = (head.iter_versions())
+                .filter(|entry| !observation.is_earlier_move(head, entry))
                 .find(|entry| entry.version.get_blobs().iter().all(|blob| is_held(blob.hash)));
             observation.served_channels.extend(held.map(|entry| ((pool_id, name_hash), *entry)));
         }
