@@ -248,6 +248,12 @@ impl Transfers {
                 }
                 !peers.is_empty()
             });
+            if let Some(stripe) = transfer.route.stripes.get_mut(usize::from(stripe_index))
+                && stripe.upstream == Some(link)
+            {
+                stripe.next_index = stripe_index.into();
+                self.queue.insert(transfer);
+            }
         }
     }
 

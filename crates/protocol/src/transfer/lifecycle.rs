@@ -87,7 +87,7 @@ impl Transfers {
             if offer.state == OfferState::Uploading {
                 transfer.naming = Naming::Provisional;
                 if offer.region == view.peers.get_identity().region {
-                    self.subscriptions.add_waiting_peers(&mut transfer);
+                    self.subscriptions.add_waiting_peers(context, view.links, &mut transfer);
                 } else {
                     self.subscriptions.apply_to_route(
                         view.peers,

@@ -9,9 +9,14 @@ use mergemesh_types::{MAX_BLOB_SIZE, count_chunks};
 use super::{
     route::{Route, get_stripe_index},
     state::Transfer,
-    tuning::SUBSCRIBED_CHUNK_COUNT,
+    tuning::{STRIPE_COUNT, SUBSCRIBED_CHUNK_COUNT},
 };
-use crate::{LinkId, Message, context::Context, peers::Peers, wire::StripeSet};
+use crate::{
+    LinkId, Message,
+    context::Context,
+    peers::{Links, Peers},
+    wire::StripeSet,
+};
 
 #[derive(Default)]
 pub(super) struct Subscriptions {
@@ -65,16 +70,27 @@ impl Subscriptions {
         self.upstreams = upstreams;
     }
 
-    /// Notes the chunks of a new upload in this region that subscribers wait for.
-    pub fn add_waiting_peers(&self, transfer: &mut Transfer) {
-        for index in 0..count_chunks(transfer.blob.size).min(SUBSCRIBED_CHUNK_COUNT) {
-            for (link, stripes) in &self.subscribers {
-                if contains_stripe(*stripes, get_stripe_index(index)) {
-                    transfer
-                        .waiting_peers
-                        .entry(index)
-                        .or_default()
-                        .push((*link, transfer.blob.get_name()));
+    /// Notes the chunks of a new upload in this region that subscribers wait for. Must be called after
+    /// the offer is forwarded, since a subscriber ignores a cancellation for an unknown upload.
+    ///
+    /// A quiet subscriber must request them. They would stay queued during a partition, and could
+    /// arrive after its region has fetched the payload through other links.
+    pub fn add_waiting_peers(&self, context: &mut Context, links: &Links, transfer: &mut Transfer) {
+        let (name, chunk_count) = (transfer.blob.get_name(), count_chunks(transfer.blob.size));
+        for (&link, &stripes) in &self.subscribers {
+            let iter_indexes = |limit: u32| {
+                (0..chunk_count.min(limit))
+                    .filter(move |index| contains_stripe(stripes, get_stripe_index(*index)))
+            };
+            if links.get_link(link).is_some_and(|link| link.is_quiet(context.now)) {
+                for index in iter_indexes(STRIPE_COUNT as u32) {
+                    let (payload_id, stripe_index) = (name.payload_id, index as u8);
+                    let message = Message::CancelStripe { payload_id, stripe_index };
+                    links.send_message(context, link, message);
+                }
+            } else {
+                for index in iter_indexes(SUBSCRIBED_CHUNK_COUNT) {
+                    transfer.waiting_peers.entry(index).or_default().push((link, name));
                 }
             }
         }

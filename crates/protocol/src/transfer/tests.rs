@@ -593,6 +593,51 @@ fn a_subscriber_gets_the_chunks_of_its_stripes_unasked() {
 }
 
 #[test]
+fn a_quiet_subscriber_gets_a_cancellation_after_the_offer_and_no_chunk() {
+    for is_entry_node in [false, true] {
+        let (context, peers, blobs) =
+            (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
+        let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+        transfers.handle_subscription(LinkId(FIRST_REMOTE_INDEX), 0b10);
+        advance_time(context, 4000);
+        let offer = create_upload_offer(40, 1);
+        if is_entry_node {
+            let file = BlobFile { blob: offer.get_upload(), file_id: 1 };
+            transfers.handle_upload_started(context, view, file, 0, 0, |_| [None; 3]);
+        } else {
+            transfers.handle_offer(context, view, LinkId(1), offer.clone());
+        }
+        let mut messages = take_messages(context);
+        messages.retain(|(link, _)| *link == FIRST_REMOTE_INDEX);
+        assert!(matches!(
+            messages[..],
+            [.., (_, Message::Offer(_)), (_, Message::CancelStripe { stripe_index: 1, .. })]
+        ));
+        if is_entry_node {
+            transfers.handle_upload_progress(context, view, offer.key, &[1]);
+        } else {
+            let file = create_partial_file(&mut transfers, context, view);
+            transfers.handle_chunk_stored(context, view, LinkId(1), file, 1);
+        }
+        assert!(!take_effects(context).iter().any(|it| matches!(it, Effect::SendChunk { .. })));
+    }
+}
+
+#[test]
+fn an_importer_requests_a_stripe_that_its_upstream_has_cancelled() {
+    let (context, peers, blobs) =
+        (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
+    let (view, mut transfers, link) =
+        (create_view(&peers, &blobs), Transfers::default(), LinkId(FIRST_REMOTE_INDEX));
+    transfers.handle_tick(context, view);
+    transfers.handle_offer(context, view, link, create_upload_offer(40, link.0));
+    let file = create_partial_file(&mut transfers, context, view);
+    assert_eq!(take_requests(&mut transfers, context, view), []);
+    transfers.handle_cancel_stripe(link, file.get_payload_id(), 1);
+    assert_eq!(take_requests(&mut transfers, context, view), [(link.0, 1), (link.0, 33)]);
+}
+
+#[test]
 fn only_the_imports_past_the_start_of_a_blob_let_other_chunks_pass() {
     let (context, peers, mut blobs) =
         (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());

@@ -67,13 +67,15 @@ impl Transfers {
         select_replicas: impl FnOnce(&mut Context) -> ReplicaKeys,
     ) {
         if file.blob.size >= MIN_OFFER_SIZE && self.offers.can_offer_upload(fingerprint) {
-            let mut transfer =
+            let transfer =
                 Transfer::for_file(file, FileOrigin::Allocated, Phase::Uploading, context.now);
-            self.subscriptions.add_waiting_peers(&mut transfer);
             self.table.insert(transfer);
             self.start_seeding(context, view, file.blob);
             let offer = create_offer(view, file.blob, team_id, select_replicas(context));
             self.handle_offer(context, view, LinkId::LOCAL, Offer { fingerprint, ..offer });
+            if let Some(transfer) = self.table.get_mut(&file.get_payload_id()) {
+                self.subscriptions.add_waiting_peers(context, view.links, transfer);
+            }
         }
     }
 

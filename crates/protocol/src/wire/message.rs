@@ -188,7 +188,8 @@ pub enum Message {
         step: u64,
     },
 
-    /// Withdraws requests with `may_wait` for the chunks of one stripe.
+    /// Withdraws requests with `may_wait` for the chunks of one stripe. To a subscriber, it says that
+    /// they will not arrive unasked.
     CancelStripe {
         payload_id: PayloadId,
         stripe_index: u8,
