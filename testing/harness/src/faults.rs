@@ -167,6 +167,22 @@ impl FaultIndex {
         Some(times.into_iter().nth_back(1).unwrap_or(start)).filter(|&time| time <= end)
     }
 
+    /// Returns the next loss of the quorum until `end`, if `origin` has one again within `recovery`.
+    pub fn find_next_quorum_loss(
+        &self,
+        origin: usize,
+        recovery: Range<Micros>,
+        end: Micros,
+    ) -> Option<Micros> {
+        let fault_ends = (0..self.outages.len()).flat_map(|node| {
+            let degradations = self.degradations[node].iter().map(|(time, _)| time.clone());
+            self.list_unreachable_intervals(origin, node).chain(degradations).map(|time| time.end)
+        });
+        let starts = fault_ends.chain([recovery.start]).filter(|time| recovery.contains(time));
+        let losses = starts.map(|start| (start, self.find_quorum_loss(origin, start, end)));
+        losses.filter(|&(start, loss)| loss != Some(start)).min()?.1
+    }
+
     /// Returns true if, in all of `start..end`, `origin` can reach at most one of its peers.
     pub fn lacks_quorum(&self, origin: usize, start: Micros, end: Micros) -> bool {
         let is_unreachable = |node| {

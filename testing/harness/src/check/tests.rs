@@ -165,6 +165,27 @@ fn times_a_refusal_from_the_loss_of_the_quorum() {
 }
 
 #[test]
+fn times_a_refusal_from_a_later_loss_only_if_the_quorum_returned_in_time() {
+    for (partitions, seconds, expected) in [
+        (&[(19.0, 23.0), (24.0, 40.0)][..], 9, &[][..]),
+        (&[(19.0, 23.0), (24.0, 40.0)], 11, &[PromptRefusal]),
+        (&[(19.0, 25.5), (26.0, 40.0)], 9, &[PromptRefusal]),
+        (&[(19.0, 23.0)], 9, &[PromptRefusal]),
+        (&[(19.0, 23.0), (24.0, 28.0), (31.0, 40.0)], 15, &[]),
+        (&[(19.0, 23.0), (24.0, 30.0), (31.0, 40.0)], 15, &[PromptRefusal]),
+    ] {
+        assert_failures(expected, |builder| {
+            builder.add_write(WriteKind::Push, 2, 20.0, build_error(503, "refused"));
+            let write = &mut builder.history.writes[3].value;
+            (write.node, write.duration) = (3, seconds * SECOND);
+            for &(start, end) in partitions {
+                builder.add_fault(start, end, FaultKind::Partition(vec![vec![3], vec![0, 1, 2]]));
+            }
+        });
+    }
+}
+
+#[test]
 fn detects_a_write_that_waits_without_a_quorum_instead_of_being_refused() {
     for (partition, near_side, seconds, expected) in [
         (19.0..27.0, &[0, 1][..], 8, &[PromptRefusal][..]),

@@ -10,7 +10,8 @@ use crate::{
 };
 
 /// The documented 5 s, plus time for the end of the body to leave the socket buffers.
-const REFUSAL_LIMIT: Micros = 6 * SECOND;
+const REFUSAL_LIMIT: Micros = REFUSAL_TIMEOUT + SECOND;
+const REFUSAL_TIMEOUT: Micros = 5 * SECOND;
 /// How far a fault's recorded start and end may be from the real ones.
 const FAULT_MARGIN: Micros = SECOND;
 /// A node ends an upload only when it is this far behind the minimum rate.
@@ -120,7 +121,12 @@ impl Checker<'_> {
         }
         if write.response.get_error_code() == Some("refused") {
             // Until the quorum is lost, the write may be waiting for slow replicas.
-            let quorum_loss = self.faults.find_quorum_loss(write.node, upload_end, end);
+            let first_loss = self.faults.find_quorum_loss(write.node, upload_end, end);
+            // If the quorum returns before the refusal is due, the write goes on until the next loss.
+            let find_next_loss = |&loss: &Micros| {
+                self.faults.find_next_quorum_loss(write.node, loss..loss + REFUSAL_TIMEOUT, end)
+            };
+            let quorum_loss = std::iter::successors(first_loss, find_next_loss).last();
             let delay = end - quorum_loss.unwrap_or(upload_end);
             self.require(Check::PromptRefusal, delay <= REFUSAL_LIMIT, || {
                 format!("{} was refused after {} s", (write.describe)(), format_time(delay))
