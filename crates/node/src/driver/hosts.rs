@@ -188,7 +188,9 @@ impl StorageHost for DriverHandle {
     }
 
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob> {
-        self.call_driver(|driver| driver.prepare_write(None).add_staged_blob(staged))
+        self.call_driver(|driver| {
+            driver.prepare_write(None, Default::default()).add_staged_blob(staged)
+        })
     }
 
     fn list_files_with_purged_base(&self) -> Vec<BlobFile> {

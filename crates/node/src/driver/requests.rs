@@ -15,7 +15,8 @@ use crate::storage::StagedBlob;
 pub(crate) type WriteResult = oneshot::Receiver<Result<WriteAck, WriteError>>;
 
 /// Adds uploads and starts a write under one lock, so that no upload is collected in between.
-pub(crate) struct WriteGuard<'a>(StateGuard<'a>, Option<WriteToken>);
+/// It has the token and the age of the client's request.
+pub(crate) struct WriteGuard<'a>(StateGuard<'a>, Option<WriteToken>, Duration);
 
 impl WriteGuard<'_> {
     pub fn has_any_file(&self, payload_id: &PayloadId) -> bool {
@@ -53,7 +54,7 @@ impl WriteGuard<'_> {
         self.0.handle_event(Event::Write {
             request_id,
             request,
-            upload_time,
+            upload_time: upload_time.max(self.2),
             token: self.1.map(Box::new),
         });
         receiver
@@ -66,8 +67,12 @@ impl Driver {
         self.lock_state()
     }
 
-    pub fn prepare_write(&self, token: Option<WriteToken>) -> WriteGuard<'_> {
-        WriteGuard(self.lock_state(), token)
+    pub fn prepare_write(
+        &self,
+        token: Option<WriteToken>,
+        request_age: Duration,
+    ) -> WriteGuard<'_> {
+        WriteGuard(self.lock_state(), token, request_age)
     }
 
     /// Fetches the records that the peers have and this node lacks.

@@ -1,6 +1,6 @@
 //! Starts and stops a node.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use mergemesh_api::TokenClaims;
@@ -35,7 +35,12 @@ pub(super) struct NodeContext {
 /// A handle to a running node, and the account that its use of the node's limits counts for.
 /// The revocation of its token stops its writes.
 #[derive(Clone)]
-pub struct Node(pub(super) Arc<NodeContext>, Account, pub(super) Option<Arc<TokenClaims>>);
+pub struct Node(pub(super) Arc<NodeContext>, Account, pub(super) Option<Arc<ClientRequest>>);
+
+pub(super) struct ClientRequest {
+    pub claims: TokenClaims,
+    pub start_time: Instant,
+}
 
 impl Node {
     /// Opens the data directory and starts the node on the current runtime. It returns before the
@@ -106,8 +111,9 @@ impl Node {
         Self(self.0.clone(), account, self.2.clone())
     }
 
+    /// Returns the handle for one request, which starts now.
     pub fn with_token(self, claims: TokenClaims) -> Self {
-        Self(self.0, self.1, Some(claims.into()))
+        Self(self.0, self.1, Some(ClientRequest { claims, start_time: Instant::now() }.into()))
     }
 
     pub fn get_account(&self) -> &Account {

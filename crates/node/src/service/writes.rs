@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     convert_write_error,
+    node::ClientRequest,
     upload::{UploadedFile, convert_disk_error},
 };
 use crate::{
@@ -36,11 +37,17 @@ pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiErr
 
 impl Node {
     pub(super) fn prepare_write(&self) -> WriteGuard<'_> {
-        self.0.driver.prepare_write(self.2.as_ref().map(|claims| WriteToken {
+        let token = self.2.as_deref().map(|ClientRequest { claims, .. }| WriteToken {
             token_id: claims.token_id.clone(),
             team: claims.principal.team.clone(),
             issued_at_ms: claims.issued_at_ms,
-        }))
+        });
+        self.0.driver.prepare_write(token, self.get_request_age())
+    }
+
+    /// A refusal is due 5 s after the quorum's loss, which may precede the write, as during a refresh.
+    pub(super) fn get_request_age(&self) -> Duration {
+        self.2.as_ref().map_or(Duration::ZERO, |request| request.start_time.elapsed())
     }
 
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
+use bytes::Bytes;
 use futures::{
     StreamExt,
     future::{join_all, try_join_all},
@@ -25,6 +26,7 @@ use reqwest::{Body, Method};
 
 use super::Setup;
 use crate::{
+    api::send_request,
     context::{Context, sleep_seconds},
     requests::{PROGRESS_TIMEOUT, has_error_code},
     storage::list_files,
@@ -119,6 +121,33 @@ pub async fn refuse_slow_uploads(context: &Context) -> Result<()> {
     };
     try_join_all([1, 3, 20].map(require_refusal)).await?;
     drop(firewall);
+    context.wait_until_recovered().await
+}
+
+/// The 5 s include a refresh that has its answers before the quorum's loss, and waits for silent peers.
+pub async fn refuse_after_refresh(context: &Context) -> Result<()> {
+    context.stop_load().await?;
+    context.wait_until_recovered().await?;
+    let (nodes, cluster, fleet) =
+        (context.list_nodes(), context.get_cluster(), &context.get_client().fleet);
+    // A pinned version needs no confirmation, whose timeout would refuse the promotion first.
+    let path = fleet.format_pool_path("/channels/early");
+    let version = context.save_request(0, Method::POST, &path, Bytes::new()).await?;
+    let suffix = format!("/channels/late?version={}", version.get_string("set_digest")?);
+    let path = fleet.format_pool_path(&suffix);
+    let pause_nodes = |nodes: &[usize]| nodes.iter().try_for_each(|&node| cluster.pause_node(node));
+    pause_nodes(&nodes[5..])?;
+    let end_quorum = async {
+        sleep_seconds(0.2).await;
+        pause_nodes(&nodes[1..5]).map(|()| Instant::now())
+    };
+    let promotion = send_request(fleet, 0, Method::POST, &path, Bytes::new());
+    let (reply, loss_time) = tokio::try_join!(promotion, end_quorum)?;
+    let duration = loss_time.elapsed();
+    context.require(reply.has_error_code("refused") && duration <= REFUSAL_LIMIT, || {
+        format!("a promotion got {reply:?}, {duration:?} after the loss of the quorum")
+    });
+    nodes[1..].iter().try_for_each(|&node| cluster.resume_node(node))?;
     context.wait_until_recovered().await
 }
 

@@ -1,14 +1,16 @@
 //! A channel that moves while every node is read.
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::future::join_all;
 use mergemesh_harness::{
     slots::{GuardedAction, PushTarget, TargetVersion},
     versions::Selector,
 };
+use reqwest::Method;
 
 use crate::{
-    api::Reply,
+    api::{Reply, get_reply, send_request},
     context::{Context, sleep_seconds},
 };
 
@@ -91,4 +93,24 @@ pub async fn move_channel(context: &Context) -> Result<()> {
         result = apply_moves(context) => result,
         _ = join_all(context.list_nodes().into_iter().map(read_node)) => unreachable!("the readers never end"),
     }
+}
+
+/// No peer has merged the variant, and the other nodes of the entry node's region are paused.
+pub async fn promote_with_silent_peers(context: &Context) -> Result<()> {
+    context.stop_load().await?;
+    let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
+    let excluded_id = context.publish_push(&nodes).await?.get_contribution_id();
+    context.publish_push(&nodes).await?;
+    let path = fleet.format_pool_path(&format!("/manifest?without={excluded_id}"));
+    let set_digest = get_reply(fleet, 0, &path).await?.get_string("set_digest")?;
+    let mut neighbors = context.list_other_nodes(&[0]);
+    neighbors.retain(|&node| fleet.nodes[node].region == fleet.nodes[0].region);
+    neighbors.iter().try_for_each(|&node| context.get_cluster().pause_node(node))?;
+    let path = fleet.format_pool_path(&format!("/channels/variant?version={set_digest}"));
+    let reply = send_request(fleet, 0, Method::POST, &path, Bytes::new()).await?;
+    context.require(reply.is_success(), || {
+        format!("a promotion got {reply:?}, although only nodes {neighbors:?} are paused")
+    });
+    neighbors.iter().try_for_each(|&node| context.get_cluster().resume_node(node))?;
+    context.wait_until_recovered().await
 }

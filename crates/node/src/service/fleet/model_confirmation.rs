@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::{MAX_QUERY_TIMEOUT, QueryScope};
 use mergemesh_types::Hash;
@@ -28,6 +29,8 @@ pub(super) enum ModelQuestion {
     /// Answered with the hash that a node has computed, if that is `model_hash` or from after its
     /// last rebuild.
     CheckHash { pool_id: Hash, set_digest: Hash, model_hash: Hash },
+    /// Answered by every node, since a query's result does not distinguish a denial from silence.
+    Ping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +62,7 @@ impl Node {
 
     pub(super) async fn answer_model_question(&self, question: ModelQuestion) -> Option<Vec<u8>> {
         match question {
+            ModelQuestion::Ping => Some(Vec::new()),
             ModelQuestion::HasComputed { pool_id, set_digest, model_hash } => {
                 (self.find_computed_hash(pool_id, set_digest).await? == model_hash).then(Vec::new)
             }
@@ -121,6 +125,19 @@ impl Node {
         peers.into_iter().map(|peer| peer.node_id).collect()
     }
 
+    /// Moves the peers that don't answer a ping to the end, since a silent one would use up
+    /// [`SILENCE_TIMEOUT`] although others are reachable.
+    async fn defer_silent_peers(&self, peer_ids: Vec<Hash>) -> Vec<Hash> {
+        let question = &Question::Model(ModelQuestion::Ping);
+        let probe_peer = |peer_id| async move {
+            let scope = QueryScope::Route(vec![peer_id]);
+            (self.query_fleet(scope, question, SEARCH_TIMEOUT).await.rows.is_empty(), peer_id)
+        };
+        let mut peers = join_all(peer_ids.into_iter().map(probe_peer)).await;
+        peers.sort_by_key(|&(is_silent, _)| is_silent);
+        peers.into_iter().map(|(_, peer_id)| peer_id).collect()
+    }
+
     /// Fails unless another node has computed the model hash of `description` from its set.
     pub(crate) async fn confirm_model(
         &self,
@@ -136,8 +153,9 @@ impl Node {
         if !self.query_fleet(QueryScope::AnyPeer, &question, SEARCH_TIMEOUT).await.rows.is_empty() {
             return Ok(());
         }
+        let mut peer_ids = self.defer_silent_peers(self.list_confirming_peers(set_digest)).await;
         let question = Question::Model(ModelQuestion::Compute { pool_id, set_digest });
-        let (mut peer_ids, mut answer_time) = (self.list_confirming_peers(set_digest), start_time);
+        let mut answer_time = start_time;
         let (mut other_hashes, mut failure_codes) = (Vec::new(), Vec::new());
         while let Some(&peer_id) = peer_ids.first()
             && answer_time.elapsed() < SILENCE_TIMEOUT
