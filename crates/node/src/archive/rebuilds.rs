@@ -13,7 +13,10 @@ use std::{
 
 use mergemesh_types::Hash;
 
-use super::{Archive, history::get_unix_ms};
+use super::{
+    Archive,
+    history::{LogKind, get_unix_ms},
+};
 use crate::threads::run_and_wait;
 
 impl Archive {
@@ -47,9 +50,27 @@ impl Archive {
         })
     }
 
+    /// Returns the latest time of the entries that this node has merged, or 0. It blocks.
+    fn read_latest_merge_time_ms(&self, pool_id: Hash) -> io::Result<u64> {
+        self.history.read_logs(|logs| {
+            let mut time_ms = 0;
+            for kind in [LogKind::Published, LogKind::Variants] {
+                let log = self.history.open_log(logs, pool_id, kind)?;
+                for segment in log.list_segments() {
+                    time_ms = time_ms.max(log.read_latest_time_ms(segment)?);
+                }
+            }
+            Ok(time_ms)
+        })
+    }
+
     /// It blocks.
     pub fn record_rebuild(&self, pool_id: Hash) {
-        if let Err(error) = self.raise_rebuild_time(pool_id, get_unix_ms()) {
+        // Entries are later than the current time if the clock has stepped back.
+        let result = self.raise_rebuild_time(pool_id, get_unix_ms()).and_then(|()| {
+            self.raise_rebuild_time(pool_id, self.read_latest_merge_time_ms(pool_id)?)
+        });
+        if let Err(error) = result {
             tracing::warn!(%error, %pool_id, "cannot record the rebuild in the version history");
         }
         self.cache.retain_entries(|entry| entry.description.pool_id != pool_id);
