@@ -24,6 +24,9 @@ pub(super) struct Jobs {
     unpublished_time: Duration,
     /// The part of `unpublished_time` in which jobs deferred writes.
     deferral_time: Duration,
+    /// When a job may defer writes despite `deferral_time`. `None` unless the last such job was valid,
+    /// since a discarded one has delayed the writes without publishing a retraction.
+    next_deferral_time: Option<Duration>,
     /// Whether the last job defers writes.
     is_deferring: bool,
 }
@@ -34,10 +37,13 @@ struct RunningJob {
     /// Whether a contribution of its set has been retracted or lost.
     is_obsolete: bool,
     is_cancelled: bool,
+    is_preempted: bool,
 }
 
 pub(super) struct EndedJob {
     pub is_rebuild: bool,
+    /// Whether it was cancelled for a retraction's job, although its set was valid.
+    pub is_preempted: bool,
 }
 
 impl Jobs {
@@ -91,6 +97,18 @@ impl Jobs {
         job.is_some_and(|job| job.is_obsolete && !std::mem::replace(&mut job.is_cancelled, true))
     }
 
+    pub fn is_preemptible(&self) -> bool {
+        !self.is_deferring
+            && self.running.as_ref().is_some_and(|job| !job.is_rebuild && !job.is_cancelled)
+    }
+
+    /// Notes that the running job is cancelled for a retraction's job.
+    pub fn record_preemption(&mut self) {
+        if let Some(job) = &mut self.running {
+            (job.is_cancelled, job.is_preempted) = (true, true);
+        }
+    }
+
     pub fn is_due(&self, now: Duration, has_changes: bool) -> bool {
         !self.is_running()
             && (self.must_merge || self.must_rebuild || has_changes)
@@ -106,18 +124,20 @@ impl Jobs {
             is_rebuild,
             is_obsolete: false,
             is_cancelled: false,
+            is_preempted: false,
         });
         is_rebuild
     }
 
-    pub fn may_defer_writes(&self) -> bool {
+    pub fn may_defer_writes(&self, now: Duration) -> bool {
         self.deferral_time < MAX_DEFERRAL_TIME
+            || self.next_deferral_time.is_some_and(|time| now >= time)
     }
 
     /// Notes that the running job defers writes. Another one follows even if those are undone, since
     /// the merger keeps their sums and the retracted payloads until then.
     pub fn defer_writes(&mut self) {
-        (self.is_deferring, self.must_merge) = (true, true);
+        (self.is_deferring, self.must_merge, self.next_deferral_time) = (true, true, None);
     }
 
     pub fn is_deferring(&self) -> bool {
@@ -125,7 +145,7 @@ impl Jobs {
     }
 
     pub fn end_job(&mut self, now: Duration, output: Option<MergeOutput>) -> Option<EndedJob> {
-        let RunningJob { start_time, is_rebuild, .. } = self.running.take()?;
+        let RunningJob { start_time, is_rebuild, is_preempted, .. } = self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
         if self.is_deferring {
@@ -138,7 +158,7 @@ impl Jobs {
             self.must_merge = true;
             self.must_rebuild |= is_rebuild;
         }
-        Some(EndedJob { is_rebuild })
+        Some(EndedJob { is_rebuild, is_preempted })
     }
 
     pub fn record_failure(&mut self, now: Duration, failure: MergeFailure) {
@@ -150,7 +170,10 @@ impl Jobs {
         self.next_attempt = now + RETRY_DELAY;
     }
 
-    pub fn record_valid_result(&mut self) {
+    pub fn record_valid_result(&mut self, now: Duration) {
+        // A continued job takes about `merge_time` to reach the point of its cancellation.
+        self.next_deferral_time =
+            self.is_deferring.then(|| now + MAX_DEFERRAL_TIME + self.merge_time);
         if !self.is_deferring {
             (self.unpublished_time, self.deferral_time) = Default::default();
         }

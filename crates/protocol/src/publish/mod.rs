@@ -7,7 +7,7 @@
 //! A job whose set has a contribution that has since been retracted is cancelled, and its result is
 //! discarded even if the retraction is not stored yet. While retractions arrive faster than merges
 //! finish, nothing is published, so the served version is withdrawn if it has a retracted contribution.
-//! If several pushes are ready too, a job for only the retractions' slots runs first.
+//! If several pushes are ready too, a job for only the retractions' slots runs first, and preempts theirs.
 //!
 //! Merges pause while a slot permits no version, or a record lacks a prerequisite. A pool that cannot be merged at all is stopped. In
 //! both cases it is served until its version has a retracted contribution, and never affects another

@@ -46,6 +46,10 @@ pub(super) struct Publisher {
     is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
+    /// Whether such a retraction was stored since the last attempt to plan a [`RetractionJob`].
+    has_unplanned_retraction: bool,
+    /// A plan visits every unpublished write, so a running job is not preempted before this time.
+    next_preemption_check: Duration,
     /// The base, while the node lacks it.
     missing_base: Option<PayloadId>,
     pause_cause: Option<PoolProblem>,
@@ -121,6 +125,7 @@ impl Publisher {
             let is_retracted = view.set.is_removed(&tag.payload_hash, tag.revision);
             if is_retracted && self.is_published(&id) {
                 self.retraction_time.get_or_insert(view.now);
+                self.has_unplanned_retraction = true;
             }
             let is_held = view.node.blobs.is_held(&PayloadId(tag.payload_hash))
                 || Defect::PublishUnverified.is_active();
@@ -257,6 +262,7 @@ impl Publisher {
         if self.prerequisites.is_waiting() {
             return false;
         }
+        self.preempt_burst(context, view);
         if self.slots.has_unpublished_values()
             && !self.ready.has_changes()
             && !self.slots.is_blocked()
@@ -295,13 +301,34 @@ impl Publisher {
         true
     }
 
+    /// Cancels the merge of a burst that a retraction waits for, although its set lacks the contribution.
+    fn preempt_burst(&mut self, context: &mut Context, view: PoolView) {
+        if !self.has_unplanned_retraction
+            || view.now < self.next_preemption_check
+            || !self.jobs.is_preemptible()
+            || self.is_blocked()
+        {
+            return;
+        }
+        self.next_preemption_check = view.now + TIMEOUT_CHECK_INTERVAL;
+        let job = self.plan_retraction_job(view);
+        if job.is_some_and(|job| job.is_shorter_than_last_job(&self.ready)) {
+            self.jobs.record_preemption();
+            context.emit_effect(Effect::CancelMerge { pool_id: self.pool_id });
+        }
+    }
+
+    fn plan_retraction_job(&mut self, view: PoolView) -> Option<RetractionJob> {
+        let may_defer = self.retraction_time.is_some()
+            && !self.divergence.is_withdrawn()
+            && self.jobs.may_defer_writes(view.now);
+        self.has_unplanned_retraction &= !may_defer;
+        may_defer.then(|| RetractionJob::plan(view, &self.slots, &self.ready)).flatten()
+    }
+
     /// Selects the set of job `job_number`, and returns its slots.
     fn record_job(&mut self, view: PoolView, job_number: u64, must_rebuild: bool) -> VersionSlots {
-        let may_defer = self.retraction_time.is_some()
-            && !must_rebuild
-            && !self.divergence.is_withdrawn()
-            && self.jobs.may_defer_writes();
-        let job = may_defer.then(|| RetractionJob::plan(view, &self.slots, &self.ready)).flatten();
+        let job = if must_rebuild { None } else { self.plan_retraction_job(view) };
         let Some(RetractionJob { retracted_ids, successor_ids, entries }) = job else {
             self.ready.apply_changes(job_number);
             self.slots.record_job();
@@ -335,10 +362,10 @@ impl Publisher {
             && !self.is_blocked()
             && !self.has_unstored_retraction(view.set, gossip);
         let Some(output) = result.ok().filter(|_| is_valid) else {
-            self.discard_result(context);
+            self.discard_result(context, job.is_preempted && result.is_err());
             return None;
         };
-        self.jobs.record_valid_result();
+        self.jobs.record_valid_result(context.now);
         self.is_outpaced = false;
         if !self.divergence.is_withdrawn() {
             self.publish_version(context, view, output);
@@ -346,11 +373,12 @@ impl Publisher {
         None
     }
 
-    fn discard_result(&mut self, context: &mut Context) {
+    /// A job that `is_preempted` does not show that retractions arrive faster than merges finish.
+    fn discard_result(&mut self, context: &mut Context, is_preempted: bool) {
         context.counters.discarded_merges += 1;
         self.jobs.request_merge();
         let timeout = self.jobs.get_outpaced_timeout();
-        if self.retraction_time.is_some_and(|time| context.now > time + timeout) {
+        if !is_preempted && self.retraction_time.is_some_and(|time| context.now > time + timeout) {
             self.is_outpaced = true;
             self.withdraw_version(context);
         }

@@ -48,4 +48,11 @@ impl RetractionJob {
             addition_count > MAX_ADDITIONS_WITH_RETRACTION && !retracted_ids.is_empty();
         is_planned.then_some(Self { retracted_ids, successor_ids, entries })
     }
+
+    /// Returns whether the last job has a burst of the pushes that this one defers.
+    pub fn is_shorter_than_last_job(&self, ready: &ReadySet) -> bool {
+        let deferred_ids = self.entries.keys().filter(|id| ready.contains_id(id));
+        deferred_ids.filter(|id| ready.get_merged().contains_id(id)).count()
+            > MAX_ADDITIONS_WITH_RETRACTION
+    }
 }

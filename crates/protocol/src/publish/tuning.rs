@@ -26,7 +26,8 @@ pub const OUTPACED_MERGE_COUNT: u32 = 2;
 /// A retraction's job adds at most this many contributions of other slots, which costs about as much as
 /// the retraction.
 pub const MAX_ADDITIONS_WITH_RETRACTION: usize = 1;
-/// No job defers writes once such jobs have run this long in total, so that the writes cannot starve.
+/// Once jobs have deferred writes this long in total, those writes are merged for this long plus one
+/// merge before each further such job, so that they cannot starve.
 pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(2);
 /// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
 /// Subtracting them is cheaper than a rebuild, but they must not stay for good.

@@ -420,6 +420,23 @@ impl<'a> JobCheck<'a> {
                 }
             }
         }
+        let find_deactivation_batch = |entry: &&Contribution| {
+            let id = entry.contribution_id;
+            let has_one_slot =
+                slots.get_plain_weight(id).is_none() && slots.list_slots(&id).len() == 1;
+            let head = slots.iter_own_heads(id).next().filter(|_| has_one_slot)?;
+            (head.content.contribution_id == id && head.get_selected_id().is_none())
+                .then_some(head.batch_id)
+        };
+        let batch_ids = BTreeSet::from_iter(removed.iter().filter_map(find_deactivation_batch));
+        if let Some(id) =
+            kept.iter().filter_map(find_deactivation_batch).find(|id| batch_ids.contains(id))
+        {
+            return Err((
+                Check::AtomicRollback,
+                format!("with a part of the deactivations of {id:?}"),
+            ));
+        }
         // A kept contribution is served through another slot, so it explains none of these.
         for values in self.values.values_mut() {
             values.retain(|value| {

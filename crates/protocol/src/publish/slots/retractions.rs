@@ -19,8 +19,30 @@ impl Slots {
             .filter(move |(_, slot)| slot.published.get_id().is_some_and(is_retracted))
     }
 
+    /// Returns whether an unpublished batch writes to a slot of `retracted_ids`, and also empties another
+    /// slot. A team's retraction has such a batch until its last tombstone arrives.
+    fn has_batch_with_other_slots(&self, view: PoolView, retracted_ids: &BTreeSet<Hash>) -> bool {
+        let (mut advanced_batches, mut deferred_batches) = (BTreeSet::new(), BTreeSet::new());
+        for (key, UnsettledSlot { published, .. }) in &self.unsettled {
+            let writes = view.set.list_recent_writes(key).iter();
+            for write in writes.take_while(|write| write.order > published.order) {
+                // A contribution that has moved to this slot may be served through its previous one.
+                let is_served = published.selection.is_some()
+                    || self
+                        .get_published()
+                        .is_some_and(|set| set.contains_id(&write.write.contribution_id));
+                if published.get_id().is_some_and(|id| retracted_ids.contains(&id)) {
+                    advanced_batches.insert(write.batch);
+                } else if is_served && write.get_selection().is_none() {
+                    deferred_batches.insert(write.batch);
+                }
+            }
+        }
+        !advanced_batches.is_disjoint(&deferred_batches)
+    }
+
     /// Returns the contributions that replace `retracted_ids` in their slots, or `None` if those slots
-    /// cannot advance without others: after a rollback, or a move between slots.
+    /// cannot advance without others: after a rollback, a team-wide write or a move between slots.
     pub fn find_successors(
         &self,
         view: PoolView,
@@ -49,7 +71,8 @@ impl Slots {
         };
         let published = self.get_published()?;
         let has_move = successor_ids.iter().any(|id| published.contains_id(id));
-        (winner_ids.iter().all(is_winner) && !has_move).then_some(successor_ids)
+        let is_tied = has_move || self.has_batch_with_other_slots(view, retracted_ids);
+        (winner_ids.iter().all(is_winner) && !is_tied).then_some(successor_ids)
     }
 
     /// Like [`Self::record_job`], for a job that advances only the slots of `retracted_ids`.

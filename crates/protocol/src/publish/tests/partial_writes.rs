@@ -23,17 +23,22 @@ fn plan_records(node: &Node, request: &WriteRequest) -> (Vec<Record>, Vec<Record
     records.into_iter().partition(is_batch)
 }
 
+fn create_team_request(node: &Node) -> TeamRequest {
+    let set = &node.records.get_pools().get_pool(&node.pool_id).unwrap().contributions;
+    TeamRequest {
+        pool_id: node.pool_id,
+        team: "t".into(),
+        contribution_ids: SELECTIONS.iter().map(|(_, number)| get_id(*number)).collect(),
+        heads: SELECTIONS.iter().map(|(name, _)| set.get_slot_head(&get_slot(name))).collect(),
+        requester: create_requester(),
+    }
+}
+
 /// Returns a node that serves payloads 1 and 2, and has stored only the first retraction of their
 /// team. Also returns the team's batch.
 fn receive_part_of_team_retraction() -> (Node, Vec<Record>) {
     let mut node = Node::with_slots();
-    let request = WriteRequest::RetractTeam(TeamRequest {
-        pool_id: node.pool_id,
-        team: "t".into(),
-        contribution_ids: SELECTIONS.iter().map(|(_, number)| get_id(*number)).collect(),
-        heads: Default::default(),
-        requester: create_requester(),
-    });
+    let request = WriteRequest::RetractTeam(create_team_request(&node));
     let (batch, others) = plan_records(&node, &request);
     let is_retraction =
         |it: &&Record| matches!(it.decode_operation(), Some(Operation::Retract { .. }));
@@ -50,6 +55,37 @@ fn a_team_retraction_is_one_version_and_withdraws_the_previous_one_while_it_is_i
     assert_effects!(&mut node.context, [Effect::Withdraw { .. }]);
     batch.iter().for_each(|record| node.apply_record(record));
     assert_eq!(node.publish_version(), Some(vec![]));
+}
+
+#[test]
+fn the_job_of_a_retraction_splits_no_team_wide_write() {
+    for create_request in [WriteRequest::RetractTeam, WriteRequest::DeactivateTeam] {
+        let mut node = Node::with_slots();
+        let (batch, _) = plan_records(&node, &create_request(create_team_request(&node)));
+        batch.iter().for_each(|record| node.apply_record(record));
+        (3..=4).for_each(|number| node.push_payload(number));
+        node.apply_record(&node.create_retraction(1));
+        assert_eq!(node.start_merge(), Some(vec![3, 4]));
+        // With the last retraction, the whole write can precede the pushes.
+        node.apply_record(&node.create_retraction(2));
+        assert!(node.finish_cancelled_merge());
+        assert_eq!(node.publish_version(), Some(vec![]));
+        assert_eq!(node.publish_version(), Some(vec![3, 4]));
+    }
+}
+
+#[test]
+fn the_job_of_a_retraction_splits_no_team_wide_write_after_an_unpublished_move() {
+    let mut node = Node::new(&[2]);
+    node.hold_payload(1);
+    node.write_slots(&[("a", 1)]);
+    assert_eq!(node.publish_version(), Some(vec![1, 2]));
+    node.write_slots(&[("b", 2)]);
+    let (batch, _) = plan_records(&node, &WriteRequest::RetractTeam(create_team_request(&node)));
+    batch.iter().for_each(|record| node.apply_record(record));
+    (3..=4).for_each(|number| node.push_payload(number));
+    node.apply_record(&node.create_retraction(1));
+    assert_eq!(node.publish_version(), Some(vec![3, 4]));
 }
 
 #[test]

@@ -3,11 +3,19 @@
 use std::time::Duration;
 
 use super::{Node, OUTPUT};
-use crate::MergeFailure;
+use crate::{Effect, MergeFailure, test_support::take_effects};
 
 impl Node {
     fn retract_payload(&mut self, number: u8) {
         self.apply_record(&self.create_retraction(number));
+    }
+
+    /// Returns whether the running job is cancelled, and then ends it.
+    pub(super) fn finish_cancelled_merge(&mut self) -> bool {
+        self.schedule_merges();
+        let is_cancelled =
+            matches!(take_effects(&mut self.context)[..], [Effect::CancelMerge { .. }]);
+        is_cancelled && !self.finish_merge(Err(MergeFailure::Cancelled))
     }
 }
 
@@ -76,4 +84,51 @@ fn a_stream_of_retractions_defers_pushes_for_a_bounded_time() {
     (6..=7).for_each(|number| node.push_payload(number));
     node.retract_payload(4);
     assert_eq!(node.publish_version(), Some(vec![5]));
+}
+
+#[test]
+fn a_retraction_cancels_a_burst_that_has_the_successor() {
+    let mut node = Node::with_slots();
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3)]);
+    (4..=5).for_each(|number| node.push_payload(number));
+    assert_eq!(node.start_merge(), Some(vec![2, 3, 4, 5]));
+    node.retract_payload(1);
+    assert!(node.finish_cancelled_merge());
+    assert_eq!(node.publish_version(), Some(vec![2, 3]));
+    assert_eq!(node.publish_version(), Some(vec![2, 3, 4, 5]));
+}
+
+#[test]
+fn a_retraction_cancels_no_short_job_that_has_the_successor() {
+    let mut node = Node::with_slots();
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3)]);
+    node.push_payload(4);
+    assert_eq!(node.start_merge(), Some(vec![2, 3, 4]));
+    (5..=6).for_each(|number| node.push_payload(number));
+    node.retract_payload(1);
+    assert!(!node.finish_cancelled_merge());
+    assert!(node.finish_merge(Ok(OUTPUT)));
+}
+
+#[test]
+fn spaced_retractions_alternate_with_a_long_burst_and_withdraw_no_version() {
+    let (mut node, second) = (Node::new(&[1, 2, 3, 4]), Duration::from_secs(1));
+    (5..=6).for_each(|number| node.push_payload(number));
+    for number in 1..=4 {
+        node.retract_payload(number);
+        if number > 2 {
+            assert_eq!(node.start_merge(), Some(Vec::from_iter(number + 1..=6)));
+            for expected in [false, false, true] {
+                node.context.now += second;
+                assert_eq!(node.finish_cancelled_merge(), expected);
+            }
+            assert!(!node.publishers.is_outpaced());
+        }
+        assert_eq!(node.start_merge(), Some(Vec::from_iter(number + 1..=4)));
+        node.context.now += second;
+        assert!(node.finish_merge(Ok(OUTPUT)));
+    }
+    assert_eq!(node.publish_version(), Some(vec![5, 6]));
 }
