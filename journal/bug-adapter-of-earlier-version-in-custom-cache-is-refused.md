@@ -3,5 +3,6 @@
 - **Found by** an independent model-run test of the fixes.
 - **Symptom.** Plain LoRA on a model from `cache_dir=` was refused after another push.
 - **Cause.** A model records neither its cache nor its commit.
-- **Open.** An attempt found the cache through `/proc/self/maps`. It worked for a constructed cache, but not for a real download, for a reason that is not known. A model that was converted to another dtype keeps no mapping anyway.
-- **Test.** The script `adapter_of_earlier_version_in_custom_cache_is_refused`, an expected failure.
+- **Fix.** The response of `POST /parent` lists the team's last downloads, and a model without files is compared with those. An earlier attempt through `/proc/self/maps` failed for a real download.
+- **Test.** `test_finds_the_start_of_a_model_without_files_among_the_downloads` in `python/tests/test_training_start.py`.
+- **Cost.** Up to 8 downloads. The push still needs `parent=` if another node served the model, or if the node has restarted.

@@ -127,6 +127,59 @@ def test_an_adapter_of_a_resaved_merge_needs_no_parent(admin, client, pool):
     client.push(pool, perturb_parameters(peft.get_peft_model(load_model("resaved"), config)))
 
 
+@pytest.mark.parametrize("parent", [None, "start"])
+def test_refuses_an_adapter_of_a_fine_tuned_version(parent, client, pool):
+    config = peft.LoraConfig(r=2, target_modules=["q_proj"])
+    model = peft.get_peft_model(load_model(str(save_checkpoint())), config)
+    perturb_parameters(model).save_pretrained("adapter")
+    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+        client.push(pool, "adapter", parent=parent)
+
+
+def test_saved_modules_need_a_digest_after_a_second_pull(admin, client, pool):
+    digest = admin.pin(pool, "first").set_digest
+    config = peft.LoraConfig(r=2, target_modules=["q_proj"], modules_to_save=["lm_head"])
+    model = peft.get_peft_model(load_model("start"), config)
+    admin.retract(pool, admin.list_contributions(pool)[0].contribution_id, wait="fleet")
+    admin.pull(pool, "start")
+    perturb_parameters(model).save_pretrained("adapter")
+    for parent in None, "start", "start/model.safetensors":
+        with pytest.raises(mergemesh.InvalidInputError, match="has had several"):
+            client.push(pool, "adapter", parent=parent)
+    client.push(pool, "adapter", parent=digest)
+
+
+def test_a_stale_mark_does_not_skip_the_sample(admin, client, pool):
+    config = load_model("base").config
+    config.vocab_size = 1024
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    pool = admin.create_pool("stale-mark", "large", strategy="ties", density=0.5).pool
+    admin.pull(pool, "empty")
+    for _ in range(2):
+        admin.push(pool, {"lm_head.weight": torch.randn(1024, 16) * 1e-3}, wait="fleet")
+    model = load_model("empty")
+    model.load_state_dict(load_file(client.pull(pool, "merged").path))
+    model.save_pretrained("step")
+    with pytest.raises(mergemesh.InvalidInputError, match="seems to be trained from version"):
+        client.push(pool, "step", checkpoint=True)
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_a_hub_commit_identifies_the_base_of_an_adapter(is_snapshot, admin, client, pool):
+    admin.push(pool, save_checkpoint("base"), checkpoint=True, wait="fleet")
+    pulled, model = admin.pull(pool, "start"), load_model("base")
+    commit = pulled.set_digest[:16].ljust(40, "0")
+    directory = f"snapshots/{commit}" if is_snapshot else "download"
+    model.load_state_dict(load_file(pulled.path))
+    model.save_pretrained(directory)
+    if not is_snapshot:
+        path = Path(directory, ".cache/huggingface/download/model.safetensors.metadata")
+        path.parent.mkdir(parents=True)
+        path.write_text(f"{commit}\n")
+    config = peft.LoraConfig(r=2, target_modules=["q_proj"])
+    client.push(pool, perturb_parameters(peft.get_peft_model(load_model(directory), config)))
+
+
 def test_refuses_the_parent_of_another_pool(admin, client, pool):
     admin.create_pool("other-recipe", "base", strategy="task_arithmetic")
     push_other_delta(admin, "other-recipe")

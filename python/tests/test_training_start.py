@@ -206,3 +206,64 @@ def test_pushes_a_frozen_tensor_that_was_copied_from_another(client, pool):
     model = perturb_parameters(create_adapter())
     model.get_output_embeddings().weight.data.copy_(model.get_input_embeddings().weight)
     assert_pool_has(client, pool, client.push(pool, model), model)
+
+
+@pytest.mark.parametrize("parent", ["start", "production"])
+def test_the_weights_override_a_stale_version_mark(parent, client, pool):
+    push_other_delta(client, pool)
+    model, other_model = load_model("start"), load_model("start")
+    push_other_delta(client, pool, value=0.0625)
+    other_model.load_state_dict(load_file("start/model.safetensors"))
+    digest = push_other_delta(client, pool, NORM_NAME, (16,))
+    client.promote(pool, "production")
+    model.load_state_dict(load_file("start/model.safetensors"))
+    callback = PushCallback(pool, "run", client=client, parent=parent)
+    create_trainer(model, callback, max_steps=2).train()
+    assert get_parent(client, pool, callback.results[2]) == digest
+    with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
+        create_trainer(other_model, callback).train()
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("has_stored_prefix", [False, True])
+def test_finds_a_copied_tensor_despite_a_base_model_prefix(has_stored_prefix, tmp_path):
+    config = transformers.GPT2Config(vocab_size=64, n_embd=8, n_layer=2, n_head=2)
+    base = transformers.GPT2LMHeadModel(config)
+    saved, loaded = (base, base.transformer) if has_stored_prefix else (base.transformer, base)
+    saved.save_pretrained(tmp_path)
+    model = type(loaded).from_pretrained(tmp_path)
+    source, destination = (layer.mlp.c_fc.weight for layer in model.base_model.h)
+    destination.data.copy_(source)
+    model = peft.get_peft_model(model, peft.LoraConfig(target_modules=["c_attn"]))
+    with provide_path(model) as path:
+        (name,) = (it for it in load_file(f"{path}/adapter_model.safetensors") if "lora" not in it)
+    assert name.endswith("h.1.mlp.c_fc.weight")
+
+
+def test_pushes_an_adapter_that_is_named_like_trainer_state(client, pool):
+    config = peft.LoraConfig(target_modules=["q_proj"], task_type="CAUSAL_LM")
+    model = peft.get_peft_model(load_model(), config, adapter_name="scheduler_bot")
+    callback = PushCallback(pool, "run", client=client)
+    create_trainer(model, callback, max_steps=2).train()
+    assert_pool_has(client, pool, callback.results[2], model)
+
+
+def test_refuses_a_mixed_model_before_its_training(client, pool):
+    config = peft.LoraConfig(target_modules=["q_proj"])
+    model = peft.get_peft_model(load_model(), config, mixed=True)
+    with pytest.raises(mergemesh.InvalidInputError, match="cannot save a PeftMixedModel"):
+        client.push(pool, model)
+    trainer = create_trainer(model, PushCallback(pool, "run", client=client))
+    with pytest.raises(mergemesh.InvalidInputError, match="cannot save a PeftMixedModel"):
+        trainer.train()
+    assert trainer.state.global_step == 0
+
+
+def test_finds_the_start_of_a_model_without_files_among_the_downloads(client, pool):
+    push_other_delta(client, pool)
+    client.pin(pool, "first")
+    model = load_pulled_weights()
+    # PEFT downloads only the config to the default cache.
+    Path("base/model.safetensors").unlink()
+    push_other_delta(client, pool, value=0.0625)
+    assert_saves_only_factors(model, PushTarget(client, pool))

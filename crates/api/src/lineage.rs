@@ -22,4 +22,8 @@ pub struct ParentResponse {
     /// parent may be a similar version.
     #[schema(value_type = Option<String>)]
     pub parent: Option<Hash>,
+    /// The versions that the team has last downloaded from this node, the latest first.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub downloaded_versions: Vec<Hash>,
 }

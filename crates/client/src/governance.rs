@@ -45,11 +45,9 @@ impl Client {
         &self,
         pool: &PoolAddress,
         query: &ParentQuery,
-    ) -> Result<Option<Hash>, ClientError> {
+    ) -> Result<ParentResponse, ClientError> {
         let segments = ["pools", &pool.to_string(), "parent"];
-        let response: ParentResponse =
-            self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await?;
-        Ok(response.parent)
+        self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await
     }
 
     pub async fn fork_pool(

@@ -51,6 +51,12 @@ class PushTarget:
         operands = self.pool, adapter_directory
         return Path(self.client._run_command("fetch-start", *operands, parent=version)["path"])
 
+    def list_downloads(self, adapter_directory: Path) -> list[str]:
+        """Return the versions that the team has last downloaded from the node."""
+        operands = self.pool, adapter_directory
+        result = self.client._run_command("fetch-start", *operands, list_downloads=True)
+        return list(result["versions"])
+
 
 @contextmanager
 def provide_config_directory(model: Any) -> Iterator[Path]:
@@ -174,6 +180,12 @@ class ChangeDetector:
                     changed_names.add(name)
         return _Comparison(read_set_digest(path), is_loaded_model, compared_names, changed_names)
 
+    def has_stored_weights(self, path: Path) -> bool:
+        """Return whether the model equals the files at `path` in every tensor that both have."""
+        comparison = self._compare_files(path, False)
+        names = comparison.compared_names
+        return bool(names) and names.isdisjoint(comparison.changed_names)
+
     def record_checksums(self) -> None:
         """Prepare for later calls, by which the files and the model may have changed."""
         tensors = self._list_readable_tensors()
@@ -201,9 +213,15 @@ class ChangeDetector:
                 yield self._compare_files(target.fetch_start(adapter_directory, str(version)), True)
         path = Path(target.base or target.fetch_start(adapter_directory, None))
         yield self._compare_files(path, not self._has_contributions)
-        if self._has_contributions:
+        if not self._has_contributions:
+            return
+        # A model records neither its `cache_dir` nor its commit, but the node saw its download.
+        has_files = any(comparison.compared_names for comparison in self._comparisons)
+        versions = [] if has_files else target.list_downloads(adapter_directory)
+        with suppress(NotFoundError):
+            versions.append(target.client.get_version(target.pool).set_digest)
+        for version in dict.fromkeys(versions):
             with suppress(NotFoundError):
-                version = target.client.get_version(target.pool).set_digest
                 comparison = self._compare_files(
                     target.fetch_start(adapter_directory, version), False
                 )

@@ -1,10 +1,12 @@
 """Determines the version that a training run starts from, which its pushes subtract."""
 
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from mergemesh._errors import InvalidInputError
+from mergemesh._changed_tensors import ChangeDetector, PushTarget, provide_config_directory
+from mergemesh._errors import InvalidInputError, MergemeshError
 from mergemesh._peft import find_adapted_model, get_base_model
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
@@ -74,7 +76,50 @@ def select_parent(
     return path
 
 
+def _find_digest(parent: Path | str, target: PushTarget) -> str | None:
+    if isinstance(parent, Path):
+        return read_set_digest(parent)
+    if DIGEST_PATTERN.fullmatch(parent):
+        return parent
+    with suppress(MergemeshError):
+        pins = [it for it in target.client.list_pins(target.pool) if it.state != "unpinned"]
+        digests = {it.name: it.set_digest for it in target.client.list_channels(target.pool)}
+        return (digests | {it.name: it.set_digest for it in pins}).get(parent)
+    return None
+
+
+def confirm_parent(
+    selected: Path | str, model: Any, target: PushTarget, *, is_forced: bool
+) -> Path | str:
+    """Return `selected` or `target.parent`. If their versions differ, the weights decide.
+
+    `load_state_dict` updates neither the mark nor the directory that `selected` is derived from.
+    """
+    given = target.get_parent_path() or str(target.parent)
+    if given == selected:
+        return selected
+    selected_digest, given_digest = (_find_digest(it, target) for it in (selected, given))
+    if selected_digest is None or given_digest is None or selected_digest == given_digest:
+        return selected
+    inner_model = find_adapted_model(model) or model
+    detector = ChangeDetector(inner_model, None)
+    for parent, digest in (selected, selected_digest), (given, given_digest):
+        with suppress(MergemeshError), provide_config_directory(inner_model) as directory:
+            path = parent if isinstance(parent, Path) else target.fetch_start(directory, digest)
+            if detector.has_stored_weights(path):
+                replace_version_mark(model, digest)
+                return parent if isinstance(parent, Path) else digest
+    if is_forced:
+        return given if isinstance(given, Path) else given_digest
+    message = (
+        f"the model was loaded from version {selected_digest}, but parent {given} is version "
+        f"{given_digest}, and the weights confirm neither. Pass as parent the whole digest of the "
+        "version that the training starts from"
+    )
+    raise InvalidInputError("invalid_parameter", message)
+
+
 def replace_version_mark(model: Any, set_digest: str) -> None:
-    """Correct the version that `pull` has written into the config, once a checkpoint is resumed."""
+    """Correct the version that `pull` has written into the config, once the weights are others."""
     for config in _list_marked_configs(model):
         setattr(config, VERSION_KEY, set_digest)

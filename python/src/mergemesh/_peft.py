@@ -13,6 +13,12 @@ _WRAPPER_PATTERN = re.compile(r"\b(_orig_mod|_(fsdp|checkpoint)_wrapped_module|t
 _FLOAT_DTYPES = ("torch.float64", "torch.float32", "torch.float16", "torch.bfloat16")
 
 
+def check_model_class(model: Any) -> None:
+    if any(type(module).__name__ == "PeftMixedModel" for module in model.modules()):
+        message = "PEFT cannot save a PeftMixedModel; push the result of merge_and_unload()"
+        raise InvalidInputError("invalid_payload", message)
+
+
 def find_adapted_model(model: Any) -> Any | None:
     """Return the `PeftModel`, or the model on which `add_adapter` was called, inside `model`."""
     for module in model.modules():

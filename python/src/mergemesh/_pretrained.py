@@ -122,6 +122,7 @@ class StoredTensors:
         self._slices_by_shape: dict[tuple[int, ...], list[Any]] = defaultdict(list)
         self._slices_by_name: dict[str, list[Any]] = defaultdict(list)
         self._slices_by_suffix: dict[str, list[Any]] = defaultdict(list)
+        self._names_without_prefix: set[str] = set()
         for file in files:
             for name in file.keys():  # noqa: SIM118
                 stored = file.get_slice(name)
@@ -129,6 +130,7 @@ class StoredTensors:
                 if stored.get_dtype() in _FLOAT_DTYPES and math.prod(shape):
                     self._slices_by_shape[shape].append(stored)
                     self._slices_by_name[_normalize_name(name)].append(stored)
+                    self._names_without_prefix.update(_list_suffixes(name)[1:2])
                     for suffix in _list_suffixes(name):
                         self._slices_by_suffix[suffix].append(stored)
 
@@ -139,13 +141,19 @@ class StoredTensors:
             slices += self._slices_by_name.get(suffix, [])
         return [stored for stored in slices if tuple(stored.get_shape()) == tuple(value.shape)]
 
+    def _is_stored_name(self, name: str) -> bool:
+        """Return whether a stored name differs from `name` at most by a `base_model_prefix`."""
+        return _normalize_name(name) in self._names_without_prefix or any(
+            suffix in self._slices_by_name for suffix in _list_suffixes(name)[:2]
+        )
+
     def has_names(self, tensors: Mapping[str, Any]) -> bool:
         return all(self._find_slices(name, value) for name, value in tensors.items())
 
     def has_tensor(self, name: str, value: Any) -> bool:
         """Return whether `value` is stored. Loaders rename tensors, so `name` may be absent."""
         slices = self._find_slices(name, value)
-        if not slices or _normalize_name(name) not in self._slices_by_name:
+        if not slices or not self._is_stored_name(name):
             slices += self._slices_by_shape[tuple(value.shape)]
         if value.ndim == 0:
             return any(_is_loaded_from(value, stored[...]) for stored in slices)

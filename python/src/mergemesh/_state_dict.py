@@ -12,7 +12,7 @@ from safetensors import SafetensorError, safe_open
 
 from mergemesh._changed_tensors import ChangeDetector, PushTarget
 from mergemesh._errors import ClientError, InvalidInputError
-from mergemesh._peft import get_active_adapter, get_base_model, is_sharded
+from mergemesh._peft import check_model_class, get_active_adapter, get_base_model, is_sharded
 from mergemesh._pretrained import format_config
 from mergemesh._rescaling import check_saved_scales
 
@@ -55,6 +55,7 @@ def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> l
 
 
 def _save_adapter(model: PeftModel, directory: str, target: PushTarget | None) -> Path:
+    check_model_class(model)
     adapter = get_active_adapter(model)
     # `save_pretrained` would gather a sharded tensor, and so wait for every other rank.
     for name, value in model.named_parameters(remove_duplicate=False):

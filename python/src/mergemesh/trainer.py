@@ -17,11 +17,13 @@ from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, Un
 from mergemesh._parent import (
     DIGEST_PATTERN,
     PARENT_FILE_NAME,
+    confirm_parent,
     get_version_mark,
     replace_version_mark,
     select_parent,
 )
 from mergemesh._peft import (
+    check_model_class,
     find_adapted_model,
     get_active_adapter,
     is_peft_model,
@@ -51,13 +53,22 @@ def _link_or_copy(source: str, destination: str) -> None:
         shutil.copy(source, destination)
 
 
+def _list_trainer_state(directory: str, names: list[str]) -> set[str]:
+    """Omit the subdirectory of an adapter, which can have any name."""
+    matches = shutil.ignore_patterns(*_TRAINER_STATE_PATTERNS)(directory, names)
+    return {name for name in matches if not Path(directory, name, "adapter_config.json").exists()}
+
+
 def _create_snapshot(checkpoint: Path) -> Path:
     """Return a directory of links to `checkpoint`, which the trainer may delete during the push."""
     snapshot = Path(tempfile.mkdtemp(prefix=".mergemesh-", dir=checkpoint.parent))
-    ignore = shutil.ignore_patterns(*_TRAINER_STATE_PATTERNS)
     try:
         shutil.copytree(
-            checkpoint, snapshot, ignore=ignore, copy_function=_link_or_copy, dirs_exist_ok=True
+            checkpoint,
+            snapshot,
+            ignore=_list_trainer_state,
+            copy_function=_link_or_copy,
+            dirs_exist_ok=True,
         )
     except OSError:
         shutil.rmtree(snapshot, ignore_errors=True)
@@ -208,6 +219,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         """Record what the model has loaded, since a later `pull` may replace those files."""
         self._options["parent"], self._parent_digest, self._detector = None, None, None
         self._has_other_base_version = False
+        check_model_class(model)
         if (adapted_model := find_adapted_model(model)) is not None:
             self._detector = self._create_detector(adapted_model)
             self._detector.record_checksums()
@@ -219,6 +231,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if (parent := self._parent or digest) is None:
             return
         parent = select_parent(parent, model, is_resumed=is_resumed, resumed_digest=digest)
+        if not is_resumed:
+            target = PushTarget(self._client, self._pool, self._parent)
+            parent = confirm_parent(parent, model, target, is_forced=self._options["force"])
         if isinstance(parent, str) and not DIGEST_PATTERN.fullmatch(parent):
             parent = self._resolve_parent(parent, model)
         elif isinstance(parent, str):

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::diffusers::read_metadata;
 use crate::{
-    CONFIG_NAME, CheckpointError, Source,
+    CheckpointError, Source,
     error::{Result, list_names},
     names::{has_suffix, split_layer_index},
     read_json_file,
@@ -42,6 +42,11 @@ fn open_named_base(adapter: &Source) -> Option<(String, Source)> {
     Some((name.to_owned(), Source::open_base(&path).ok()?))
 }
 
+/// Returns the first weights file of the model that `adapter` names, if this machine has it.
+pub fn find_named_base_path(adapter: &Source) -> Option<PathBuf> {
+    open_named_base(adapter)?.1.list_shard_paths().into_iter().next()
+}
+
 /// Returns whether `model` has other values than `sample`, or `None` if it lacks that tensor.
 /// With `is_version`, only unrelated values count.
 fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Result<Option<bool>> {
@@ -67,11 +72,7 @@ fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Re
 pub fn check_named_base(adapter: &Source, sample: &BaseSample) -> Result<()> {
     let Some((name, model)) = open_named_base(adapter) else { return Ok(()) };
     // A merged version differs from the base, and LoRA factors are relative to either.
-    // Saving a version again drops the digest from its weights, but not from its config.
-    let weights_path = &model.list_shard_paths()[0];
-    let has_version_mark = read_json_file::<Value>(&weights_path.with_file_name(CONFIG_NAME))
-        .is_ok_and(|config| config["_mergemesh_version"].is_string());
-    let is_version = has_version_mark || read_metadata(weights_path)?.contains_key("set_digest");
+    let is_version = read_metadata(&model.list_shard_paths()[0])?.contains_key("set_digest");
     let mut verdicts = Vec::new();
     // A head or an embedding may have been replaced before the pool was created.
     for tensor in sample.tensors.iter().filter(|tensor| split_layer_index(&tensor.name).is_some()) {

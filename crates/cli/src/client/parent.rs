@@ -14,20 +14,22 @@ use mergemesh_api::{
     VersionSelector,
 };
 use mergemesh_checkpoint::{CONFIG_NAME, CheckpointError, Sample, Source, read_json_file};
-use mergemesh_client::{Client, Upload, hash_file};
+use mergemesh_client::{Client, ClientError, Upload, hash_file};
 use mergemesh_merge::compute_set_digest;
 use mergemesh_tensor::{CheckpointReader, MAX_MODEL_HEADER_SIZE};
 use mergemesh_types::Hash;
 
 use super::{
     prefix::{MIN_PREFIX_LENGTH, resolve_version},
-    version_mark::{VERSION_KEY, find_mark, read_mark},
+    version_mark::{VERSION_KEY, find_mark, has_previous_version, read_mark},
 };
 use crate::prepare::create_cache_directory;
 
 const PARENT_DIRECTORY: &str = "parents";
 /// A run pushes against one parent for about this long. Each cached parent is a whole model.
 const PARENT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A commit of the Hub protocol starts with this many characters of its set digest.
+const COMMIT_PREFIX_LENGTH: usize = 16;
 
 /// A version's model in a local file.
 pub struct Parent {
@@ -70,11 +72,36 @@ async fn find_marked_version(
     Ok((!is_base).then_some(set_digest))
 }
 
-/// Returns the version in the directory that the adapter at `path` names as its base.
-fn find_adapted_version(path: &Path) -> Option<Hash> {
+/// Returns the start of the commit at which `huggingface_hub` has downloaded the file `path`.
+fn read_commit_prefix(path: &Path) -> Option<String> {
+    let directory = path.parent()?;
+    let commit = if directory.parent().is_some_and(|it| it.ends_with("snapshots")) {
+        directory.file_name()?.to_str()?.to_owned()
+    } else {
+        let name = format!(".cache/huggingface/download/{}.metadata", path.file_name()?.to_str()?);
+        fs::read_to_string(directory.join(name)).ok()?
+    };
+    let prefix = commit.get(..COMMIT_PREFIX_LENGTH)?;
+    prefix.bytes().all(|byte| byte.is_ascii_hexdigit()).then(|| prefix.to_owned())
+}
+
+/// Returns the directory that the adapter at `path` names as its base.
+fn find_adapted_directory(path: &Path) -> Option<PathBuf> {
     let directory = if path.is_dir() { path } else { path.parent()? };
     let config: serde_json::Value = read_json_file(&directory.join("adapter_config.json")).ok()?;
-    Some(find_pulled_model(Path::new(config["base_model_name_or_path"].as_str()?))?.0)
+    config["base_model_name_or_path"].as_str().map(PathBuf::from)
+}
+
+/// Fails if the delta of an adapter at `input_path` depends on which of several versions it has
+/// loaded from `pulled_path`. PEFT saves no config that could tell.
+fn check_single_version(pulled_path: &Path, input_path: &Path) -> Result<()> {
+    let is_ambiguous = has_previous_version(pulled_path)
+        && Source::open(input_path).is_ok_and(|it| it.is_adapter() && has_absolute_values(&it));
+    let message = format!(
+        "the adapter has tensors besides its LoRA factors and no record of the version that its training started from, and {pulled_path:?} has had several; give --parent that version's digest, or pass --force if it is the current one"
+    );
+    ensure!(!is_ambiguous, ApiError::new(ErrorCode::InvalidParameter, message));
+    Ok(())
 }
 
 /// Returns whether the delta of an adapter depends on the model that it was trained from. The
@@ -204,6 +231,26 @@ impl Parent {
         })
     }
 
+    /// Downloads the version that the Hub commit or the config of the weights at `path` names.
+    /// Returns `None` if the pool does not have it.
+    pub async fn fetch_origin(
+        client: &Client,
+        pool: &PoolAddress,
+        path: &Path,
+    ) -> Result<Option<Self>> {
+        let mark = path.parent().and_then(read_mark).map(|set_digest| set_digest.to_string());
+        let Some(version) = read_commit_prefix(path).or(mark) else { return Ok(None) };
+        let error = match download_parent(client, pool, &version, false).await {
+            Ok(parent) => return Ok(Some(parent)),
+            Err(error) => error,
+        };
+        let code = error.downcast_ref::<ClientError>().and_then(ClientError::get_code);
+        match code.or(error.downcast_ref::<ApiError>().map(|it| it.code)) {
+            Some(ErrorCode::VersionNotFound | ErrorCode::VersionGone) => Ok(None),
+            _ => Err(error),
+        }
+    }
+
     /// Opens the output of a `pull`.
     pub fn open_pulled(path: &Path) -> Result<Self> {
         let (set_digest, model_path) = find_pulled_model(path).ok_or_else(|| {
@@ -225,6 +272,9 @@ impl Parent {
         let marked_version =
             if is_forced { None } else { find_marked_version(client, pool, input_path).await? };
         let needs_evidence = !is_forced && marked_version.is_none();
+        if needs_evidence {
+            check_single_version(Path::new(text), input_path)?;
+        }
         let parent = match Path::new(text) {
             path if path.exists() => open_pulled_parent(client, pool, path, needs_evidence).await?,
             _ => download_parent(client, pool, text, needs_evidence).await?,
@@ -260,9 +310,13 @@ pub async fn push_unless_inherited(
     path: &Path,
 ) -> Result<(PushResponse, u64)> {
     let marked_version = find_marked_version(client, pool, path).await?;
+    let adapted_directory = find_adapted_directory(path).filter(|_| marked_version.is_none());
+    if let Some(directory) = &adapted_directory {
+        check_single_version(directory, path)?;
+    }
     let set_digest = marked_version
         .or_else(|| Some(find_pulled_model(path)?.0))
-        .or_else(|| find_adapted_version(path));
+        .or_else(|| Some(find_pulled_model(&adapted_directory?)?.0));
     // The node cannot tell whose contributions a version has, if it does not have that version.
     if let Some(set_digest) = set_digest
         && let Err(code) = find_model_hash(client, pool, set_digest).await?
@@ -279,7 +333,7 @@ pub async fn push_unless_inherited(
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
     let mut sender = Some(sender);
     let check_lineage = async {
-        if let Some(parent) = client.find_parent(pool, &query).await? {
+        if let Some(parent) = client.find_parent(pool, &query).await?.parent {
             bail!(describe_inheritance(&match set_digest == Some(parent) {
                 true => format!("was trained from version {parent}"),
                 false => format!("seems to be trained from version {parent} or a similar one"),

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use mergemesh_api::ParentQuery;
 use mergemesh_client::Client;
 use serde_json::json;
 
@@ -21,11 +22,20 @@ pub struct StartArguments {
     /// As in `push`
     #[arg(long, value_name = "VERSION")]
     parent: Option<String>,
+    /// Only list the versions that the team has last downloaded from the node
+    #[arg(long)]
+    list_downloads: bool,
 }
 
 /// Prints the path of a verified copy of the model that `push` subtracts with these `arguments`.
 pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Output) -> Result<()> {
     let pool = client.get_pool(&resolve_pool(client, &arguments.pool).await?).await?.get_address();
+    if arguments.list_downloads {
+        let query = ParentQuery { set_digest: None, tensors: Vec::new() };
+        let versions = json!(client.find_parent(&pool, &query).await?.downloaded_versions);
+        return output
+            .print_result(&json!({"versions": versions}), format_fields!("versions" => versions));
+    }
     let path = match &arguments.parent {
         Some(text) => Parent::resolve(client, &pool, text, &arguments.path, false).await?.path,
         None => {

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{
     CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
-    check_named_base, sample_base,
+    check_named_base, find_named_base_path, sample_base,
 };
 use mergemesh_client::{BaseReference, Client, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
@@ -113,14 +113,10 @@ impl Pusher<'_> {
         Ok(self.create_upload(reader, base))
     }
 
-    /// Returns whether a push of `upload` would name a contribution that the pool has or has had.
+    /// Returns whether the pool has or has had a contribution with the payload of `upload`.
     async fn is_known_contribution(&self, upload: &Upload) -> Result<bool> {
         let payload_hash = upload.compute_hash().await?;
-        let revision = match self.input.is_resubmission {
-            true => self.client.find_next_revision(self.pool, &payload_hash).await?,
-            false => 0,
-        };
-        Ok(self.client.find_revision_state(self.pool, &payload_hash, revision).await?.is_some())
+        Ok(self.client.find_revision_state(self.pool, &payload_hash, 0).await?.is_some())
     }
 
     /// An input with two possible deltas keeps the one that the pool knows, so that it neither counts
@@ -140,6 +136,23 @@ impl Pusher<'_> {
         Ok((self.create_upload(Arc::new(delta), base), report))
     }
 
+    /// Fails if the adapter names a model that is neither the base nor a version.
+    async fn check_adapted_model(&self) -> Result<()> {
+        let sample_version = |it: &Parent| sample_base(&*it.model, it.model.get_layout());
+        let sample = match &self.input.parent {
+            Some(parent) => sample_version(parent)?,
+            None => self.client.get_base_sample(self.pool).await?,
+        };
+        let Err(error) = check_named_base(&self.source, &sample) else { return Ok(()) };
+        // A version that was saved again keeps its mark, but so does a fine-tuned one.
+        if let Some(path) = find_named_base_path(&self.source)
+            && let Some(version) = Parent::fetch_origin(self.client, self.pool, &path).await?
+        {
+            return Ok(check_named_base(&self.source, &sample_version(&version)?)?);
+        }
+        Err(error.into())
+    }
+
     async fn prepare_conversion(&mut self) -> Result<(Upload, ConversionReport)> {
         let (client, arguments) = (self.client, self.input.arguments);
         let (directory, paths) = (create_cache_directory()?, self.source.list_model_files()?);
@@ -147,11 +160,7 @@ impl Pusher<'_> {
             &client.fetch_files(self.pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
         )?;
         if self.source.is_adapter() && !arguments.force {
-            let sample = match &self.input.parent {
-                Some(parent) => sample_base(&*parent.model, parent.model.get_layout())?,
-                None => client.get_base_sample(self.pool).await?,
-            };
-            check_named_base(&self.source, &sample)?;
+            self.check_adapted_model().await?;
         }
         let source = self.source.clone();
         if let Some(parent) = self.input.parent.as_ref().map(|parent| parent.model.clone()) {

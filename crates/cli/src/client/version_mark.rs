@@ -10,6 +10,16 @@ use serde_json::{Value, value::RawValue};
 
 /// The comparison of configs ignores a key that starts with `_`.
 pub const VERSION_KEY: &str = "_mergemesh_version";
+/// The file in which `pull` records the set digest that it has last replaced in a model directory.
+pub const PREVIOUS_VERSION_NAME: &str = ".mergemesh-previous-version";
+
+/// Returns whether `pull` has replaced a version at `path`, which is a directory or its weights.
+pub fn has_previous_version(path: &Path) -> bool {
+    match path.is_file() {
+        true => path.with_file_name(PREVIOUS_VERSION_NAME).exists() && read_mark(path).is_some(),
+        false => path.join(PREVIOUS_VERSION_NAME).exists(),
+    }
+}
 
 /// Replaces what Python writes and JSON lacks, and keeps every offset.
 fn normalize_json(config: &[u8]) -> Option<String> {

@@ -19,7 +19,10 @@ use super::{
     weights::PulledWeights,
 };
 use crate::{
-    client::version_mark::{add_mark, create_updated_config, remove_mark},
+    client::{
+        parent::read_set_digest,
+        version_mark::{PREVIOUS_VERSION_NAME, add_mark, create_updated_config, remove_mark},
+    },
     module_files::read_module_files,
 };
 
@@ -124,6 +127,13 @@ impl PullOutput {
             true => config.and_then(|config| add_mark(&config, model.set_digest)),
             false => create_updated_config(&model_path, model.set_digest),
         };
+        let previous_digest = marked_config.as_ref().and_then(|_| read_set_digest(&model_path));
+        if let Some(set_digest) = previous_digest.filter(|it| *it != model.set_digest) {
+            let path = directory.join(PREVIOUS_VERSION_NAME);
+            let file = StagedFile::write(&path, set_digest.to_string().as_bytes());
+            changes
+                .push((PREVIOUS_VERSION_NAME.into(), Some(file.with_context(describe_failure)?)));
+        }
         pool_files.retain(|entry| marked_config.is_none() || entry.name != CONFIG_NAME);
         for entry in &pool_files {
             let file = client.stage_pool_file(request.pool, entry, directory).await?;

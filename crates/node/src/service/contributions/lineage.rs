@@ -77,6 +77,12 @@ impl DownloadedVersions {
         version
     }
 
+    fn list_team_digests(&self, pool_id: Hash, team: &str) -> Vec<Hash> {
+        let entries = self.0.lock();
+        let versions = entries.iter().filter(|it| it.0 == team).map(|it| &it.1.description);
+        versions.filter(|it| it.pool_id == pool_id).map(|it| it.set_digest).collect()
+    }
+
     fn list_versions(&self, pool_id: Hash) -> Vec<Arc<SampledVersion>> {
         let entries = self.0.lock();
         let versions = entries.iter().filter(|(_, it)| it.description.pool_id == pool_id);
@@ -256,16 +262,20 @@ impl Node {
         query: ParentQuery,
     ) -> Result<ParentResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
+        let downloaded_versions = self.0.downloaded_versions.list_team_digests(pool_id, team);
         if let Some(set_digest) = query.set_digest
             && let Some(version) = self.find_description(address, set_digest).await?
         {
             let [_, others] = self.partition_payloads(team, &version).await;
-            return Ok(ParentResponse { parent: others.first().map(|_| set_digest) });
+            // Otherwise the sample decides, since `load_state_dict` leaves a stale `set_digest`.
+            if !others.is_empty() {
+                return Ok(ParentResponse { parent: Some(set_digest), downloaded_versions });
+            }
         }
         let delta = Sample::from_iter(query.tensors);
         let parent =
             self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
-        Ok(ParentResponse { parent })
+        Ok(ParentResponse { parent, downloaded_versions })
     }
 
     /// Fails if the uploaded delta in `file` evidently contains a version that was downloaded.
