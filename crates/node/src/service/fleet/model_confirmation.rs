@@ -126,16 +126,17 @@ impl Node {
     }
 
     /// Moves the peers that don't answer a ping to the end, since a silent one would use up
-    /// [`SILENCE_TIMEOUT`] although others are reachable.
-    async fn defer_silent_peers(&self, peer_ids: Vec<Hash>) -> Vec<Hash> {
+    /// [`SILENCE_TIMEOUT`] although others are reachable. Returns whether any has answered.
+    async fn defer_silent_peers(&self, peer_ids: &mut Vec<Hash>) -> bool {
         let question = &Question::Model(ModelQuestion::Ping);
         let probe_peer = |peer_id| async move {
             let scope = QueryScope::Route(vec![peer_id]);
             (self.query_fleet(scope, question, SEARCH_TIMEOUT).await.rows.is_empty(), peer_id)
         };
-        let mut peers = join_all(peer_ids.into_iter().map(probe_peer)).await;
+        let mut peers = join_all(peer_ids.drain(..).map(probe_peer)).await;
         peers.sort_by_key(|&(is_silent, _)| is_silent);
-        peers.into_iter().map(|(_, peer_id)| peer_id).collect()
+        peer_ids.extend(peers.iter().map(|&(_, peer_id)| peer_id));
+        peers.iter().any(|&(is_silent, _)| !is_silent)
     }
 
     /// Fails unless another node has computed the model hash of `description` from its set.
@@ -153,22 +154,26 @@ impl Node {
         if !self.query_fleet(QueryScope::AnyPeer, &question, SEARCH_TIMEOUT).await.rows.is_empty() {
             return Ok(());
         }
-        let mut peer_ids = self.defer_silent_peers(self.list_confirming_peers(set_digest)).await;
+        let mut peer_ids = self.list_confirming_peers(set_digest);
         let question = Question::Model(ModelQuestion::Compute { pool_id, set_digest });
-        let mut answer_time = start_time;
+        let (mut answer_time, mut needs_ping) = (start_time, true);
         let (mut other_hashes, mut failure_codes) = (Vec::new(), Vec::new());
-        while let Some(&peer_id) = peer_ids.first()
-            && answer_time.elapsed() < SILENCE_TIMEOUT
-        {
+        while !peer_ids.is_empty() && answer_time.elapsed() < SILENCE_TIMEOUT {
             if start_time.elapsed() > CONFIRMATION_TIMEOUT {
                 let message =
                     format!("a peer is still merging version {set_digest} to confirm its model");
                 return Err(ApiError::new(ErrorCode::CatchingUp, message));
             }
-            let scope = QueryScope::Route(vec![peer_id]);
+            let ping_time = Instant::now();
+            if needs_ping && self.defer_silent_peers(&mut peer_ids).await {
+                answer_time = ping_time;
+            }
+            let scope = QueryScope::Route(vec![peer_ids[0]]);
             let result = self.query_fleet(scope, &question, MAX_QUERY_TIMEOUT).await;
             let answer = decode_rows::<Computation>(&result).next().map(|(_, answer)| answer);
             answer_time = if answer.is_some() { Instant::now() } else { answer_time };
+            // The fault that has silenced this peer may have silenced others too.
+            needs_ping = answer.is_none();
             match answer {
                 Some(Computation::Running) => continue,
                 Some(Computation::Finished { model_hash: hash }) if hash == model_hash => {
