@@ -71,7 +71,8 @@ impl Transfers {
                 self.pace.compare_progress(view.links, transfer);
             }
             if !transfer.route.is_offered && transfer.present.len() > 1 {
-                self.requests.last_backlog_delivery = now;
+                let last_delivery = &mut self.requests.last_backlog_delivery;
+                *last_delivery = transfer.get_last_import().max(*last_delivery);
             }
             let check = transfer.start_check();
             self.queue_monitor.record_delivery(transfer.selected_at);

@@ -33,6 +33,9 @@ pub(super) struct Route {
     pub is_offered: bool,
     /// It starts when a stripe is first blocked.
     pub import_timer: Option<ImportTimer>,
+    /// Whether a stripe has timed out at an importer that runs. That probably does not fetch the blob,
+    /// as with a retained one that only this node needs.
+    pub lacks_importers: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -87,6 +90,7 @@ impl Route {
             stripes: indexes.map(|next_index| Stripe { next_index, ..Stripe::default() }).collect(),
             is_offered: false,
             import_timer: None,
+            lacks_importers: false,
         }
     }
 

@@ -150,7 +150,7 @@ impl<'a> Pass<'a> {
             busy_until = busy_until.max(self.requests.last_backlog_delivery);
         }
         if !transfer.present.is_empty() {
-            self.last_progress = self.last_progress.max(transfer.supply.last_progress);
+            self.last_progress = self.last_progress.max(transfer.get_last_import());
         }
         let mut candidates = self.list_candidates(transfer);
         let is_useful = !candidates.is_empty() || !transfer.requested.is_empty();
@@ -225,7 +225,7 @@ impl<'a> Pass<'a> {
             view.peers.get_predecessor_silence_start(context.now)
         };
         let (last_progress, duration) =
-            (transfer.supply.last_progress, get_nominal_duration(&transfer.blob));
+            (transfer.get_last_import(), get_nominal_duration(&transfer.blob));
         let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
         for candidate in
             candidates.iter().filter(|candidate| candidate.is_remote_region || has_upstream)
@@ -277,6 +277,7 @@ impl<'a> Pass<'a> {
                 get_straggler_time,
             ) {
                 context.counters.backup_imports += 1;
+                transfer.route.lacks_importers |= has_importer && !transfer.route.is_offered;
                 tracing::debug!(blob = ?payload_id, stripe_index, stripe.distance, "backup import");
                 match stripe.upstream.take() {
                     Some(link) => {

@@ -239,6 +239,12 @@ impl Transfer {
         (self.blob, self.naming) = (blob, Naming::Sealed);
     }
 
+    /// Returns the last progress that shows the importers to be busy. That of their backups does not, or
+    /// each takeover would restart the timeout of every other stripe and blob.
+    pub fn get_last_import(&self) -> Duration {
+        if self.route.lacks_importers { Duration::ZERO } else { self.supply.last_progress }
+    }
+
     /// Returns whether the chunk is new.
     pub fn add_chunk(&mut self, index: u32, now: Duration) -> bool {
         if self.phase != Phase::Receiving || !self.present.insert(index) {

@@ -55,7 +55,7 @@ impl ImportTimer {
         last_new_chunk: Duration,
     ) {
         let (measured, last_progress) =
-            (select_measured_chunks(transfer), transfer.supply.last_progress);
+            (select_measured_chunks(transfer), transfer.get_last_import());
         self.last_activity = self.last_activity.max(busy_until).max(last_progress);
         if self.median_duration.is_some() {
             return;

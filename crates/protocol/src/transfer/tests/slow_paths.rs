@@ -1,6 +1,7 @@
 //! A slow path, a long queue and a hung decoder.
 
 use super::*;
+use crate::transfer::tuning::MAX_SILENCE;
 
 const REMOTE: u64 = FIRST_REMOTE_INDEX;
 
@@ -168,4 +169,41 @@ fn a_decoding_that_does_not_end_stops_counting_as_progress() {
         transfers.is_decoding_advancing(Duration::from_secs(seconds), &payload.get_payload_id())
     };
     assert!(is_advancing(29) && !is_advancing(31));
+}
+
+/// No other node of the region fetches the retained blobs that a new node copies.
+#[test]
+fn a_node_that_fetches_alone_waits_for_the_importers_once() {
+    let (context, mut peers, blobs) =
+        (&mut create_context(), create_peers(&[1, 2, 3, 4, 5, REMOTE]), create_blobs());
+    let members = (1..=5).map(|index| crate::Member::new(create_identity(index), 1).into());
+    peers.merge_members(context, LinkId::LOCAL, members.collect());
+    peers.update_overlay(context, Duration::ZERO);
+    let (view, link, mut transfers) =
+        (create_view(&peers, &blobs), LinkId(REMOTE), Transfers::default());
+    for number in 1..=8 {
+        let blob = create_file(number, 5 * u64::from(number)).blob;
+        transfers.fetch_blob(context, view, blob.get_payload());
+        transfers.handle_have(context, view, link, vec![(blob, Availability::Complete)]);
+    }
+    let (end_time, mut complete_count) = (context.now + 2 * MAX_SILENCE, 0);
+    while context.now < end_time {
+        advance_time(context, 50);
+        transfers.handle_tick(context, view);
+        transfers.schedule_transfers(context, view, |_| false);
+        for effect in take_effects(context) {
+            match effect {
+                Effect::CreateFile(file) => transfers.handle_file_created(context, file),
+                Effect::CheckFile(_) | Effect::ScanFile(_) => complete_count += 1,
+                Effect::Send { message: Message::RequestChunks { blob, indexes, .. }, .. } => {
+                    for index in indexes {
+                        let file = transfers.get_chunk_target(&blob.get_name(), index).unwrap();
+                        transfers.handle_chunk_stored(context, view, link, file, index);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(complete_count, 8);
 }
