@@ -9,7 +9,7 @@
 
 Stricter rules were tried, and showed two behaviors that the oracle still accepts:
 
-- A node that a partition or a reset has left one link can refuse a write at once, before it has dialed other reachable nodes.
+- A node that a partition or a reset has left one link could refuse a write at once. [That is fixed](bug-write-is-refused-before-any-dial.md).
 - A write has one region if the only node of another region is a clone of one of its replicas.
 
 `has_predecessor` still skips every unpublished rollback, `SlotOrder` reads the job's `is_deferring`, and any fault makes `find_missed_write` accept 2 stale contacts.

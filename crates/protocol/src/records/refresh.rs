@@ -129,11 +129,12 @@ impl Refreshes {
         self.pending.retain(
             |&Refresh { request_id, purpose, previous_probe_number, start_time }| {
                 let answer_count = anti_entropy.count_answers(links, previous_probe_number);
-                // A write with too few answers would be refused, although the peers may only be slow.
+                // A write with too few answers would be refused, although peers may only be slow or unlinked.
                 let lacks_quorum =
                     purpose == RefreshPurpose::Write && answer_count + 1 < REPLICA_COUNT;
                 let timeout = if lacks_quorum { MAX_REFRESH_TIMEOUT } else { REFRESH_TIMEOUT };
-                let is_pending = answer_count < links.iter().len() && now < start_time + timeout;
+                let is_pending = (lacks_quorum || answer_count < links.iter().len())
+                    && now < start_time + timeout;
                 finished.extend((!is_pending).then_some(FinishedRefresh {
                     request_id,
                     purpose,

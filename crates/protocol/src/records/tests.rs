@@ -175,6 +175,16 @@ fn a_refresh_counts_only_later_answers_and_a_write_waits_longer_for_a_quorum() {
 }
 
 #[test]
+fn the_refresh_of_a_write_without_links_lasts_until_it_has_dialed() {
+    let (peers, mut refreshes) = (create_peers(&[]), Refreshes::default());
+    let (links, anti_entropy) = (peers.get_links(), &AntiEntropy::default());
+    refreshes.start_refresh(Duration::ZERO, links, 1, RefreshPurpose::Write);
+    assert_eq!(refreshes.take_finished(REFRESH_TIMEOUT, links, anti_entropy), []);
+    assert_eq!(refreshes.take_dial_count(REFRESH_TIMEOUT, links, anti_entropy), 4);
+    assert_eq!(refreshes.take_finished(MAX_REFRESH_TIMEOUT, links, anti_entropy).len(), 1);
+}
+
+#[test]
 fn a_refresh_whose_peers_are_silent_dials_other_members() {
     let (peers, mut refreshes) = (create_peers(&[1, 2]), Refreshes::default());
     refreshes.start_refresh(Duration::ZERO, peers.get_links(), 1, RefreshPurpose::Read);
