@@ -135,11 +135,50 @@ impl World {
             process.core.check_readiness() == Err(mergemesh_protocol::NotReady::NewInStoppedFleet)
         };
         let has_only_new_nodes = self.iter_processes().all(|(_, process)| is_new(process));
-        if (destroyed.len() >= node_ids.len() || !destroyed.is_empty() && has_only_new_nodes)
+        let is_remaining = |address: &str| {
+            self.list_nodes()
+                .any(|node| !self.hosts[node].is_destroyed && address == format!("node{node}"))
+        };
+        let mut directories =
+            remaining.iter().map(|host| &*host.disk.members).filter(|it| it.len() > 1).peekable();
+        let has_only_minorities =
+            directories.peek().is_some() && directories.all(|it| lacks_majority(it, is_remaining));
+        if (destroyed.len() >= node_ids.len()
+            || has_only_minorities
+            || !destroyed.is_empty() && has_only_new_nodes)
             && !self.iter_processes().any(|(_, process)| process.core.is_caught_up())
             && let Some(process) = self.get_process(0)
         {
             process.core.declare_whole_fleet_start();
+        }
+    }
+}
+
+/// A directory may list only some hosts, as in a fleet's first seconds, and clones count as one node.
+fn lacks_majority(members: &[Arc<Member>], is_remaining: impl Fn(&str) -> bool) -> bool {
+    let identities = || members.iter().map(|member| &member.identity);
+    let remaining = identities().filter(|it| is_remaining(&it.address)).map(|it| it.node_id);
+    2 * BTreeSet::from_iter(remaining).len()
+        <= BTreeSet::from_iter(identities().map(|it| it.node_id)).len()
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_protocol::Identity;
+
+    use super::*;
+
+    #[test]
+    fn the_operator_counts_the_node_ids_that_a_disk_lists() {
+        let cases =
+            [(&[0, 1, 2][..], 1, true), (&[0, 1, 2], 2, false), (&[0, 0, 1, 2, 3], 3, true)];
+        for (ids, remaining_count, expected) in cases {
+            let members = Vec::from_iter(ids.iter().enumerate().map(|(index, id)| {
+                let (node_id, address) = (Hash([*id; 32]), index.to_string().into());
+                Arc::new(Member::new(Identity { node_id, address, region: "".into() }, 1))
+            }));
+            let is_remaining = |address: &str| address.parse::<u32>().unwrap() < remaining_count;
+            assert_eq!(lacks_majority(&members, is_remaining), expected, "{ids:?}");
         }
     }
 }

@@ -8,7 +8,12 @@ use std::{
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
-use super::{Ledger, durability::Subject, ledger::Tag, pinned_payloads::iter_manifests};
+use super::{
+    Ledger,
+    durability::Subject,
+    ledger::{PinLedger, Tag},
+    pinned_payloads::iter_manifests,
+};
 use crate::{Check, disk::File, driver::Process, world::World};
 
 /// Retention periods up to this one end before the cleanup's timeout.
@@ -21,9 +26,12 @@ pub(super) type Deletions = BTreeMap<(Hash, u32), Deletion>;
 pub(super) struct Deletion {
     time: Duration,
     observed: BTreeSet<Subject>,
-    /// The writes that a purge has observed, and the payloads of the pushes that it has.
+    /// The pins of each entry node. An unpin that spares a pin changes its subject.
+    observed_pins: Vec<PinLedger>,
+    /// The writes that a purge has observed.
     purged: BTreeSet<Subject>,
-    purged_payloads: BTreeSet<Hash>,
+    /// The records of each purge's entry node.
+    purge_ledgers: Vec<Ledger>,
     /// How many records of each live, inactive or replaced contribution a purge's entry node had.
     purged_record_counts: BTreeMap<Tag, usize>,
     /// The highest count of content records that a purge's entry node had.
@@ -61,6 +69,14 @@ impl Deletion {
         self.purged.contains(&subject)
             || matches!(subject, Subject::Push(tag)
                 if self.purged_record_counts.get(&tag) > Some(&count_records(ledger, tag)))
+            || matches!(subject, Subject::Pin(tag)
+                if self.purge_ledgers.iter().any(|it| ledger.pins.is_live_in(&it.pins, tag)))
+    }
+
+    fn has_observed(&self, ledger: &Ledger, subject: Subject) -> bool {
+        self.observed.contains(&subject)
+            || matches!(subject, Subject::Pin(tag)
+                if self.observed_pins.iter().any(|pins| ledger.pins.is_live_in(pins, tag)))
     }
 }
 
@@ -78,7 +94,8 @@ impl World {
             time: self.now,
             observed: BTreeSet::new(),
             purged: BTreeSet::new(),
-            purged_payloads: BTreeSet::new(),
+            purge_ledgers: Vec::new(),
+            observed_pins: Vec::new(),
             purged_record_counts: BTreeMap::new(),
             purged_record_count: None,
             content_record_count: 0,
@@ -88,6 +105,7 @@ impl World {
         };
         let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new);
         deletion.observed.extend(Subject::list_content(ledger, pool_id));
+        deletion.observed_pins.push(ledger.pins.clone());
         let count = ledger.count_content_records(&pool_id);
         deletion.content_record_count = deletion.content_record_count.max(count);
     }
@@ -99,8 +117,7 @@ impl World {
         let ledger = &process.observation.ledger;
         let Some(deletion) = self.oracle.deletions.get_mut(&(pool_id, revision)) else { return };
         deletion.purged.extend(Subject::list_content(ledger, pool_id));
-        let required = ledger.iter_required(pool_id).map(|tag| tag.payload_hash);
-        deletion.purged_payloads.extend(required.chain(ledger.iter_spared_payloads(&pool_id)));
+        deletion.purge_ledgers.push(ledger.clone());
         let tags = ledger.iter_required(pool_id).chain(ledger.iter_replaced(pool_id));
         deletion.purged_record_counts.extend(tags.map(|tag| (tag, count_records(ledger, tag))));
         let count = Some(ledger.count_content_records(&pool_id));
@@ -164,7 +181,8 @@ impl World {
             let deletion = self.get_deletion(ledger, pool_id);
             let purge = self.get_purge(ledger, pool_id);
             if ledger.iter_spared_payloads(&pool_id).any(|spared| spared == hash)
-                && !purge.is_some_and(|it| it.purged_payloads.contains(&hash))
+                && !purge
+                    .is_some_and(|it| ledger.are_spared_pushes_in(&it.purge_ledgers, pool_id, hash))
             {
                 return Err("no retraction has observed its push");
             }
@@ -174,7 +192,7 @@ impl World {
                 } else if let Some(purge) = purge.filter(|it| it.has_purged(ledger, subject)) {
                     removals.push((purge.time, Duration::ZERO));
                 } else {
-                    let deletion = deletion.filter(|it| it.observed.contains(&subject));
+                    let deletion = deletion.filter(|it| it.has_observed(ledger, subject));
                     let deletion = deletion.ok_or("no removal has observed its write")?;
                     removals.push((deletion.time, config.deleted_pool_period));
                 }

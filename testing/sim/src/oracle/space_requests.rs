@@ -33,6 +33,15 @@ impl World {
             || self.is_predecessor(node, process, hash)
     }
 
+    /// Returns whether the node has no copy of the payload, or has found its only one damaged.
+    pub(super) fn lacks_payload(&self, node: usize, hash: Hash) -> bool {
+        let host = &self.hosts[node];
+        let has_found_damage = |it: &Process| it.observation.unreadable_blobs.contains(&hash);
+        !self.is_blob_present(node, hash)
+            || !host.disk.has_intact_copy(hash)
+                && host.process.as_deref().is_some_and(has_found_damage)
+    }
+
     /// Returns whether the node publishes the payload, or may do so instead of a missing successor.
     fn is_predecessor(&self, node: usize, process: &Process, hash: Hash) -> bool {
         let ledger = &process.observation.ledger;
@@ -42,7 +51,7 @@ impl World {
             let served = process.get_latest(&tag.pool_id).map_or(&[][..], |it| &it.contributions);
             served.iter().any(|entry| entry.payload_hash == hash)
                 || (self.iter_successors(ledger, tag))
-                    .any(|successor| !self.is_blob_present(node, successor.payload_hash))
+                    .any(|successor| self.lacks_payload(node, successor.payload_hash))
                 || self.precedes_waiting_rollback(node, ledger, tag)
         })
     }
@@ -55,7 +64,7 @@ impl World {
         let mut heads = replacements.iter().filter_map(|write| slots.get_head(&write.content.slot));
         heads.any(|head| head.is_rollback())
             && ledger.iter_saved(tag.pool_id).any(|(other, _, status)| {
-                status == Status::Live && !self.is_blob_present(node, other.payload_hash)
+                status == Status::Live && self.lacks_payload(node, other.payload_hash)
             })
     }
 

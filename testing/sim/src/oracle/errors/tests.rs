@@ -53,3 +53,17 @@ fn an_outage_extends_only_a_wait_for_a_record_that_has_not_ended() {
     assert!(world.may_wait_for_record(0, pool_id, start_time + Duration::from_secs(20)));
     assert!(!world.may_wait_for_record(0, pool_id, start_time));
 }
+
+#[test]
+fn a_damaged_payload_is_lacking_only_once_its_node_has_found_the_damage() {
+    let (mut world, hash) = create_fleet();
+    for file in world.hosts[0].disk.files.values_mut() {
+        file.corrupt_chunks.insert(0);
+        file.was_damaged = true;
+    }
+    assert!(!world.lacks_payload(0, hash));
+    for node in [0, 1] {
+        world.get_process(node).unwrap().observation.unreadable_blobs.insert(hash);
+    }
+    assert!(world.lacks_payload(0, hash) && !world.lacks_payload(1, hash));
+}

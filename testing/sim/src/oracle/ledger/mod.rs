@@ -6,6 +6,8 @@ mod pins;
 mod policies;
 mod pushes;
 mod slots;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -21,10 +23,10 @@ use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_i
 
 pub(crate) use self::{
     channels::{ChannelLedger, PINNED_COUNT, iter_versions},
-    pins::PinTag,
+    pins::{PinLedger, PinTag},
     slots::{BatchId, Order, SlotLedger, SlotValue, Write},
 };
-use self::{lifecycle::Lifecycle, pins::PinLedger, pushes::PushLedger};
+use self::{lifecycle::Lifecycle, pushes::PushLedger};
 use crate::workload::is_recipe_supported;
 
 #[derive(Clone, Default)]
@@ -375,6 +377,17 @@ impl Ledger {
     pub fn iter_spared_payloads(&self, pool_id: &Hash) -> impl Iterator<Item = Hash> + use<'_> {
         let elements = self.pools.get(pool_id).into_iter().flat_map(|pool| &pool.elements);
         elements.filter(|(_, element)| element.pushes.has_spared_push()).map(|(hash, _)| *hash)
+    }
+
+    /// Returns whether one of `others` has the add of each of the payload's spared pushes.
+    pub fn are_spared_pushes_in(&self, others: &[Self], pool_id: Hash, payload_hash: Hash) -> bool {
+        let tag = Tag { pool_id, payload_hash, revision: 0 };
+        let mut spared =
+            self.get_element(&tag).into_iter().flat_map(|it| it.pushes.iter_spared_prefixes());
+        spared.all(|prefix| {
+            let mut elements = others.iter().filter_map(|other| other.get_element(&tag));
+            elements.any(|it| it.pushes.get_team(&prefix).is_some())
+        })
     }
 
     /// Returns whether the tag is live, inactive or replaced.

@@ -59,17 +59,30 @@ impl PinLedger {
     }
 
     /// A pin whose team no unpin of its revision has observed has the revision after the last unpin.
+    fn get_effective_tag(&self, tag: PinTag, team: &str) -> PinTag {
+        let mut unpins = self.unpinned.range(tag.get_revision_range());
+        match unpins.clone().next_back() {
+            Some(last) if !unpins.any(|it| self.observed.contains(&(*it, team.to_owned()))) => {
+                PinTag { revision: last.revision.saturating_add(1), ..tag }
+            }
+            _ => tag,
+        }
+    }
+
+    /// Returns whether every record that has the effective `tag` is a live pin in `other`.
+    pub fn is_live_in(&self, other: &Self, tag: PinTag) -> bool {
+        let keys = self.team_pins.keys();
+        keys.filter(|(own, team)| self.get_effective_tag(*own, team) == tag).all(|key| {
+            other.team_pins.contains_key(key)
+                && !other.is_removed(other.get_effective_tag(key.0, &key.1))
+        })
+    }
+
     fn update_pinned(&mut self) {
         self.pinned.clear();
         for ((tag, team), blobs) in &self.team_pins {
             self.pinned.insert(*tag, *blobs);
-            let unpins = self.unpinned.range(tag.get_revision_range());
-            if let Some(last) = unpins.clone().next_back()
-                && !unpins.clone().any(|unpin| self.observed.contains(&(*unpin, team.clone())))
-            {
-                self.pinned
-                    .insert(PinTag { revision: last.revision.saturating_add(1), ..*tag }, *blobs);
-            }
+            self.pinned.insert(self.get_effective_tag(*tag, team), *blobs);
         }
     }
 

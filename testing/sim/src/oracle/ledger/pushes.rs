@@ -31,14 +31,19 @@ impl PushLedger {
         self.adds.iter().find(|(.., prefix)| prefix == add_prefix).map(|(_, team, _)| &team[..])
     }
 
-    /// Returns whether a removed add is unobserved, and its team has not resubmitted the payload.
     pub fn has_spared_push(&self) -> bool {
-        self.adds.iter().any(|(revision, team, prefix)| {
+        self.iter_spared_prefixes().next().is_some()
+    }
+
+    /// Iterates over the removed adds that are unobserved, and whose team has not resubmitted the payload.
+    pub fn iter_spared_prefixes(&self) -> impl Iterator<Item = [u8; 8]> {
+        let spared = self.adds.iter().filter(|(revision, team, prefix)| {
             let later = || self.adds.iter().filter(|(other, ..)| other > revision);
             (self.retracted_revision >= Some(*revision) || later().next().is_some())
                 && self.unsparing_revision < Some(*revision)
                 && !self.observed_prefixes.contains(prefix)
                 && later().all(|(_, other, _)| other != team)
-        })
+        });
+        spared.map(|(.., prefix)| *prefix)
     }
 }
