@@ -67,6 +67,8 @@ pub struct SharedMerge {
     start_time: Duration,
     /// From this time on, the node computes the missing stripes itself, even if peers still answer.
     deadline: Duration,
+    /// From this time on, the node's requests to itself pass those of its peers.
+    priority_time: Duration,
     /// When half of the requests had been answered.
     median_time: Option<Duration>,
     /// When a peer last sent a hash or a patch, or reported that it is busy.
@@ -100,6 +102,7 @@ impl SharedMerge {
             stripes: rankings.into_iter().map(Stripe::new).collect(),
             start_time: now,
             deadline: Duration::MAX,
+            priority_time: Duration::MAX,
             median_time: None,
             progress_time: now,
             patch_time: now,
@@ -108,12 +111,18 @@ impl SharedMerge {
     }
 
     /// Limits the wait for peers to `local_time`, in which the node computes the model without sums.
-    /// Whatever the peers do, the merge then takes at most twice as long as a local one. The
-    /// `discarded_time` of the jobs since the last version counts against the limit.
+    /// The `discarded_time` of the jobs since the last version counts against the limit.
     pub fn limit_wait(mut self, local_time: Duration, discarded_time: Duration) -> Self {
         self.deadline =
             self.start_time + local_time.max(MIN_FALLBACK_DELAY).saturating_sub(discarded_time);
+        self.priority_time = self.start_time + local_time.max(MIN_FALLBACK_DELAY) * 2;
         self
+    }
+
+    /// Returns whether the node must compute its own stripes before those of its peers. Peers with
+    /// many distinct sets would otherwise delay its fallback by one merge each.
+    pub fn needs_priority(&self, now: Duration) -> bool {
+        now > self.priority_time
     }
 
     /// Returns true if `reply` is a patch that the driver must apply to the model file. It then

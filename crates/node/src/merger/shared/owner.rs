@@ -53,6 +53,8 @@ struct QueueState {
     warm_up: Option<(Arc<Session>, Vec<u32>)>,
     /// When the queue last had a request.
     request_time: Option<Instant>,
+    /// This node's own session, once its requests pass the others.
+    priority_session: Weak<Session>,
     has_thread: bool,
 }
 
@@ -109,6 +111,13 @@ pub(crate) struct OwnerSession {
 impl OwnerSession {
     pub(super) fn get_failure(&self) -> Option<MergeFailure> {
         self.open.as_ref()?.1.failure.get().copied()
+    }
+
+    /// Lets the session's requests pass those of the other sessions.
+    pub(super) fn raise_priority(&self) {
+        if let Some((pool, session)) = &self.open {
+            pool.stripe_queue.state.lock().priority_session = Arc::downgrade(session);
+        }
     }
 
     /// Builds the sums of `stripe_indexes` for the session's set, while no member needs the thread.
@@ -327,6 +336,8 @@ impl Merger {
         let is_cached = |session: &Session, index| {
             self.stripe_cache.get_stripe(&session.set_digest, index).is_some()
         };
+        let requests = state.requests.make_contiguous();
+        requests.sort_by_key(|(session, _)| !session.ptr_eq(&state.priority_session));
         let is_ready = |session: &Session, _| session.missing_payloads.lock().is_empty();
         for is_selected in [&is_cached as &dyn Fn(&Session, u32) -> bool, &is_ready] {
             for (session, stripes) in &mut state.requests {

@@ -215,6 +215,9 @@ impl Merger {
             let mut stripe_hashes = vec![Vec::new(); target.layout.count_stripes() as usize];
             loop {
                 let now = self.start.elapsed();
+                if merge.needs_priority(now) {
+                    sessions.own.raise_priority();
+                }
                 for (member, request) in merge.poll_requests(now) {
                     sessions.send_request(member, request);
                 }

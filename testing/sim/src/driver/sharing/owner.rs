@@ -140,6 +140,7 @@ impl World {
             let is_open = session.is_open.get() && self.is_endpoint_running(&session.requester);
             !stripes.is_empty() && (is_open || keeps_closed)
         });
+        requests.make_contiguous().sort_by_key(|(session, _)| !session.has_priority.get());
         let process = self.hosts[node].process.as_ref()?;
         let cache = &process.pools[pool_id].sharing.owner.cache;
         let find_missing = |session: &Session| {

@@ -148,6 +148,9 @@ impl World {
         let Some(requester) = self.get_requester(handle) else { return };
         let now = if is_clock_frozen { requester.start_time } else { now };
         requester.is_poll_scheduled = false;
+        if let Some(own) = requester.sessions.get(&requester.cell.get_own_index()) {
+            own.has_priority.set(requester.merge.needs_priority(now));
+        }
         let requests = requester.merge.poll_requests(now);
         let (key, outcome) = (requester.key, requester.merge.get_outcome(now));
         let (has_failed, failure) = (requester.merge.has_failed(now), requester.failure);
@@ -188,6 +191,7 @@ impl World {
             reference_digest,
             open_time: self.now,
             is_open: false.into(),
+            has_priority: false.into(),
             patches: Default::default(),
         });
         self.get_requester(handle)?.sessions.insert(member, session.clone());
@@ -265,5 +269,53 @@ impl World {
         }
         (state.suspects, state.is_reference_suspect) = (outcome.suspects, false);
         Some(version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Scenario, Sharing};
+
+    /// Queues requests for 1,000 other sets at `node` as soon as it has started a shared merge.
+    fn queue_other_sets(world: &mut World, node: usize) {
+        let mut pools = world.hosts[node].process.iter().flat_map(|it| it.pools.values());
+        let Some(requester) = pools.find_map(|pool| pool.sharing.requester.as_ref()) else {
+            return world.schedule_task(BATCH_TIME, move |world| queue_other_sets(world, node));
+        };
+        let (job, stripe_count) = (requester.job.clone(), requester.written.len() as u32);
+        for index in 0..1000u32 {
+            let session = Session {
+                requester: world.create_endpoint(node),
+                owner: world.create_endpoint(node),
+                member: 0,
+                job_id: u64::MAX,
+                job: job.clone(),
+                set_digest: Hash::hash_bytes(&index.to_le_bytes()),
+                reference_digest: None,
+                open_time: world.now,
+                is_open: true.into(),
+                has_priority: false.into(),
+                patches: Default::default(),
+            };
+            let request = StripeRequest::Compute { stripe_indexes: vec![index % stripe_count] };
+            world.handle_stripe_request(session.into(), request);
+        }
+    }
+
+    #[test]
+    fn the_requests_of_peers_do_not_starve_the_fallback_of_an_owner() {
+        let merge_time = Duration::from_secs(2);
+        let sharing = Sharing::generate_from_seed(0, merge_time);
+        let sharing = Some(Sharing { model_size: 262_144, local_probability: 0.0, ..sharing });
+        let scenario = Scenario { merge_time, sharing, ..Scenario::create_scale_test(0, 5) };
+        let mut world = World::new(scenario, None);
+        world.list_nodes().for_each(|node| world.start_process(node));
+        world.run_for(Duration::from_secs(30)).unwrap();
+        world.list_nodes().for_each(|node| queue_other_sets(&mut world, node));
+        let start_time = world.now;
+        world.create_pool_everywhere("pool").unwrap();
+        assert!(world.now < start_time + merge_time * 4, "{:?}", world.now - start_time);
+        assert!(world.report.sharing.fallback_count > 0);
     }
 }

@@ -34,6 +34,8 @@ pub(super) struct Session {
     pub open_time: Duration,
     /// Whether the owner has accepted the session, and has not closed or refused it since.
     pub is_open: Cell<bool>,
+    /// Whether it is the owner's own, and its requests pass those of other sessions.
+    pub has_priority: Cell<bool>,
     /// The patches of the stripes that the owner has reported.
     pub patches: RefCell<BTreeMap<u32, Patch>>,
 }
