@@ -19,6 +19,18 @@ use crate::{
     },
 };
 
+impl Replica {
+    fn get_network_time(&self, view: WriteView) -> Duration {
+        HEDGE_DELAY + 4 * view.links.get_round_trip(self.link)
+    }
+
+    fn is_silent(&self, now: Duration, view: WriteView) -> bool {
+        now > self.last_answer.unwrap_or(self.selected_at)
+            + POLL_INTERVAL
+            + self.get_network_time(view)
+    }
+}
+
 impl Write {
     /// Returns whether a quorum within one region should delay its acknowledgement for a replica in
     /// another.
@@ -62,9 +74,8 @@ impl Write {
         view: WriteView,
         replica: &Replica,
     ) -> bool {
-        let network_time = HEDGE_DELAY + 4 * view.links.get_round_trip(replica.link);
-        let is_silent = context.now
-            > replica.last_answer.unwrap_or(replica.selected_at) + POLL_INTERVAL + network_time;
+        let (network_time, is_silent) =
+            (replica.get_network_time(view), replica.is_silent(context.now, view));
         let is_stuck = context.now > replica.last_progress + network_time + self.get_disk_time();
         // A replica that makes progress is still hedged if a peer finished in a third of its time.
         let is_outpaced = self.replicas.iter().any(|other| {
@@ -168,18 +179,20 @@ impl Write {
         view: WriteView,
         is_eligible: impl Fn(&Link) -> bool,
     ) -> Option<LinkId> {
-        let uploads = self.request.list_uploaded_blobs();
+        let (uploads, now) = (self.request.list_uploaded_blobs(), context.now);
         let is_intended = |key| {
             uploads
                 .iter()
                 .any(|blob| view.transfers.is_intended_replica(&blob.get_payload_id(), key))
         };
         select_peer(context, view.links, is_intended, |id, link| {
-            // A node whose link failed may be asked again over a new link.
+            // A node whose link has failed or is silent may be asked over another, or as its clone.
+            let is_abandoned = |replica: &Replica| {
+                replica.status == ReplicaStatus::Failed || replica.is_silent(now, view)
+            };
             let is_used = self.replicas.iter().any(|replica| {
                 replica.link == id
-                    || replica.node_id == link.get_peer().node_id
-                        && replica.status != ReplicaStatus::Failed
+                    || replica.node_id == link.get_peer().node_id && !is_abandoned(replica)
             });
             is_eligible(link) && !is_used
         })

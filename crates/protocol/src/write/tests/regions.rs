@@ -67,3 +67,19 @@ fn a_remote_replica_that_fails_late_leaves_time_for_a_replacement() {
     });
     assert_eq!(seconds, 21);
 }
+
+#[test]
+fn the_clone_of_a_silent_replica_replaces_it() {
+    let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
+    let coordinator = &mut node.start_push(context);
+    let clone = crate::Identity { node_id: create_identity(2).node_id, ..create_identity(3) };
+    assert!(node.peers.open_link(context, LinkId(3), clone, None));
+    let summary = crate::wire::Summary { is_caught_up: true, ..Default::default() };
+    node.peers.record_summary(LinkId(3), &summary, context.now);
+    for (links, is_expected) in [(&[0, 1, 2][..], false), (&[0, 1], true)] {
+        advance_time(context, 1900);
+        let status = ReplicaStatus::Preparing { progress: 0 };
+        assert!(node.advance_write(coordinator, context, links, status).is_none());
+        assert_eq!(take_prepared_links(context).contains(&3), is_expected);
+    }
+}
