@@ -31,6 +31,14 @@ impl World {
         })
     }
 
+    /// A node that has lost its directory in a partition learns of the others only from a seed.
+    fn knows_address(&self, node: usize, other: usize) -> bool {
+        let time = self.now.saturating_sub(RECOVERY_TIME);
+        let mut members = self.hosts[node].process.iter().flat_map(|it| it.core.iter_members());
+        members.any(|(identity, _)| self.find_node(&identity.address) == Some(other))
+            || (0..self.scenario.seed_count).any(|seed| self.is_reachable_since(node, seed, time))
+    }
+
     /// Returns whether `node` and 2 other node ids had recovered from their faults by `time`, and
     /// have reached each other since. Clones count as one node, which is full if any of them is.
     pub(super) fn has_healthy_quorum_since(
@@ -44,6 +52,7 @@ impl World {
             let process = self.hosts[*other].process.as_ref();
             process.and_then(|it| it.observation.catch_up_time).is_some_and(|it| it <= time)
                 && self.is_reachable_since(node, *other, time)
+                && self.knows_address(node, *other)
                 && !self.has_link_fault_since(*other, time)
                 && !full_node_ids.contains(&self.hosts[*other].disk.node_id)
         };

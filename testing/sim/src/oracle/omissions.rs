@@ -312,9 +312,13 @@ impl World {
         else {
             return;
         };
-        // A payload that every node had evicted may just have been uploaded again.
+        // A payload that every node had evicted, or its lost base, may just have been uploaded again.
         let is_new = |id: &PayloadId| {
-            self.oracle.upload_times.get(&id.0).is_some_and(|time| self.now < *time + PAYLOAD_WAIT)
+            let base_hashes =
+                self.hosts[node].disk.iter_copies(id.0).filter_map(|it| it.get_base_hash());
+            let hashes = base_hashes.filter(|hash| self.lacks_payload(node, *hash)).chain([id.0]);
+            let mut times = hashes.filter_map(|hash| self.oracle.upload_times.get(&hash));
+            times.any(|time| self.now < *time + PAYLOAD_WAIT)
         };
         let payload_id = (iter_alarms(process).filter(|id| !is_new(id)))
             .find(|id| self.list_nodes().any(|other| self.can_supply(other, id.0)));

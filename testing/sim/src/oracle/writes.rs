@@ -474,8 +474,17 @@ impl World {
                 .all(|other| self.is_reachable_since(write.attempt.node, other, healthy_since));
         // The entry node is a replica, so its clones cannot be further ones.
         let entry = &self.hosts[write.attempt.node];
-        let has_remote_node = (self.hosts.iter())
-            .any(|host| host.region != entry.region && host.disk.node_id != entry.disk.node_id);
+        // Nor can a node that has found the base damaged, if every other copy is damaged too.
+        let base =
+            subject.get_pool_id().and_then(|pool_id| self.oracle.ledger.get_definition(&pool_id));
+        let lost_hash = base
+            .map(|it| it.base.hash)
+            .filter(|hash| !self.hosts.iter().any(|it| it.disk.has_intact_copy(*hash)));
+        let has_remote_node = self.hosts.iter().enumerate().any(|(node, host)| {
+            host.region != entry.region
+                && host.disk.node_id != entry.disk.node_id
+                && !lost_hash.is_some_and(|hash| self.lacks_payload(node, hash))
+        });
         let has_unused_remote_node = self.hosts.iter().any(|host| {
             host.region != entry.region
                 && !host.is_destroyed

@@ -40,6 +40,8 @@ impl Node {
         &self,
         pool_id: Hash,
     ) -> Result<BTreeSet<Hash>, ApiError> {
+        // The restore's plan includes the pins that only the peers have so far.
+        self.0.driver.refresh_records().await;
         let manifests = self.list_unpurged_manifests(pool_id);
         self.0.driver.send_event(Event::RetainedBlobsNeeded(manifests.values().copied().collect()));
         let deadline = Instant::now() + GONE_TIMEOUT + GONE_TIMEOUT_MARGIN;
