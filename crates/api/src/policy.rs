@@ -6,9 +6,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, ErrorCode, validate_team_name};
 
-/// Keeps a policy with three such lists of the longest names within one record.
-const MAX_TEAM_COUNT: usize = 300;
-
+/// The write limits the length of `block`, since that depends on the current policy.
 pub fn validate_policy(policy: &Policy) -> Result<(), ApiError> {
     let lists = [
         ("writers", policy.writers.as_ref()),
@@ -16,9 +14,9 @@ pub fn validate_policy(policy: &Policy) -> Result<(), ApiError> {
         ("block", Some(&policy.block)),
     ];
     for (rule, teams) in lists.into_iter().filter_map(|(rule, teams)| Some((rule, teams?))) {
-        if teams.len() > MAX_TEAM_COUNT {
-            let message =
-                format!("{rule} takes at most {MAX_TEAM_COUNT} teams, got {}", teams.len());
+        let limit = Policy::MAX_TEAM_COUNT;
+        if rule != "block" && teams.len() > limit {
+            let message = format!("{rule} takes at most {limit} teams, got {}", teams.len());
             return Err(ApiError::new(ErrorCode::InvalidParameter, message));
         }
         teams.iter().try_for_each(|team| validate_team_name(team))?;
@@ -33,6 +31,9 @@ pub struct PolicyParameters {
     /// From `GET policy`. The write gets `conflict` if the head has changed since.
     #[param(value_type = String)]
     pub head: Hash,
+    /// Any text that only this request's attempts share. Without it, an equal request with the same
+    /// `head` counts as a retry.
+    pub request_id: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

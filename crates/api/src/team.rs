@@ -17,6 +17,11 @@ pub struct TeamPlan {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub heads: Vec<Hash>,
+    /// The staged, deactivated and replaced contributions that an admin's deactivation also reserves
+    /// for admins. They count towards the 5,000.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub inactive_ids: Vec<Hash>,
     /// The contributions that stay, because another team also owns them.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

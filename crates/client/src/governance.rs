@@ -8,7 +8,9 @@ use mergemesh_api::{
 use mergemesh_types::{Hash, Policy};
 use reqwest::Method;
 
-use crate::{Client, ClientError, failover::Operation, requests::NO_QUERY};
+use crate::{
+    Client, ClientError, failover::Operation, requests::NO_QUERY, slots::generate_request_id,
+};
 
 impl Client {
     pub async fn get_policy(&self, pool: &PoolAddress) -> Result<PolicyEntry, ClientError> {
@@ -23,7 +25,8 @@ impl Client {
         policy: &Policy,
     ) -> Result<PolicyResponse, ClientError> {
         validate_policy(policy)?;
-        let (segments, query) = (["pools", &pool.to_string(), "policy"], PolicyParameters { head });
+        let segments = ["pools", &pool.to_string(), "policy"];
+        let query = PolicyParameters { head, request_id: generate_request_id() };
         self.send_json(Operation::IdempotentWrite, Method::PUT, &segments, &query, policy).await
     }
 

@@ -319,6 +319,12 @@ impl OrSet {
         self.activation_restrictions.get(payload_hash)?.as_ref()
     }
 
+    /// Returns that sequence for the contribution's payload, or 0 without a `RestrictActivation`.
+    pub fn get_restriction_sequence(&self, contribution_id: &Hash) -> u32 {
+        let tag = self.get_tag(contribution_id);
+        tag.and_then(|tag| self.get_activation_restriction(&tag.payload_hash)).map_or(0, |it| it.0)
+    }
+
     /// Returns whether an admin has deactivated the payload, and none has made it live since.
     pub fn is_activation_restricted(&self, payload_hash: &Hash) -> bool {
         self.get_activation_restriction(payload_hash).is_some_and(|(sequence, _)| sequence % 2 == 1)

@@ -35,6 +35,8 @@ pub struct PolicyDetails {
     /// In the order of [`Policy::split_rules`].
     pub origins: [u64; Policy::RULE_COUNT],
     pub observed_prefixes: BTreeSet<u64>,
+    /// Distinguishes equal changes of different requests from the attempts of one.
+    pub request_id: Option<Hash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -70,15 +72,18 @@ impl Origins {
 
 impl PolicyWrite {
     /// Every attempt of a request has the same id, which clients name as the head.
-    pub fn compute_id(&self) -> Hash {
+    pub fn compute_id(&self, request_id: Option<Hash>) -> Hash {
         let bytes = postcard::to_stdvec(&self.policy).expect("a policy is serializable");
-        Hash::hash_parts(&[b"mergemesh policy v1\0", &self.observed_head.0, &bytes])
+        let id = Hash::hash_parts(&[b"mergemesh policy v1\0", &self.observed_head.0, &bytes]);
+        request_id.map_or(id, |request_id| Hash::hash_parts(&[&id.0, &request_id.0]))
     }
 }
 
 impl PolicyRegister {
     pub(crate) fn apply_write(&mut self, record: &Record, write: PolicyWrite) {
-        let (id, order) = (write.compute_id(), (write.sequence, record.get_sort_key()));
+        let details = record.decode_policy_details();
+        let id = write.compute_id(details.as_ref().and_then(|details| details.request_id));
+        let order = (write.sequence, record.get_sort_key());
         let observed_head = write.observed_head;
         self.head = self.head.max((write.sequence, id));
         let attempt = self.writes.get(&id);
@@ -86,11 +91,15 @@ impl PolicyRegister {
             self.writes.insert(id, (record.clone(), write));
         }
         let prefix = id.get_prefix();
-        let details = record.decode_policy_details().unwrap_or_else(|| {
+        let details = details.unwrap_or_else(|| {
             self.whole_prefixes.insert(prefix);
             self.whole_head = self.whole_head.max(Some((order.0, id)));
             let observed_prefixes = [INITIAL_ORIGIN, observed_head.get_prefix()].into();
-            PolicyDetails { origins: [prefix; Policy::RULE_COUNT], observed_prefixes }
+            PolicyDetails {
+                origins: [prefix; Policy::RULE_COUNT],
+                observed_prefixes,
+                request_id: None,
+            }
         });
         let origins = details.origins.into_iter().chain([prefix]);
         for (register, origin) in self.rules.iter_mut().chain([&mut self.tips]).zip(origins) {
@@ -99,9 +108,9 @@ impl PolicyRegister {
         let values = self.rules.iter().enumerate().flat_map(|(index, rule)| {
             let writes =
                 self.list_current_origins(rule).into_iter().map(|(_, id)| &self.writes[&id]);
-            writes.map(move |(_, write)| write.policy.split_rules()[index].clone())
+            writes.map(move |(_, write)| (index, &write.policy))
         });
-        self.policy = Some(values.fold(Policy::default(), Policy::combine_rules));
+        self.policy = Some(Policy::from_concurrent_rules(values));
     }
 
     /// Lists the origins in effect, with a write of each. Only defective records supersede them all.
@@ -158,9 +167,10 @@ impl PolicyRegister {
     }
 
     /// Returns the details of a result of [`Self::create_write`].
-    pub fn create_details(&self, write: &PolicyWrite) -> PolicyDetails {
+    pub fn create_details(&self, write: &PolicyWrite, request_id: Option<Hash>) -> PolicyDetails {
         let previous_rules = self.policy.clone().unwrap_or_default().split_rules();
-        let (rules, prefix) = (write.policy.split_rules(), write.compute_id().get_prefix());
+        let (rules, prefix) =
+            (write.policy.split_rules(), write.compute_id(request_id).get_prefix());
         let origins =
             std::array::from_fn(|index| match self.list_current_origins(&self.rules[index])[..] {
                 [(origin, _)] if rules[index] == previous_rules[index] => origin,
@@ -174,6 +184,6 @@ impl PolicyRegister {
         let current = registers.flat_map(|it| self.list_current_origins(it)).map(|it| it.0);
         let observed = current.chain(earlier.into_iter().rev().map(|(_, prefix)| prefix));
         let observed_prefixes = observed.take(MAX_OBSERVED_COUNT).chain([INITIAL_ORIGIN]).collect();
-        PolicyDetails { origins, observed_prefixes }
+        PolicyDetails { origins, observed_prefixes, request_id }
     }
 }

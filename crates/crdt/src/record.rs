@@ -223,6 +223,13 @@ impl Record {
         decoded.map_or_else(|_| AddDetails::default(), |(.., details)| details)
     }
 
+    /// Returns the write id's prefix, if this `Keep` is the deactivation of a contribution that was
+    /// not live.
+    pub fn decode_deactivation_id(&self) -> Option<u64> {
+        let decoded = postcard::from_bytes::<(u64, Operation, AddDetails, u64)>(self.as_bytes());
+        decoded.ok().map(|(.., deactivation_id)| deactivation_id)
+    }
+
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {
         let decoded = postcard::from_bytes::<(u64, Operation, RetractionDetails)>(self.as_bytes());
         decoded.ok().map(|(.., details)| details)

@@ -1,5 +1,7 @@
 //! A policy has one value in any order of delivery, and keeps every concurrent change.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use mergemesh_crdt::{MAX_RECORD_SIZE, Operation, PolicyRegister, Pools, Record};
 use mergemesh_types::{Hash, Policy};
 
@@ -40,7 +42,9 @@ fn append_change(records: &[Record], change: impl FnOnce(&mut Policy)) -> Vec<Re
     let mut policy = register.get_policy().cloned().unwrap_or_default();
     change(&mut policy);
     let write = register.create_write(POOL_ID, register.get_head_id(), "admin", policy);
-    let details = register.create_details(&write);
+    static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
+    let request_id = Hash::hash_bytes(&REQUEST_COUNT.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+    let details = register.create_details(&write, Some(request_id));
     [records, &[Record::with_details(1, &Operation::SetPolicy(write), details)]].concat()
 }
 
@@ -97,6 +101,36 @@ fn concurrent_changes_of_one_rule_give_the_stricter_value() {
 }
 
 #[test]
+fn a_change_holds_if_the_other_side_has_undone_an_equal_one() {
+    let unblocked = append_change(&block_team(&[], "a"), |policy| policy.block.clear());
+    let (operation, details) =
+        (unblocked[0].decode_operation(), unblocked[0].decode_policy_details());
+    let retry = Record::with_details(2, &operation.unwrap(), details.unwrap());
+    let records = [unblocked, vec![retry]].concat();
+    assert_eq!(summarize_policy(&records), (String::new(), None, false));
+    assert_eq!(
+        summarize_policy(&[records, block_team(&[], "a")].concat()),
+        ("a".into(), None, true)
+    );
+}
+
+#[test]
+fn a_concurrent_change_does_not_restore_an_unset_promoter() {
+    let set_promoters = |records: &[Record], teams: Option<&str>| {
+        append_change(records, |it| {
+            it.promoters = teams.map(|it| it.chars().map(String::from).collect())
+        })
+    };
+    let get_promoters = |records: &[Record]| {
+        apply_in_any_order(records).get_policy().unwrap().promoters.clone().map(String::from_iter)
+    };
+    let initial = set_promoters(&[], Some("a"));
+    assert_eq!(get_promoters(&[initial.clone(), block_team(&[], "c")].concat()), Some("a".into()));
+    let records = [set_promoters(&initial, None), set_promoters(&initial, Some("ab"))].concat();
+    assert_eq!(get_promoters(&records), Some(String::new()));
+}
+
+#[test]
 fn a_missing_record_restores_no_earlier_rule() {
     let unblocked = append_change(&block_team(&[], "a"), |policy| policy.block.clear());
     let mut records = limit_live_count(&unblocked, 2);
@@ -124,7 +158,7 @@ fn the_largest_policy_fits_in_a_record_after_many_writes() {
             policy.block = teams.clone();
         }
         let write = register.create_write(POOL_ID, register.get_head_id(), &"a".repeat(64), policy);
-        let details = register.create_details(&write);
+        let details = register.create_details(&write, Some(POOL_ID));
         let record = Record::with_details(u64::MAX, &Operation::SetPolicy(write), details);
         assert!(record.as_bytes().len() <= MAX_RECORD_SIZE);
         pools.apply(&record);

@@ -82,6 +82,9 @@ fn combine_limits<T>(first: Option<T>, second: Option<T>, combine: fn(T, T) -> T
 
 impl Policy {
     pub const RULE_COUNT: usize = 8;
+    /// Three lists of this many teams fit in one record.
+    pub const MAX_TEAM_COUNT: usize = 300;
+    const PROMOTERS_INDEX: usize = 1;
 
     /// Returns a policy for each rule, which has only that rule. Records depend on the order.
     pub fn split_rules(&self) -> [Self; Self::RULE_COUNT] {
@@ -121,6 +124,20 @@ impl Policy {
             require_stage: self.require_stage || other.require_stage,
             freeze: self.freeze || other.freeze,
         }
+    }
+
+    /// Combines `values`: each is an index of [`Self::split_rules`], and a policy with a value of that rule.
+    pub fn from_concurrent_rules<'a>(values: impl IntoIterator<Item = (usize, &'a Self)>) -> Self {
+        let (mut combined, mut has_unset_promoters) = (Self::default(), false);
+        for (index, policy) in values {
+            has_unset_promoters |= index == Self::PROMOTERS_INDEX && policy.promoters.is_none();
+            combined = combined.combine_rules(policy.split_rules()[index].clone());
+        }
+        // `promoters` also grants a right, to move other teams' channels, which an unset value denies.
+        if let Some(teams) = combined.promoters.as_mut().filter(|_| has_unset_promoters) {
+            teams.clear();
+        }
+        combined
     }
 
     pub fn is_promoter(&self, team: &str) -> bool {

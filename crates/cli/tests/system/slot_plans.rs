@@ -117,6 +117,17 @@ fn only_an_admin_undoes_an_admins_deactivation() {
 }
 
 #[test]
+fn an_admins_deactivation_of_a_team_covers_its_staged_and_replaced_contributions() {
+    let cluster = TestCluster::start_with_pool();
+    let ids = [(1.0, "--slot run"), (2.0, "--slot run"), (3.0, "--stage")]
+        .map(|(value, flags)| cluster.push_as_team("a", value, flags));
+    cluster.run_json("deactivate chat --team a --wait fleet");
+    for id in ids {
+        assert_team_fails(&cluster, &format!("activate chat {id}"), "only an admin");
+    }
+}
+
+#[test]
 fn max_live_counts_every_slot_of_a_replacement() {
     let cluster = TestCluster::start_with_pool();
     cluster.run_json("pool policy chat --max-live 1");

@@ -349,9 +349,28 @@ impl OrSet {
         self.slots.get_head(slot).map_or_else(|| slot.compute_initial_head(), |head| head.order.id)
     }
 
-    /// Returns the head that a write to a contribution names. It covers all the contribution's slots,
-    /// and those that its activation would take.
+    /// Lists the contribution's results of [`Record::decode_deactivation_id`].
+    pub fn list_deactivation_ids(&self, contribution_id: &Hash) -> BTreeSet<u64> {
+        let history = self.slots.get_history(contribution_id).into_iter();
+        history.flat_map(|it| &it.keep_records).filter_map(Record::decode_deactivation_id).collect()
+    }
+
+    /// Returns the head that a write to a contribution names. Its prefix covers only the slots, and
+    /// the rest also the deactivations that have written to no slot.
     pub fn get_contribution_head(&self, contribution_id: &Hash) -> Hash {
+        let mut head = self.combine_slot_heads(contribution_id);
+        let deactivation_ids = self.list_deactivation_ids(contribution_id);
+        let restriction_count = self.get_restriction_sequence(contribution_id).div_ceil(2);
+        if !deactivation_ids.is_empty() || restriction_count > 0 {
+            let state = postcard::to_stdvec(&(head, deactivation_ids, restriction_count));
+            let hash = Hash::hash_bytes(&state.expect("integers are serializable"));
+            head.0[size_of::<u64>()..].copy_from_slice(&hash.0[size_of::<u64>()..]);
+        }
+        head
+    }
+
+    /// Covers all the contribution's slots, and those that its activation would take.
+    fn combine_slot_heads(&self, contribution_id: &Hash) -> Hash {
         let stagings = self.list_pending_stagings(contribution_id).into_iter();
         let slots = (self.list_memberships(contribution_id).into_iter().map(|own| own.slot))
             .chain(stagings.flat_map(|staging| self.list_staged_slots(staging)));

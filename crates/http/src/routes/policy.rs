@@ -36,7 +36,7 @@ pub async fn set_policy(
     state: RequestState,
     Extension(principal): Extension<Principal>,
     PoolPath { pool }: PoolPath,
-    QueryParameters(PolicyParameters { head }): QueryParameters<PolicyParameters>,
+    QueryParameters(parameters): QueryParameters<PolicyParameters>,
     body: Body,
 ) -> HttpResult<Json<PolicyResponse>> {
     principal.require_role(Role::Admin)?;
@@ -50,7 +50,7 @@ pub async fn set_policy(
             )
         })?;
         validate_policy(&policy)?;
-        node.set_policy(&pool, &principal, head, policy).await
+        node.set_policy(&pool, &principal, parameters, policy).await
     });
     Ok(Json(write.await?))
 }

@@ -17,11 +17,13 @@ use crate::{
 )]
 pub async fn plan_team_write(
     state: RequestState,
+    Extension(principal): Extension<Principal>,
     PathParameters((pool, team, action)): PathParameters<(String, String, TeamAction)>,
     _: EmptyQuery,
 ) -> HttpResult<Response> {
     let (pool, permit) = (pool.parse()?, state.acquire_permit(&state.listing_limit)?);
-    Ok(create_json_response(&state.node.plan_team_write(&pool, &team, action).await?, permit))
+    let plan = state.node.plan_team_write(&pool, &principal, &team, action).await?;
+    Ok(create_json_response(&plan, permit))
 }
 
 /// Retract or deactivate a team's contributions in one write (write for the own team, otherwise admin)

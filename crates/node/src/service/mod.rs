@@ -48,6 +48,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::Slot(SlotError::DeactivatedByAdmin { .. }) => ErrorCode::Forbidden,
         WriteError::Slot(SlotError::SlotNotObserved { .. }) => ErrorCode::NotObserved,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
+        WriteError::Pool(PoolError::TooManyBlockedTeams { .. }) => ErrorCode::InvalidParameter,
         WriteError::Pool(
             PoolError::TooManyBlobs { .. }
             | PoolError::TooManyRecords { .. }

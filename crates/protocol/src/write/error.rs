@@ -6,7 +6,10 @@ use mergemesh_crdt::{AssignmentError, PinOwner};
 use mergemesh_types::{Hash, PayloadId, Weight};
 
 use super::policy::PolicyError;
-use super::tuning::{MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL};
+use super::tuning::{
+    MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL, RESERVED_CHANNELS_PER_TEAM,
+    UNRESERVED_CHANNEL_COUNT,
+};
 use crate::REPLICA_COUNT;
 
 /// Only `OutcomeUnknown` may have changed anything. `UnconfirmedDuplicate` and
@@ -167,6 +170,8 @@ pub enum PoolError {
         "the records of {contribution_count} contributions exceed the limit of {limit} bytes for one write"
     )]
     TooManyRecords { contribution_count: usize, limit: usize },
+    #[error("block takes at most {limit} teams, got {team_count}")]
+    TooManyBlockedTeams { team_count: usize, limit: usize },
     #[error("the write needs {subject} of {size} bytes, and the limit is {limit}")]
     RecordsTooLarge { subject: &'static str, size: usize, limit: usize },
     #[error("the pool is not deleted")]
@@ -219,6 +224,10 @@ pub enum ChannelError {
     Retracted { set_digest: Hash, contribution_id: Hash },
     #[error("the pool has {MAX_CHANNELS_PER_POOL} channels, which is the limit")]
     TooManyChannels,
+    #[error(
+        "the pool has {UNRESERVED_CHANNEL_COUNT} channels or more, so only admins and teams with fewer than {RESERVED_CHANNELS_PER_TEAM} create one; team {team:?} has {channel_count}"
+    )]
+    TooManyTeamChannels { team: String, channel_count: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -162,6 +162,8 @@ pub enum WriteRequest {
         pool_id: Hash,
         /// The policy's head that the client has read.
         head: Hash,
+        /// With `None`, equal requests that name one `head` count as attempts of one request.
+        request_id: Option<Hash>,
         team: String,
         policy: Policy,
     },

@@ -79,8 +79,12 @@ pub const MAX_SAME_NAME_DELETIONS: usize = 64;
 pub const MAX_BULK_RECORD_SIZE: usize = 3 << 20;
 /// Each pin keeps one model file on every node.
 pub const MAX_PINS_PER_POOL: usize = 1000;
-/// Each channel keeps three, so a pool's channels take about as much space as its pins may.
-pub const MAX_CHANNELS_PER_POOL: usize = 300;
+/// Each channel keeps three, so this many channels take about as much space as a pool's pins may.
+pub const UNRESERVED_CHANNEL_COUNT: usize = 300;
+/// No command deletes a channel, so the rest of these is reserved for admins, and for each team's
+/// first [`RESERVED_CHANNELS_PER_TEAM`].
+pub const MAX_CHANNELS_PER_POOL: usize = 600;
+pub const RESERVED_CHANNELS_PER_TEAM: usize = 5;
 /// Longer than the refusal of a write without a quorum, so that a partition is not reported as a
 /// loss, and than the time after which a transfer looks beyond the node's neighbors.
 pub const GONE_TIMEOUT: Duration = Duration::from_secs(7);

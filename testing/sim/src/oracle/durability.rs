@@ -23,6 +23,8 @@ const VERIFICATION_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Pool(Hash),
+    /// The pool's record without its base.
+    Definition(Hash),
     Deletion {
         pool_id: Hash,
         revision: u32,
@@ -112,6 +114,7 @@ impl Subject {
         match *self {
             Self::Revocation(_) => None,
             Self::Pool(pool_id)
+            | Self::Definition(pool_id)
             | Self::Deletion { pool_id, .. }
             | Self::Restore { pool_id, .. }
             | Self::Purge { pool_id, .. }
@@ -161,6 +164,7 @@ impl Subject {
                 return Ok([None; 3]);
             }
             Self::Pool(_) => [None; 2],
+            Self::Definition(_) => return Ok([None; 3]),
             Self::Push(tag) if ledger.is_removed(&tag) => [None; 2],
             Self::Push(tag) if ledger.is_saved(&tag) => [Some(tag.payload_hash), None],
             Self::Retraction(tag) if ledger.is_retracted(&tag) => return Ok([None; 3]),
@@ -172,7 +176,8 @@ impl Subject {
             Self::Batch { write_id, .. } => {
                 let slots = ledger.get_slots(&pool_id);
                 slots.and_then(|it| it.iter_request_writes(write_id).next()).ok_or("the record")?;
-                [None; 2]
+                // A write that needs the base also has the subject `Pool` or `Push`.
+                return Ok([None; 3]);
             }
             Self::Promotion { name_hash, id, index, .. } => {
                 let channel = ledger.get_channel(&pool_id, &name_hash);
@@ -186,7 +191,8 @@ impl Subject {
             {
                 return Ok([None; 3]);
             }
-            Self::Unpin(tag) | Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],
+            Self::Unpin(tag) if ledger.pins.is_removed(tag) => return Ok([None; 3]),
+            Self::Pin(tag) if ledger.pins.is_removed(tag) => [None; 2],
             Self::Pin(tag) => ledger.pins.get_blobs(tag).ok_or("the record")?.map(Some),
             _ => return Err("the record"),
         };

@@ -381,12 +381,13 @@ impl World {
             // It needs no base, and may list nothing.
             WriteRequest::RetractTeam(_) if other_subjects.is_empty() => return,
             WriteRequest::RetractTeam(_) => other_subjects.pop_front(),
-            WriteRequest::DeactivateTeam(ref request) => Some(Subject::Pool(request.pool_id)),
+            WriteRequest::DeactivateTeam(ref request) => Some(Subject::Definition(request.pool_id)),
+            WriteRequest::Deactivate { pool_id, .. } => Some(Subject::Definition(pool_id)),
             WriteRequest::Fork(ref request) => Some(Subject::Pool(ack.subject_id))
                 .filter(|_| ack.subject_id == request.definition.compute_pool_id()),
-            WriteRequest::Activate { pool_id, .. }
-            | WriteRequest::Deactivate { pool_id, .. }
-            | WriteRequest::Rollback { pool_id, .. } => Some(Subject::Pool(pool_id)),
+            WriteRequest::Activate { pool_id, .. } | WriteRequest::Rollback { pool_id, .. } => {
+                Some(Subject::Pool(pool_id))
+            }
             WriteRequest::Promote(ref request) => {
                 let subjects = self.list_promoted_subjects(request, ack);
                 has_uploads = request.is_uploaded && !ack.is_duplicate;

@@ -57,7 +57,14 @@ impl World {
             return;
         };
         let (head, team) = (pool.policy.get_head_id(), create_requester(ADMIN_TEAM).team);
-        self.send_guarded_request(WriteRequest::SetPolicy { pool_id, head, team, policy });
+        let request_id = Some(Hash::hash_bytes(&node.to_le_bytes()));
+        self.send_guarded_request(WriteRequest::SetPolicy {
+            pool_id,
+            head,
+            request_id,
+            team,
+            policy,
+        });
     }
 
     /// Lists all that a random node has of a team. The entry node must leave out the shared ones.

@@ -19,6 +19,7 @@ use crate::{
 struct TeamContribution {
     id: Hash,
     is_shared: bool,
+    is_restricted: bool,
     /// The heads of the slots in which it is live.
     heads: Vec<Hash>,
 }
@@ -28,7 +29,8 @@ fn describe_contribution(set: &OrSet, team: &str, id: Hash) -> Option<TeamContri
     tag.decode_adds().find(|(_, add)| add.team == team)?;
     let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
     let heads = live.map(|own| set.get_slot_head(&own.slot)).collect();
-    Some(TeamContribution { id, is_shared: !set.is_sole_owner(&id, team), heads })
+    let is_restricted = set.is_activation_restricted(&tag.payload_hash);
+    Some(TeamContribution { id, is_shared: !set.is_sole_owner(&id, team), is_restricted, heads })
 }
 
 impl Node {
@@ -51,21 +53,29 @@ impl Node {
         others.map(|(address, _)| address).collect()
     }
 
-    /// A retraction also covers the inactive and the replaced contributions, which could return.
+    /// A retraction and an admin's deactivation also cover the inactive and the replaced contributions,
+    /// which could return.
     pub async fn plan_team_write(
         &self,
         address: &PoolAddress,
+        principal: &Principal,
         team: &str,
         action: TeamAction,
     ) -> Result<TeamPlan, ApiError> {
         validate_team_name(team)?;
         let pool_id = self.resolve_pool(address).await?;
         self.refresh_heads().await?;
+        let is_admin = create_requester(principal).is_admin;
         let ids: Vec<_> = self.read_set(address, &pool_id, |set| match action {
-            TeamAction::Retract => set.iter_tags(None).map(|(id, _)| *id).collect(),
-            TeamAction::Deactivate => set.iter_live_ids().copied().collect(),
+            TeamAction::Deactivate if !is_admin => set.iter_live_ids().copied().collect(),
+            _ => set.iter_tags(None).map(|(id, _)| *id).collect(),
         })?;
-        let describe = |_: &Core, set: &OrSet, id: &Hash| describe_contribution(set, team, *id);
+        let is_removable =
+            |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
+        let describe = |_: &Core, set: &OrSet, id: &Hash| {
+            describe_contribution(set, team, *id)
+                .filter(|it| is_removable(it) || !it.is_shared && !it.is_restricted)
+        };
         let (shared, mut owned): (Vec<_>, Vec<_>) = self
             .map_in_batches(pool_id, &ids, describe)
             .await
@@ -74,7 +84,9 @@ impl Node {
         owned.sort_by_key(|contribution| contribution.heads.is_empty());
         let omitted_count = owned.len().saturating_sub(MAX_TEAM_PLAN_LENGTH) as u64;
         owned.truncate(MAX_TEAM_PLAN_LENGTH);
+        let (owned, inactive): (Vec<_>, Vec<_>) = owned.into_iter().partition(is_removable);
         Ok(TeamPlan {
+            inactive_ids: inactive.iter().map(|contribution| contribution.id).collect(),
             contribution_ids: owned.iter().map(|contribution| contribution.id).collect(),
             heads: owned.into_iter().flat_map(|contribution| contribution.heads).collect(),
             shared_ids: shared
@@ -97,14 +109,14 @@ impl Node {
         validate_team_name(&team)?;
         let plan = match plan {
             Some(plan) => plan,
-            None => self.plan_team_write(address, &team, action).await?,
+            None => self.plan_team_write(address, principal, &team, action).await?,
         };
         let (pool_id, ids) =
             (self.resolve_pool(address).await?, BTreeSet::from_iter(plan.contribution_ids));
         let request = TeamRequest {
             pool_id,
             team: team.clone(),
-            contribution_ids: ids.clone(),
+            contribution_ids: ids.iter().copied().chain(plan.inactive_ids).collect(),
             heads: BTreeSet::from_iter(plan.heads),
             requester: create_requester(principal),
         };

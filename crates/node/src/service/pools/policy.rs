@@ -1,7 +1,7 @@
 //! Reads and sets a pool's policy, and applies it before a write's expensive steps.
 
 use mergemesh_api::{
-    ApiError, PolicyEntry, PolicyResponse, PoolAddress, Principal, PushParameters,
+    ApiError, PolicyEntry, PolicyParameters, PolicyResponse, PoolAddress, Principal, PushParameters,
 };
 use mergemesh_crdt::{OrSet, PolicyRegister, SlotKey, SlotName};
 use mergemesh_protocol::{Action, ActionKind, WriteRequest};
@@ -70,11 +70,13 @@ impl Node {
         &self,
         address: &PoolAddress,
         principal: &Principal,
-        head: Hash,
+        PolicyParameters { head, request_id }: PolicyParameters,
         policy: Policy,
     ) -> Result<PolicyResponse, ApiError> {
         let (pool_id, team) = (self.resolve_pool(address).await?, principal.team.clone());
-        let ack = self.write(WriteRequest::SetPolicy { pool_id, head, team, policy }).await?;
+        let request_id = request_id.map(|text| Hash::hash_bytes(text.as_bytes()));
+        let ack =
+            self.write(WriteRequest::SetPolicy { pool_id, head, request_id, team, policy }).await?;
         self.wait_for_local_copy(&ack).await?;
         let entry = self.read_policy(address, &pool_id)?;
         tracing::info!(pool = %address, team = principal.team, policy = ?entry.policy, "set a policy");

@@ -6,8 +6,8 @@ use mergemesh_types::{Contribution, Hash};
 use super::{Plan, Planner};
 use crate::write::{
     error::{BlobOwner, ChannelError, WriteError},
-    request::PromoteRequest,
-    tuning::MAX_CHANNELS_PER_POOL,
+    request::{PromoteRequest, Requester},
+    tuning::{MAX_CHANNELS_PER_POOL, RESERVED_CHANNELS_PER_TEAM, UNRESERVED_CHANNEL_COUNT},
 };
 
 /// Returns the promotion that an earlier attempt of `request` has made, or that makes it redundant.
@@ -71,8 +71,19 @@ fn check_creation(pool: &Pool, request: &PromoteRequest) -> Result<(), ChannelEr
         Err(ChannelError::PinConflict { name })
     } else if has_head || request.expected_digest.is_some() {
         Err(ChannelError::NotObserved { name })
-    } else if pool.channels.iter_channels().count() >= MAX_CHANNELS_PER_POOL {
+    } else {
+        check_channel_count(&pool.channels, &request.requester)
+    }
+}
+
+fn check_channel_count(channels: &ChannelSet, requester: &Requester) -> Result<(), ChannelError> {
+    let owners = Vec::from_iter(channels.iter_channels().map(|(_, it)| &it.get_head().1.owner));
+    let channel_count = owners.iter().filter(|owner| ***owner == requester.team).count();
+    let has_reservation = requester.is_admin || channel_count < RESERVED_CHANNELS_PER_TEAM;
+    if owners.len() >= MAX_CHANNELS_PER_POOL {
         Err(ChannelError::TooManyChannels)
+    } else if owners.len() >= UNRESERVED_CHANNEL_COUNT && !has_reservation {
+        Err(ChannelError::TooManyTeamChannels { team: requester.team.clone(), channel_count })
     } else {
         Ok(())
     }

@@ -54,7 +54,7 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// A retraction or a policy is valid without the pool's base, and must get through when that is lost.
+    /// A removal or a policy is valid without the pool's base, and must get through when that is lost.
     fn omit_base(&mut self) {
         let base = self.base.take();
         self.blobs.retain(|leased| Some(leased.blob) != base);
@@ -152,8 +152,8 @@ impl<'a> Planner<'a> {
                 self.plan_slots(request.pool_id, |planner| planner.plan_team_deactivation(request))?
             }
             WriteRequest::Fork(request) => self.plan_fork(request)?,
-            WriteRequest::SetPolicy { pool_id, head, team, policy } => {
-                self.plan_policy(*pool_id, *head, team, policy)?
+            WriteRequest::SetPolicy { pool_id, head, request_id, team, policy } => {
+                self.plan_policy(*pool_id, *head, *request_id, team, policy)?
             }
             WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
                 self.plan_unpin(*pool_id, name, *set_digest, *revision)?

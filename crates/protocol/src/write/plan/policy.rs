@@ -51,11 +51,22 @@ pub(super) fn classify_request(request: &WriteRequest) -> Option<(Hash, &Request
     Some((*pool_id, requester, kind))
 }
 
+/// Concurrent changes can together block more teams than one may, so only a list that grows is limited.
+fn check_blocked_count(policy: &Policy, current: Option<&Policy>) -> Result<(), PoolError> {
+    let limit = current.map_or(0, |current| current.block.len()).max(Policy::MAX_TEAM_COUNT);
+    let team_count = policy.block.len();
+    if team_count > limit {
+        return Err(PoolError::TooManyBlockedTeams { team_count, limit });
+    }
+    Ok(())
+}
+
 impl Planner<'_> {
     pub(super) fn plan_policy(
         &self,
         pool_id: Hash,
         head: Hash,
+        request_id: Option<Hash>,
         team: &str,
         policy: &Policy,
     ) -> Result<Plan, WriteError> {
@@ -63,7 +74,7 @@ impl Planner<'_> {
         plan.omit_base();
         let register = &self.pools.get_pool(&pool_id).ok_or(WriteError::PoolNotFound)?.policy;
         let write = register.create_write(pool_id, head, team, policy.clone());
-        let (subject_id, current_head) = (write.compute_id(), register.get_head_id());
+        let (subject_id, current_head) = (write.compute_id(request_id), register.get_head_id());
         let attempt = register.get_write(&subject_id);
         if attempt.is_none() && head != current_head {
             return Err(PoolError::PolicyChanged { head, current_head }.into());
@@ -76,7 +87,8 @@ impl Planner<'_> {
                 record.clone()
             }
             None => {
-                let details = register.create_details(&write);
+                check_blocked_count(policy, register.get_policy())?;
+                let details = register.create_details(&write, request_id);
                 Record::with_details(self.unix_ms, &Operation::SetPolicy(write), details)
             }
         };
@@ -92,10 +104,10 @@ impl Planner<'_> {
     ) -> Result<(), PolicyError> {
         let Some((pool_id, requester, kind)) = classify_request(request) else { return Ok(()) };
         let Some(pool) = self.pools.get_pool(&pool_id) else { return Ok(()) };
-        let stored = self.records.get_stored();
+        let is_stored = |it: &Record| self.records.get_stored().get_record(it.get_id()).is_some();
         if requester.is_admin
             || pool.policy.get_policy().is_none()
-            || plan.records.iter().all(|record| stored.get_record(record.get_id()).is_some())
+            || plan.records.iter().all(is_stored)
         {
             return Ok(());
         }
@@ -109,7 +121,13 @@ impl Planner<'_> {
             action.weight = Some(membership.weight);
             action.filled_slots.clone_from(&plan.filled_slots);
         }
-        action.check_policy(pool, requester)?;
+        match action.check_policy(pool, requester) {
+            // This may be the retry of a saved deactivation without a head. Its only new record has its id.
+            Err(_) if kind == ActionKind::Deactivation && plan.is_duplicate => {
+                plan.records.retain(is_stored)
+            }
+            result => result?,
+        }
         plan.limited_slots = action.filled_slots.into_iter().map(|slot| (pool_id, slot)).collect();
         Ok(())
     }

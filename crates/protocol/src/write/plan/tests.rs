@@ -16,6 +16,7 @@ use crate::{
 };
 
 mod concurrency;
+mod governance;
 
 const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
 

@@ -76,7 +76,7 @@ fn list_stale_requests() -> Vec<(WriteRequest, Vec<Record>)> {
     let policy = Policy { block: ["t".to_owned()].into(), ..Policy::default() };
     let set_policy = |policy| {
         let (head, team) = (Hash::default(), "admin".into());
-        WriteRequest::SetPolicy { pool_id, head, team, policy }
+        WriteRequest::SetPolicy { pool_id, head, request_id: None, team, policy }
     };
     let block = plan_records(&node, &set_policy(policy));
     let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
@@ -188,8 +188,13 @@ fn max_live_counts_the_slots_that_only_a_replica_has() {
     let (context, mut node, mut replica) =
         (&mut create_context(), Node::new(&[1, 2]), Node::new(&[1]));
     let (pool_id, policy) = (node.pool_id, Policy { max_live: Some(1), ..Policy::default() });
-    let limit =
-        WriteRequest::SetPolicy { pool_id, head: Hash::default(), team: "admin".into(), policy };
+    let limit = WriteRequest::SetPolicy {
+        pool_id,
+        head: Hash::default(),
+        request_id: None,
+        team: "admin".into(),
+        policy,
+    };
     for record in plan_records(&node, &limit) {
         node.records.apply_record(&record, true);
         replica.records.apply_record(&record, true);

@@ -13,20 +13,19 @@ pub struct PolicyLedger {
 
 impl PolicyLedger {
     pub(super) fn apply_write(&mut self, write: PolicyWrite, details: PolicyDetails) {
-        self.attempts.push(Arc::new((write.compute_id(), write, details)));
-        let mut policy = Policy::default();
+        self.attempts.push(Arc::new((write.compute_id(details.request_id), write, details)));
+        let mut values = Vec::new();
         for (_, write, details) in self.attempts.iter().map(Arc::as_ref) {
-            for (index, rule) in write.policy.split_rules().into_iter().enumerate() {
-                let origin = details.origins[index];
+            for (index, origin) in details.origins.into_iter().enumerate() {
                 let is_superseded = self.attempts.iter().map(|it| &it.2).any(|other| {
                     other.observed_prefixes.contains(&origin) && other.origins[index] != origin
                 });
                 if !is_superseded {
-                    policy = policy.combine_rules(rule);
+                    values.push((index, &write.policy));
                 }
             }
         }
-        self.policy = Some(policy.into());
+        self.policy = Some(Policy::from_concurrent_rules(values).into());
     }
 
     pub fn get_policy(&self) -> Option<&Policy> {
@@ -46,8 +45,9 @@ impl PolicyLedger {
         let mut rules = write.policy.split_rules().into_iter().zip(previous).zip(details.origins);
         details.observed_prefixes.is_subset(&known)
             && self.attempts.iter().all(|it| details.observed_prefixes.contains(&it.0.get_prefix()))
-            && rules
-                .all(|((new, old), origin)| new == old || origin == write.compute_id().get_prefix())
+            && rules.all(|((new, old), origin)| {
+                new == old || origin == write.compute_id(details.request_id).get_prefix()
+            })
     }
 
     pub fn get_sequence(&self) -> u64 {

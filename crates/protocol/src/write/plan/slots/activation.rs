@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use mergemesh_crdt::{AddDetails, Keep, Membership, Operation, Record, SlotAction};
 use mergemesh_types::{Hash, Weight};
+use serde::Serialize;
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
@@ -66,6 +67,7 @@ impl SlotPlanner<'_> {
         requester: &Requester,
         guard: SlotGuard,
     ) -> Result<Plan, WriteError> {
+        self.plan.omit_base();
         let head = self.set.get_contribution_head(&id);
         let request = ("deactivate", &requester.team, id);
         let write_id =
@@ -78,10 +80,11 @@ impl SlotPlanner<'_> {
         } else {
             self.list_own_memberships(id, requester)?
         };
-        if let Some(batch) = self.set.find_batch(write_id) {
-            return Ok(self.confirm_contribution(id, Some(batch)));
+        let batch = self.set.find_batch(write_id);
+        if batch.is_some() || self.set.list_deactivation_ids(&id).contains(&write_id.get_prefix()) {
+            return Ok(self.confirm_contribution(id, batch));
         }
-        guard.check_head(head)?;
+        guard.check_head_prefix(head)?;
         // The restriction is first, so that no node applies the deactivation without it.
         if requester.is_admin {
             self.set_restriction(saved.contribution.payload_hash, true);
@@ -90,7 +93,12 @@ impl SlotPlanner<'_> {
             if !self.set.is_required(&saved.contribution.payload_hash) {
                 self.recall_payloads(&[saved])?;
             }
-            return Ok(self.plan_keeping(id, &memberships, AddDetails::default()));
+            // Storing the write id changes the contribution's head, so a delayed activation fails.
+            let details = (AddDetails::default(), write_id.get_prefix());
+            let empty_keep = self.create_keep(id, &[], details);
+            let mut plan = self.plan_keeping(id, &memberships, details);
+            plan.records.extend(plan.is_duplicate.then_some(empty_keep));
+            return Ok(plan);
         }
         let own_slots: BTreeSet<_> = memberships.iter().map(|own| &own.slot).collect();
         let remaining = all_memberships
@@ -118,15 +126,22 @@ impl SlotPlanner<'_> {
         &self,
         contribution_id: Hash,
         memberships: &[Membership],
-        details: AddDetails,
+        details: impl Serialize + Copy,
     ) -> Vec<Record> {
         let changed = memberships.iter().filter(|own| !own.is_live() && own.status != INACTIVE);
         let heads: Vec<_> = changed.map(Membership::compute_own_head).collect();
-        let create_record = |heads: &[Hash]| {
-            let keep = Keep { pool_id: self.pool_id, contribution_id, heads: heads.to_vec() };
-            Record::with_details(self.unix_ms, &Operation::Keep(keep), details)
-        };
+        let create_record = |heads| self.create_keep(contribution_id, heads, details);
         heads.chunks(Keep::MAX_HEAD_COUNT).map(create_record).collect()
+    }
+
+    pub(super) fn create_keep(
+        &self,
+        contribution_id: Hash,
+        heads: &[Hash],
+        details: impl Serialize,
+    ) -> Record {
+        let keep = Keep { pool_id: self.pool_id, contribution_id, heads: heads.to_vec() };
+        Record::with_details(self.unix_ms, &Operation::Keep(keep), details)
     }
 
     /// Ends the retention period of a replaced contribution, and the report of a lost conflict.
@@ -134,7 +149,7 @@ impl SlotPlanner<'_> {
         self,
         contribution_id: Hash,
         memberships: &[Membership],
-        details: AddDetails,
+        details: impl Serialize + Copy,
     ) -> Plan {
         let changed_count = memberships.iter().filter(|own| own.status != INACTIVE).count();
         let records = self.create_keep_records(contribution_id, memberships, details);

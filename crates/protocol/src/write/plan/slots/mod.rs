@@ -50,6 +50,12 @@ impl SlotGuard {
         let head = self.head.filter(|head| *head != current_head);
         head.map_or(Ok(()), |head| Err(SlotError::HeadMismatch { head, current_head }))
     }
+
+    /// Ignores the deactivations that have written to no slot, which only an activation could undo.
+    fn check_head_prefix(&self, current_head: Hash) -> Result<(), SlotError> {
+        let has_prefix = self.head.is_some_and(|it| it.get_prefix() == current_head.get_prefix());
+        if has_prefix { Ok(()) } else { self.check_head(current_head) }
+    }
 }
 
 impl SlotPlanner<'_> {

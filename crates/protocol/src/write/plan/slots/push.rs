@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
-    Add, AddDetails, BatchKey, Keep, Membership, Operation, Record, SlotKey, SlotName, Stage,
-    Staging, Status,
+    Add, AddDetails, BatchKey, Membership, Operation, Record, SlotKey, SlotName, Stage, Staging,
+    Status,
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 use serde::Serialize;
@@ -86,10 +86,11 @@ impl SlotPlanner<'_> {
         let is_redundant = slots.iter().all(is_selected);
         // An equal push that named the same head has already made this push's change.
         let has_equal_push = is_redundant
-            && (self.set.get_head_write(&slots[0]))
-                .is_some_and(|head| Some(head.write.observed_head) == guard.head);
+            && (self.set.get_head_write(&slots[0])).is_some_and(|head| {
+                Some(head.write.observed_head.get_prefix()) == guard.head.map(|it| it.get_prefix())
+            });
         if !has_equal_push && !Defect::RepeatSlotPush.is_active() {
-            guard.check_head(current_head)?;
+            guard.check_head_prefix(current_head)?;
         }
         self.check_shared_weight(id, weight, requester)?;
         self.check_other_slots(id, weight, &slots)?;
@@ -217,7 +218,7 @@ impl SlotPlanner<'_> {
 
     /// Makes the contribution inactive, unless it is live.
     fn plan_staging(self, add: Add, slot: SlotKey, push: &SlotPush) -> Result<Plan, WriteError> {
-        let (contribution_id, unix_ms) = (self.plan.subject_id, self.unix_ms);
+        let contribution_id = self.plan.subject_id;
         let staging_id = push.guard.request_id.map(|id| id.get_prefix());
         // A retry must not undo a replacement that has followed its first attempt.
         if staging_id.is_some_and(|id| self.set.has_staging(&contribution_id, id)) {
@@ -257,12 +258,12 @@ impl SlotPlanner<'_> {
         let is_replaced = |own: &&Membership| matches!(own.status, Status::Replaced { .. });
         let replaced: Vec<_> = memberships.iter().filter(is_replaced).cloned().collect();
         let is_required = memberships.iter().any(|other| !is_replaced(&other));
+        let empty_keep = self.create_keep(contribution_id, &[], details);
         let mut plan =
             self.plan_keeping(contribution_id, if is_required { &[] } else { &replaced }, details);
         // Even a staging that changes nothing stores its id, since its retry may follow a replacement.
         if staging_id.is_some() && stage.is_none() && plan.is_duplicate {
-            let keep = Keep { pool_id: push.pool_id, contribution_id, heads: Vec::new() };
-            plan.records.push(Record::with_details(unix_ms, &Operation::Keep(keep), details));
+            plan.records.push(empty_keep);
         }
         if stage.is_some() {
             (plan.is_duplicate, plan.slots.write_id, plan.slots.replaced_id) = (false, None, None);

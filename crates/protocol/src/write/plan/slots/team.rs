@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Membership, SlotAction};
+use mergemesh_crdt::{Membership, Operation, SlotAction, Status};
 use mergemesh_types::Hash;
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
@@ -30,6 +30,7 @@ impl SlotPlanner<'_> {
     }
 
     /// Empties the live slots of `ids` whose heads are `is_observed`, unless an earlier attempt has.
+    /// With `is_restricting`, only an admin may activate their contributions, and the `ids` that are not live.
     fn add_deselections(
         &mut self,
         write_id: Hash,
@@ -51,8 +52,9 @@ impl SlotPlanner<'_> {
             }));
         }
         writes.retain(|write| is_observed(&write.observed_head));
-        let restricted = writes.iter().filter(|_| is_restricting);
-        let tags = restricted.filter_map(|write| set.get_tag(&write.contribution_id));
+        let inactive_ids = ids.iter().filter(|id| set.get_status(id) < Some(Status::Live));
+        let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
+        let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
             self.set_restriction(payload_hash, true);
         }
@@ -95,6 +97,7 @@ impl SlotPlanner<'_> {
         mut self,
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
+        self.plan.omit_base();
         let ids = self.select_team_ids(request)?;
         let TeamRequest { team, contribution_ids, heads, .. } = request;
         let write_id = compute_write_id(&("deactivate team", team, contribution_ids, heads));
@@ -105,10 +108,17 @@ impl SlotPlanner<'_> {
             request.requester.is_admin,
         );
         let is_duplicate = self.plan.slots.changed_count == 0;
+        let has_new_restriction = self.plan.records.iter().any(|record| {
+            matches!(record.decode_operation(), Some(Operation::RestrictActivation { payload_hash, .. })
+                if !self.set.is_activation_restricted(&payload_hash))
+        });
         self.confirm_heads(|head| head.write.slot.team == *team && head.get_selection().is_none());
         if is_duplicate {
-            let ids = self.set.iter_slot_contributions(team);
-            let restrictions = ids.filter_map(|id| self.get_restriction_record(&id));
+            let team_ids = self.set.iter_tags(None).map(|(id, _)| id);
+            let restrictions = team_ids.filter_map(|id| {
+                self.get_restriction_record(id)
+                    .filter(|_| self.set.list_slots(id).iter().any(|slot| slot.team == *team))
+            });
             let records = limit_record_size(self.plan.records.iter().cloned().chain(restrictions));
             let confirmed = Vec::from_iter(records.skip(self.plan.records.len()));
             self.plan.records.extend(confirmed);
@@ -124,6 +134,6 @@ impl SlotPlanner<'_> {
             .into_iter()
             .filter(|id| !is_duplicate && self.check_saved(*id).is_ok() && is_deselected(id))
             .collect();
-        self.finish_team_plan(&ids, is_duplicate)
+        self.finish_team_plan(&ids, is_duplicate && !has_new_restriction)
     }
 }

@@ -1,0 +1,151 @@
+//! Removals and channels stay available, and no delayed write undoes a deactivation.
+
+use mergemesh_crdt::Pin;
+use mergemesh_types::Policy;
+
+use super::*;
+use crate::{SlotError, SlotPush, SlotTarget, TeamRequest, write::error::PoolError};
+
+fn commit_slot_push(node: &mut Node, pool_id: Hash, payload: u8, is_staged: bool) -> Hash {
+    let push = SlotPush {
+        pool_id,
+        payload: BlobRef { hash: Hash([payload; 32]), size: 8 },
+        revision: Some(0),
+        weight: None,
+        label: None,
+        details: Default::default(),
+        requester: create_requester("vision"),
+        target: SlotTarget::Named("run".into()),
+        is_staged,
+        guard: SlotGuard::default(),
+    };
+    commit_write(node, WriteRequest::SlotPush(push)).0
+}
+
+fn create_deactivation(
+    pool_id: Hash,
+    contribution_id: Hash,
+    team: &str,
+    guard: SlotGuard,
+) -> WriteRequest {
+    WriteRequest::Deactivate { pool_id, contribution_id, requester: create_requester(team), guard }
+}
+
+fn create_team_deactivation(pool_id: Hash, contribution_id: Hash) -> WriteRequest {
+    WriteRequest::DeactivateTeam(TeamRequest {
+        pool_id,
+        team: "vision".into(),
+        contribution_ids: [contribution_id].into(),
+        heads: BTreeSet::new(),
+        requester: create_requester("admin"),
+    })
+}
+
+fn create_policy_change(node: &Node, pool_id: Hash, policy: Policy) -> WriteRequest {
+    let head = node.records.get_pools().get_pool(&pool_id).unwrap().policy.get_head_id();
+    WriteRequest::SetPolicy { pool_id, head, request_id: None, team: "admin".into(), policy }
+}
+
+#[test]
+fn a_delayed_activation_fails_after_the_deactivation_of_a_staged_or_replaced_contribution() {
+    for is_staged in [true, false] {
+        let mut node = create_node(&[]);
+        let (pool_id, _) = create_pool(&mut node, 0);
+        let id = commit_slot_push(&mut node, pool_id, 2, is_staged);
+        commit_slot_push(&mut node, pool_id, 3, false);
+        let read_guard = |node: &Node| {
+            let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+            SlotGuard { head: Some(set.get_contribution_head(&id)), request_id: None }
+        };
+        let create_activation = |guard| {
+            let requester = create_requester("admin");
+            WriteRequest::Activate { pool_id, contribution_id: id, weight: None, requester, guard }
+        };
+        for team in [Some("vision"), Some("vision"), None, Some("admin")] {
+            let guard = read_guard(&node);
+            let deactivation = match team {
+                Some(team) => create_deactivation(pool_id, id, team, guard),
+                None => create_team_deactivation(pool_id, id),
+            };
+            commit_write(&mut node, deactivation.clone());
+            let error = node.plan_write(&create_activation(guard)).err();
+            assert!(matches!(error, Some(WriteError::Slot(SlotError::HeadMismatch { .. }))));
+
+            let guard = read_guard(&node);
+            commit_write(&mut node, deactivation);
+            assert_eq!(read_guard(&node), guard);
+        }
+        assert!(!node.plan_write(&create_activation(read_guard(&node))).unwrap().is_duplicate);
+    }
+}
+
+#[test]
+fn a_frozen_pool_confirms_a_repeated_deactivation_without_a_new_record() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let id = commit_slot_push(&mut node, pool_id, 2, false);
+    let deactivation = create_deactivation(pool_id, id, "vision", SlotGuard::default());
+    let (_, records) = commit_write(&mut node, deactivation.clone());
+    let freeze = create_policy_change(&node, pool_id, Policy { freeze: true, ..Policy::default() });
+    commit_write(&mut node, freeze);
+    assert!(node.plan_write(&deactivation).unwrap().records.iter().all(|it| records.contains(it)));
+}
+
+#[test]
+fn a_block_list_above_the_limit_may_stay_but_not_grow() {
+    let (pool_id, creation) = create_pool(&mut create_node(&[]), 0);
+    let plan_block = |node: &Node, indexes: std::ops::Range<u32>| {
+        let policy =
+            Policy { block: indexes.map(|it| it.to_string()).collect(), ..Policy::default() };
+        node.plan_write(&create_policy_change(node, pool_id, policy)).map(|plan| plan.records)
+    };
+    let create_error =
+        |team_count, limit| Err(PoolError::TooManyBlockedTeams { team_count, limit }.into());
+    let node = create_node(&[&creation]);
+    assert_eq!(plan_block(&node, 0..301), create_error(301, 300));
+    let [left, right] = [0..151, 151..302].map(|indexes| plan_block(&node, indexes).unwrap());
+    let node = create_node(&[&left, &right]);
+    assert!(plan_block(&node, 0..302).is_ok());
+    assert_eq!(plan_block(&node, 0..303), create_error(303, 302));
+}
+
+#[test]
+fn no_removal_needs_the_base() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let id = commit_slot_push(&mut node, pool_id, 2, false);
+    let (name, team) = ("release".to_owned(), "admin".to_owned());
+    let pin = Pin {
+        pool_id,
+        name: name.clone(),
+        set_digest: id,
+        revision: 0,
+        model: BLOB,
+        manifest: BLOB,
+        team,
+    };
+    node.records.restore_records(&[Record::new(0, &Operation::Pin(pin))]);
+    for request in [
+        create_retraction(pool_id, id, "admin"),
+        create_deactivation(pool_id, id, "admin", SlotGuard::default()),
+        create_team_deactivation(pool_id, id),
+        WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None },
+    ] {
+        assert!(node.plan_write(&request).unwrap().blobs.is_empty(), "{request:?}");
+    }
+}
+
+#[test]
+fn one_team_cannot_take_the_channels_of_other_teams_and_admins() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let channel_counts = ["vision", "speech", "admin", "text"].map(|team| {
+        (0..1000).position(|index| {
+            let name = format!("{team}-{index}");
+            let request = PromoteRequest { name, ..create_promotion(&node, pool_id, 2, team) };
+            let plan = node.plan_write(&WriteRequest::Promote(request.into()));
+            plan.map(|plan| node.records.restore_records(&plan.records)).is_err()
+        })
+    });
+    assert_eq!(channel_counts, [300, 5, 295, 0].map(Some));
+}
