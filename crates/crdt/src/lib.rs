@@ -29,7 +29,8 @@ pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};
 pub use pools::{Change, Pool, Pools};
 pub use record::{
-    Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record, RetractionDetails,
+    ADMIN_SEQUENCE, Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record,
+    RetractionDetails,
 };
 pub use record_set::{RecordRoot, RecordSet};
 pub use retention::BlobUse;

@@ -1,4 +1,5 @@
 mod assignment;
+mod cancellation;
 mod defects;
 mod differences;
 mod index;
@@ -234,9 +235,11 @@ impl OrSet {
         record: &Record,
         payload_hash: Hash,
         sequence: u32,
-    ) {
-        let current = self.activation_restrictions.entry(payload_hash).or_default();
-        record.replace_if_prevailing(sequence, current);
+    ) -> ContributionChange {
+        self.update_contributions([self.derive_last_id(&payload_hash)].into(), |set| {
+            let current = set.activation_restrictions.entry(payload_hash).or_default();
+            record.replace_if_prevailing(sequence, current);
+        })
     }
 
     fn insert_tag(&mut self, payload_hash: Hash, revision: u32) -> &mut Tag {
@@ -330,7 +333,7 @@ impl OrSet {
         self.get_activation_restriction(payload_hash).is_some_and(|(sequence, _)| sequence % 2 == 1)
     }
 
-    /// Returns whether a concurrent write has kept the payload live despite an admin's deactivation.
+    /// Returns whether an admin's write has kept the payload live despite a concurrent restriction.
     pub fn has_overridden_deactivation(&self, payload_hash: &Hash) -> bool {
         self.is_activation_restricted(payload_hash)
             && self.get_payload_status(payload_hash) == Some(Status::Live)

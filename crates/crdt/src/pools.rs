@@ -136,8 +136,11 @@ impl Pool {
             Operation::RestrictResubmission { payload_hash, revision, .. } => {
                 self.contributions.apply_restriction(record, payload_hash, revision)
             }
-            Operation::RestrictActivation { payload_hash, sequence, .. } => {
-                self.contributions.apply_activation_restriction(record, payload_hash, sequence)
+            Operation::RestrictActivation { pool_id, payload_hash, sequence } => {
+                self.contributions.apply_prerequisites(record);
+                let change =
+                    self.contributions.apply_activation_restriction(record, payload_hash, sequence);
+                return Some(Change::Contributions(pool_id, change));
             }
             Operation::Revoke(_) => {}
             Operation::SetPolicy(write) => self.policy.apply_write(record, write),

@@ -6,11 +6,14 @@ use triomphe::ThinArc;
 
 use crate::{
     BatchPrefix, Deletion, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
-    SlotBatchPart, Stage,
+    SlotBatchPart, Stage, derive_rollback_id,
 };
 
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
+
+/// The result of [`Record::decode_observed_sequence`] for an admin's write, which nothing cancels.
+pub const ADMIN_SEQUENCE: u32 = u32::MAX;
 
 /// The index of the first [`Operation`] variant whose first field must be the pool id.
 const FIRST_ENVELOPED_KIND: u32 = 8;
@@ -230,6 +233,24 @@ impl Record {
         decoded.ok().map(|(.., deactivation_id)| deactivation_id)
     }
 
+    /// Returns the sequence of the `RestrictActivation` that this `Add` or `WriteSlots` has observed
+    /// for the payload that it selects.
+    pub fn decode_observed_sequence(&self) -> u32 {
+        let sequence = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
+            Ok(((_, Operation::Add(_)), details)) => {
+                postcard::from_bytes(details).map(|(_, sequence): (AddDetails, _)| sequence)
+            }
+            Ok(((_, Operation::WriteSlots(part)), _))
+                if derive_rollback_id(part.write_id) == part.write_id =>
+            {
+                Ok(ADMIN_SEQUENCE)
+            }
+            Ok(((_, Operation::WriteSlots(_)), details)) => postcard::from_bytes(details),
+            _ => Ok(0),
+        };
+        sequence.unwrap_or(0)
+    }
+
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {
         let decoded = postcard::from_bytes::<(u64, Operation, RetractionDetails)>(self.as_bytes());
         decoded.ok().map(|(.., details)| details)
@@ -248,7 +269,9 @@ impl Record {
     /// Lists the batches without which this record would give a set that its writer never had.
     pub fn decode_prerequisites(&self) -> Vec<BatchPrefix> {
         let prerequisites = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
-            Ok(((_, Operation::CreatePool(_)), details)) => postcard::from_bytes(details),
+            Ok(((_, Operation::CreatePool(_) | Operation::RestrictActivation { .. }), details)) => {
+                postcard::from_bytes(details)
+            }
             Ok(((_, Operation::Retract { .. }), details)) => {
                 postcard::from_bytes(details).map(|it: RetractionDetails| it.prerequisites)
             }

@@ -150,6 +150,10 @@ fn compute_expected_live(records: &[Record]) -> Vec<Contribution> {
             Operation::Retract { payload_hash, revision, .. } => {
                 *payload_hash == add.payload.hash && *revision >= add.revision
             }
+            // No generated add has observed a restriction.
+            Operation::RestrictActivation { payload_hash, sequence, .. } => {
+                *payload_hash == add.payload.hash && *sequence > 0
+            }
             _ => false,
         });
         let contribution_id = derive_contribution_id(&add.payload.hash, add.revision);

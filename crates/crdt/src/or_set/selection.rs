@@ -21,7 +21,7 @@ pub enum Status {
     Replaced {
         replaced_at_ms: u64,
     },
-    /// Staged, deactivated or, with `is_conflict`, beaten by a write that had not observed it.
+    /// Staged, deactivated or, with `is_conflict`, beaten or cancelled by a write that had not observed it.
     Inactive {
         is_conflict: bool,
     },
@@ -145,6 +145,7 @@ impl OrSet {
         for membership in memberships.iter_mut().filter(|membership| membership.is_live()) {
             let head = self.slots.get_head(&membership.slot);
             if head.is_none_or(|head| Some(head.order) == membership.order)
+                && !self.is_cancelled(contribution_id, &membership.slot)
                 || Defect::KeepReplacedLive.is_active()
             {
                 continue;
@@ -333,7 +334,7 @@ impl OrSet {
 
     /// Returns what the slot selects, ignoring retractions.
     pub fn get_selection(&self, slot: &SlotKey) -> Option<Selection> {
-        match (self.slots.get_head(slot), &slot.name) {
+        let selection = match (self.slots.get_head(slot), &slot.name) {
             (Some(head), _) => head.get_selection(),
             (None, SlotName::Named(_)) => None,
             (None, SlotName::Implicit(id)) if self.is_absorbed(id, slot) => None,
@@ -341,7 +342,8 @@ impl OrSet {
                 let memberships = self.list_added_memberships(id);
                 memberships.iter().find(|membership| membership.slot == *slot)?.get_selection(*id)
             }
-        }
+        };
+        selection.filter(|selection| !self.is_cancelled(&selection.contribution_id, slot))
     }
 
     /// Returns the head that a write to `slot` names.

@@ -26,7 +26,7 @@ pub(crate) struct LastWrite {
     pub order: SlotOrder,
     pub action: SlotAction,
     pub weight: Weight,
-    record: Record,
+    pub record: Record,
 }
 
 impl LastWrite {

@@ -28,7 +28,8 @@ impl World {
         let is_lost = |id| {
             !entries.contains_key(&id) && !get_tag(id).is_some_and(|tag| ledger.is_removed(&tag))
         };
-        let heads = slots.iter_heads().filter(|head| head.get_selected_id().is_some_and(is_lost));
+        let heads =
+            slots.iter_heads().filter(|head| slots.get_winner_id(head).is_some_and(is_lost));
         for head in heads.collect::<Vec<_>>() {
             let mut predecessors = slots.list_predecessors(&head.content.slot).into_iter();
             let predecessor = predecessors.find_map(|(order, contribution_id, weight)| {

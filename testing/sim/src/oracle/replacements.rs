@@ -16,7 +16,7 @@ impl World {
     pub(super) fn iter_successors(&self, ledger: &Ledger, tag: Tag) -> impl Iterator<Item = Tag> {
         ledger.get_slots(&tag.pool_id).into_iter().flat_map(move |slots| {
             (slots.list_replacements(tag.get_contribution_id()).into_iter())
-                .filter_map(|write| slots.get_head(&write.content.slot)?.get_selected_id())
+                .filter_map(|write| slots.get_winner_id(slots.get_head(&write.content.slot)?))
                 .filter_map(move |id| self.oracle.get_tag(tag.pool_id, &id))
                 .filter(|successor| !ledger.is_removed(successor))
         })

@@ -1,10 +1,13 @@
 //! Only an admin undoes an admin's deactivation.
 
-use mergemesh_crdt::{Operation, SlotAction};
-use mergemesh_protocol::{SlotPush, TeamRequest, WriteRequest};
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::{ADMIN_SEQUENCE, Operation, Record, SlotAction};
+use mergemesh_protocol::{RequestId, SlotPush, TeamRequest, WriteRequest};
 use mergemesh_types::Hash;
 
 use super::{Ledger, Oracle, governance::get_limited_requester};
+use crate::{Check, world::World};
 
 impl Oracle {
     /// Returns whether `request` is an admin's write that may set or lift the restriction.
@@ -58,5 +61,35 @@ impl Oracle {
             _ => false,
         };
         is_restricted && get_limited_requester(request).is_some()
+    }
+}
+
+impl World {
+    /// A new selection names the restriction that its entry node has, or else that it is an admin's.
+    pub(super) fn check_observed_sequence(
+        &mut self,
+        node: usize,
+        origins: &BTreeSet<RequestId>,
+        record: &Record,
+    ) {
+        let Some(process) = &self.hosts[node].process else { return };
+        let selected = match record.decode_operation() {
+            Some(Operation::Add(add)) => Some((add.pool_id, add.payload.hash)),
+            Some(Operation::WriteSlots(part)) => (part.writes.first())
+                .filter(|write| write.action == SlotAction::Select)
+                .and_then(|write| self.oracle.get_tag(part.pool_id, &write.contribution_id))
+                .map(|tag| (tag.pool_id, tag.payload_hash)),
+            _ => None,
+        };
+        let Some((pool_id, payload_hash)) = selected else { return };
+        let sequence = process.observation.ledger.get_activation_sequence(&pool_id, &payload_hash);
+        let mut expected = origins.iter().map(|request_id| {
+            let request = &self.oracle.writes.pending[request_id].attempt.request;
+            get_limited_requester(request).map_or(ADMIN_SEQUENCE, |_| sequence)
+        });
+        if !expected.any(|sequence| sequence == record.decode_observed_sequence()) {
+            let message = format!("{record:?} names another restriction than node{node} has");
+            self.report_violation(Check::TeamRights, message);
+        }
     }
 }

@@ -101,15 +101,20 @@ impl<'a> JobCheck<'a> {
                 && self.slots.list_slots(&id).len() == 1
         };
         value.selected_id.is_some_and(|id| {
-            self.slots.is_kept(slot, id) && (!is_served(id) || self.has_unavailable_winner(slot))
+            self.slots.is_kept(slot, id)
+                && (!is_served(id)
+                    || self.has_unavailable_winner(slot)
+                    || self.slots.was_cancelled_as_winner(slot, id))
         })
     }
 
     /// Returns whether the node may take the payload that `head` selects for unavailable.
     fn is_unavailable(&self, head: &Write) -> bool {
         let Self { world, node, process, job, .. } = *self;
-        let Some(id) =
-            head.get_selected_id().filter(|id| !self.is_held(*id) && !self.is_retracted(*id))
+        let Some(id) = self
+            .slots
+            .get_winner_id(head)
+            .filter(|id| !self.is_held(*id) && !self.is_retracted(*id))
         else {
             return false;
         };

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{SlotAction, SlotBatchPart, SlotKey, SlotWrite};
+use mergemesh_crdt::{ADMIN_SEQUENCE, SlotAction, SlotBatchPart, SlotKey, SlotWrite};
 use mergemesh_protocol::{SlotGuard, WriteAck, WriteRequest};
 use mergemesh_types::{ContributionSet, Hash, VersionSlots, derive_contribution_id};
 
@@ -66,7 +66,7 @@ fn check_rollback(
         return Ok(());
     }
     let mut result = ledger.clone();
-    result.get_slots_mut(part.pool_id).apply_part(part.clone());
+    result.get_slots_mut(part.pool_id).apply_part(part.clone(), ADMIN_SEQUENCE);
     let live: ContributionSet = result.iter_live(part.pool_id).map(|(_, entry)| entry).collect();
     let has_other_slots = |id: Hash| {
         let selecting = result.get_slots(&part.pool_id).map(|it| it.list_selecting_slots(id));

@@ -215,6 +215,7 @@ impl World {
             self.check_guard(node, &origins, &operation);
             self.check_prerequisites(node, &origins, record);
             self.check_discarded_pushes(node, &origins, record);
+            self.check_observed_sequence(node, &origins, record);
             self.check_observations(node, record);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));

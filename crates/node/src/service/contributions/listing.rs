@@ -100,9 +100,14 @@ impl Node {
                 |slot| Some(set.get_last_selection(contribution_id, &slot)?.0.order);
             let selection_sequence =
                 compute_slot_sequence(set, &contribution_id, get_selection_order);
+            // A restriction can remove a contribution without a higher-ordered write. It follows the
+            // last selection if its sequence is odd.
+            let restriction_sequence = u64::from(set.get_restriction_sequence(&contribution_id));
+            let head_sequence = compute_slot_sequence(set, &contribution_id, get_head_order);
             Ok(ContributionEntry {
-                slot_sequence: Some(compute_slot_sequence(set, &contribution_id, get_head_order)),
-                selection_sequence: (selection_sequence > 0).then_some(selection_sequence),
+                slot_sequence: Some(head_sequence.saturating_add(restriction_sequence)),
+                selection_sequence: (selection_sequence > 0)
+                    .then_some(selection_sequence.saturating_add(restriction_sequence & !1)),
                 ..entry
             })
         })

@@ -99,7 +99,7 @@ impl<P: Payloads> PoolView<'_, P> {
         id: &Hash,
         start_time: Option<Duration>,
     ) -> ContributionState {
-        if self.set.is_kept_in_slot(id, key) {
+        if self.set.is_kept_in_slot(id, key) || self.set.is_cancelled(id, key) {
             return ContributionState::Retracted;
         }
         self.get_state(id, start_time)
@@ -162,9 +162,12 @@ impl<P: Payloads> PoolView<'_, P> {
         &self,
         key: &SlotKey,
     ) -> impl ExactSizeIterator<Item = (Value, bool)> {
-        self.set.list_recent_writes(key).iter().map(|applied| {
+        self.set.list_recent_writes(key).iter().enumerate().map(|(index, applied)| {
             let value = Value { order: applied.order, selection: applied.get_selection() };
-            (value, self.set.is_rollback(applied.batch))
+            (
+                if index == 0 { self.get_winner(key) } else { value },
+                self.set.is_rollback(applied.batch),
+            )
         })
     }
 

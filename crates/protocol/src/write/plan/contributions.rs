@@ -107,8 +107,9 @@ impl SlotPlanner<'_> {
             return Ok(self.confirm_contribution(contribution_id, None));
         }
         self.check_implicit_slot(contribution_id, &add.team)?;
+        let mut observed_sequence = 0;
         if !is_plain {
-            self.authorize_selection(payload.hash, requester)?;
+            observed_sequence = self.authorize_selection(payload.hash, requester)?;
             self.plan.filled_slots =
                 Action::list_filled_slots(set, std::slice::from_ref(&slot), &contribution_id);
         }
@@ -123,7 +124,9 @@ impl SlotPlanner<'_> {
             other.team == add.team && matches!(record.decode_operation(), Some(Operation::Add(_)))
         });
         let timestamp_ms = self.get_add_time_ms(&contribution_id);
-        let create_record = || Record::with_details(timestamp_ms, &Operation::Add(add), details);
+        let create_record = || {
+            Record::with_details(timestamp_ms, &Operation::Add(add), (details, observed_sequence))
+        };
         self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
         self.plan.is_duplicate = live.is_some();
         let own =

@@ -46,8 +46,6 @@ struct PoolEntry {
     content_record_count: usize,
     elements: BTreeMap<Hash, Element>,
     slots: Arc<SlotLedger>,
-    /// By payload hash, the highest sequence of a `RestrictActivation`.
-    activation_sequences: BTreeMap<Hash, u32>,
     /// By the results of [`hash_name`].
     channels: BTreeMap<Hash, ChannelLedger>,
     /// The hashes of the bundles of config files, by their records' sort keys.
@@ -126,7 +124,9 @@ impl Ledger {
         }
         match operation {
             Some(Operation::Stage(Stage { add, slot })) => self.apply_add(record, &add, Some(slot)),
-            Some(Operation::WriteSlots(part)) => self.get_slots_mut(part.pool_id).apply_part(part),
+            Some(Operation::WriteSlots(part)) => {
+                self.get_slots_mut(part.pool_id).apply_part(part, record.decode_observed_sequence())
+            }
             Some(Operation::Keep(keep)) => self.get_slots_mut(keep.pool_id).apply_keep(keep),
             Some(Operation::Promote(promotion)) => {
                 let channels = &mut self.pools.entry(promotion.pool_id).or_default().channels;
@@ -161,7 +161,7 @@ impl Ledger {
                 element.restricted_revision = element.restricted_revision.max(Some(revision));
             }
             Some(Operation::RestrictActivation { pool_id, payload_hash, sequence }) => {
-                let sequences = &mut self.pools.entry(pool_id).or_default().activation_sequences;
+                let sequences = &mut self.get_slots_mut(pool_id).activation_sequences;
                 let highest = sequences.entry(payload_hash).or_default();
                 *highest = sequence.max(*highest);
             }
@@ -200,15 +200,18 @@ impl Ledger {
     }
 
     pub fn is_deactivated_by_admin(&self, pool_id: &Hash, payload_hash: &Hash) -> bool {
+        self.get_activation_sequence(pool_id, payload_hash) % 2 == 1
+    }
+
+    pub fn get_activation_sequence(&self, pool_id: &Hash, payload_hash: &Hash) -> u32 {
         let pool = self.pools.get(pool_id);
-        pool.and_then(|pool| pool.activation_sequences.get(payload_hash))
-            .is_some_and(|it| it % 2 == 1)
+        pool.and_then(|pool| pool.slots.activation_sequences.get(payload_hash)).map_or(0, |it| *it)
     }
 
     fn apply_add(&mut self, record: &Record, add: &Add, staged_slot: Option<SlotName>) {
         let (revision, sort_key) = (add.revision, record.get_sort_key());
         let contribution_id = derive_contribution_id(&add.payload.hash, revision);
-        self.get_slots_mut(add.pool_id).apply_push(contribution_id, sort_key, add, staged_slot);
+        self.get_slots_mut(add.pool_id).apply_push(contribution_id, record, add, staged_slot);
         let element = self.get_element_mut(add.pool_id, add.payload.hash);
         Arc::make_mut(&mut element.pushes).apply_add(record, add);
         let prevails = element.add.is_none_or(|known| {

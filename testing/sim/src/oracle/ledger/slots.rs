@@ -6,7 +6,7 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite, derive_rollback_id,
+    Add, Keep, Record, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite, derive_rollback_id,
 };
 use mergemesh_types::{Hash, Weight};
 
@@ -33,6 +33,10 @@ pub(crate) struct SlotLedger {
     kept_heads: BTreeSet<(Hash, Hash)>,
     /// By contribution id, the records that repeat a complete batch or a `Keep`, as a retry on another node does.
     repeat_counts: BTreeMap<Hash, usize>,
+    /// The selections that were cancelled before a later write of their slot arrived.
+    cancelled_winners: BTreeSet<(SlotKey, Hash)>,
+    /// By payload hash, the highest sequence of a `RestrictActivation`.
+    pub(super) activation_sequences: BTreeMap<Hash, u32>,
 }
 
 #[derive(Debug)]
@@ -40,6 +44,7 @@ pub(crate) struct Write {
     pub id: Hash,
     pub batch_id: BatchId,
     pub content: SlotWrite,
+    observed_sequence: u32,
 }
 
 struct Push {
@@ -47,6 +52,8 @@ struct Push {
     slot: SlotKey,
     weight: Weight,
     is_staged: bool,
+    payload_hash: Hash,
+    observed_sequence: u32,
 }
 
 /// A value that a slot's records give it.
@@ -77,7 +84,7 @@ impl SlotLedger {
     pub(super) fn apply_push(
         &mut self,
         id: Hash,
-        sort_key: (u64, Hash),
+        record: &Record,
         add: &Add,
         staged_slot: Option<SlotName>,
     ) {
@@ -88,7 +95,12 @@ impl SlotLedger {
             values.insert(Order::default(), (Some(id), None));
         }
         let pushes = self.pushes.entry(id).or_default();
-        pushes.push(Push { sort_key, slot, weight: add.weight, is_staged }.into());
+        let (sort_key, observed_sequence) =
+            (record.get_sort_key(), record.decode_observed_sequence());
+        let (weight, payload_hash) = (add.weight, add.payload.hash);
+        pushes.push(
+            Push { sort_key, slot, weight, is_staged, payload_hash, observed_sequence }.into(),
+        );
         pushes.sort_by_key(|push| push.sort_key);
     }
 
@@ -104,7 +116,7 @@ impl SlotLedger {
         }
     }
 
-    pub fn apply_part(&mut self, part: SlotBatchPart) {
+    pub fn apply_part(&mut self, part: SlotBatchPart, observed_sequence: u32) {
         let batch_id = (part.write_id, part.batch_id);
         if self.complete_batches.contains_key(&batch_id) {
             let ids = part
@@ -119,7 +131,12 @@ impl SlotLedger {
             return;
         }
         let create_write = |content: SlotWrite| {
-            Arc::new(Write { id: content.compute_order(&part.write_id).id, batch_id, content })
+            Arc::new(Write {
+                id: content.compute_order(&part.write_id).id,
+                batch_id,
+                content,
+                observed_sequence,
+            })
         };
         let parts = self.parts.remove(&batch_id).unwrap_or_default();
         let writes: Vec<_> = parts.into_values().flatten().map(create_write).collect();
@@ -132,6 +149,10 @@ impl SlotLedger {
             .filter(is_head)
             .map(|head| (head.clone(), self.find_plain_predecessor(&head.content)));
         for (head, plain_id) in heads.collect::<Vec<_>>() {
+            let slot = &head.content.slot;
+            let previous_id = self.get_head(slot).and_then(Write::get_selected_id).or(plain_id);
+            let cancelled_id = previous_id.filter(|id| self.is_cancelled(slot, *id));
+            self.cancelled_winners.extend(cancelled_id.map(|id| (slot.clone(), id)));
             let values = self.values.entry(head.content.slot.clone()).or_default();
             let previous = self.heads.insert(head.content.slot.clone(), head.clone());
             // The plain push follows the previous head and every write that is concurrent with it.
@@ -168,7 +189,7 @@ impl SlotLedger {
             let mut pushes = self.pushes.get(id).into_iter().flatten();
             pushes.any(|push| !push.is_staged && push.slot == write.slot)
         };
-        let is_empty = head.is_none_or(|head| head.get_selected_id().is_none());
+        let is_empty = head.is_none_or(|head| self.get_winner_id(head).is_none());
         own_id.filter(is_pushed).or(write.previous_id.filter(|id| {
             is_empty && self.iter_plain_pushes(*id).any(|push| push.slot.team == write.slot.team)
         }))
@@ -241,7 +262,45 @@ impl SlotLedger {
 
     /// Iterates over the pushes that select the contribution in a slot without writes.
     fn iter_plain_pushes(&self, id: Hash) -> impl Iterator<Item = &Push> {
-        self.iter_pushes(id).filter(|push| !push.is_staged && !self.heads.contains_key(&push.slot))
+        self.iter_pushes(id).filter(move |push| {
+            !push.is_staged
+                && !self.heads.contains_key(&push.slot)
+                && !self.is_restricted_after(id, push.observed_sequence)
+        })
+    }
+
+    /// Returns whether an admin has deactivated the contribution's payload since `observed_sequence`.
+    fn is_restricted_after(&self, id: Hash, observed_sequence: u32) -> bool {
+        let push = self.pushes.get(&id).and_then(|pushes| pushes.first());
+        push.and_then(|push| self.activation_sequences.get(&push.payload_hash))
+            > Some(&observed_sequence)
+    }
+
+    /// Returns what `head` selects, unless an admin's deactivation has cancelled that.
+    pub fn get_winner_id(&self, head: &Write) -> Option<Hash> {
+        head.get_selected_id().filter(|id| !self.is_restricted_after(*id, head.observed_sequence))
+    }
+
+    /// Returns whether the cancellation of `id` had emptied the slot when a later write arrived.
+    pub fn was_cancelled_as_winner(&self, slot: &SlotKey, id: Hash) -> bool {
+        self.cancelled_winners.contains(&(slot.clone(), id))
+    }
+
+    fn find_last_write(&self, slot: &SlotKey, id: Hash) -> Option<&Write> {
+        let writes = self.iter_writes(&id);
+        let own = writes.filter(|it| it.content.slot == *slot && it.content.contribution_id == id);
+        own.max_by_key(|write| write.get_order())
+    }
+
+    /// Returns whether an admin's deactivation has cancelled the slot's last selection of `id`.
+    pub fn is_cancelled(&self, slot: &SlotKey, id: Hash) -> bool {
+        let pushes = self.pushes.get(&id).into_iter().flatten();
+        let plain = pushes.filter(|push| !push.is_staged && push.slot == *slot);
+        let sequence = match self.find_last_write(slot, id) {
+            Some(write) => write.get_selected_id().map(|_| write.observed_sequence),
+            None => plain.map(|push| push.observed_sequence).max(),
+        };
+        sequence.is_some_and(|sequence| self.is_restricted_after(id, sequence))
     }
 
     /// Lists the teams that have pushed the contribution, or have a write that names it as its own.
@@ -271,7 +330,7 @@ impl SlotLedger {
 
     pub fn iter_selecting_heads(&self, id: Hash) -> impl Iterator<Item = &Write> {
         let writes = self.iter_writes(&id);
-        writes.filter(move |write| write.get_selected_id() == Some(id) && self.is_head(write))
+        writes.filter(move |write| self.is_head(write) && self.get_winner_id(write) == Some(id))
     }
 
     /// Returns the weight of the highest-ordered write that selects the contribution, if one does.
@@ -313,13 +372,12 @@ impl SlotLedger {
     }
 
     /// Returns whether the contribution was deactivated after the slot's last write to it had been
-    /// superseded.
+    /// superseded, or concurrently.
     pub fn is_kept(&self, slot: &SlotKey, id: Hash) -> bool {
-        let writes = self.iter_writes(&id);
-        let own = writes.filter(|it| it.content.slot == *slot && it.content.contribution_id == id);
-        let last = own.max_by_key(|write| write.get_order());
+        let last = self.find_last_write(slot, id);
         let head = last.map_or_else(|| slot.compute_initial_head(), |write| write.id);
-        head != self.get_head_id(slot) && self.kept_heads.contains(&(id, head))
+        head != self.get_head_id(slot)
+            && (self.kept_heads.contains(&(id, head)) || self.is_cancelled(slot, id))
     }
 
     /// Lists what the records let the slot show instead of its head's selection, the latest first.
@@ -344,7 +402,10 @@ impl SlotLedger {
         values
             .map(|(order, (selected_id, write))| SlotValue {
                 order: *order,
-                selected_id: *selected_id,
+                selected_id: write
+                    .as_deref()
+                    .filter(|it| self.is_head(it))
+                    .map_or(*selected_id, |head| self.get_winner_id(head)),
                 write: write.as_deref(),
             })
             .collect()

@@ -35,7 +35,8 @@ impl SlotPlanner<'_> {
             return Ok(self.confirm_contribution(id, Some(batch)));
         }
         guard.check_head(head)?;
-        self.authorize_selection(saved.contribution.payload_hash, requester)?;
+        let observed_sequence =
+            self.authorize_selection(saved.contribution.payload_hash, requester)?;
         self.recall_payloads(&[saved])?;
 
         let own = self.set.select_membership(&id, own_memberships);
@@ -58,7 +59,7 @@ impl SlotPlanner<'_> {
         slots.extend(others.filter(|other| is_weight_changed && !own_slots.contains(other)));
         self.plan.subject_id = id;
         self.plan.records.extend(self.list_add_records(&id));
-        Ok(self.select_contribution(write_id, id, weight, slots))
+        Ok(self.select_contribution(write_id, id, weight, slots, observed_sequence))
     }
 
     pub(in crate::write) fn plan_deactivation(
@@ -87,7 +88,7 @@ impl SlotPlanner<'_> {
         guard.check_head_prefix(head)?;
         // The restriction is first, so that no node applies the deactivation without it.
         if requester.is_admin {
-            self.set_restriction(saved.contribution.payload_hash, true);
+            self.set_restriction(saved.contribution.payload_hash, true, None);
         }
         if !memberships.iter().any(Membership::is_live) {
             if !self.set.is_required(&saved.contribution.payload_hash) {
@@ -111,7 +112,7 @@ impl SlotPlanner<'_> {
                 self.set.create_minor_write(live.slot, SlotAction::Deselect, id, live.weight)
             })
             .collect();
-        self.add_batch(write_id, writes, INACTIVE);
+        self.add_batch(write_id, writes, INACTIVE, ());
         self.plan.records.extend(keep_records);
         // Without the earlier writes, a survivor would take another team's add for live.
         self.plan.records.extend(self.set.list_deciding_records(&id).into_iter().cloned());

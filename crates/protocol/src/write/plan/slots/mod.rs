@@ -176,9 +176,16 @@ impl SlotPlanner<'_> {
         Record::new(self.unix_ms, operation)
     }
 
-    fn create_batch(&self, write_id: Hash, writes: Vec<SlotWrite>) -> Vec<Record> {
+    fn create_batch(
+        &self,
+        write_id: Hash,
+        writes: Vec<SlotWrite>,
+        details: impl Serialize,
+    ) -> Vec<Record> {
         let parts = split_batch(self.pool_id, write_id, writes).into_iter();
-        parts.map(|part| self.create_record(&Operation::WriteSlots(part))).collect()
+        parts
+            .map(|part| Record::with_details(self.unix_ms, &Operation::WriteSlots(part), &details))
+            .collect()
     }
 
     fn list_add_records(&self, contribution_id: &Hash) -> Vec<Record> {
@@ -203,6 +210,7 @@ impl SlotPlanner<'_> {
         contribution_id: Hash,
         weight: Weight,
         slots: Vec<SlotKey>,
+        observed_sequence: u32,
     ) -> Plan {
         let set = self.set;
         let is_absorbed = |Membership { slot, order, .. }: &Membership| {
@@ -223,13 +231,19 @@ impl SlotPlanner<'_> {
             .collect();
         self.plan.slots.replaced_id = writes.first().and_then(|write| write.previous_id);
         self.plan.filled_slots = Action::list_filled_slots(set, &slots, &contribution_id);
-        self.add_batch(write_id, writes, Status::Live);
+        self.add_batch(write_id, writes, Status::Live, observed_sequence);
         self.resolve_weight_conflicts(contribution_id);
         self.plan
     }
 
-    /// The first of `writes` gives the contribution `status`.
-    fn add_batch(&mut self, write_id: Hash, writes: Vec<SlotWrite>, status: Status) {
+    /// The first of `writes` gives the contribution `status`. `details` follow each part.
+    fn add_batch(
+        &mut self,
+        write_id: Hash,
+        writes: Vec<SlotWrite>,
+        status: Status,
+        details: impl Serialize,
+    ) {
         self.plan.slots.write_id = Some(write_id);
         self.plan.slots.changed_count = writes.len();
         self.plan.slots.membership = writes.first().map(|write| Membership {
@@ -238,7 +252,7 @@ impl SlotPlanner<'_> {
             weight: write.weight,
             order: Some(write.compute_order(&write_id)),
         });
-        self.plan.records.extend(self.create_batch(write_id, writes));
+        self.plan.records.extend(self.create_batch(write_id, writes, details));
     }
 
     /// Plans a request that changes nothing. `batch` is that of an earlier attempt.

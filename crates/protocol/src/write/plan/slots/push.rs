@@ -79,7 +79,8 @@ impl SlotPlanner<'_> {
             return self.plan_staging(add, slots.swap_remove(0), push);
         }
         let is_selected = |slot| {
-            let selection = self.set.get_head_write(slot).and_then(|head| head.get_selection());
+            let selection =
+                self.set.get_head_write(slot).and_then(|_| self.set.get_selection(slot));
             selection
                 .is_some_and(|selected| (selected.contribution_id, selected.weight) == (id, weight))
         };
@@ -97,13 +98,13 @@ impl SlotPlanner<'_> {
         if is_redundant {
             return Ok(self.confirm_push(add, push.details, slots.swap_remove(0), None));
         }
-        self.authorize_selection(payload.hash, requester)?;
+        let observed_sequence = self.authorize_selection(payload.hash, requester)?;
         self.plan.records.extend(self.list_add_records(&id));
         let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
         if adds.all(|(_, other)| other.team != add.team) {
             self.plan.records.push(self.create_stage(add, push.details, slots[0].name.clone()));
         }
-        Ok(self.select_contribution(write_id, id, weight, slots))
+        Ok(self.select_contribution(write_id, id, weight, slots, observed_sequence))
     }
 
     /// Returns the requested weight, or else that of the slot, or else that of the contribution.

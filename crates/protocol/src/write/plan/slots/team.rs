@@ -56,10 +56,10 @@ impl SlotPlanner<'_> {
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
         let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
-            self.set_restriction(payload_hash, true);
+            self.set_restriction(payload_hash, true, (!writes.is_empty()).then_some(write_id));
         }
         if !writes.is_empty() {
-            self.add_batch(write_id, writes, INACTIVE);
+            self.add_batch(write_id, writes, INACTIVE, ());
         }
     }
 

@@ -433,7 +433,7 @@ fn create_node_with_slots(slot_count: usize) -> Node {
         |index| SlotKey { team: "a".into(), name: SlotName::Named(format!("run-{index}")) };
     let slots = (1..slot_count).map(create_slot).collect();
     node.write(|planner| {
-        Ok(planner.select_contribution(Hash::default(), get_id(1), Weight::ONE, slots))
+        Ok(planner.select_contribution(Hash::default(), get_id(1), Weight::ONE, slots, 0))
     })
     .unwrap();
     node
@@ -512,7 +512,7 @@ fn an_activation_that_beats_an_admins_deactivation_is_a_conflict_until_an_admin_
     node.push(create_run_push(1)).unwrap();
     let has_conflict =
         |node: &Node| node.get_set().has_overridden_deactivation(&create_blob(1).hash);
-    let concurrent = node.clone().activate(1, "a", create_weight(2.0)).unwrap();
+    let concurrent = node.clone().activate(1, "admin", create_weight(2.0)).unwrap();
     node.deactivate(1, "admin").unwrap();
     assert!(!has_conflict(&node));
     node.store_records(&concurrent.records);
@@ -538,4 +538,46 @@ fn a_second_owners_copy_of_the_live_weight_is_no_conflict() {
     let concurrent_add = Add { pool_id, payload, revision: 0, weight, team, label: None };
     node.store_records(&[Record::new(0, &Operation::Add(concurrent_add))]);
     assert!(node.get_set().has_weight_conflict(&get_id(1)));
+}
+
+#[test]
+fn an_admins_deactivation_cancels_every_concurrent_selection_by_a_team() {
+    let team_writes: [fn(&mut Node) -> Vec<Record>; 4] = [
+        |node| node.activate(1, "a", create_weight(2.0)).unwrap().records,
+        |node| node.push(create_push(1, "a", SlotTarget::Named("other".into()))).unwrap().records,
+        |node| node.push_plain(1, "b").records,
+        |node| {
+            let replacement = node.push(create_run_push(2)).unwrap().records;
+            [replacement, node.activate(1, "a", None).unwrap().records].concat()
+        },
+    ];
+    for (write_as_team, is_staged) in team_writes.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut admin_node = Node::new();
+        admin_node.push(SlotPush { is_staged, ..create_run_push(1) }).unwrap();
+        let mut team_node = admin_node.clone();
+        let team_records = write_as_team(&mut team_node);
+        team_node.store_records(&admin_node.deactivate(1, "admin").unwrap().records);
+        admin_node.store_records(&team_records);
+        assert_eq!(admin_node.get_set(), team_node.get_set());
+
+        let mut node = team_node;
+        assert_eq!(node.list_statuses([1]), [Status::Inactive { is_conflict: true }]);
+        assert_eq!(node.get_live_set(), ContributionSet::default());
+        node.deactivate(1, "a").unwrap();
+        assert_eq!(node.list_statuses([1]), [INACTIVE]);
+        node.activate(1, "admin", None).unwrap();
+        assert_eq!(["a", "b"].map(|team| node.get_set().count_live_slots(team)), [1, 0]);
+        node.activate(1, "a", create_weight(3.0)).unwrap();
+        assert_eq!(node.get_weight(1), create_weight(3.0));
+    }
+}
+
+#[test]
+fn a_push_of_another_payload_beats_an_admins_concurrent_deactivation() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let concurrent = node.clone().push(create_run_push(2)).unwrap();
+    node.deactivate(1, "admin").unwrap();
+    node.store_records(&concurrent.records);
+    assert_eq!(node.list_statuses([1, 2]), [INACTIVE, Status::Live]);
 }
