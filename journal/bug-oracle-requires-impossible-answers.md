@@ -1,7 +1,7 @@
 # The oracle required answers that no node could give
 
 - **Found by:** The simulation, with the seeds below.
-- **Test:** None of their own. The first two seeds pass on `a0200b5` with the fixes.
+- **Test:** None of their own. With the fixes, the first three seeds pass on the code that they failed on.
 - **Cost:** None in the product.
 
 | Seed | Check | Cause | Fix |

@@ -135,14 +135,14 @@ impl World {
             process.core.check_readiness() == Err(mergemesh_protocol::NotReady::NewInStoppedFleet)
         };
         let has_only_new_nodes = self.iter_processes().all(|(_, process)| is_new(process));
-        let is_remaining = |address: &str| {
-            self.list_nodes()
-                .any(|node| !self.hosts[node].is_destroyed && address == format!("node{node}"))
+        let find_node_id = |address: &str| {
+            let host = &self.hosts[self.find_node(address)?];
+            (!host.is_destroyed).then_some(host.disk.node_id)
         };
         let mut directories =
             remaining.iter().map(|host| &*host.disk.members).filter(|it| it.len() > 1).peekable();
         let has_only_minorities =
-            directories.peek().is_some() && directories.all(|it| lacks_majority(it, is_remaining));
+            directories.peek().is_some() && directories.all(|it| lacks_majority(it, find_node_id));
         if (destroyed.len() >= node_ids.len()
             || has_only_minorities
             || !destroyed.is_empty() && has_only_new_nodes)
@@ -155,11 +155,16 @@ impl World {
 }
 
 /// A directory may list only some hosts, as in a fleet's first seconds, and clones count as one node.
-fn lacks_majority(members: &[Arc<Member>], is_remaining: impl Fn(&str) -> bool) -> bool {
+/// A member counts if it runs, or if its address has a node that the directory does not list.
+fn lacks_majority(members: &[Arc<Member>], find_node_id: impl Fn(&str) -> Option<Hash>) -> bool {
     let identities = || members.iter().map(|member| &member.identity);
-    let remaining = identities().filter(|it| is_remaining(&it.address)).map(|it| it.node_id);
-    2 * BTreeSet::from_iter(remaining).len()
-        <= BTreeSet::from_iter(identities().map(|it| it.node_id)).len()
+    let known_ids = BTreeSet::from_iter(identities().map(|it| it.node_id));
+    let running_ids = BTreeSet::from_iter(identities().filter_map(|it| find_node_id(&it.address)));
+    let counted = identities().filter(|it| {
+        running_ids.contains(&it.node_id)
+            || find_node_id(&it.address).is_some_and(|id| !known_ids.contains(&id))
+    });
+    2 * BTreeSet::from_iter(counted.map(|it| it.node_id)).len() <= known_ids.len()
 }
 
 #[cfg(test)]
@@ -170,15 +175,22 @@ mod tests {
 
     #[test]
     fn the_operator_counts_the_node_ids_that_a_disk_lists() {
-        let cases =
-            [(&[0, 1, 2][..], 1, true), (&[0, 1, 2], 2, false), (&[0, 0, 1, 2, 3], 3, true)];
-        for (ids, remaining_count, expected) in cases {
-            let members = Vec::from_iter(ids.iter().enumerate().map(|(index, id)| {
+        let cases: [(&[u8], &[u8], bool); 5] = [
+            (&[0, 1, 2], &[0], true),
+            (&[0, 1, 2], &[0, 1], false),
+            (&[0, 1, 2], &[0, 9], false),
+            (&[0, 1, 2], &[0, 0], true),
+            (&[0, 0, 1, 2, 3], &[0, 0, 1], true),
+        ];
+        for (listed_ids, running_ids, expected) in cases {
+            let members = Vec::from_iter(listed_ids.iter().enumerate().map(|(index, id)| {
                 let (node_id, address) = (Hash([*id; 32]), index.to_string().into());
                 Arc::new(Member::new(Identity { node_id, address, region: "".into() }, 1))
             }));
-            let is_remaining = |address: &str| address.parse::<u32>().unwrap() < remaining_count;
-            assert_eq!(lacks_majority(&members, is_remaining), expected, "{ids:?}");
+            let find_node_id = |address: &str| {
+                running_ids.get(address.parse::<usize>().unwrap()).map(|id| Hash([*id; 32]))
+            };
+            assert_eq!(lacks_majority(&members, find_node_id), expected, "{running_ids:?}");
         }
     }
 }
