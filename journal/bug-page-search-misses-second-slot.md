@@ -1,7 +1,8 @@
-# Page search misses second slot (open)
+# Page search misses second slot
 
 - **Found by** an independent model-run test of the operator's tools.
-- **Symptom.** For a contribution that is live in the slots `daily` and `best`, the search for one of them lists nothing.
-- **Cause.** A listing entry has one `slot`, and the page matches only that.
-- **Fix to try.** `create_entry` can list the other slots in which the contribution has the same state, and the page can match those too.
-- **Test.** `page_search_misses_second_slot.py`, which is expected to fail.
+- **Symptom.** For a contribution that was live in the slots `daily` and `best`, the search for one of them listed nothing.
+- **Cause.** A listing entry had one `slot`, and the page matched only that.
+- **Fix.** An entry's `other_slots` has the other slots in which it has the same state. The page shows and matches those too.
+- **Test.** `test_finds_a_contribution_in_each_of_its_slots`.
+- **Cost.** One more lookup of slots for each entry.

@@ -193,6 +193,19 @@ def test_searches_contributions_and_shows_labels_as_text(fleet, open_page):
         expect(states).to_have_text(expected_states)
 
 
+def test_finds_a_contribution_in_each_of_its_slots(tmp_path, open_page):
+    with start_cluster(tmp_path, 3, 1) as cluster:
+        node = cluster.nodes[0]
+        create_pool(node, "chat")
+        for value, slot in [(2, "daily"), (2, "best"), (2, "trial"), (3, "trial")]:
+            push_delta(node, "chat", create_checkpoint(value), slot=slot, label=f"run-{value}")
+        page = open_page(node, "#chat/contributions")
+        for slot, expected_label in [("daily", "run-2"), ("trial", "run-3"), ("best", "run-2")]:
+            page.get_by_role("searchbox").fill(f"slot:{slot} state:live")
+            expect(page.locator("#contributions .label")).to_have_text([expected_label])
+        page.close()
+
+
 def test_pages_reach_every_contribution_and_version(fleet, open_page):
     page = open_page(fleet.nodes[0], "#large/contributions")
     labels = [f"run-{index}" for index in reversed(range(LARGE_POOL_SIZE))]

@@ -21,12 +21,14 @@ const PAGE_SIZE = 100;
 const MIN_INTERVAL_MS = 5000;
 const INTERVAL_PER_ENTRY_MS = 2;
 
+const listSlots = (entry) => [entry.slot, ...(entry.other_slots ?? [])].filter(Boolean);
+
 const COLUMNS = [
   defineColumn("Contribution", (entry) => createHash(entry.contribution_id)),
   defineColumn("State", (entry) => createState(entry.state, entry.conflict)),
   defineColumn("Label", (entry) => createLabel(entry.label)),
   defineColumn("Team", (entry) => createName(entry.owners.join(", "))),
-  defineColumn("Slot", (entry) => createName(entry.slot)),
+  defineColumn("Slot", (entry) => createName(listSlots(entry).join(", "))),
   defineNumericColumn("Weight", (entry) => entry.weight),
   defineColumn("Pushed", (entry) => formatTime(entry.pushed_at_ms)),
 ];
@@ -34,7 +36,7 @@ const COLUMNS = [
 // The values that `FIELD:VALUE` must equal.
 const EXACT_FIELDS = new Map([
   ["team", (entry) => entry.owners],
-  ["slot", (entry) => [entry.slot]],
+  ["slot", listSlots],
   ["state", (entry) => [entry.state]],
 ]);
 
@@ -48,7 +50,7 @@ function createPredicate(term) {
   const text = normalizeText(term);
   return (entry) =>
     (text.length >= 6 && entry.contribution_id.startsWith(text)) ||
-    [entry.label, entry.slot, ...entry.owners].some((value) => normalizeText(value ?? "").includes(text));
+    [entry.label, ...listSlots(entry), ...entry.owners].some((value) => normalizeText(value ?? "").includes(text));
 }
 
 export function watchContributions(poller, pool) {

@@ -1,10 +1,12 @@
 //! Lists and reads a pool's contributions.
 
+use std::collections::BTreeSet;
+
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
     ErrorCode, PageParameters, PoolAddress,
 };
-use mergemesh_crdt::{Add, OrSet, SlotKey, SlotOrder, Status, Tag};
+use mergemesh_crdt::{Add, Membership, OrSet, SlotKey, SlotOrder, Status, Tag};
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Hash, PayloadId};
 
@@ -29,6 +31,15 @@ fn compute_slot_sequence(
             order.major.saturating_mul(MINOR_COUNT).saturating_add(order.minor.min(MINOR_COUNT - 1))
         })
         .fold(0, u64::saturating_add)
+}
+
+/// Lists the names of the other slots in which the contribution has the status of `membership`.
+fn list_other_slots(set: &OrSet, contribution_id: &Hash, membership: &Membership) -> Vec<String> {
+    let memberships = set.list_memberships(contribution_id);
+    let names = (memberships.iter().filter(|other| other.status == membership.status))
+        .filter_map(|other| other.slot.get_name())
+        .filter(|name| Some(*name) != membership.slot.get_name());
+    BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect()
 }
 
 /// Returns `None` for a tag of which only the retraction has arrived.
@@ -59,6 +70,9 @@ pub(crate) fn create_entry(
         owners,
         pushed_at_ms: record.get_timestamp_ms(),
         slot: membership.as_ref().and_then(|own| own.slot.get_name()).map(str::to_owned),
+        other_slots: membership
+            .as_ref()
+            .map_or_else(Vec::new, |own| list_other_slots(set, contribution_id, own)),
         weight: membership.as_ref().map_or(prevailing.weight, |own| own.weight),
         label: prevailing.label.unwrap_or_default(),
         norm: details.norm,
