@@ -61,6 +61,7 @@ impl PoolChannels {
             let selected = select_version(channel, min_sequence, is_held);
             // Of the versions with one sequence number, only the current one follows another.
             let next_sequence = selected.map(|selected| selected.sequence.saturating_add(1));
+            let min_sequence = min_sequence.filter(|_| served.is_some());
             self.min_sequences
                 .insert(name.to_owned(), next_sequence.or(min_sequence).unwrap_or(CURRENT_ONLY));
             if let Some(version) = selected.filter(|selected| served != Some(selected)) {
@@ -265,5 +266,17 @@ mod tests {
         fixture.held.remove(&PayloadId(Hash([2; 32])));
         fixture.update_pool();
         assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
+    }
+
+    #[test]
+    fn serves_no_version_that_returns_after_a_restore_and_a_move() {
+        let mut fixture = Fixture::new();
+        fixture.promote_version(1);
+        fixture.hold_version(1);
+        fixture.channels.remove_pool(&POOL_ID);
+        fixture.held.clear();
+        fixture.update_pool();
+        fixture.promote_version(2);
+        assert_eq!((fixture.hold_version(1), fixture.hold_version(2)), (None, Some(2)));
     }
 }
