@@ -7,5 +7,4 @@
 - **Fix:** The publisher starts once no responsive peer is known to have records that the node lacks, or that it lacked when it stored the creation.
   The same holds for a pool that a heal brings. Waiting for a majority of the seeds was rejected, since a new fleet with dead seeds would never start.
 - **Test:** `a_pool_that_arrives_after_the_catch_up_starts_with_all_of_its_records`, and the script of this name.
-- **Cost:** Under writes, a new or restored pool's first version can wait for one heartbeat. Such nodes are ready meanwhile, and copy no retained
-  files until their next start.
+- **Cost:** Under writes, a new or restored pool's first version can wait for one heartbeat. Such nodes are ready meanwhile.

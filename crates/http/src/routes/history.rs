@@ -37,8 +37,9 @@ pub async fn diff_versions(
     QueryParameters(parameters): QueryParameters<DiffParameters>,
 ) -> HttpResult<Response> {
     let permit = state.acquire_permit(&state.listing_limit)?;
+    let diff = state.node.diff_versions(&pool, parameters).await?;
     let _queue_permit = state.diff_queue.wait_for_permit(state.node.get_account()).await;
-    Ok(create_json_response(&state.node.diff_versions(&pool, parameters).await?, permit))
+    Ok(create_json_response(&diff.await, permit))
 }
 
 /// Wait until this node, or every node, serves a write

@@ -1,12 +1,13 @@
 //! Schedules reads of many entries, so that writes and the protocol get the state's lock between them.
 
 use mergemesh_quota::{Account, FairQueue};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Duration, Instant, sleep};
 
 /// How many entries a read looks up before it releases the lock.
 const LOOKUP_BATCH_SIZE: usize = 256;
 /// The lock serializes all reads. The second one lets a short read pass another account's long one.
 const MAX_RUNNING_COUNT: usize = 2;
+const MIN_PAUSE: Duration = Duration::from_micros(100);
 
 /// Each account runs one read at a time, so its other requests occupy neither the lock nor a thread.
 pub(crate) struct BulkReads(FairQueue);
@@ -45,11 +46,15 @@ impl BulkReads {
         let start_time = Instant::now();
         let result = read();
         // The pause is a task, so that a client cannot end it by disconnecting.
-        let pause = sleep(start_time.elapsed());
-        tokio::spawn(async move {
-            pause.await;
-            drop(permit);
-        });
+        let duration = start_time.elapsed();
+        // The timer would round a shorter pause up to a millisecond.
+        if duration >= MIN_PAUSE {
+            let pause = sleep(duration);
+            tokio::spawn(async move {
+                pause.await;
+                drop(permit);
+            });
+        }
         result
     }
 }

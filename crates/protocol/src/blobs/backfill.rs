@@ -74,6 +74,14 @@ impl Collector {
         matches!(self.backfill, Backfill::Complete)
     }
 
+    /// Repeats the backfill if this node lacks a blob that may still be retained at `unix_ms`.
+    pub fn restart_backfill(&mut self, view: &CollectorView<impl BlobUsers>, unix_ms: u64) {
+        let is_missing = |id: &PayloadId| !view.blobs.is_held(id);
+        if !list_candidates(view.pools, &self.config, unix_ms, is_missing).is_empty() {
+            (self.backfill, self.backfill_search, self.may_save_ages) = Default::default();
+        }
+    }
+
     /// Answers a peer's `RetentionRequest`, unless this node does not know yet what it retains.
     pub fn create_retention_page(
         &mut self,

@@ -24,7 +24,14 @@ impl Core {
     pub(super) fn start_new_pools(&mut self) {
         let (now, links) = (self.context.now, self.peers.get_links());
         for pool_id in self.new_pools.take_synced_pools(now, links, &self.anti_entropy) {
-            self.start_publisher(pool_id, false);
+            let pools = self.records.get_pools();
+            // Empty nodes that started first have taken themselves for a new fleet.
+            if std::mem::take(&mut self.new_pools.awaits_first_pool) {
+                self.collector.restart_backfill(collector_view!(self), self.context.unix_ms);
+            }
+            if pools.get_pool(&pool_id).is_some_and(|pool| !pool.is_deleted()) {
+                self.start_publisher(pool_id, false);
+            }
         }
     }
 
@@ -64,7 +71,6 @@ impl Core {
             // The purge of a deleted pool removes it again, which deletes its history.
             Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
                 self.publishers.remove_publisher(context, self.records.get_pools(), pool_id);
-                self.new_pools.remove_pool(&pool_id);
                 self.channels.remove_pool(&pool_id);
                 self.collector.schedule_review();
             }

@@ -14,6 +14,7 @@ use crate::{
 
 impl Core {
     pub(super) fn receive_broadcast(&mut self, source: LinkId, records: Vec<Record>) {
+        self.new_pools.observe_page(records.len(), self.context.now);
         let records = self.records.forward_broadcast(
             &mut self.context,
             self.peers.get_links(),
@@ -24,6 +25,7 @@ impl Core {
     }
 
     pub(super) fn receive_fetched_records(&mut self, source: LinkId, records: Vec<Record>) {
+        self.new_pools.observe_page(records.len(), self.context.now);
         let (links, is_caught_up) = (self.peers.get_links(), self.catch_up.is_complete());
         let records =
             self.records.forward_fetched(&mut self.context, links, source, records, is_caught_up);
@@ -197,6 +199,7 @@ impl Core {
             Some(CatchUpOutput::Completed) => {
                 self.peers.start_expiring_members();
                 self.broadcast_summary();
+                self.new_pools.awaits_first_pool = record_count == 0;
                 self.start_existing_pools();
                 self.start_recovery();
             }

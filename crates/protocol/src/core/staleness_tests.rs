@@ -244,3 +244,22 @@ fn a_pool_that_arrives_after_the_catch_up_starts_with_all_of_its_records() {
     });
     assert_eq!(first_count, Some(1));
 }
+
+#[test]
+fn a_pool_that_a_peer_relays_in_pages_starts_with_all_of_its_records() {
+    let (pool_id, creation) = create_pool_record(create_payload(1));
+    let durable_files = vec![create_file(1, 1), create_file(2, 1)];
+    let mut fixture =
+        Fixture::new(RestoredState { durable_files, ..RestoredState::default() }, &[1, 2]);
+    let mut effects = Vec::new();
+    for records in [vec![creation; 1024], vec![create_add_record(pool_id, create_payload(2))]] {
+        fixture.receive_message(1, Message::Records(records.clone()));
+        fixture.core.handle_event(fixture.now, Event::RecordsStored(records[..1].to_vec()));
+        effects.extend(fixture.run_for(Duration::from_secs(4)));
+    }
+    let first_count = effects.iter().find_map(|effect| match effect {
+        Effect::Merge(job) => Some(job.contributions.len()),
+        _ => None,
+    });
+    assert_eq!(first_count, Some(1));
+}

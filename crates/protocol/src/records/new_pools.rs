@@ -5,13 +5,20 @@ use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_types::Hash;
 
-use super::AntiEntropy;
+use super::{
+    AntiEntropy,
+    tuning::{MAX_RECORDS_PER_STEP, STEP_TIMEOUT},
+};
 use crate::peers::Links;
 
 #[derive(Default)]
 pub(crate) struct NewPools {
     /// By pool id, when the creation or the restore was stored.
     store_times: BTreeMap<Hash, Duration>,
+    /// Until when a peer may relay the next page of its own anti-entropy session.
+    page_deadline: Duration,
+    /// Whether the catch-up found no record, and no pool has been synced since.
+    pub awaits_first_pool: bool,
 }
 
 impl NewPools {
@@ -19,8 +26,12 @@ impl NewPools {
         self.store_times.insert(pool_id, now);
     }
 
-    pub fn remove_pool(&mut self, pool_id: &Hash) {
-        self.store_times.remove(pool_id);
+    /// A peer that relays a page does not have the next one yet, so its state says nothing about that.
+    pub fn observe_page(&mut self, record_count: usize, now: Duration) {
+        // A relay omits the records that it already had.
+        if record_count >= MAX_RECORDS_PER_STEP / 2 {
+            self.page_deadline = now + STEP_TIMEOUT;
+        }
     }
 
     /// Removes and returns the pools of which no peer is known to have earlier records.
@@ -30,6 +41,9 @@ impl NewPools {
         links: &Links,
         anti_entropy: &AntiEntropy,
     ) -> Vec<Hash> {
+        if now < self.page_deadline {
+            return Vec::new();
+        }
         // Under constant writes some peer is always ahead, but the sync time still advances.
         let is_synced = |_: &Hash, store_time: &mut Duration| {
             !anti_entropy.is_behind_peer(links, now)

@@ -125,32 +125,35 @@ impl Node {
         Ok(())
     }
 
+    /// Finds both versions, which may wait for the fleet. Only the returned future needs much memory.
     pub async fn diff_versions(
         &self,
         address: &PoolAddress,
         parameters: DiffParameters,
-    ) -> Result<VersionDiff, ApiError> {
+    ) -> Result<impl Future<Output = VersionDiff>, ApiError> {
         let [from, to] = [Some(parameters.from), parameters.to]
             .map(|version| VersionParameters { version, ..Default::default() });
         let (from, to) = tokio::try_join!(
             self.describe_version(address, &from),
             self.describe_version(address, &to)
         )?;
-        let SetDifference { added, removed } =
-            from.contributions.compute_difference(&to.contributions);
-        let describe_entries = async |contributions: Vec<Contribution>| {
-            self.map_in_batches(to.pool_id, &contributions, |core, set, contribution| {
-                let id = &contribution.contribution_id;
-                let entry = create_entry(core, set, id, set.get_tag(id)?)?;
-                Some(ContributionEntry { weight: contribution.weight, ..entry })
-            })
-            .await
-        };
-        Ok(VersionDiff {
-            from: from.set_digest,
-            to: to.set_digest,
-            added: describe_entries(added).await,
-            removed: describe_entries(removed).await,
+        Ok(async move {
+            let SetDifference { added, removed } =
+                from.contributions.compute_difference(&to.contributions);
+            let describe_entries = async |contributions: Vec<Contribution>| {
+                self.map_in_batches(to.pool_id, &contributions, |core, set, contribution| {
+                    let id = &contribution.contribution_id;
+                    let entry = create_entry(core, set, id, set.get_tag(id)?)?;
+                    Some(ContributionEntry { weight: contribution.weight, ..entry })
+                })
+                .await
+            };
+            VersionDiff {
+                from: from.set_digest,
+                to: to.set_digest,
+                added: describe_entries(added).await,
+                removed: describe_entries(removed).await,
+            }
         })
     }
 }
