@@ -104,8 +104,7 @@ pub async fn list_contributions(
 ) -> HttpResult<Response> {
     validate_page_limit(parameters.limit)?;
     let permit = state.acquire_permit(&state.listing_limit)?;
-    let page = state.node.list_contributions(&pool, parameters).await?;
-    Ok(state.node.run_bulk_read(|| create_json_response(&page, permit)).await)
+    Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
 }
 
 /// Get one contribution

@@ -135,8 +135,37 @@ impl Membership {
             self.saved_view_number = 0;
         }
         self.view_number += u64::from(!is_same_node || was_live != is_live);
+        let node_id = member.identity.node_id;
+        let displaced = current
+            .map(|it| it.member.clone())
+            .filter(|it| it.identity.node_id != node_id && member.down_at_ms.is_none());
         self.directory.insert_member(key, member.clone(), is_live);
         self.updates.insert(key, (member, vec![source]));
+        if let Some(displaced) = displaced {
+            self.keep_displaced_member(&displaced, node_id, now);
+        }
+    }
+
+    /// Lists a member whose address `moved_id` has taken at the address that `moved_id` has left. It may
+    /// return with later writes, so a cold start must still count it.
+    fn keep_displaced_member(&mut self, displaced: &Member, moved_id: Hash, now: Now) {
+        let members = || self.directory.iter_entries().map(|(_, entry)| &entry.member);
+        let node_id = displaced.identity.node_id;
+        let vacated =
+            members().find(|it| it.identity.node_id == moved_id && it.down_at_ms.is_some());
+        if let Some(vacated) =
+            vacated.filter(|_| members().all(|it| it.identity.node_id != node_id))
+        {
+            let member = Member {
+                identity: Identity { node_id, ..vacated.identity.clone() },
+                incarnation: vacated.incarnation.saturating_add(1),
+                down_at_ms: displaced.down_at_ms.or(Some(now.unix_ms)),
+                // A stopped member is not awaited, and a clone may still run at that address.
+                has_stopped: displaced.has_stopped && vacated.has_stopped,
+                ..displaced.clone()
+            };
+            self.merge_member(Arc::new(member), LinkId::LOCAL, now);
+        }
     }
 
     pub(super) fn mark_down(&mut self, address: &str, now: Now) {

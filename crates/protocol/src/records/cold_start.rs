@@ -222,6 +222,20 @@ mod tests {
     }
 
     #[test]
+    fn a_member_stays_listed_after_another_has_moved_to_its_address() {
+        let members = (0..4).map(|index| {
+            let down_at_ms = (index >= 2).then_some(0);
+            Arc::new(Member { down_at_ms, ..Member::new(create_identity(index), 0) })
+        });
+        let mut peers =
+            Peers::new(&create_identity(0), Vec::new(), members.collect(), Now::default());
+        let moved = crate::Identity { node_id: create_identity(2).node_id, ..create_identity(3) };
+        merge_member(&mut peers, Member::new(moved, 1));
+        let down = peers.get_membership().iter_members().filter(|(.., is_live)| !is_live);
+        assert_eq!(Vec::from_iter(down.map(|it| it.1.node_id)), [create_identity(3).node_id]);
+    }
+
+    #[test]
     fn a_shutdown_before_the_catch_up_saves_no_members() {
         let (context, (_, mut peers)) = (&mut create_context(), start_upgraded_node());
         for is_caught_up in [false, true] {

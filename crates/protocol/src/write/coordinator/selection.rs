@@ -190,9 +190,16 @@ impl Write {
             let is_abandoned = |replica: &Replica| {
                 replica.status == ReplicaStatus::Failed || replica.is_silent(now, view)
             };
+            // A clone may be the only node of a second region.
+            let is_superseded = |replica: &Replica| {
+                replica.link != LinkId::LOCAL
+                    && self.replicas.iter().all(|it| it.region != link.get_peer().region)
+            };
             let is_used = self.replicas.iter().any(|replica| {
                 replica.link == id
-                    || replica.node_id == link.get_peer().node_id && !is_abandoned(replica)
+                    || replica.node_id == link.get_peer().node_id
+                        && !is_abandoned(replica)
+                        && !is_superseded(replica)
             });
             is_eligible(link) && !is_used
         })

@@ -1,0 +1,8 @@
+# A node that moved to a stopped member's address removed that member
+
+- **Found by** an independent model-run test of the fixes.
+- **Symptom.** Later, 3 stale nodes of 6 counted as 3 of 5, and served a retracted delta to a revoked token.
+- **Cause.** The directory has one entry for each address. [The first fix](bug-swapped-address-gives-minority-a-majority.md) covered only a fleet that had stopped.
+- **Fix.** The displaced member is listed as down at the address that the other has left.
+- **Test.** `a_member_stays_listed_after_another_has_moved_to_its_address`.
+- **Cost.** None. That address must be marked down, since a running clone would refute the entry forever. So a move within seconds of a crash still removes the member until it returns.
