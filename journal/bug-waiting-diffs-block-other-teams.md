@@ -5,4 +5,4 @@
 - **Cause.** The queue that bounds the memory of diffs was entered before the search for their versions.
 - **Fix.** It is entered after that search.
 - **Test.** The script of this name, which is timed.
-- **Cost.** Each queued diff holds the sets of its two versions.
+- **Cost.** Each team's first queued diff holds the sets of its two versions.

@@ -35,6 +35,8 @@ pub(crate) struct ServerState {
     pub download_limit: FairLimit,
     pub listing_limit: FairLimit,
     pub response_memory: FairLimit,
+    /// Lets each team hold the sets of one diff at a time.
+    pub diff_search_queue: FairQueue,
     pub diff_queue: FairQueue,
     pub event_stream_limit: FairLimit,
     pub wait_limit: FairLimit,
@@ -65,6 +67,7 @@ impl ServerState {
             download_limit: FairLimit::new(limits.max_downloads, "concurrent downloads"),
             listing_limit: FairLimit::new(limits.max_listings, "concurrent listings"),
             response_memory: FairLimit::new(MAX_RESPONSE_MEMORY, "bytes of unsent responses"),
+            diff_search_queue: FairQueue::new(tokio::sync::Semaphore::MAX_PERMITS),
             diff_queue: FairQueue::new(MAX_RUNNING_DIFF_COUNT),
             event_stream_limit: FairLimit::new(limits.max_event_streams, "event streams"),
             write_limit: FairLimit::new(limits.max_writes, "concurrent writes"),

@@ -21,6 +21,9 @@ use crate::{
     upload::{read_json_body, stream_upload},
 };
 
+/// A longer page has waited for its team's turns while it was built, and is too large to hold in a queue.
+const MAX_QUEUED_PAGE_LENGTH: usize = 1000;
+
 /// Push a delta (write)
 #[utoipa::path(
     post, path = "/v1/pools/{pool}/contributions", params(PoolPath, PushParameters),
@@ -104,7 +107,12 @@ pub async fn list_contributions(
 ) -> HttpResult<Response> {
     validate_page_limit(parameters.limit)?;
     let permit = state.acquire_permit(&state.listing_limit)?;
-    Ok(create_json_response(&state.node.list_contributions(&pool, parameters).await?, permit))
+    let page = state.node.list_contributions(&pool, parameters).await?;
+    let create_response = || create_json_response(&page, permit);
+    Ok(match page.contributions.len() <= MAX_QUEUED_PAGE_LENGTH {
+        true => state.node.run_bulk_read(create_response).await,
+        false => create_response(),
+    })
 }
 
 /// Get one contribution

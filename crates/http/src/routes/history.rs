@@ -37,6 +37,7 @@ pub async fn diff_versions(
     QueryParameters(parameters): QueryParameters<DiffParameters>,
 ) -> HttpResult<Response> {
     let permit = state.acquire_permit(&state.listing_limit)?;
+    let _search_permit = state.diff_search_queue.wait_for_permit(state.node.get_account()).await;
     let diff = state.node.diff_versions(&pool, parameters).await?;
     let _queue_permit = state.diff_queue.wait_for_permit(state.node.get_account()).await;
     Ok(create_json_response(&diff.await, permit))
