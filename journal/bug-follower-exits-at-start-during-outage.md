@@ -5,4 +5,4 @@
 - **Cause.** Its first requests, for the pool's address and description, were outside its retry loop.
 - **Fix.** They are repeated after every transient error.
 - **Test.** `starts_during_an_outage`.
-- **Cost.** A follower with a wrong `--url` prints warnings instead of exiting.
+- **Cost.** A follower with a [wrong `--url`](bug-python-follow-hangs-on-wrong-url.md) prints warnings instead of exiting, if its output has a model.

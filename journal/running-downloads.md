@@ -20,7 +20,8 @@ store their version in it, and any node serves the modules of that version. From
 
 An error for a module's name does not end the load: the client takes the module from the cached commit to which the name last resolved. So a node resolves
 the name of a tokenizer file or a module to the load's commit without looking up the version, and only the request by commit can fail. The config and the
-weights always get the current version, since they may start a new load in a thread that has the cookie of an aborted one.
+weights always get the current version, since they may start a new load in a thread that has the cookie of an aborted one. So does a tokenizer file
+once the node knows of a retraction from the cookie's version.
 
 | Rejected | Why |
 |---|---|

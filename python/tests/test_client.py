@@ -253,6 +253,31 @@ def test_follow_leaves_the_output_alone_until_the_next_item_is_requested(cluster
         assert second.path.read_bytes() == expected.path.read_bytes()
 
 
+def test_a_first_follow_raises_if_no_url_accepts_a_connection(tmp_path):
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        client = mergemesh.Client(
+            f"http://127.0.0.1:{unused_socket.getsockname()[1]}", token="unused"
+        )
+        with pytest.raises(mergemesh.UnavailableError):
+            next(client.follow("chat", tmp_path / "model"))
+
+
+def test_follow_logs_the_warnings_of_its_process(client, tmp_path, monkeypatch, caplog):
+    binary_path = tmp_path / "mergemesh"
+    binary_path.write_text(
+        f"#!/bin/sh\necho 'warning: retrying' >&2\n"
+        f"for _ in $(seq 300); do [ -e '{binary_path}' ] || exit 0; sleep 0.1; done\n"
+    )
+    binary_path.chmod(0o755)
+    monkeypatch.setenv("MERGEMESH_BINARY", str(binary_path))
+    # The first log record deletes the script, which then exits.
+    monkeypatch.setattr(caplog.handler, "filters", [lambda _: binary_path.unlink() or True])
+    with pytest.raises(mergemesh.ClientError):
+        next(client.follow("chat", tmp_path / "model"))
+    assert caplog.messages == ["retrying"]
+
+
 def test_follow_raises_if_a_signal_stops_its_process(client, pool, tmp_path):
     def list_children():
         return set(Path(f"/proc/self/task/{os.getpid()}/children").read_text().split())

@@ -450,7 +450,10 @@ class Client:
             "exec": "read line",
         }
         arguments = format_arguments("pull", [pool], options)
-        with closing(stream_command(arguments, self._environment, acknowledges=True)) as results:
+        results = stream_command(
+            arguments, self._environment, acknowledges=True, logs_warnings=True
+        )
+        with closing(results):
             for result in results:
                 yield _parse_pulled_model(result)
         # A follower exits with status 0 on SIGINT or SIGTERM, which the caller may not have seen.

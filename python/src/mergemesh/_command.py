@@ -2,10 +2,12 @@
 
 import functools
 import json
+import logging
 import os
 import shutil
 import subprocess
 import tempfile
+import threading
 from collections.abc import Generator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from importlib import metadata
@@ -14,6 +16,10 @@ from typing import Any
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, create_error
 
 _USAGE_EXIT_STATUS = 2
+_WARNING_POLL_SECONDS = 0.5
+_WARNING_PREFIX = "warning: "
+
+_logger = logging.getLogger("mergemesh")
 
 
 @functools.cache
@@ -45,12 +51,33 @@ def format_arguments(
     return [*command.split(), "--json", *flags, "--", *map(str, operands)]
 
 
+def _log_warnings(descriptor: int, stop_event: threading.Event) -> None:
+    """Log the warnings that are appended to `descriptor` until `stop_event`, and then close it."""
+    offset = 0
+    try:
+        while not stop_event.wait(_WARNING_POLL_SECONDS):
+            # The process shares the file position, which pread does not move.
+            data = os.pread(descriptor, os.fstat(descriptor).st_size - offset, offset)
+            lines, separator, _ = data.rpartition(b"\n")
+            offset += len(lines) + len(separator)
+            for line in lines.decode(errors="replace").splitlines():
+                if line.startswith(_WARNING_PREFIX):
+                    _logger.warning("%s", line.removeprefix(_WARNING_PREFIX))
+    finally:
+        os.close(descriptor)
+
+
 def stream_command(
-    arguments: Sequence[str], environment: Mapping[str, str], *, acknowledges: bool = False
+    arguments: Sequence[str],
+    environment: Mapping[str, str],
+    *,
+    acknowledges: bool = False,
+    logs_warnings: bool = False,
 ) -> Generator[dict[str, Any], None, None]:
     """Yield each JSON line that the binary prints. Closing the generator stops the process.
 
     With `acknowledges`, the process gets a line on its standard input after each value is used.
+    With `logs_warnings`, its warnings go to the `mergemesh` logger while it runs.
     """
     with ExitStack() as stack:
         try:
@@ -70,6 +97,11 @@ def stream_command(
         assert process.stdin is not None
         assert process.stdout is not None
         try:
+            if logs_warnings:
+                stop_event = threading.Event()
+                stack.callback(stop_event.set)
+                thread_arguments = os.dup(stderr.fileno()), stop_event
+                threading.Thread(target=_log_warnings, args=thread_arguments, daemon=True).start()
             for line in process.stdout:
                 value = json.loads(line)
                 if "error" in value:

@@ -173,6 +173,25 @@ fn a_refused_target_of_a_redirect_is_a_missing_revision() {
     assert_eq!(response.headers()["x-error-code"], "RevisionNotFound");
 }
 
+#[test]
+fn a_refused_download_by_commit_is_retryable_if_it_follows_no_redirect() {
+    let cluster = TestCluster::start_with_pool();
+    let request = cluster.build_request(0, "HEAD /mergemesh/chat/resolve/main/model.safetensors");
+    let response = request.send().unwrap().error_for_status().unwrap();
+    let redirect_query = response.url().query().unwrap();
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    let path = format!("/mergemesh/chat/resolve/{}/model.safetensors", "a".repeat(40));
+    for (release, query, expected_status) in
+        [("2.9.0", "", 503), ("2.9.0", redirect_query, 429), ("0.26.5", "", 429)]
+    {
+        let request = cluster.build_request(0, &format!("HEAD {path}?{query}"));
+        let agent = format!("unknown/None; hf_hub/{release}");
+        let response = request.header("user-agent", agent).send().unwrap();
+        assert_eq!(response.status(), expected_status);
+        assert_eq!(response.headers().contains_key("x-error-code"), expected_status == 429);
+    }
+}
+
 /// Stands for the request with which transformers 4.57 resolves the name for all shards.
 const ALL_SHARDS: &str = "*";
 
@@ -253,6 +272,20 @@ fn a_tokenizer_does_not_move_a_load_of_cached_weights() {
     assert_ne!(latest_commit, commit);
     assert_eq!(resolve_commit("tokenizer.json"), latest_commit);
     assert_eq!(resolve_commit(""), commit);
+}
+
+#[test]
+fn a_tokenizer_does_not_resolve_the_name_to_a_retracted_version() {
+    let (cluster, mut session) = (start_with_module(), HubSession::default());
+    write_module_delta(&cluster, 2.0);
+    let pushed = cluster.run_json("push chat delta.safetensors --force --wait fleet");
+    let mut resolve_commit = |name| session.resolve_commit(&cluster, 0, name).unwrap();
+    resolve_commit("modules.json");
+    let commit = resolve_commit("model.safetensors");
+    let contribution_id = get_text(&pushed["contribution_id"]);
+    cluster.run_json(&format!("retract chat {contribution_id} --wait fleet"));
+    assert_ne!(resolve_commit("tokenizer_config.json"), commit);
+    assert_eq!(resolve_commit(""), commit, "a running load keeps its version for modules");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, EventParameters, PoolAddress, VersionEvent, VersionParameters,
     VersionSelector,
 };
-use mergemesh_client::{Client, DownloadedModel, is_transient};
+use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
 use mergemesh_types::BlobRef;
 use tokio::{
     process::Command,
@@ -71,12 +71,17 @@ async fn resolve_current_pool<'a>(
     let target = PullOutput::new(arguments.output.clone());
     let log = ProgressLog::read_file(&target.model_path)?;
     let key = format_deletion_key(PoolAddress::split_text(&arguments.pool)?.0);
-    let min_count = log.get_sequence(&key).filter(|_| target.find_model_path().exists());
+    let has_output = target.find_model_path().exists();
+    let min_count = log.get_sequence(&key).filter(|_| has_output);
     // Another address of this name may never have existed.
     let known_count = min_count.filter(|_| log.pool.starts_with(&arguments.pool));
+    // If no URL accepts a connection at the first start, the URLs are probably wrong.
+    let is_retryable = |error: &ClientError| {
+        is_transient(error) && (has_output || !matches!(error, ClientError::Connect { .. }))
+    };
     loop {
         let pool = match FollowedPool::resolve_address(client, &arguments.pool, known_count).await {
-            Err(error) if error.downcast_ref().is_some_and(is_transient) => {
+            Err(error) if error.downcast_ref().is_some_and(is_retryable) => {
                 print_warning(&format!("{error:#}; retrying"));
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;

@@ -3,7 +3,10 @@
 use axum::{
     Json,
     extract::{MatchedPath, Request},
-    http::{HeaderValue, Method, StatusCode, header::CONTENT_LENGTH},
+    http::{
+        HeaderValue, Method, StatusCode,
+        header::{CONTENT_LENGTH, USER_AGENT},
+    },
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -13,21 +16,39 @@ use serde_json::json;
 
 use super::commit::Commit;
 
+/// The query that marks the target of a name's redirect.
+pub(super) const REDIRECT_QUERY: &str = "redirected=true";
+/// The first release of huggingface_hub that is known to keep a redirect's query. 0.x drops it.
+const MIN_QUERY_PRESERVING_RELEASE: (u32, u32) = (2, 9);
+
 /// How a request selects its version.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Selector {
     /// The path is the repository, which means `main`.
     Repository,
     /// The path has `main`, a pin or a channel, which the client must resolve. A `HEAD` request
-    /// for a commit's file counts too, since a name is redirected to it.
+    /// for a commit's file counts too if a name may have been redirected to it.
     Name,
     Other,
 }
 
-/// Returns `None` unless `path` belongs to the Hub protocol.
-fn classify_path(path: &str, method: &Method) -> Option<Selector> {
+/// Returns the major and minor version of the huggingface_hub that has sent `request`.
+fn parse_client_release(request: &Request) -> Option<(u32, u32)> {
+    let agent = request.headers().get(USER_AGENT)?.to_str().ok()?;
+    let mut parts = agent.split("; ").find_map(|field| field.strip_prefix("hf_hub/"))?.split('.');
+    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?))
+}
+
+/// A client never retries `RevisionNotFound`, so a download by commit must be told from a redirect.
+fn may_follow_redirect(request: &Request) -> bool {
+    request.uri().query().is_some_and(|query| query.contains(REDIRECT_QUERY))
+        || parse_client_release(request).is_none_or(|it| it < MIN_QUERY_PRESERVING_RELEASE)
+}
+
+/// Returns `None` unless `request` belongs to the Hub protocol.
+fn classify_request(request: &Request) -> Option<Selector> {
     let is_name = |text: &str| Commit::parse(text).is_none() && text.parse::<Hash>().is_err();
-    match path.split('/').skip(1).take(6).collect::<Vec<_>>()[..] {
+    match request.uri().path().split('/').skip(1).take(6).collect::<Vec<_>>()[..] {
         ["api", "models", "mergemesh", _] => Some(Selector::Repository),
         ["api", "models", "mergemesh", _, "revision", revision]
         | ["mergemesh", _, "resolve", revision, ..]
@@ -35,7 +56,11 @@ fn classify_path(path: &str, method: &Method) -> Option<Selector> {
         {
             Some(Selector::Name)
         }
-        ["mergemesh", _, "resolve", _, ..] if method == Method::HEAD => Some(Selector::Name),
+        ["mergemesh", _, "resolve", _, ..]
+            if request.method() == Method::HEAD && may_follow_redirect(request) =>
+        {
+            Some(Selector::Name)
+        }
         ["api" | "mergemesh", ..] => Some(Selector::Other),
         _ => None,
     }
@@ -46,7 +71,7 @@ fn classify_path(path: &str, method: &Method) -> Option<Selector> {
 /// A client that fails to resolve a name loads the version that it last cached under that name, which
 /// may have a retracted contribution. Only `RevisionNotFound` with a status below 500 prevents that.
 pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response {
-    let Some(selector) = classify_path(request.uri().path(), request.method()) else {
+    let Some(selector) = classify_request(&request) else {
         return next.run(request).await;
     };
     let has_route = request.extensions().get::<MatchedPath>().is_some();

@@ -12,7 +12,7 @@ use axum::http::{
     header::{COOKIE, SET_COOKIE},
 };
 use mergemesh_api::ApiError;
-use mergemesh_node::{CONFIG_NAME, WeightFiles};
+use mergemesh_node::{CONFIG_NAME, Node, WeightFiles};
 use mergemesh_types::Hash;
 
 use super::{
@@ -105,12 +105,15 @@ impl fmt::Display for LoadCookie {
 impl HubPath {
     /// Returns the cookie's version if this request is for a file that follows a transformer's config,
     /// such as a tokenizer's. The config and the weights may start a new load, so they never qualify.
-    pub(super) fn find_transformer_digest(&self) -> Option<Hash> {
+    /// Nor does a retracted version: its load may have been aborted, and the client would cache its
+    /// commit under the name.
+    pub(super) async fn find_transformer_digest(&self, node: &Node) -> Option<Hash> {
         let cookie = self.cookie?;
         let is_continuation = matches!(self.loader, Loader::Transformers { .. })
             && matches!(cookie.source, VersionSource::Config | VersionSource::Weights)
             && !self.is_config_or_weights();
-        is_continuation.then_some(cookie.set_digest)
+        (is_continuation && !node.has_known_retraction(&self.pool, cookie.set_digest).await)
+            .then_some(cookie.set_digest)
     }
 
     /// Returns the cookie after this request has resolved to `set_digest`, or `None` if the request

@@ -30,6 +30,7 @@ use utoipa::ToSchema;
 pub(crate) use self::{checksums::ChecksumCache, errors::convert_hub_errors, loads::HubLoads};
 use self::{
     commit::Commit,
+    errors::REDIRECT_QUERY,
     load_cookie::{LoadCookie, format_cookie_name},
     loads::Loader,
     weights::list_weight_files,
@@ -225,7 +226,7 @@ impl HubPath {
     async fn resolve_file_snapshot(&self, state: &RequestState) -> Result<Snapshot, ApiError> {
         if self.has_commit() || !self.is_config_or_weights() || self.loader == Loader::Other {
             self.touch_load(state);
-            return match self.find_transformer_digest() {
+            return match self.find_transformer_digest(&state.node).await {
                 Some(set_digest) => self.create_load_snapshot(&state.node, set_digest).await,
                 None => self.resolve_snapshot(&state.node).await,
             };
@@ -352,7 +353,7 @@ pub async fn get_hub_file(
     // response's commit. Only a URL with the commit gives the same version to both requests.
     if is_redirected {
         let name = utf8_percent_encode(&path.path, NON_ALPHANUMERIC);
-        let location = format!("/mergemesh/{}/resolve/{commit}/{name}", path.pool);
+        let location = format!("/mergemesh/{}/resolve/{commit}/{name}?{REDIRECT_QUERY}", path.pool);
         let cookie_header = path.create_cookie_header(&state, set_digest).await?;
         return Ok((cookie_header, Redirect::temporary(&location)).into_response());
     }

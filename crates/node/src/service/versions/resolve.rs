@@ -187,6 +187,15 @@ impl Node {
         self.correct_model_hash(description, publication.unix_ms).await
     }
 
+    /// Returns whether this node, without asking its peers, knows of a retraction from `set_digest`.
+    pub async fn has_known_retraction(&self, address: &PoolAddress, set_digest: Hash) -> bool {
+        let Ok(pool_id) = self.resolve_pool(address).await else { return false };
+        match self.find_local_description(pool_id, set_digest).await {
+            Some(description) => !self.list_retracted(&description).await.is_empty(),
+            None => false,
+        }
+    }
+
     pub(crate) async fn describe_digest(
         &self,
         pool_id: Hash,
