@@ -149,6 +149,57 @@ def test_saved_modules_need_a_digest_after_a_second_pull(admin, client, pool):
     client.push(pool, "adapter", parent=digest)
 
 
+def save_adapter(start, **options):
+    config = peft.LoraConfig(r=2, target_modules=["q_proj"], **options)
+    perturb_parameters(peft.get_peft_model(load_model(start), config)).save_pretrained("adapter")
+    return "adapter"
+
+
+def write_download_metadata(directory, digest):
+    path = Path(directory, ".cache/huggingface/download/model.safetensors.metadata")
+    path.parent.mkdir(parents=True)
+    path.write_text(digest[:16].ljust(40, "0"))
+
+
+@pytest.mark.parametrize("update", ["directory", "weights", "hub"])
+def test_the_refusal_of_saved_modules_names_the_digest(update, admin, client, pool):
+    digest = admin.get_version(pool).set_digest
+    Path("start/config.json").write_text(Path("base/config.json").read_text())
+    if update == "hub":
+        write_download_metadata("start", digest)
+    else:
+        push_other_delta(admin, pool)
+        output = "start" if update == "directory" else "start/model.safetensors"
+        digest = admin.pull(pool, output).set_digest
+    path = save_adapter("start", modules_to_save=["lm_head"])
+    for parent in None, "start", "start/model.safetensors":
+        with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {digest}") as error:
+            client.push(pool, path, parent=parent)
+        assert "force" not in error.value.message
+    client.push(pool, path, parent=digest)
+
+
+@pytest.mark.parametrize(("start", "parent"), [("base", None), ("start", None), ("start", "start")])
+def test_refuses_an_adapter_of_a_merged_lora(start, parent, client, pool):
+    model = peft.PeftModel.from_pretrained(load_model(start), save_adapter(start))
+    model.merge_and_unload().save_pretrained("stage")
+    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+        client.push(pool, save_adapter("stage"), parent=parent)
+
+
+def test_accepts_lora_of_a_gone_download_unless_it_is_modified(admin, client, pool):
+    result = admin.push(pool, save_checkpoint("base"), checkpoint=True, wait="fleet")
+    pulled, model = admin.pull(pool, "start"), load_model("base")
+    model.load_state_dict(load_file(pulled.path))
+    model.save_pretrained("download")
+    write_download_metadata("download", pulled.set_digest)
+    admin.retract(pool, result.contribution_id, wait="fleet")
+    client.push(pool, save_adapter("download"))
+    perturb_parameters(model).save_pretrained("download")
+    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+        client.push(pool, save_adapter("download"))
+
+
 def test_a_stale_mark_does_not_skip_the_sample(admin, client, pool):
     config = load_model("base").config
     config.vocab_size = 1024

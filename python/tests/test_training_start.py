@@ -222,6 +222,9 @@ def test_the_weights_override_a_stale_version_mark(parent, client, pool):
     assert get_parent(client, pool, callback.results[2]) == digest
     with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
         create_trainer(other_model, callback).train()
+    callback = PushCallback(pool, "run", client=client, parent=parent, force=True)
+    with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
+        create_trainer(other_model, callback).train()
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")

@@ -25,7 +25,7 @@ mod source;
 mod tensors;
 mod weight_files;
 
-pub use adapter::{check_named_base, find_named_base_path};
+pub use adapter::{MatchMode, check_named_base, find_named_base_path};
 pub use config::{CONFIG_NAME, FileDifference, ModelFiles, check_weights_key, select_weights_name};
 pub use content::check_delta_content;
 pub use conversion::{Conversion, ConversionReport};
@@ -34,6 +34,6 @@ pub use directory::FilePaths;
 pub use error::CheckpointError;
 pub use lineage::{Comparison, Sample, SampledCheckpoint};
 pub use module_file::{ModuleFile, list_module_files};
-pub use sample::{check_delta, check_delta_values, sample_base};
+pub use sample::{check_delta, check_delta_values, sample_base, sample_matrices};
 pub use source::{Source, read_json_file};
 pub use weight_files::WeightFiles;

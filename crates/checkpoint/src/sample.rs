@@ -20,14 +20,15 @@ fn select_range(tensor: &Tensor) -> Range<u64> {
     start..start + count
 }
 
+fn can_sample(tensor: &Tensor) -> bool {
+    tensor.dtype.to_float().is_some()
+        && tensor.count_elements() >= MIN_VALUE_COUNT
+        && !is_buffer(&tensor.name)
+}
+
 /// Keeps evenly spaced items among the larger half, which excludes biases and norms.
 fn select_tensors<T>(mut items: Vec<T>, get_tensor: impl Fn(&T) -> &Tensor) -> Vec<T> {
-    items.retain(|item| {
-        let tensor = get_tensor(item);
-        tensor.dtype.to_float().is_some()
-            && tensor.count_elements() >= MIN_VALUE_COUNT
-            && !is_buffer(&tensor.name)
-    });
+    items.retain(|item| can_sample(get_tensor(item)));
     items.sort_by_key(|item| Reverse(get_tensor(item).count_elements()));
     items.truncate(MAX_TENSOR_COUNT.max(items.len() / 2));
     let step = items.len().div_ceil(MAX_TENSOR_COUNT).max(1);
@@ -50,8 +51,18 @@ fn read_sample(source: &dyn ChunkSource, tensor: &Tensor) -> io::Result<Vec<f32>
 
 /// Returns the values that [`check_delta`] needs, so that a delta's push needs no copy of the base.
 pub fn sample_base(base: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSample> {
+    sample_tensors(base, select_tensors(layout.get_tensors().iter().collect(), |tensor| tensor))
+}
+
+/// Returns a sample of every matrix, since LoRA may have changed none that [`sample_base`] selects.
+pub fn sample_matrices(model: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSample> {
+    let tensors = layout.get_tensors().iter();
+    sample_tensors(model, tensors.filter(|it| it.shape.len() > 1 && can_sample(it)).collect())
+}
+
+fn sample_tensors(base: &dyn ChunkSource, selection: Vec<&Tensor>) -> io::Result<BaseSample> {
     let mut tensors = Vec::new();
-    for tensor in select_tensors(layout.get_tensors().iter().collect(), |tensor| tensor) {
+    for tensor in selection {
         let (start, values) = (select_range(tensor).start, read_sample(base, tensor)?);
         if is_informative(&values) {
             tensors.push(TensorSample { name: tensor.name.clone(), start, values });

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
-    CONFIG_NAME, Conversion, Source, check_delta_content, check_delta_values, check_named_base,
-    read_json_file, sample_base,
+    CONFIG_NAME, Conversion, MatchMode, Source, check_delta_content, check_delta_values,
+    check_named_base, read_json_file, sample_base,
 };
 use mergemesh_client::replace_file;
 use mergemesh_merge::{
@@ -236,7 +236,7 @@ fn prepare_inputs<'a>(
     let convert_source = |source: &Source| -> Result<PayloadFile> {
         let conversion = Conversion::new(reader, &base_files, source)?;
         if !arguments.force {
-            check_named_base(source, &sample)?;
+            check_named_base(source, &sample, MatchMode::MostTensors)?;
         }
         let (delta, report) = arguments.create_delta(&conversion)?;
         PayloadFile::write_delta(&delta, report)

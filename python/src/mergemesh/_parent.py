@@ -88,9 +88,7 @@ def _find_digest(parent: Path | str, target: PushTarget) -> str | None:
     return None
 
 
-def confirm_parent(
-    selected: Path | str, model: Any, target: PushTarget, *, is_forced: bool
-) -> Path | str:
+def confirm_parent(selected: Path | str, model: Any, target: PushTarget) -> Path | str:
     """Return `selected` or `target.parent`. If their versions differ, the weights decide.
 
     `load_state_dict` updates neither the mark nor the directory that `selected` is derived from.
@@ -109,8 +107,6 @@ def confirm_parent(
             if detector.has_stored_weights(path):
                 replace_version_mark(model, digest)
                 return parent if isinstance(parent, Path) else digest
-    if is_forced:
-        return given if isinstance(given, Path) else given_digest
     message = (
         f"the model was loaded from version {selected_digest}, but parent {given} is version "
         f"{given_digest}, and the weights confirm neither. Pass as parent the whole digest of the "

@@ -233,7 +233,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         parent = select_parent(parent, model, is_resumed=is_resumed, resumed_digest=digest)
         if not is_resumed:
             target = PushTarget(self._client, self._pool, self._parent)
-            parent = confirm_parent(parent, model, target, is_forced=self._options["force"])
+            parent = confirm_parent(parent, model, target)
         if isinstance(parent, str) and not DIGEST_PATTERN.fullmatch(parent):
             parent = self._resolve_parent(parent, model)
         elif isinstance(parent, str):

@@ -19,6 +19,15 @@ use crate::{
     tensors::round_value,
 };
 
+/// What the named model must have in common with a sample.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MatchMode {
+    AllTensors,
+    MostTensors,
+    /// The model is known to be a version, so only unrelated values count as a difference.
+    RelatedValues,
+}
+
 /// Returns the directory in which `huggingface_hub` caches `revision` of the repository `id`.
 fn find_hub_snapshot(id: &str, revision: &str) -> Option<PathBuf> {
     let get_path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
@@ -50,12 +59,15 @@ pub fn find_named_base_path(adapter: &Source) -> Option<PathBuf> {
 /// Returns whether `model` has other values than `sample`, or `None` if it lacks that tensor.
 /// With `is_version`, only unrelated values count.
 fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Result<Option<bool>> {
-    let tensors = model.reader.get_layout().get_tensors().iter().enumerate();
+    let layout = model.reader.get_layout();
     // A class with a head has a prefix that one without it lacks.
-    let matches: Vec<_> = tensors
-        .filter(|(_, t)| has_suffix(&t.name, &sample.name) || has_suffix(&sample.name, &t.name))
-        .collect();
-    let [(index, _)] = matches[..] else { return Ok(None) };
+    let index = layout.find_tensor_index(&sample.name).or_else(|| {
+        let mut matches = (layout.get_tensors().iter().enumerate()).filter(|(_, t)| {
+            has_suffix(&t.name, &sample.name) || has_suffix(&sample.name, &t.name)
+        });
+        Some(matches.next().filter(|_| matches.next().is_none())?.0)
+    });
+    let Some(index) = index else { return Ok(None) };
     let Some(values) = read_sampled_values(&model.reader, index, sample)? else { return Ok(None) };
     if is_version {
         return Ok(Some(is_closer_to_zero(&values, &sample.values)));
@@ -69,16 +81,21 @@ fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Re
 }
 
 /// Fails if `adapter` names a model on this machine that is not the one that `sample` describes.
-pub fn check_named_base(adapter: &Source, sample: &BaseSample) -> Result<()> {
+pub fn check_named_base(adapter: &Source, sample: &BaseSample, mode: MatchMode) -> Result<()> {
     let Some((name, model)) = open_named_base(adapter) else { return Ok(()) };
     // A merged version differs from the base, and LoRA factors are relative to either.
-    let is_version = read_metadata(&model.list_shard_paths()[0])?.contains_key("set_digest");
+    let is_version = mode == MatchMode::RelatedValues
+        || read_metadata(&model.list_shard_paths()[0])?.contains_key("set_digest");
     let mut verdicts = Vec::new();
     // A head or an embedding may have been replaced before the pool was created.
     for tensor in sample.tensors.iter().filter(|tensor| split_layer_index(&tensor.name).is_some()) {
         verdicts.extend(
             compare_tensor(&model, tensor, is_version)?.map(|differs| (&*tensor.name, differs)),
         );
+    }
+    if mode == MatchMode::AllTensors && !is_version {
+        // A merged LoRA changes a minority of the tensors, so equal ones must not outvote them.
+        verdicts.retain(|(_, differs)| *differs);
     }
     find_majority(verdicts).map_or(Ok(()), |names| {
         Err(CheckpointError::Mismatch(format!(

@@ -38,6 +38,14 @@ pub struct Parent {
     pub path: PathBuf,
 }
 
+/// The version that the Hub commit or the config of a local model names.
+pub enum Origin {
+    Available(Parent),
+    /// The version is gone, and the local model is its unmodified Hub download.
+    GoneDownload,
+    Unknown,
+}
+
 /// Returns the set digest in the metadata of a model that a node has served.
 pub(super) fn read_set_digest(path: &Path) -> Option<Hash> {
     let (mut file, mut size) = (File::open(path).ok()?, [0; 8]);
@@ -72,14 +80,31 @@ async fn find_marked_version(
     Ok((!is_base).then_some(set_digest))
 }
 
+/// Returns whether the file `path` is in the cache of `huggingface_hub`.
+fn is_in_snapshot(path: &Path) -> bool {
+    path.ancestors().nth(2).is_some_and(|it| it.ends_with("snapshots"))
+}
+
+/// Returns the file that `huggingface_hub` has written after downloading `path` to a `local_dir`.
+fn find_download_metadata(path: &Path) -> Option<PathBuf> {
+    let name = format!(".cache/huggingface/download/{}.metadata", path.file_name()?.to_str()?);
+    Some(path.parent()?.join(name)).filter(|it| it.exists())
+}
+
+/// Returns whether `huggingface_hub` was the last to write the file `path`.
+fn is_unmodified_download(path: &Path) -> bool {
+    let read_write_time = |path: &Path| fs::metadata(path).and_then(|it| it.modified()).ok();
+    is_in_snapshot(path)
+        || find_download_metadata(path)
+            .is_some_and(|it| read_write_time(path) <= read_write_time(&it))
+}
+
 /// Returns the start of the commit at which `huggingface_hub` has downloaded the file `path`.
 fn read_commit_prefix(path: &Path) -> Option<String> {
-    let directory = path.parent()?;
-    let commit = if directory.parent().is_some_and(|it| it.ends_with("snapshots")) {
-        directory.file_name()?.to_str()?.to_owned()
+    let commit = if is_in_snapshot(path) {
+        path.parent()?.file_name()?.to_str()?.to_owned()
     } else {
-        let name = format!(".cache/huggingface/download/{}.metadata", path.file_name()?.to_str()?);
-        fs::read_to_string(directory.join(name)).ok()?
+        fs::read_to_string(find_download_metadata(path)?).ok()?
     };
     let prefix = commit.get(..COMMIT_PREFIX_LENGTH)?;
     prefix.bytes().all(|byte| byte.is_ascii_hexdigit()).then(|| prefix.to_owned())
@@ -95,10 +120,18 @@ fn find_adapted_directory(path: &Path) -> Option<PathBuf> {
 /// Fails if the delta of an adapter at `input_path` depends on which of several versions it has
 /// loaded from `pulled_path`. PEFT saves no config that could tell.
 fn check_single_version(pulled_path: &Path, input_path: &Path) -> Result<()> {
-    let is_ambiguous = has_previous_version(pulled_path)
+    let model = find_pulled_model(pulled_path);
+    // `huggingface_hub` keeps no record of the versions that it has replaced in a `local_dir`.
+    let is_download =
+        model.as_ref().is_some_and(|(_, path)| find_download_metadata(path).is_some());
+    let is_ambiguous = (is_download || has_previous_version(pulled_path))
         && Source::open(input_path).is_ok_and(|it| it.is_adapter() && has_absolute_values(&it));
+    let verb = if is_download { "may have" } else { "has" };
+    let suffix = model
+        .map(|(set_digest, _)| format!(". If it is the current one, pass --parent {set_digest}"))
+        .unwrap_or_default();
     let message = format!(
-        "the adapter has tensors besides its LoRA factors and no record of the version that its training started from, and {pulled_path:?} has had several; give --parent that version's digest, or pass --force if it is the current one"
+        "the adapter has tensors besides its LoRA factors and no record of the version that its training started from, and {pulled_path:?} {verb} had several; give --parent that version's digest{suffix}"
     );
     ensure!(!is_ambiguous, ApiError::new(ErrorCode::InvalidParameter, message));
     Ok(())
@@ -232,21 +265,19 @@ impl Parent {
     }
 
     /// Downloads the version that the Hub commit or the config of the weights at `path` names.
-    /// Returns `None` if the pool does not have it.
-    pub async fn fetch_origin(
-        client: &Client,
-        pool: &PoolAddress,
-        path: &Path,
-    ) -> Result<Option<Self>> {
+    pub async fn fetch_origin(client: &Client, pool: &PoolAddress, path: &Path) -> Result<Origin> {
         let mark = path.parent().and_then(read_mark).map(|set_digest| set_digest.to_string());
-        let Some(version) = read_commit_prefix(path).or(mark) else { return Ok(None) };
+        let Some(version) = read_commit_prefix(path).or(mark) else { return Ok(Origin::Unknown) };
         let error = match download_parent(client, pool, &version, false).await {
-            Ok(parent) => return Ok(Some(parent)),
+            Ok(parent) => return Ok(Origin::Available(parent)),
             Err(error) => error,
         };
         let code = error.downcast_ref::<ClientError>().and_then(ClientError::get_code);
         match code.or(error.downcast_ref::<ApiError>().map(|it| it.code)) {
-            Some(ErrorCode::VersionNotFound | ErrorCode::VersionGone) => Ok(None),
+            Some(ErrorCode::VersionGone) if is_unmodified_download(path) => {
+                Ok(Origin::GoneDownload)
+            }
+            Some(ErrorCode::VersionNotFound | ErrorCode::VersionGone) => Ok(Origin::Unknown),
             _ => Err(error),
         }
     }

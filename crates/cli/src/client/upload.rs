@@ -5,8 +5,8 @@ use std::{io, path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{
-    CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
-    check_named_base, find_named_base_path, sample_base,
+    CheckpointError, Conversion, ConversionReport, MatchMode, ModelFiles, Source, check_delta,
+    check_named_base, find_named_base_path, sample_base, sample_matrices,
 };
 use mergemesh_client::{BaseReference, Client, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
@@ -16,7 +16,8 @@ use mergemesh_types::Norm;
 use super::{
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
-    parent::{Parent, has_absolute_values, push_unless_inherited},
+    parent::{Origin, Parent, has_absolute_values, push_unless_inherited},
+    version_mark::read_mark,
 };
 use crate::{
     output::format_fields,
@@ -138,19 +139,24 @@ impl Pusher<'_> {
 
     /// Fails if the adapter names a model that is neither the base nor a version.
     async fn check_adapted_model(&self) -> Result<()> {
-        let sample_version = |it: &Parent| sample_base(&*it.model, it.model.get_layout());
-        let sample = match &self.input.parent {
-            Some(parent) => sample_version(parent)?,
-            None => self.client.get_base_sample(self.pool).await?,
+        let Some(path) = find_named_base_path(&self.source) else { return Ok(()) };
+        let sample_version = |it: &Parent| sample_matrices(&*it.model, it.model.get_layout());
+        let (sample, mode) = match &self.input.parent {
+            // After `load_state_dict` of the parent, the adapter still names the unmarked base.
+            Some(Parent { model, .. }) if path.parent().and_then(read_mark).is_none() => {
+                (sample_base(&**model, model.get_layout())?, MatchMode::MostTensors)
+            }
+            Some(parent) => (sample_version(parent)?, MatchMode::AllTensors),
+            None => (self.client.get_base_sample(self.pool).await?, MatchMode::AllTensors),
         };
-        let Err(error) = check_named_base(&self.source, &sample) else { return Ok(()) };
+        let Err(error) = check_named_base(&self.source, &sample, mode) else { return Ok(()) };
         // A version that was saved again keeps its mark, but so does a fine-tuned one.
-        if let Some(path) = find_named_base_path(&self.source)
-            && let Some(version) = Parent::fetch_origin(self.client, self.pool, &path).await?
-        {
-            return Ok(check_named_base(&self.source, &sample_version(&version)?)?);
-        }
-        Err(error.into())
+        let (sample, mode) = match Parent::fetch_origin(self.client, self.pool, &path).await? {
+            Origin::Available(version) => (sample_version(&version)?, MatchMode::AllTensors),
+            Origin::GoneDownload => (sample, MatchMode::RelatedValues),
+            Origin::Unknown => return Err(error.into()),
+        };
+        Ok(check_named_base(&self.source, &sample, mode)?)
     }
 
     async fn prepare_conversion(&mut self) -> Result<(Upload, ConversionReport)> {

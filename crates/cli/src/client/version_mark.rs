@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use mergemesh_api::DIFFUSERS_FILE_NAME;
+use mergemesh_api::{DIFFUSERS_FILE_NAME, MODEL_FILE_NAME};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_types::Hash;
 use serde_json::{Value, value::RawValue};
@@ -15,8 +15,8 @@ pub const PREVIOUS_VERSION_NAME: &str = ".mergemesh-previous-version";
 
 /// Returns whether `pull` has replaced a version at `path`, which is a directory or its weights.
 pub fn has_previous_version(path: &Path) -> bool {
-    match path.is_file() {
-        true => path.with_file_name(PREVIOUS_VERSION_NAME).exists() && read_mark(path).is_some(),
+    match [MODEL_FILE_NAME, DIFFUSERS_FILE_NAME].iter().any(|name| path.ends_with(name)) {
+        true => path.with_file_name(PREVIOUS_VERSION_NAME).exists(),
         false => path.join(PREVIOUS_VERSION_NAME).exists(),
     }
 }

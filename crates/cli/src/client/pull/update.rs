@@ -127,7 +127,11 @@ impl PullOutput {
             true => config.and_then(|config| add_mark(&config, model.set_digest)),
             false => create_updated_config(&model_path, model.set_digest),
         };
-        let previous_digest = marked_config.as_ref().and_then(|_| read_set_digest(&model_path));
+        // An adapter can name only a directory with a config of `transformers` or diffusers.
+        let has_config = marked_config.is_some()
+            || fs::read(directory.join(CONFIG_NAME))
+                .is_ok_and(|it| add_mark(&it, model.set_digest).is_some());
+        let previous_digest = has_config.then(|| read_set_digest(&model_path)).flatten();
         if let Some(set_digest) = previous_digest.filter(|it| *it != model.set_digest) {
             let path = directory.join(PREVIOUS_VERSION_NAME);
             let file = StagedFile::write(&path, set_digest.to_string().as_bytes());
