@@ -201,7 +201,8 @@ impl OrSet {
                 contribution_ids.insert(id);
             }
             let order = head.map_or_else(SlotOrder::default, |head| head.order);
-            previous_values.insert(&write.slot, (self.get_previous_selection(write), order));
+            previous_values
+                .insert(&write.slot, (self.get_previous_selection(write, &part.write_id), order));
         }
         let mut change = self.update_contributions(contribution_ids, |set| {
             writes.iter().for_each(|(write, record)| set.slots.apply_write(write, record));
@@ -219,10 +220,11 @@ impl OrSet {
     }
 
     /// If the write that moved the predecessor to the slot is late, its implicit slot stands in.
-    fn get_previous_selection(&self, write: &SlotWrite) -> Option<Selection> {
-        self.get_selection(&write.slot).or_else(|| {
+    fn get_previous_selection(&self, write: &SlotWrite, write_id: &Hash) -> Option<Selection> {
+        self.get_selection_before(&write.slot, write_id).or_else(|| {
             let implicit_slot = SlotKey::for_implicit(write.slot.team.clone(), write.previous_id?);
-            self.get_selection(&implicit_slot).filter(|first| first.order == SlotOrder::default())
+            self.get_selection_before(&implicit_slot, write_id)
+                .filter(|first| first.order == SlotOrder::default())
         })
     }
 
@@ -263,7 +265,7 @@ impl OrSet {
     }
 
     /// Returns the id of the payload's highest added revision, or else that of its revision 0.
-    fn derive_last_id(&self, payload_hash: &Hash) -> Hash {
+    pub fn derive_last_id(&self, payload_hash: &Hash) -> Hash {
         let element = self.elements.get(payload_hash);
         derive_contribution_id(payload_hash, element.map_or(0, |it| it.resubmitted_revision))
     }

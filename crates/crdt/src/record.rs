@@ -234,7 +234,8 @@ impl Record {
     }
 
     /// Returns the sequence of the `RestrictActivation` that this `Add` or `WriteSlots` has observed
-    /// for the payload that it selects.
+    /// for the payload that it selects. A record of an earlier build has none and may be an admin's, so
+    /// nothing cancels it.
     pub fn decode_observed_sequence(&self) -> u32 {
         let sequence = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
             Ok(((_, Operation::Add(_)), details)) => {
@@ -248,7 +249,7 @@ impl Record {
             Ok(((_, Operation::WriteSlots(_)), details)) => postcard::from_bytes(details),
             _ => Ok(0),
         };
-        sequence.unwrap_or(0)
+        sequence.unwrap_or(ADMIN_SEQUENCE)
     }
 
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {

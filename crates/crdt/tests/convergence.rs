@@ -1,8 +1,8 @@
 //! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
 
 use mergemesh_crdt::{
-    Add, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Purge, Record, RecordSet,
-    RetractionDetails,
+    Add, AddDetails, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Purge, Record,
+    RecordSet, RetractionDetails,
 };
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
@@ -113,6 +113,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
 }
 
 /// Lets the purges, and some of the retractions, observe the records whose bit in `mask` is set.
+/// Each add observes restriction sequence 0.
 fn add_observations(records: &[Record], mask: u64) -> Vec<Record> {
     let add_observation = |(index, record): (u32, &Record)| {
         let mask = mask.rotate_left(index);
@@ -126,6 +127,10 @@ fn add_observations(records: &[Record], mask: u64) -> Vec<Record> {
             Some(retraction @ Operation::Retract { .. }) if index % 4 > 0 => {
                 let details = RetractionDetails { observed_prefixes, prerequisites: Vec::new() };
                 Record::with_details(record.get_timestamp_ms(), &retraction, details)
+            }
+            Some(add @ Operation::Add(_)) => {
+                let details = (AddDetails::default(), 0u32);
+                Record::with_details(record.get_timestamp_ms(), &add, details)
             }
             _ => record.clone(),
         }

@@ -7,7 +7,7 @@
 use mergemesh_types::Hash;
 
 use super::OrSet;
-use crate::{Operation, SlotAction, SlotKey, SlotName};
+use crate::{BatchPrefix, Operation, Selection, SlotAction, SlotKey, SlotName};
 
 impl OrSet {
     /// Returns whether the slot's last write to the contribution, or else its plain push, is a
@@ -18,6 +18,27 @@ impl OrSet {
             return false;
         };
         self.find_observed_sequence(contribution_id, slot).is_some_and(|it| it < last_odd_sequence)
+    }
+
+    /// Returns what the slot selects before the batch of `write_id` is applied. A cancellation does not
+    /// count if its restriction has lacked a prerequisite until now, since it is not published yet.
+    pub(super) fn get_selection_before(
+        &self,
+        slot: &SlotKey,
+        write_id: &Hash,
+    ) -> Option<Selection> {
+        let was_missing = |prefix: &BatchPrefix| {
+            *prefix == BatchPrefix::from_write_id(write_id)
+                || self.get_missing_prerequisites().contains(prefix)
+        };
+        self.get_written_selection(slot).filter(|Selection { contribution_id, .. }| {
+            !self.is_cancelled(contribution_id, slot)
+                || (self.get_tag(contribution_id))
+                    .and_then(|tag| self.get_activation_restriction(&tag.payload_hash))
+                    .is_some_and(|(_, record)| {
+                        record.decode_prerequisites().iter().any(was_missing)
+                    })
+        })
     }
 
     /// Returns [`crate::Record::decode_observed_sequence`] of the slot's selection of the contribution.

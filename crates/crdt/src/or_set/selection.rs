@@ -328,13 +328,20 @@ impl OrSet {
         match self.slots.get_head(slot).map(|head| &head.write) {
             Some(write) if write.action == SlotAction::Vacate => None,
             Some(write) => Some((write.contribution_id, write.weight)),
-            None => self.get_selection(slot).map(|first| (first.contribution_id, first.weight)),
+            None => {
+                self.get_written_selection(slot).map(|first| (first.contribution_id, first.weight))
+            }
         }
     }
 
     /// Returns what the slot selects, ignoring retractions.
     pub fn get_selection(&self, slot: &SlotKey) -> Option<Selection> {
-        let selection = match (self.slots.get_head(slot), &slot.name) {
+        self.get_written_selection(slot).filter(|it| !self.is_cancelled(&it.contribution_id, slot))
+    }
+
+    /// Returns what the slot selects, ignoring retractions and cancellations.
+    pub(super) fn get_written_selection(&self, slot: &SlotKey) -> Option<Selection> {
+        match (self.slots.get_head(slot), &slot.name) {
             (Some(head), _) => head.get_selection(),
             (None, SlotName::Named(_)) => None,
             (None, SlotName::Implicit(id)) if self.is_absorbed(id, slot) => None,
@@ -342,8 +349,7 @@ impl OrSet {
                 let memberships = self.list_added_memberships(id);
                 memberships.iter().find(|membership| membership.slot == *slot)?.get_selection(*id)
             }
-        };
-        selection.filter(|selection| !self.is_cancelled(&selection.contribution_id, slot))
+        }
     }
 
     /// Returns the head that a write to `slot` names.

@@ -283,6 +283,13 @@ impl Slots {
             if let Some(value) = slot.unpublished_winner.take().filter(is_in_set) {
                 job_values.entry(key.clone()).or_insert(value);
             }
+            // A job can apply a cancellation before the slot has an entry.
+            let is_cancelled = |id| !set.contains_id(&id) && view.set.is_cancelled(&id, key);
+            if slot.published.get_id().is_some_and(is_cancelled) {
+                job_values
+                    .entry(key.clone())
+                    .or_insert(Value { selection: None, ..slot.published });
+            }
         }
         for (key, value) in &job_values {
             self.unsettled.entry(key.clone()).and_modify(|slot| {

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 
 use mergemesh_crdt::{
-    Add, Change, Keep, Operation, Pools, Record, SlotAction, SlotName, Stage, derive_rollback_id,
-    split_batch,
+    Add, BatchPrefix, Change, Keep, Operation, Pools, Record, SlotAction, SlotName, Stage,
+    derive_rollback_id, split_batch,
 };
 use mergemesh_types::{BlobRef, Weight, derive_contribution_id};
 
@@ -681,4 +681,40 @@ fn a_write_is_published_with_the_first_job_that_has_it_or_a_later_one() {
     assert!(!node.slots.is_write_published(&write));
     node.publish_version();
     assert!(node.slots.is_write_published(&write));
+}
+
+/// Returns the records of a team's push to slot 0, whose write id repeats `number`.
+fn create_team_push(node: &Node, number: u8) -> Vec<Record> {
+    let selections = [(SLOT_NAMES[0], create_payload(number))];
+    let mut records = create_slot_records(&node.pools, node.pool_id, &selections);
+    let Some(Operation::WriteSlots(part)) = records.pop().unwrap().decode_operation() else {
+        panic!("the last record must be a `WriteSlots`");
+    };
+    let part = split_batch(node.pool_id, Hash([number; 32]), part.writes).remove(0);
+    records.push(Record::with_details(5, &Operation::WriteSlots(part), 0u32));
+    records
+}
+
+#[test]
+fn a_restriction_that_precedes_the_replacement_empties_the_slot_only_through_a_job() {
+    for (has_timed_out, expected) in [(false, vec![2, 3]), (true, vec![2])] {
+        let mut node = Node::new();
+        node.model.states.extend([(3, Held), (4, Pending)]);
+        create_team_push(&node, 3).iter().for_each(|record| node.apply_record(record));
+        assert_eq!(node.publish_version(), Some([2, 3].into()));
+
+        let replacement = create_team_push(&node, 4);
+        let (pool_id, payload_hash) = (node.pool_id, create_payload(3).hash);
+        let restriction = Operation::RestrictActivation { pool_id, payload_hash, sequence: 1 };
+        let prerequisites = vec![BatchPrefix::from_write_id(&Hash([4; 32]))];
+        node.apply_record(&Record::with_details(6, &restriction, prerequisites));
+        if has_timed_out {
+            node.start_job().unwrap();
+        }
+        replacement.iter().for_each(|record| node.apply_record(record));
+        if has_timed_out {
+            node.slots.record_publication(get_view!(node), &node.ready);
+        }
+        assert_eq!(node.publish_version().map(Vec::from_iter), Some(expected));
+    }
 }

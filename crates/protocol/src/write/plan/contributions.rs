@@ -144,23 +144,28 @@ impl SlotPlanner<'_> {
         let (pool_id, payload_hash, revision) = (self.pool_id, tag.payload_hash, tag.revision);
         let team = requester.team.clone();
         let retraction = Operation::Retract { pool_id, payload_hash, revision, team };
-        let prerequisites =
-            self.list_prerequisites(derive_contribution_id(&payload_hash, revision));
+        let prerequisites = self.list_prerequisites(
+            derive_contribution_id(&payload_hash, revision),
+            self.plan.slots.write_id,
+        );
         let details =
             RetractionDetails { prerequisites, ..RetractionDetails::from_adds(add_records) };
         Record::with_details(self.unix_ms, &retraction, details)
     }
 
-    /// Lists the plan's own batch, and those that have replaced or deactivated the contribution. A node
+    /// Lists the batch of `write_id`, and those that have replaced or deactivated the contribution. A node
     /// without them would remove a part of a team, or take the contribution for the winner and empty its slot.
-    fn list_prerequisites(&self, contribution_id: Hash) -> Vec<BatchPrefix> {
+    pub(super) fn list_prerequisites(
+        &self,
+        contribution_id: Hash,
+        write_id: Option<Hash>,
+    ) -> Vec<BatchPrefix> {
         let slots = self.set.list_slots(&contribution_id);
         let heads = slots.iter().filter_map(|slot| self.set.get_head_write(slot));
         let replacements = heads.filter(|head| {
             head.get_selection().is_none_or(|it| it.contribution_id != contribution_id)
         });
-        let write_ids =
-            self.plan.slots.write_id.iter().chain(replacements.map(|it| &it.batch.write_id));
+        let write_ids = write_id.iter().chain(replacements.map(|it| &it.batch.write_id));
         write_ids.take(MAX_PREREQUISITE_COUNT).map(BatchPrefix::from_write_id).collect()
     }
 

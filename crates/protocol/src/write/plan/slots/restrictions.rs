@@ -2,7 +2,7 @@
 //!
 //! The restriction belongs to the payload, so it covers every slot, team and revision.
 
-use mergemesh_crdt::{ADMIN_SEQUENCE, BatchPrefix, Operation, Record};
+use mergemesh_crdt::{ADMIN_SEQUENCE, Operation, Record};
 use mergemesh_types::Hash;
 
 use super::SlotPlanner;
@@ -16,7 +16,7 @@ impl SlotPlanner<'_> {
     }
 
     /// Adds the record that gives the payload's restriction the state `is_restricted`. A node
-    /// publishes its effect together with the batch of `write_id`.
+    /// publishes its effect together with the batch of `write_id`, and those that have replaced the payload.
     pub(super) fn set_restriction(
         &mut self,
         payload_hash: Hash,
@@ -30,7 +30,8 @@ impl SlotPlanner<'_> {
         let sequence = current.map_or(0, |(sequence, _)| *sequence).saturating_add(1);
         let restriction =
             Operation::RestrictActivation { pool_id: self.pool_id, payload_hash, sequence };
-        let prerequisites = Vec::from_iter(write_id.iter().map(BatchPrefix::from_write_id));
+        let prerequisites =
+            self.list_prerequisites(self.set.derive_last_id(&payload_hash), write_id);
         self.plan.records.push(Record::with_details(self.unix_ms, &restriction, prerequisites));
     }
 

@@ -581,3 +581,45 @@ fn a_push_of_another_payload_beats_an_admins_concurrent_deactivation() {
     node.store_records(&concurrent.records);
     assert_eq!(node.list_statuses([1, 2]), [INACTIVE, Status::Live]);
 }
+
+#[test]
+fn a_restriction_of_a_replaced_contribution_names_the_replacement() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let stale_node = node.clone();
+    let replacement = node.push(create_run_push(2)).unwrap();
+    for plan in [node.deactivate(1, "admin"), node.activate(1, "admin", None)] {
+        let mut stale_node = stale_node.clone();
+        // The restriction is the first record.
+        stale_node.store_records(&plan.unwrap().records[..1]);
+        assert_eq!(stale_node.get_set().get_missing_prerequisites().len(), 1);
+        stale_node.store_records(&replacement.records);
+        assert!(stale_node.get_set().get_missing_prerequisites().is_empty());
+    }
+}
+
+#[test]
+fn an_activation_without_an_observed_sequence_is_not_cancelled() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    node.deactivate(1, "admin").unwrap();
+    for record in node.clone().activate(1, "admin", None).unwrap().records {
+        node.store_records(&[Record::new(0, &record.decode_operation().unwrap())]);
+    }
+    assert_eq!(node.list_statuses([1]), [Status::Live]);
+}
+
+#[test]
+fn the_replacement_of_a_cancelled_plain_push_inherits_its_weight() {
+    let mut node = Node::new();
+    let weight = create_weight(0.25);
+    node.push(SlotPush { weight, ..create_run_push(1) }).unwrap();
+    let deactivation = node.clone().deactivate(1, "admin").unwrap();
+    let (_, first_add) = node.get_set().get_tag(&get_id(1)).unwrap().decode_adds().next().unwrap();
+    let add = Add { team: "b".into(), ..first_add };
+    node.write(|planner| planner.plan_push(add, Default::default(), &create_requester("b")))
+        .unwrap();
+    node.store_records(&deactivation.records);
+    node.push(create_push(2, "b", SlotTarget::Replaces(get_id(1)))).unwrap();
+    assert_eq!([node.get_weight(1), node.get_weight(2)], [None, weight]);
+}
