@@ -125,6 +125,23 @@ impl World {
         }
     }
 
+    /// Returns whether `node` is in a cold start whose majority is destroyed. Only the operator can end
+    /// it, and does so after the faults have ended.
+    pub(crate) fn is_waiting_for_operator(&self, node: usize) -> bool {
+        let members = &self.hosts[node].disk.members;
+        let is_declared = self.hosts[node].start_count == 1;
+        !self.faults.has_ended
+            && !is_declared
+            && !self.iter_processes().any(|(_, process)| process.core.is_caught_up())
+            && members.len() > 1
+            && lacks_majority(members, |address| self.find_surviving_node_id(address))
+    }
+
+    fn find_surviving_node_id(&self, address: &str) -> Option<Hash> {
+        let host = &self.hosts[self.find_node(address)?];
+        (!host.is_destroyed).then_some(host.disk.node_id)
+    }
+
     /// Acts as the operator whom `/readyz` tells that most of the known nodes are gone for good, or
     /// the last that remembered the fleet.
     pub(crate) fn declare_start_of_shrunken_fleet(&mut self) {
@@ -135,10 +152,7 @@ impl World {
             process.core.check_readiness() == Err(mergemesh_protocol::NotReady::NewInStoppedFleet)
         };
         let has_only_new_nodes = self.iter_processes().all(|(_, process)| is_new(process));
-        let find_node_id = |address: &str| {
-            let host = &self.hosts[self.find_node(address)?];
-            (!host.is_destroyed).then_some(host.disk.node_id)
-        };
+        let find_node_id = |address: &str| self.find_surviving_node_id(address);
         let mut directories =
             remaining.iter().map(|host| &*host.disk.members).filter(|it| it.len() > 1).peekable();
         let has_only_minorities =
@@ -172,6 +186,24 @@ mod tests {
     use mergemesh_protocol::Identity;
 
     use super::*;
+
+    #[test]
+    fn only_a_cold_start_without_a_majority_waits_for_the_operator() {
+        let mut world = World::new(Scenario::create_scale_test(0, 6), None);
+        world.store_members(6);
+        world.hosts[4..].iter_mut().for_each(|host| host.is_destroyed = true);
+        assert!(!world.is_waiting_for_operator(0));
+        world.hosts[3].is_destroyed = true;
+        assert!(world.is_waiting_for_operator(0));
+        world.faults.has_ended = true;
+        assert!(!world.is_waiting_for_operator(0));
+        world.faults.has_ended = false;
+        (0..3).for_each(|node| world.start_process(node));
+        assert!(!world.is_waiting_for_operator(0), "a first start is declared");
+        assert!(world.wait_for_catch_ups(0).unwrap().is_some());
+        world.hosts[0].start_count = 2;
+        assert!(!world.is_waiting_for_operator(0));
+    }
 
     #[test]
     fn the_operator_counts_the_node_ids_that_a_disk_lists() {

@@ -27,6 +27,8 @@ mod driver;
 mod faults;
 mod fleet;
 mod fuzz;
+#[cfg(test)]
+mod isolation_tests;
 mod meter;
 mod network;
 mod oracle;

@@ -269,7 +269,7 @@ impl Peers {
 
     /// Dials the seeds, and the members that are down or outdated, when that is due.
     pub fn probe_members(&mut self, context: &mut Context, is_caught_up: bool) {
-        self.overlay.probe_members(context, &self.membership, &self.links);
+        self.overlay.probe_members(context, &self.membership, &self.links, is_caught_up);
         let dial_limit =
             MAX_SURVEY_DIALS.min(self.overlay.count_dials() + SURVEY_DIALS_PER_INTERVAL);
         for address in self.survey.start_round(context, &self.membership, is_caught_up) {

@@ -22,13 +22,14 @@ use super::{
     membership::Membership,
     tuning::{
         DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
-        MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_REMOTE_REGIONS,
-        MAX_SEED_PROBES, MIN_BACKOFF, MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS,
-        MIN_REPEATED_MARK_DELAY, OVERLAY_UPDATE_INTERVAL, RING_COUNT,
-        SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
+        MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_QUORUM_PROBE_DIALS,
+        MAX_REMOTE_REGIONS, MAX_SEED_PROBES, MIN_BACKOFF, MIN_KEPT_LINKS,
+        MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
+        OVERLAY_UPDATE_INTERVAL, QUORUM_PROBE_COUNT, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER,
+        SEED_PROBE_INTERVALS,
     },
 };
-use crate::{Effect, Identity, LinkId, context::Context, wire::hash_address};
+use crate::{Effect, Identity, LinkId, REPLICA_COUNT, context::Context, wire::hash_address};
 
 #[derive(Default)]
 pub(super) struct Overlay {
@@ -274,7 +275,13 @@ impl Overlay {
     }
 
     /// Dials seeds and members that are down, at their intervals.
-    pub fn probe_members(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
+    pub fn probe_members(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+        is_caught_up: bool,
+    ) {
         let now = context.now;
         if links.open.is_empty() {
             self.dial_random_seed(context, membership, links);
@@ -294,6 +301,23 @@ impl Overlay {
             self.next_probe =
                 now + DOWN_MEMBER_PROBE_INTERVAL.mul_f64(context.rng.random_range(0.5..1.5));
             self.probe_down_members(context, membership, links);
+            // Until then, the catch-up and the version survey need the dials.
+            if is_caught_up {
+                self.probe_for_quorum(context, membership, links);
+            }
+        }
+    }
+
+    /// Dials further members that are down, if `links` lead to too few nodes for a write.
+    fn probe_for_quorum(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
+        let mut node_ids = BTreeSet::from_iter(links.open.values().map(|link| link.peer.node_id));
+        node_ids.insert(membership.identity.node_id);
+        if node_ids.len() >= REPLICA_COUNT {
+            return;
+        }
+        let free_dial_count = MAX_QUORUM_PROBE_DIALS.saturating_sub(self.dialing.len());
+        for _ in 0..QUORUM_PROBE_COUNT.min(free_dial_count) {
+            self.dial_random_member(context, membership, links, &MemberFilter::Down);
         }
     }
 

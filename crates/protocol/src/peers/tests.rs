@@ -3,7 +3,10 @@ use std::{sync::Arc, time::Duration};
 use super::{
     Peers,
     links::LinkHealth,
-    tuning::{LINK_IDLE_TIMEOUT, LINK_TIMEOUT, MAX_INBOUND_LINKS, SUSPICION_TIMEOUT},
+    tuning::{
+        LINK_IDLE_TIMEOUT, LINK_TIMEOUT, MAX_INBOUND_LINKS, MAX_QUORUM_PROBE_DIALS,
+        QUORUM_PROBE_COUNT, SUSPICION_TIMEOUT,
+    },
 };
 use crate::{
     Effect, Identity, LinkId, Member, Message, NotReady, Now,
@@ -100,6 +103,33 @@ fn a_member_is_down_after_two_failed_dials_and_the_suspicion_timeout() {
         context.now += SUSPICION_TIMEOUT;
         peers.update_overlay(context, Duration::ZERO);
         assert_eq!(is_live(&peers, 1), expected_is_live);
+    }
+}
+
+#[test]
+fn only_a_caught_up_node_without_a_quorum_probes_further_down_members() {
+    let without_quorum = [1 + QUORUM_PROBE_COUNT, MAX_QUORUM_PROBE_DIALS];
+    for (linked_indexes, is_caught_up, expected_counts) in [
+        (&[][..], true, without_quorum),
+        (&[1], true, without_quorum),
+        (&[1, 2], true, [1, 2]),
+        (&[], false, [1, 2]),
+    ] {
+        let (context, mut peers) = (&mut create_context(), create_peers(linked_indexes));
+        let down_at_ms = Some(context.unix_ms);
+        let create_mark = |index| Member { down_at_ms, ..Member::new(create_identity(index), 1) };
+        peers.merge_members(
+            context,
+            LinkId::LOCAL,
+            (3..42).map(create_mark).map(Arc::new).collect(),
+        );
+        context.now += SUSPICION_TIMEOUT;
+        peers.membership.handle_tick(context, &peers.links);
+        for expected_count in expected_counts {
+            peers.overlay.probe_members(context, &peers.membership, &peers.links, is_caught_up);
+            assert_eq!(peers.overlay.count_dials(), expected_count, "{linked_indexes:?}");
+            advance_time(context, 3000);
+        }
     }
 }
 

@@ -535,6 +535,7 @@ impl World {
                 && !self.may_need_faulty_blob(&write.attempt, write.start_time)
         };
         match (error, request) {
+            (WriteError::CatchingUp, _) if self.is_waiting_for_operator(node) => {}
             (
                 WriteError::Refused { .. }
                 | WriteError::RecordNotStored
