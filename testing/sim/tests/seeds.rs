@@ -109,6 +109,11 @@ fn a_payload_that_is_lost_in_several_forms_raises_the_alarm_and_causes_no_traffi
 }
 
 #[test]
+fn a_quorum_between_a_heal_and_a_crash_restarts_the_refusal_timeout() {
+    run_scenario(Scenario::generate_from_seed(159000213), None).unwrap();
+}
+
+#[test]
 fn two_runs_of_a_seed_have_identical_traces() {
     let traces = [0, 1, 2].map(record_trace);
     for (seed, trace) in (0..).zip(&traces) {

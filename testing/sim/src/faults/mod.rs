@@ -190,6 +190,8 @@ impl World {
             if !world.faults.has_ended {
                 world.observe_local_fault();
                 step(world);
+                // A crash may end a quorum that the step has restored before the next sample.
+                world.observe_local_fault();
             }
         });
     }
