@@ -20,11 +20,13 @@ fn three_isolated_nodes_of_a_large_fleet_find_each_other() {
         world.run_for(Duration::from_secs(120)).unwrap();
         let group = 30..30 + REPLICA_COUNT;
         world.network.partitions.get_mut(&id).unwrap().sides[group.clone()].fill(Some(group.start));
-        let result = world.wait_until(Check::Availability, Duration::from_secs(20), |world| {
-            let mut processes = world.iter_processes().filter(|(node, _)| group.contains(node));
-            let is_linked = processes.all(|(_, process)| !process.links.is_empty());
-            is_linked.then_some(()).ok_or_else(|| format!("a node has no link with seed {seed}"))
-        });
-        result.unwrap();
+        world.run_for(Duration::from_secs(20)).unwrap();
+        for node in group {
+            let link_count = world.get_process(node).unwrap().links.len();
+            assert!(
+                link_count >= REPLICA_COUNT - 1,
+                "seed {seed}: node{node} has {link_count} links"
+            );
+        }
     }
 }
