@@ -70,9 +70,17 @@ impl Deletion {
     fn has_purged(&self, ledger: &Ledger, subject: Subject) -> bool {
         self.purged.contains(&subject)
             || matches!(subject, Subject::Push(tag)
-                if self.purged_record_counts.get(&tag) > Some(&count_records(ledger, tag)))
+                if self.purged_record_counts.get(&tag) > Some(&count_records(ledger, tag))
+                    && self.has_purged_records(ledger, tag))
             || matches!(subject, Subject::Pin(tag)
                 if self.purge_ledgers.iter().any(|it| ledger.pins.is_live_in(&it.pins, tag)))
+    }
+
+    /// Returns whether the purges have observed each record of `tag` that `ledger` has.
+    fn has_purged_records(&self, ledger: &Ledger, tag: Tag) -> bool {
+        let purged = self.purge_ledgers.iter().filter_map(|it| it.get_slots(&tag.pool_id));
+        let (purged, id) = (Vec::from_iter(purged), tag.get_contribution_id());
+        ledger.get_slots(&tag.pool_id).is_some_and(|slots| slots.are_records_in(&purged, id))
     }
 
     fn has_observed(&self, ledger: &Ledger, subject: Subject) -> bool {

@@ -479,7 +479,15 @@ impl World {
         // Nor can a node that has found the base damaged, if every other copy is damaged too.
         let base =
             subject.get_pool_id().and_then(|pool_id| self.oracle.ledger.get_definition(&pool_id));
+        let needs_base = !matches!(
+            subject,
+            Subject::Retraction(_)
+                | Subject::Definition(_)
+                | Subject::Unpin(_)
+                | Subject::Policy { .. }
+        );
         let lost_hash = base
+            .filter(|_| needs_base)
             .map(|it| it.base.hash)
             .filter(|hash| !self.hosts.iter().any(|it| it.disk.has_intact_copy(*hash)));
         let has_remote_node = self.hosts.iter().enumerate().any(|(node, host)| {
@@ -492,7 +500,9 @@ impl World {
                 && !host.is_destroyed
                 && !ack.replicas.contains(&host.disk.node_id)
         });
-        let lacks_region = (self.is_fault_free_since(write.start_time) && has_unused_remote_node
+        let has_remote_candidate =
+            has_unused_remote_node || self.oracle.last_disturbance.is_none() && has_remote_node;
+        let lacks_region = (self.is_fault_free_since(write.start_time) && has_remote_candidate
             || has_recovered && has_remote_node)
             && ack.replica_regions.len() < self.scenario.region_count.min(2);
         if has_wrong_region || lacks_region {

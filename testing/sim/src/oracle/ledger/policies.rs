@@ -5,6 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use mergemesh_crdt::{PolicyDetails, PolicyWrite};
 use mergemesh_types::{Hash, Policy};
 
+/// The index of `promoters` in [`Policy::split_rules`].
+const PROMOTERS_INDEX: usize = 1;
+
 #[derive(Clone, Default)]
 pub struct PolicyLedger {
     attempts: Vec<Arc<(Hash, PolicyWrite, PolicyDetails)>>,
@@ -25,7 +28,13 @@ impl PolicyLedger {
                 }
             }
         }
-        self.policy = Some(Policy::from_concurrent_rules(values).into());
+        let rules = values.iter().map(|(index, policy)| policy.split_rules()[*index].clone());
+        let mut policy = rules.fold(Policy::default(), Policy::combine_rules);
+        // If one write unsets `promoters` and a concurrent one changes it, only admins promote.
+        if values.iter().any(|(index, it)| *index == PROMOTERS_INDEX && it.promoters.is_none()) {
+            policy.promoters = policy.promoters.map(|_| BTreeSet::new());
+        }
+        self.policy = Some(policy.into());
     }
 
     pub fn get_policy(&self) -> Option<&Policy> {

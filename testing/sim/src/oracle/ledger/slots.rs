@@ -239,6 +239,21 @@ impl SlotLedger {
             + kept_heads.count()
     }
 
+    /// Returns whether each push, write and kept head of contribution `id` is in one of `others`.
+    pub fn are_records_in(&self, others: &[&Self], id: Hash) -> bool {
+        let has_push = |push: &Arc<Push>| {
+            let mut pushes = others.iter().filter_map(|other| other.pushes.get(&id)).flatten();
+            pushes.any(|it| it.sort_key == push.sort_key)
+        };
+        let has_write = |write_id: Hash| {
+            others.iter().any(|other| other.iter_writes(&id).any(|it| it.id == write_id))
+        };
+        let mut heads = self.kept_heads.range((id, Hash([0; 32]))..=(id, Hash([255; 32])));
+        self.pushes.get(&id).into_iter().flatten().all(has_push)
+            && self.iter_writes(&id).all(|write| has_write(write.id))
+            && heads.all(|head| others.iter().any(|other| other.kept_heads.contains(head)))
+    }
+
     pub fn get_repeat_counts(&self) -> &BTreeMap<Hash, usize> {
         &self.repeat_counts
     }
