@@ -304,6 +304,10 @@ fn the_seeds_of_open_bugs_still_fail() {
         (161_002_500, true, Check::NoStarvation),
         (161_003_090, true, Check::Availability),
         (161_006_487, true, Check::PendingCount),
+        (161_007_998, true, Check::SharedMergeEnds),
+        (161_008_990, true, Check::PendingCount),
+        (161_009_271, true, Check::SafeEviction),
+        (161_009_579, true, Check::NoLeak),
     ];
     cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
         let mut scenario = Scenario::generate_from_seed(seed);
