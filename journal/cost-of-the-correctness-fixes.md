@@ -1,7 +1,7 @@
 # Cost of the correctness fixes
 
 `1060378` (before) against `b57ff09e` (after). The measurement is incomplete: **the heal time of `b57ff09e` at 1,000 nodes
-was not measured**, so its limit of 60 s is unverified.
+was not measured**. The last section has one run of a later commit.
 
 ## Method
 
@@ -50,3 +50,8 @@ The last column is the whole machine's CPU time for both commands.
   and 70 s left. A repetition should allow at least 400 s for this command.
 - The disk probably filled with the data directories of terminated runs, whose removal had a timeout of 10 s. That was not
   confirmed. Pair 3 is unsuitable for comparison.
+
+## One run of `2c1a6f82`
+
+On another idle 32-core machine, `mergemesh-bench fleet-local --idle-duration 10s --load-duration 30s` healed 1,000 nodes with 50,000 records in 3.4 s.
+Preload and join took 165 s. The p50 and maximum were 1.0 and 15.4 s for 14 pushes, and 0.76 and 14.6 s for 11 retractions. The cause of those maxima was not investigated.
