@@ -23,7 +23,8 @@ pub use files::{BundledFile, PoolFiles};
 pub use lifecycle::{Deletion, Lifecycle, Purge};
 pub use or_set::{
     Assignment, AssignmentError, ContributionChange, ContributionCounts, LiveContribution,
-    Membership, OrSet, RollbackPrerequisite, SlotChange, Staging, Status, Tag, TeamSummary,
+    Membership, OrSet, RestrictionId, RollbackPrerequisite, SlotChange, Staging, Status, Tag,
+    TeamSummary,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};

@@ -4,6 +4,7 @@ mod defects;
 mod differences;
 mod index;
 mod planning;
+mod restrictions;
 mod rollback_prerequisites;
 mod selection;
 mod spared;
@@ -18,13 +19,17 @@ use std::{
 
 use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 
-use self::index::{Index, IndexEntry};
 pub use self::{
     assignment::{Assignment, AssignmentError},
     index::{ContributionCounts, TeamSummary},
+    restrictions::RestrictionId,
     rollback_prerequisites::RollbackPrerequisite,
     selection::{Membership, Status},
     staging::Staging,
+};
+use self::{
+    index::{Index, IndexEntry},
+    restrictions::Restrictions,
 };
 use crate::{
     Add, AddDetails, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder,
@@ -43,8 +48,8 @@ pub struct OrSet {
     elements: HashMap<Hash, Element>,
     /// For each payload, the restriction of resubmission with the highest revision.
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
-    /// For each payload, the `RestrictActivation` with the highest sequence.
-    activation_restrictions: HashMap<Hash, Option<(u32, Record)>>,
+    /// By payload hash.
+    activation_restrictions: BTreeMap<Hash, Restrictions>,
     /// The contribution ids of the [`SUPERSEDED_REVISION_COUNT`] revisions before each resubmission.
     superseded_ids: BTreeSet<Hash>,
     /// By hash, the payloads that have a spared push.
@@ -232,18 +237,6 @@ impl OrSet {
         record.replace_if_prevailing(revision, self.restrictions.entry(payload_hash).or_default());
     }
 
-    pub(crate) fn apply_activation_restriction(
-        &mut self,
-        record: &Record,
-        payload_hash: Hash,
-        sequence: u32,
-    ) -> ContributionChange {
-        self.update_contributions([self.derive_last_id(&payload_hash)].into(), |set| {
-            let current = set.activation_restrictions.entry(payload_hash).or_default();
-            record.replace_if_prevailing(sequence, current);
-        })
-    }
-
     fn insert_tag(&mut self, payload_hash: Hash, revision: u32) -> &mut Tag {
         let contribution_id = derive_contribution_id(&payload_hash, revision);
         let create_tag = || Tag { payload_hash, revision, add_records: Box::default() };
@@ -317,22 +310,6 @@ impl OrSet {
     pub fn get_restriction(&self, payload_hash: &Hash, revision: u32) -> Option<&Record> {
         let (restricted_revision, record) = self.restrictions.get(payload_hash)?.as_ref()?;
         (*restricted_revision >= revision).then_some(record)
-    }
-
-    /// Returns the sequence and the record of the payload's prevailing `RestrictActivation`.
-    pub fn get_activation_restriction(&self, payload_hash: &Hash) -> Option<&(u32, Record)> {
-        self.activation_restrictions.get(payload_hash)?.as_ref()
-    }
-
-    /// Returns that sequence for the contribution's payload, or 0 without a `RestrictActivation`.
-    pub fn get_restriction_sequence(&self, contribution_id: &Hash) -> u32 {
-        let tag = self.get_tag(contribution_id);
-        tag.and_then(|tag| self.get_activation_restriction(&tag.payload_hash)).map_or(0, |it| it.0)
-    }
-
-    /// Returns whether an admin has deactivated the payload, and none has made it live since.
-    pub fn is_activation_restricted(&self, payload_hash: &Hash) -> bool {
-        self.get_activation_restriction(payload_hash).is_some_and(|(sequence, _)| sequence % 2 == 1)
     }
 
     /// Returns whether an admin's write has kept the payload live despite a concurrent restriction.

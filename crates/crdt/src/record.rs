@@ -6,7 +6,7 @@ use triomphe::ThinArc;
 
 use crate::{
     BatchPrefix, Deletion, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
-    SlotBatchPart, Stage, derive_rollback_id,
+    RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
 };
 
 /// The largest encoded record that the wire and disk formats carry.
@@ -68,8 +68,9 @@ pub enum Operation {
     /// [`PolicyDetails`] follow it.
     SetPolicy(PolicyWrite),
     PurgeObserved(Purge),
-    /// An admin's deactivation raises `sequence` to an odd number, and only an admin may then make the
-    /// payload live. That raises it to an even one.
+    /// With an odd `sequence`, an admin's deactivation: only an admin may then make the payload live.
+    /// With an even one, that admin's write lifts restrictions. Its prerequisites and
+    /// [`Record::decode_restriction_ids`] follow it.
     RestrictActivation {
         pool_id: Hash,
         payload_hash: Hash,
@@ -233,10 +234,9 @@ impl Record {
         decoded.ok().map(|(.., deactivation_id)| deactivation_id)
     }
 
-    /// Returns the sequence of the `RestrictActivation` that this `Add` or `WriteSlots` has observed
-    /// for the payload that it selects. A record of an earlier build has none and may be an admin's, so
-    /// nothing cancels it.
-    pub fn decode_observed_sequence(&self) -> u32 {
+    /// Returns the sequence of the restrictions that this `Add` or `WriteSlots` has observed for the
+    /// payload that it selects. A record of an earlier release has none.
+    pub fn decode_observed_sequence(&self) -> Option<u32> {
         let sequence = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
             Ok(((_, Operation::Add(_)), details)) => {
                 postcard::from_bytes(details).map(|(_, sequence): (AddDetails, _)| sequence)
@@ -249,7 +249,22 @@ impl Record {
             Ok(((_, Operation::WriteSlots(_)), details)) => postcard::from_bytes(details),
             _ => Ok(0),
         };
-        sequence.unwrap_or(ADMIN_SEQUENCE)
+        sequence.ok()
+    }
+
+    /// Lists the restriction that this `RestrictActivation` sets, or those that it lifts.
+    pub fn decode_restriction_ids(&self) -> Vec<RestrictionId> {
+        let Ok(((_, Operation::RestrictActivation { sequence, .. }), details)) =
+            postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes())
+        else {
+            return Vec::new();
+        };
+        match postcard::from_bytes::<(Vec<BatchPrefix>, _)>(details) {
+            Ok((_, ids)) => ids,
+            Err(_) => {
+                Vec::from_iter(sequence.checked_sub(1).map(|it| RestrictionId::Sequence(it | 1)))
+            }
+        }
     }
 
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {

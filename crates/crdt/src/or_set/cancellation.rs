@@ -13,11 +13,9 @@ impl OrSet {
     /// Returns whether the slot's last write to the contribution, or else its plain push, is a
     /// cancelled selection.
     pub fn is_cancelled(&self, contribution_id: &Hash, slot: &SlotKey) -> bool {
-        let sequence = self.get_restriction_sequence(contribution_id);
-        let Some(last_odd_sequence) = sequence.checked_sub(1).map(|it| it | 1) else {
-            return false;
-        };
-        self.find_observed_sequence(contribution_id, slot).is_some_and(|it| it < last_odd_sequence)
+        let Some(restrictions) = self.get_restrictions(contribution_id) else { return false };
+        self.find_observed_sequence(contribution_id, slot)
+            .is_some_and(|sequence| restrictions.has_unobserved(sequence))
     }
 
     /// Returns what the slot selects before the batch of `write_id` is applied. A cancellation does not
@@ -33,16 +31,18 @@ impl OrSet {
         };
         self.get_written_selection(slot).filter(|Selection { contribution_id, .. }| {
             !self.is_cancelled(contribution_id, slot)
-                || (self.get_tag(contribution_id))
-                    .and_then(|tag| self.get_activation_restriction(&tag.payload_hash))
-                    .is_some_and(|(_, record)| {
-                        record.decode_prerequisites().iter().any(was_missing)
-                    })
+                || (self.get_tag(contribution_id).into_iter())
+                    .flat_map(|tag| self.iter_restriction_records(&tag.payload_hash))
+                    .any(|record| record.decode_prerequisites().iter().any(was_missing))
         })
     }
 
     /// Returns [`crate::Record::decode_observed_sequence`] of the slot's selection of the contribution.
-    fn find_observed_sequence(&self, contribution_id: &Hash, slot: &SlotKey) -> Option<u32> {
+    fn find_observed_sequence(
+        &self,
+        contribution_id: &Hash,
+        slot: &SlotKey,
+    ) -> Option<Option<u32>> {
         let history = self.slots.get_history(contribution_id);
         if let Some(write) = history.and_then(|history| history.get_last_write(slot)) {
             return (write.action == SlotAction::Select)

@@ -58,8 +58,7 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
             .collect(),
         Topic::Removals(payload_hash) => {
             let revision = set.get_open_revision(payload_hash);
-            let restriction = set.get_activation_restriction(payload_hash);
-            let mut records = Vec::from_iter(restriction.map(|(_, record)| record));
+            let mut records = Vec::from_iter(set.iter_restriction_records(payload_hash));
             let Some(removed_revision) = revision.checked_sub(1) else { return records };
             records.extend(list_adds(&derive_contribution_id(payload_hash, revision)));
             records.extend(set.get_restriction(payload_hash, removed_revision));

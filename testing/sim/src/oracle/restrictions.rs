@@ -87,7 +87,7 @@ impl World {
             let request = &self.oracle.writes.pending[request_id].attempt.request;
             get_limited_requester(request).map_or(ADMIN_SEQUENCE, |_| sequence)
         });
-        if !expected.any(|sequence| sequence == record.decode_observed_sequence()) {
+        if !expected.any(|sequence| Some(sequence) == record.decode_observed_sequence()) {
             let message = format!("{record:?} names another restriction than node{node} has");
             self.report_violation(Check::TeamRights, message);
         }

@@ -125,7 +125,8 @@ impl Ledger {
         match operation {
             Some(Operation::Stage(Stage { add, slot })) => self.apply_add(record, &add, Some(slot)),
             Some(Operation::WriteSlots(part)) => {
-                self.get_slots_mut(part.pool_id).apply_part(part, record.decode_observed_sequence())
+                let observed_sequence = record.decode_observed_sequence().unwrap_or(0);
+                self.get_slots_mut(part.pool_id).apply_part(part, observed_sequence)
             }
             Some(Operation::Keep(keep)) => self.get_slots_mut(keep.pool_id).apply_keep(keep),
             Some(Operation::Promote(promotion)) => {
@@ -161,9 +162,11 @@ impl Ledger {
                 element.restricted_revision = element.restricted_revision.max(Some(revision));
             }
             Some(Operation::RestrictActivation { pool_id, payload_hash, sequence }) => {
-                let sequences = &mut self.get_slots_mut(pool_id).activation_sequences;
-                let highest = sequences.entry(payload_hash).or_default();
-                *highest = sequence.max(*highest);
+                let restrictions = &mut self.get_slots_mut(pool_id).restrictions;
+                let restrictions = restrictions.entry(payload_hash).or_default();
+                for id in record.decode_restriction_ids() {
+                    *restrictions.entry(id).or_default() |= sequence % 2 == 0;
+                }
             }
             Some(Operation::Retract { pool_id, payload_hash, revision, .. }) => {
                 let element = self.get_element_mut(pool_id, payload_hash);
@@ -205,7 +208,7 @@ impl Ledger {
 
     pub fn get_activation_sequence(&self, pool_id: &Hash, payload_hash: &Hash) -> u32 {
         let pool = self.pools.get(pool_id);
-        pool.and_then(|pool| pool.slots.activation_sequences.get(payload_hash)).map_or(0, |it| *it)
+        pool.map_or(0, |pool| pool.slots.get_activation_sequence(payload_hash))
     }
 
     fn apply_add(&mut self, record: &Record, add: &Add, staged_slot: Option<SlotName>) {

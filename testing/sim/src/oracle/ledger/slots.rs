@@ -6,7 +6,8 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, Keep, Record, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite, derive_rollback_id,
+    Add, Keep, Record, RestrictionId, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotWrite,
+    derive_rollback_id,
 };
 use mergemesh_types::{Hash, Weight};
 
@@ -35,8 +36,8 @@ pub(crate) struct SlotLedger {
     repeat_counts: BTreeMap<Hash, usize>,
     /// The selections that were cancelled before a later write of their slot arrived.
     cancelled_winners: BTreeSet<(SlotKey, Hash)>,
-    /// By payload hash, the highest sequence of a `RestrictActivation`.
-    pub(super) activation_sequences: BTreeMap<Hash, u32>,
+    /// By payload hash, whether each restriction is lifted.
+    pub(super) restrictions: BTreeMap<Hash, BTreeMap<RestrictionId, bool>>,
 }
 
 #[derive(Debug)]
@@ -96,7 +97,7 @@ impl SlotLedger {
         }
         let pushes = self.pushes.entry(id).or_default();
         let (sort_key, observed_sequence) =
-            (record.get_sort_key(), record.decode_observed_sequence());
+            (record.get_sort_key(), record.decode_observed_sequence().unwrap_or(0));
         let (weight, payload_hash) = (add.weight, add.payload.hash);
         pushes.push(
             Push { sort_key, slot, weight, is_staged, payload_hash, observed_sequence }.into(),
@@ -287,8 +288,17 @@ impl SlotLedger {
     /// Returns whether an admin has deactivated the contribution's payload since `observed_sequence`.
     fn is_restricted_after(&self, id: Hash, observed_sequence: u32) -> bool {
         let push = self.pushes.get(&id).and_then(|pushes| pushes.first());
-        push.and_then(|push| self.activation_sequences.get(&push.payload_hash))
-            > Some(&observed_sequence)
+        push.is_some_and(|push| {
+            self.get_activation_sequence(&push.payload_hash) > observed_sequence
+        })
+    }
+
+    /// Returns twice the count of the payload's restrictions, minus 1 if one is not lifted.
+    pub(super) fn get_activation_sequence(&self, payload_hash: &Hash) -> u32 {
+        self.restrictions.get(payload_hash).map_or(0, |restrictions| {
+            let is_restricted = restrictions.values().any(|is_lifted| !is_lifted);
+            2 * restrictions.len() as u32 - u32::from(is_restricted)
+        })
     }
 
     /// Returns what `head` selects, unless an admin's deactivation has cancelled that.

@@ -88,7 +88,7 @@ impl SlotPlanner<'_> {
         guard.check_head_prefix(head)?;
         // The restriction is first, so that no node applies the deactivation without it.
         if requester.is_admin {
-            self.set_restriction(saved.contribution.payload_hash, true, None);
+            self.add_restriction(saved.contribution.payload_hash, write_id, None);
         }
         if !memberships.iter().any(Membership::is_live) {
             if !self.set.is_required(&saved.contribution.payload_hash) {

@@ -267,12 +267,14 @@ impl SlotPlanner<'_> {
         let own_head = head.filter(|head| head.write.contribution_id == contribution_id);
         let write =
             batch.and_then(|batch| set.iter_batch_writes(batch).next()).or(own_head.cloned());
-        let restriction = self.get_restriction_record(&contribution_id);
+        let tag = set.get_tag(&contribution_id);
+        let restrictions =
+            tag.map_or_else(Vec::new, |tag| self.list_restriction_records(&tag.payload_hash));
         // The adds are last, so that a node without the slot records never takes one for live.
         let slot_records = set.list_deciding_records(&contribution_id).into_iter();
         let batch_records = batch.into_iter().flat_map(|batch| set.iter_batch_records(batch));
         let mut ids: HashSet<_> = self.plan.records.iter().map(|record| *record.get_id()).collect();
-        let records = restriction.iter().chain(slot_records).chain(batch_records);
+        let records = restrictions.iter().chain(slot_records).chain(batch_records);
         let new_records = records.filter(|it| ids.insert(*it.get_id()));
         self.plan.records.extend(new_records.cloned());
         self.plan.records.extend(self.list_add_records(&contribution_id));

@@ -56,7 +56,7 @@ impl SlotPlanner<'_> {
         let selected = writes.iter().filter(|write| write.action == SlotAction::Select);
         let entries = selected.filter_map(|write| target.find_contribution(&write.contribution_id));
         for payload_hash in BTreeSet::from_iter(entries.map(|entry| entry.payload_hash)) {
-            self.set_restriction(payload_hash, false, None);
+            self.lift_restrictions(payload_hash);
         }
         self.add_rollback_records(records, writes.iter())?;
         Ok(self.plan)

@@ -56,7 +56,15 @@ impl SlotPlanner<'_> {
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
         let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
-            self.set_restriction(payload_hash, true, (!writes.is_empty()).then_some(write_id));
+            if !writes.is_empty() {
+                self.add_restriction(payload_hash, write_id, Some(write_id));
+            } else if set.is_activation_restricted(&payload_hash) {
+                self.plan.records.extend(self.list_restriction_records(&payload_hash));
+            } else {
+                // Without a live slot, a request after a lift may have the same write id.
+                let sequence = set.get_activation_sequence(&payload_hash);
+                self.add_restriction(payload_hash, compute_write_id(&(write_id, sequence)), None);
+            }
         }
         if !writes.is_empty() {
             self.add_batch(write_id, writes, INACTIVE, ());
@@ -114,11 +122,12 @@ impl SlotPlanner<'_> {
         });
         self.confirm_heads(|head| head.write.slot.team == *team && head.get_selection().is_none());
         if is_duplicate {
-            let team_ids = self.set.iter_tags(None).map(|(id, _)| id);
-            let restrictions = team_ids.filter_map(|id| {
-                self.get_restriction_record(id)
-                    .filter(|_| self.set.list_slots(id).iter().any(|slot| slot.team == *team))
+            let team_tags = self.set.iter_tags(None).filter(|(id, _)| {
+                self.set.get_restriction_sequence(id) > 0
+                    && self.set.list_slots(id).iter().any(|slot| slot.team == *team)
             });
+            let restrictions =
+                team_tags.flat_map(|(_, tag)| self.list_restriction_records(&tag.payload_hash));
             let records = limit_record_size(self.plan.records.iter().cloned().chain(restrictions));
             let confirmed = Vec::from_iter(records.skip(self.plan.records.len()));
             self.plan.records.extend(confirmed);

@@ -598,15 +598,83 @@ fn a_restriction_of_a_replaced_contribution_names_the_replacement() {
     }
 }
 
+/// Returns the records as an earlier build writes them.
+fn remove_details(records: &[Record]) -> Vec<Record> {
+    records.iter().map(|record| Record::new(0, &record.decode_operation().unwrap())).collect()
+}
+
 #[test]
 fn an_activation_without_an_observed_sequence_is_not_cancelled() {
     let mut node = Node::new();
     node.push(create_run_push(1)).unwrap();
-    node.deactivate(1, "admin").unwrap();
-    for record in node.clone().activate(1, "admin", None).unwrap().records {
-        node.store_records(&[Record::new(0, &record.decode_operation().unwrap())]);
-    }
+    node.store_records(&remove_details(&node.clone().deactivate(1, "admin").unwrap().records));
+    node.store_records(&remove_details(&node.clone().activate(1, "admin", None).unwrap().records));
     assert_eq!(node.list_statuses([1]), [Status::Live]);
+    node.activate(1, "a", None).unwrap();
+}
+
+#[test]
+fn a_deactivation_cancels_a_concurrent_activation_at_an_earlier_release() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let activation = node.clone().activate(1, "a", create_weight(2.0)).unwrap();
+    node.deactivate(1, "admin").unwrap();
+    node.store_records(&remove_details(&activation.records));
+    assert_eq!(node.list_statuses([1]), [Status::Inactive { is_conflict: true }]);
+    node.activate(1, "admin", None).unwrap();
+    assert_eq!(node.list_statuses([1]), [Status::Live]);
+}
+
+fn deactivate_as_admin(node: &mut Node, payload: u8, request_number: u8) -> Vec<Record> {
+    let guard = SlotGuard { head: None, request_id: Some(Hash([request_number; 32])) };
+    let (id, requester) = (get_id(payload), create_requester("admin"));
+    node.write(|planner| planner.plan_deactivation(id, &requester, guard)).unwrap().records
+}
+
+#[test]
+fn a_lift_removes_only_the_restrictions_that_it_has_observed() {
+    for (is_restricted_before, cycle_count) in [(false, 1), (false, 3), (true, 1)] {
+        let mut node = Node::new();
+        node.push(create_run_push(1)).unwrap();
+        if is_restricted_before {
+            deactivate_as_admin(&mut node, 1, 0);
+        }
+        let (mut other_side, mut other_records) = (node.clone(), Vec::new());
+        for request_number in 0..cycle_count {
+            other_records.extend(deactivate_as_admin(&mut other_side, 1, request_number));
+            other_records.extend(other_side.activate(1, "admin", None).unwrap().records);
+        }
+        other_records.extend(other_side.activate(1, "a", create_weight(2.0)).unwrap().records);
+        other_side.store_records(&deactivate_as_admin(&mut node, 1, 9));
+        other_records.reverse();
+        node.store_records(&other_records);
+        assert_eq!(node.get_set(), other_side.get_set());
+
+        assert_eq!(node.list_statuses([1]), [Status::Inactive { is_conflict: true }]);
+        assert!(node.activate(1, "a", None).is_err());
+        node.activate(1, "admin", None).unwrap();
+        node.activate(1, "a", create_weight(3.0)).unwrap();
+        assert_eq!(node.get_weight(1), create_weight(3.0));
+    }
+}
+
+#[test]
+fn a_delayed_attempt_of_a_deactivation_is_not_another_restriction() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let stale_node = node.clone();
+    let first_records = deactivate_as_admin(&mut node, 1, 1);
+    node.activate(1, "admin", None).unwrap();
+    node.activate(1, "a", create_weight(2.0)).unwrap();
+    for record_count in [0, 1] {
+        let mut stale_node = stale_node.clone();
+        stale_node.store_records(&first_records[..record_count]);
+        for record in deactivate_as_admin(&mut stale_node, 1, 1) {
+            // The first byte is the timestamp, which differs between attempts.
+            node.store_records(&[Record::from_bytes(&[&[7], &record.as_bytes()[1..]].concat())]);
+        }
+        assert_eq!(node.get_weight(1), create_weight(2.0));
+    }
 }
 
 #[test]
