@@ -1,8 +1,8 @@
-# Restaging ignores that its `--replaces` target was replaced (open)
+# Staging a slot's earlier tensors ignored a replaced target
 
-- **Found by** an independent model-run test with a recorded history.
-- **Symptom.** Staging a slot's earlier tensors with `--replaces` of a replaced id is acknowledged instead of giving `conflict`.
-- **Cause.** `plan_slot_push` returns `plan_staging` for tensors that the slot has had, before `select_replaced_slots` runs.
-- **Fix.** None has been tried.
-- **Test.** The script of this name, which is expected to fail.
-- **Cost.** None.
+- **Found by:** An independent model-run review of recent fixes.
+- **Symptom:** `push --stage --replaces ID` succeeded although another contribution had replaced `ID`, if the slot had had the pushed tensors.
+- **Cause:** `plan_slot_push` planned such a staging before it checked the target.
+- **Fix:** Only the retry of a saved staging skips that check. It now does so for new tensors too, for which it gave `conflict`.
+- **Test:** `a_staging_fails_for_a_replaced_target_unless_it_is_a_retry` in `write/plan/slots/tests.rs`, and the script of this name.
+- **Cost:** None.

@@ -58,13 +58,10 @@ impl SlotPlanner<'_> {
                 requested_weight,
             );
         }
-        if push.is_staged
-            && !Defect::SelectStaged.is_active()
-            && let Some(slot) = slots.iter().find(|slot| self.set.has_slot_write(&id, slot))
-        {
-            let add =
-                Add { team: slot.team.clone(), weight: self.select_push_weight(push, slot), ..add };
-            return self.plan_staging(add, slot.clone(), push);
+        // A retry must neither undo nor fail for a replacement that has followed its first attempt.
+        let staging_id = guard.request_id.filter(|_| push.is_staged).map(|it| it.get_prefix());
+        if staging_id.is_some_and(|staging_id| self.set.has_staging(&id, staging_id)) {
+            return Ok(self.confirm_contribution(id, None));
         }
         let current_head = match *target {
             SlotTarget::Replaces(replaced_id) => {
@@ -73,6 +70,11 @@ impl SlotPlanner<'_> {
             }
             _ => self.set.get_slot_head(&slots[0]),
         };
+        if push.is_staged
+            && let Some(index) = slots.iter().position(|slot| self.set.has_slot_write(&id, slot))
+        {
+            slots.swap(0, index);
+        }
         let weight = self.select_push_weight(push, &slots[0]);
         let add = Add { team: slots[0].team.clone(), weight, ..add };
         if push.is_staged && !Defect::SelectStaged.is_active() {
@@ -221,10 +223,6 @@ impl SlotPlanner<'_> {
     fn plan_staging(self, add: Add, slot: SlotKey, push: &SlotPush) -> Result<Plan, WriteError> {
         let contribution_id = self.plan.subject_id;
         let staging_id = push.guard.request_id.map(|id| id.get_prefix());
-        // A retry must not undo a replacement that has followed its first attempt.
-        if staging_id.is_some_and(|id| self.set.has_staging(&contribution_id, id)) {
-            return Ok(self.confirm_contribution(contribution_id, None));
-        }
         let details = AddDetails { staging_id, ..push.details };
         let memberships = self.set.list_memberships(&contribution_id);
         let is_implicit = slot.name == SlotName::Implicit(contribution_id);

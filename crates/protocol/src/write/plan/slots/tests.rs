@@ -691,3 +691,21 @@ fn the_replacement_of_a_cancelled_plain_push_inherits_its_weight() {
     node.push(create_push(2, "b", SlotTarget::Replaces(get_id(1)))).unwrap();
     assert_eq!([node.get_weight(1), node.get_weight(2)], [None, weight]);
 }
+
+#[test]
+fn a_staging_fails_for_a_replaced_target_unless_it_is_a_retry() {
+    let mut node = Node::new();
+    [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+    let create_staging = |payload, request_number| SlotPush {
+        is_staged: true,
+        guard: SlotGuard { head: None, request_id: Some(Hash([request_number; 32])) },
+        ..create_push(payload, "a", SlotTarget::Replaces(get_id(2)))
+    };
+    [1, 4].into_iter().for_each(|payload| _ = node.push(create_staging(payload, 1)).unwrap());
+    node.push(create_run_push(3)).unwrap();
+    for payload in [1, 4] {
+        let result = node.push(create_staging(payload, 2));
+        assert!(matches!(result, Err(WriteError::Slot(SlotError::Replaced { .. }))));
+        assert!(node.push(create_staging(payload, 1)).unwrap().is_duplicate);
+    }
+}
