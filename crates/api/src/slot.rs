@@ -23,7 +23,8 @@ pub struct HeadParameters {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HeadResponse {
-    /// Changes with every write to the slot, or to any slot of the contribution.
+    /// Changes with every write to the slot, or to any slot of the contribution, and with every
+    /// deactivation in the pool. The latter fails only a request that could undo it.
     #[schema(value_type = String)]
     pub head: Hash,
 }

@@ -1,5 +1,6 @@
 mod assignment;
 mod cancellation;
+mod deactivations;
 mod defects;
 mod differences;
 mod index;
@@ -21,6 +22,7 @@ use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 
 pub use self::{
     assignment::{Assignment, AssignmentError},
+    deactivations::is_same_head,
     index::{ContributionCounts, TeamSummary},
     restrictions::RestrictionId,
     rollback_prerequisites::RollbackPrerequisite,
@@ -28,12 +30,13 @@ pub use self::{
     staging::Staging,
 };
 use self::{
+    deactivations::Deactivations,
     index::{Index, IndexEntry},
     restrictions::Restrictions,
 };
 use crate::{
-    Add, AddDetails, AppliedWrite, Record, Selection, SlotBatchPart, SlotKey, SlotName, SlotOrder,
-    SlotWrite, slots::Slots,
+    Add, AddDetails, AppliedWrite, Record, Selection, SlotAction, SlotBatchPart, SlotKey, SlotName,
+    SlotOrder, SlotWrite, slots::Slots,
 };
 
 /// Bounds the work for a record with an arbitrary revision.
@@ -50,6 +53,7 @@ pub struct OrSet {
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
     /// By payload hash.
     activation_restrictions: BTreeMap<Hash, Restrictions>,
+    deactivations: Deactivations,
     /// The contribution ids of the [`SUPERSEDED_REVISION_COUNT`] revisions before each resubmission.
     superseded_ids: BTreeSet<Hash>,
     /// By hash, the payloads that have a spared push.
@@ -186,6 +190,9 @@ impl OrSet {
         record: &Record,
         contribution_id: Hash,
     ) -> ContributionChange {
+        if let Some(prefix) = record.decode_deactivation_id() {
+            self.deactivations.insert_request(prefix);
+        }
         self.update_contributions([contribution_id].into(), |set| {
             set.slots.apply_keep(record, contribution_id)
         })
@@ -196,6 +203,9 @@ impl OrSet {
         record: &Record,
         part: &SlotBatchPart,
     ) -> ContributionChange {
+        if part.writes.iter().any(|write| write.action == SlotAction::Deselect) {
+            self.deactivations.insert_request(part.write_id.get_prefix());
+        }
         let writes = self.slots.batches.insert_part(record, part);
         let (mut contribution_ids, mut previous_values) = (BTreeSet::new(), BTreeMap::new());
         for write in writes.iter().map(|(applied, _)| &applied.write) {

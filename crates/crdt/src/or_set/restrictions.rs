@@ -70,6 +70,11 @@ impl OrSet {
         payload_hash: Hash,
         sequence: u32,
     ) -> ContributionChange {
+        for id in record.decode_restriction_ids() {
+            if let RestrictionId::Request(prefix) = id {
+                self.deactivations.insert_request(prefix);
+            }
+        }
         self.update_contributions([self.derive_last_id(&payload_hash)].into(), |set| {
             let restrictions = set.activation_restrictions.entry(payload_hash).or_default();
             restrictions.apply_record(record, sequence);

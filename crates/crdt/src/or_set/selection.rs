@@ -367,11 +367,8 @@ impl OrSet {
     /// the rest also the deactivations that have written to no slot.
     pub fn get_contribution_head(&self, contribution_id: &Hash) -> Hash {
         let mut head = self.combine_slot_heads(contribution_id);
-        let deactivation_ids = self.list_deactivation_ids(contribution_id);
-        let restriction_count = self.get_restriction_sequence(contribution_id).div_ceil(2);
-        if !deactivation_ids.is_empty() || restriction_count > 0 {
-            let state = postcard::to_stdvec(&(head, deactivation_ids, restriction_count));
-            let hash = Hash::hash_bytes(&state.expect("integers are serializable"));
+        if let Some(deactivations) = self.hash_deactivations(contribution_id) {
+            let hash = Hash::hash_parts(&[&head.0, &deactivations.0]);
             head.0[size_of::<u64>()..].copy_from_slice(&hash.0[size_of::<u64>()..]);
         }
         head

@@ -130,6 +130,7 @@ impl WriteError {
                 )
                 | Self::Slot(
                     SlotError::HeadMismatch { .. }
+                        | SlotError::UnobservedDeactivation { .. }
                         | SlotError::Replaced { .. }
                         | SlotError::SlotNotObserved { .. }
                         | SlotError::DeactivatedByAdmin { .. }
@@ -236,6 +237,10 @@ pub enum SlotError {
         "another write has changed the slot, whose head is {current_head} instead of {head}; nothing was changed"
     )]
     HeadMismatch { head: Hash, current_head: Hash },
+    #[error(
+        "contribution {contribution_id} has a deactivation that may have followed this request's read of its head; nothing was changed, so repeat the command to make it live"
+    )]
+    UnobservedDeactivation { contribution_id: Hash },
     #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
         .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
     Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },

@@ -38,7 +38,11 @@ impl<'a> RegisterWrite<'a> {
     /// Returns true if both writes name one head, so that neither has observed the other.
     pub fn shares_head(&self, other: &Self) -> bool {
         let reads = self.get_first().head_read.as_ref().zip(other.get_first().head_read.as_ref());
-        reads.is_some_and(|(own, other)| own.heads.iter().any(|head| other.heads.contains(head)))
+        // The rest of a head covers deactivations, which do not order the slot's writes.
+        reads.is_some_and(|(own, other)| {
+            let has_prefix = |prefix| other.heads.iter().any(|head| head.get_prefix() == prefix);
+            own.heads.iter().map(|head| head.get_prefix()).any(has_prefix)
+        })
     }
 }
 

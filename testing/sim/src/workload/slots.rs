@@ -65,7 +65,8 @@ impl World {
     /// Reads a head from a random node, as the command line does. Some HTTP clients send none.
     fn draw_guard(&mut self, pool_id: Hash, get_head: impl FnOnce(&OrSet) -> Hash) -> SlotGuard {
         let (node, request_id) = (self.draw_node(), Hash(self.rng.random()));
-        let head = self.get_contributions(node, &pool_id).map(get_head);
+        let head =
+            self.get_contributions(node, &pool_id).map(|set| set.create_client_head(get_head(set)));
         if head.is_none() || self.draw_bool(0.2) {
             return SlotGuard::default();
         }
@@ -171,7 +172,7 @@ impl World {
         let assignment = set.assign_slots(&contributions, &slots);
         let writes =
             assignment.map(|it| set.plan_rollback(&contributions, &it)).unwrap_or_default();
-        let heads = writes.iter().map(|write| write.observed_head).collect();
+        let heads = set.list_rollback_heads(&writes).into_iter().collect();
         self.observe_head_read(node, request_id);
         let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
         self.send_guarded_request(request);

@@ -129,10 +129,13 @@ impl Node {
             Some(contribution_id) if set.get_tag(&contribution_id).is_none() => {
                 Err(convert_write_error(WriteError::NotObserved { contribution_id }))
             }
-            Some(contribution_id) => Ok(set.get_contribution_head(&contribution_id)),
+            Some(contribution_id) => {
+                Ok(set.create_client_head(set.get_contribution_head(&contribution_id)))
+            }
             None => {
                 let name = SlotName::Named(parameters.slot.unwrap_or_default());
-                Ok(set.get_slot_head(&SlotKey { team: principal.team.clone(), name }))
+                let slot = SlotKey { team: principal.team.clone(), name };
+                Ok(set.create_client_head(set.get_slot_head(&slot)))
             }
         });
         Ok(HeadResponse { head: head?? })
@@ -246,13 +249,13 @@ impl Node {
         slots: &VersionSlots,
     ) -> Result<Vec<Hash>, ApiError> {
         self.refresh_heads().await?;
-        let plan_writes = |set: &OrSet| {
+        let list_heads = |set: &OrSet| {
             let assignment = set.assign_slots(&version.contributions, slots)?;
-            Ok(set.plan_rollback(&version.contributions, &assignment))
+            Ok(set.list_rollback_heads(&set.plan_rollback(&version.contributions, &assignment)))
         };
-        let writes =
-            self.run_bulk_read(|| self.read_set(address, &version.pool_id, plan_writes)).await?;
-        Ok(writes.map_err(convert_write_error)?.iter().map(|write| write.observed_head).collect())
+        let heads =
+            self.run_bulk_read(|| self.read_set(address, &version.pool_id, list_heads)).await?;
+        heads.map_err(convert_write_error)
     }
 
     pub async fn plan_rollback(

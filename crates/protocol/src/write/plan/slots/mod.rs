@@ -17,7 +17,7 @@ use std::collections::HashSet;
 
 use mergemesh_crdt::{
     BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
-    SlotOrder, SlotWrite, Staging, Status, split_batch,
+    SlotOrder, SlotWrite, Staging, Status, is_same_head, split_batch,
 };
 use mergemesh_types::{Hash, Weight};
 use serde::Serialize;
@@ -47,11 +47,11 @@ pub(super) fn compute_write_id(request: &impl Serialize) -> Hash {
 
 impl SlotGuard {
     fn check_head(&self, current_head: Hash) -> Result<(), SlotError> {
-        let head = self.head.filter(|head| *head != current_head);
+        let head = self.head.filter(|head| !is_same_head(head, &current_head));
         head.map_or(Ok(()), |head| Err(SlotError::HeadMismatch { head, current_head }))
     }
 
-    /// Ignores the deactivations that have written to no slot, which only an activation could undo.
+    /// Ignores the deactivations that have written to no slot.
     fn check_head_prefix(&self, current_head: Hash) -> Result<(), SlotError> {
         let has_prefix = self.head.is_some_and(|it| it.get_prefix() == current_head.get_prefix());
         if has_prefix { Ok(()) } else { self.check_head(current_head) }

@@ -101,6 +101,9 @@ impl SlotPlanner<'_> {
             return Ok(self.confirm_push(add, push.details, slots.swap_remove(0), None));
         }
         let observed_sequence = self.authorize_selection(payload.hash, requester)?;
+        if guard.head.is_some_and(|head| self.set.may_undo_deactivation(&id, &slots, head)) {
+            return Err(SlotError::UnobservedDeactivation { contribution_id: id }.into());
+        }
         self.plan.records.extend(self.list_add_records(&id));
         let mut adds = self.set.get_tag(&id).into_iter().flat_map(|tag| tag.decode_adds());
         if adds.all(|(_, other)| other.team != add.team) {

@@ -54,6 +54,12 @@ impl SlotPlanner<'_> {
         }
         (self.plan.slots.write_id, self.plan.slots.changed_count) = (Some(write_id), change_count);
         let selected = writes.iter().filter(|write| write.action == SlotAction::Select);
+        let is_unobserved =
+            |id: &Hash| self.set.hash_deactivations(id).is_some_and(|it| !heads.contains(&it));
+        let mut selected_ids = selected.clone().map(|write| write.contribution_id);
+        if let Some(contribution_id) = selected_ids.find(is_unobserved) {
+            return Err(SlotError::UnobservedDeactivation { contribution_id }.into());
+        }
         let entries = selected.filter_map(|write| target.find_contribution(&write.contribution_id));
         for payload_hash in BTreeSet::from_iter(entries.map(|entry| entry.payload_hash)) {
             self.lift_restrictions(payload_hash);

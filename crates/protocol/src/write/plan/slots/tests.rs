@@ -132,8 +132,10 @@ impl Node {
     /// Returns `push` with the head of the slot `run`.
     fn guard_push(&self, push: SlotPush, request_number: u8) -> SlotPush {
         let slot = SlotKey { team: "a".into(), name: SlotName::Named("run".into()) };
-        let (head, request_id) =
-            (Some(self.get_set().get_slot_head(&slot)), Some(Hash([request_number; 32])));
+        let (head, request_id) = (
+            Some(self.get_set().create_client_head(self.get_set().get_slot_head(&slot))),
+            Some(Hash([request_number; 32])),
+        );
         SlotPush { guard: SlotGuard { head, request_id }, ..push }
     }
 
@@ -708,4 +710,53 @@ fn a_staging_fails_for_a_replaced_target_unless_it_is_a_retry() {
         assert!(matches!(result, Err(WriteError::Slot(SlotError::Replaced { .. }))));
         assert!(node.push(create_staging(payload, 1)).unwrap().is_duplicate);
     }
+}
+
+#[test]
+fn a_delayed_push_fails_only_after_a_deactivation_of_its_own_tensors() {
+    for (is_staged, team) in [(true, "a"), (true, "admin"), (false, "a"), (false, "admin")] {
+        let mut node = Node::new();
+        let target = SlotTarget::Named("other".into());
+        node.push(SlotPush { is_staged, ..create_push(1, "a", target) }).unwrap();
+        let requester = Requester { team: "a".into(), is_admin: team == "admin" };
+        let push = SlotPush { requester, ..create_run_push(1) };
+        let delayed = [push.clone(), create_run_push(2)].map(|push| node.guard_push(push, 1));
+        node.deactivate(1, team).unwrap();
+        let [same, other] = delayed.map(|push| node.clone().push(push).err());
+        let error = SlotError::UnobservedDeactivation { contribution_id: get_id(1) };
+        assert_eq!([same, other], [Some(error.into()), None]);
+        node.push(node.guard_push(push, 2)).unwrap();
+        assert_eq!(node.list_statuses([1]), [Status::Live]);
+    }
+}
+
+fn list_rollback_heads(node: &Node, version: &ContributionSet) -> BTreeSet<Hash> {
+    let set = node.get_set();
+    let assignment = set.assign_slots(version, &Default::default()).unwrap();
+    set.list_rollback_heads(&set.plan_rollback(version, &assignment)).into_iter().collect()
+}
+
+fn write_rollback(
+    node: &mut Node,
+    version: &ContributionSet,
+    heads: &BTreeSet<Hash>,
+) -> Result<Plan, WriteError> {
+    node.write(|it| it.plan_rollback(version, &Default::default(), heads, Hash::default()))
+}
+
+#[test]
+fn a_delayed_rollback_fails_after_the_deactivation_of_a_replaced_contribution() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let version = node.get_live_set();
+    node.push(create_run_push(2)).unwrap();
+    let heads = list_rollback_heads(&node, &version);
+    node.deactivate(1, "admin").unwrap();
+    let error = SlotError::UnobservedDeactivation { contribution_id: get_id(1) };
+    assert_eq!(write_rollback(&mut node, &version, &heads).err(), Some(error.into()));
+
+    let heads = list_rollback_heads(&node, &version);
+    write_rollback(&mut node, &version, &heads).unwrap();
+    assert_eq!(node.get_live_set(), version);
+    assert!(write_rollback(&mut node, &version, &heads).unwrap().is_duplicate);
 }

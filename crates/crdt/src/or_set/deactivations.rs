@@ -1,0 +1,74 @@
+//! The deactivations that a slot's head does not cover: those of a contribution that was not live
+//! there. A delayed push or rollback must not undo one that its client has not observed.
+
+use std::collections::HashSet;
+
+use mergemesh_types::Hash;
+
+use super::OrSet;
+use crate::{SlotAction, SlotKey, SlotWrite};
+
+/// A client's head has [`Deactivations::digest`] from this byte on.
+const DIGEST_OFFSET: usize = 24;
+
+/// The requests that have deactivated any contribution of the pool.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Deactivations {
+    write_id_prefixes: HashSet<u64>,
+    /// The XOR of `write_id_prefixes`.
+    digest: u64,
+}
+
+impl Deactivations {
+    pub fn insert_request(&mut self, write_id_prefix: u64) {
+        if self.write_id_prefixes.insert(write_id_prefix) {
+            self.digest ^= write_id_prefix;
+        }
+    }
+}
+
+/// Returns whether two heads differ at most in the pool's deactivations.
+pub fn is_same_head(left: &Hash, right: &Hash) -> bool {
+    left.0[..DIGEST_OFFSET] == right.0[..DIGEST_OFFSET]
+}
+
+impl OrSet {
+    /// Returns `head` as a client gets it. A push reads that before its tensors are known, so it
+    /// covers every deactivation of the pool.
+    pub fn create_client_head(&self, mut head: Hash) -> Hash {
+        if self.deactivations.digest != 0 {
+            head.0[DIGEST_OFFSET..].copy_from_slice(&self.deactivations.digest.to_le_bytes());
+        }
+        head
+    }
+
+    /// Returns a hash of the contribution's deactivations that write to no slot, if it has any.
+    pub fn hash_deactivations(&self, contribution_id: &Hash) -> Option<Hash> {
+        let write_ids = self.list_deactivation_ids(contribution_id);
+        let restriction_count = self.get_restriction_sequence(contribution_id).div_ceil(2);
+        (!write_ids.is_empty() || restriction_count > 0).then(|| {
+            let state = postcard::to_stdvec(&(contribution_id, write_ids, restriction_count));
+            Hash::hash_bytes(&state.expect("integers are serializable"))
+        })
+    }
+
+    /// Returns whether a push to `slots` may undo a deactivation that `client_head` does not cover.
+    pub fn may_undo_deactivation(&self, id: &Hash, slots: &[SlotKey], client_head: Hash) -> bool {
+        let mut written = self.slots.get_history(id).into_iter().flat_map(|it| &it.slots);
+        self.create_client_head(client_head) != client_head
+            && (self.hash_deactivations(id).is_some()
+                || written.any(|(slot, last_write)| {
+                    last_write.as_ref().is_some_and(|it| it.action == SlotAction::Deselect)
+                        && !slots.contains(slot)
+                }))
+    }
+
+    /// Lists what a rollback's client names: the heads that `writes` follow, and the deactivations
+    /// that they undo.
+    pub fn list_rollback_heads(&self, writes: &[SlotWrite]) -> Vec<Hash> {
+        let selections = writes.iter().filter(|write| write.action == SlotAction::Select);
+        let deactivations =
+            selections.filter_map(|it| self.hash_deactivations(&it.contribution_id));
+        writes.iter().map(|write| write.observed_head).chain(deactivations).collect()
+    }
+}
