@@ -10,11 +10,13 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::OrSet;
-use crate::{BatchKey, BatchPrefix, Operation, Record, SlotWrite, slots::split_batch_with_details};
+use crate::{
+    BatchKey, BatchPrefix, Operation, Record, SlotKey, SlotWrite, slots::split_batch_with_details,
+};
 
 const MAX_NAMED_WRITE_COUNT: usize = 1024;
-/// Each named write takes 9 bytes. The list's length and the counts take at most 33.
-const MAX_DETAILS_SIZE: usize = 9 * MAX_NAMED_WRITE_COUNT + 33;
+/// Each named write takes at most 14 bytes. The list's length and the counts take at most 33.
+const MAX_DETAILS_SIZE: usize = 14 * MAX_NAMED_WRITE_COUNT + 33;
 
 /// The start of a contribution id.
 type IdPrefix = [u8; 8];
@@ -32,6 +34,8 @@ pub enum RollbackPrerequisite {
         tag_count: usize,
         retracted_count: usize,
     },
+    /// The count of restrictions of a contribution whose selection they have cancelled.
+    Restrictions(IdPrefix, u32),
 }
 
 fn get_id_prefix(id: &Hash) -> IdPrefix {
@@ -70,7 +74,18 @@ impl OrSet {
                 self.index.live_ids.contains(id).then_some((add, RollbackPrerequisite::Add(prefix)))
             }
         });
-        let mut writes = Vec::from_iter(batches.chain(tags));
+        let restrictions = self.activation_restrictions.keys().filter_map(|payload_hash| {
+            let id = self.derive_last_id(payload_hash);
+            let is_cancelled = |slot: &SlotKey| {
+                self.get_written_selection(slot).is_some_and(|it| it.contribution_id == id)
+                    && self.is_cancelled(&id, slot)
+            };
+            let count = self.get_activation_sequence(payload_hash).div_ceil(2);
+            let prerequisite = RollbackPrerequisite::Restrictions(get_id_prefix(&id), count);
+            (!self.is_retracted(&id) && self.list_slots(&id).iter().any(is_cancelled))
+                .then(|| (self.iter_restriction_records(payload_hash).next(), prerequisite))
+        });
+        let mut writes = Vec::from_iter(batches.chain(tags).chain(restrictions));
         writes.sort_by_cached_key(|(record, _)| Reverse(record.map(Record::get_timestamp_ms)));
         let counts =
             (writes.len() > MAX_NAMED_WRITE_COUNT).then(|| RollbackPrerequisite::MinCounts {
@@ -101,6 +116,9 @@ impl OrSet {
             RollbackPrerequisite::Retraction(prefix) => {
                 iter_ids(prefix).any(|id| self.is_retracted(id))
             }
+            RollbackPrerequisite::Restrictions(prefix, count) => iter_ids(prefix).any(|id| {
+                self.get_restriction_sequence(id).div_ceil(2) >= count || self.is_retracted(id)
+            }),
             RollbackPrerequisite::MinCounts { request_count, tag_count, retracted_count } => {
                 self.slots.batches.count_requests() >= request_count
                     && self.tags.len() >= tag_count

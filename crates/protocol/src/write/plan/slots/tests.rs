@@ -760,3 +760,29 @@ fn a_delayed_rollback_fails_after_the_deactivation_of_a_replaced_contribution() 
     assert_eq!(node.get_live_set(), version);
     assert!(write_rollback(&mut node, &version, &heads).unwrap().is_duplicate);
 }
+
+#[test]
+fn a_rollback_names_the_restriction_that_has_emptied_another_slot() {
+    let mut node = Node::new();
+    node.push_plain(1, "a");
+    let deactivation = node.clone().deactivate(1, "admin").unwrap().records;
+    node.activate(1, "a", create_weight(2.0)).unwrap();
+    node.push(create_run_push(2)).unwrap();
+    let (restriction, other_records) = deactivation.split_at(1);
+    node.store_records(other_records);
+    let mut stale_node = node.clone();
+    node.store_records(restriction);
+    let version = ContributionSet::default();
+    let heads = list_rollback_heads(&node, &version);
+    let plan = write_rollback(&mut node, &version, &heads).unwrap();
+
+    let is_ready = |node: &Node| {
+        let set = node.get_set();
+        let batch = set.find_batch(plan.slots.write_id.unwrap()).unwrap();
+        set.list_rollback_prerequisites(batch).iter().all(|it| set.has_rollback_prerequisite(*it))
+    };
+    stale_node.store_records(&plan.records);
+    assert!(stale_node.get_live_set() != version && !is_ready(&stale_node));
+    stale_node.store_records(restriction);
+    assert!(stale_node.get_live_set() == version && is_ready(&stale_node));
+}
