@@ -210,9 +210,9 @@ pub struct ContributionEntry {
     /// Empty if the push had none.
     pub label: String,
     pub state: ContributionState,
-    /// True if concurrent pushes of this contribution had different weights, if it is
-    /// inactive because a concurrent write won its slot, or if it is retracted and keeps its payload
-    /// for a push that the retraction had not observed.
+    /// True if concurrent pushes of this contribution had different weights, if it is live despite
+    /// a concurrent removal, if it is inactive because a concurrent write won its slot, or if it is
+    /// retracted and keeps its payload for a push that the retraction had not observed.
     pub conflict: bool,
     /// The L2 norm of the delta, without its weight. Null if an earlier release took the push.
     #[schema(value_type = Option<f32>)]

@@ -1,26 +1,29 @@
-//! Weights that a concurrent write to the same contribution has overridden.
+//! Weights and removals that a concurrent write to the same contribution has overridden.
 
 use mergemesh_types::Hash;
 
 use super::OrSet;
-use crate::{Membership, Operation, Status};
+use crate::{Membership, Operation, SlotAction, Status};
 
 impl OrSet {
-    /// Lists the ids of the writes that selected the contribution with another weight than their
-    /// slot's head, and that neither a later write has observed nor a `Keep` names.
+    /// Lists the ids of the writes that deselected the contribution, or selected it with another weight
+    /// than their slot's head does, and that neither a later write has observed nor a `Keep` names.
     pub fn list_overridden_writes(&self, contribution_id: &Hash) -> Vec<Hash> {
         let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };
         let mut write_ids = Vec::new();
         for (slot, _) in &history.slots {
             let writes = self.list_recent_writes(slot);
-            let selections = writes.iter().map_while(|applied| {
-                applied.get_selection().filter(|it| it.contribution_id == *contribution_id)
-            });
-            let overridden = selections.filter(|selection| {
-                selection.weight != writes[0].write.weight
-                    && writes.iter().all(|other| other.write.observed_head != selection.order.id)
-            });
-            write_ids.extend(overridden.map(|selection| selection.order.id));
+            for (index, applied) in writes.iter().enumerate() {
+                let (write, id) = (&applied.write, applied.order.id);
+                let is_unobserved = || writes.iter().all(|other| other.write.observed_head != id);
+                match write.action {
+                    _ if write.contribution_id != *contribution_id => break,
+                    SlotAction::Select if write.weight == writes[0].write.weight => {}
+                    SlotAction::Select => write_ids.extend(is_unobserved().then_some(id)),
+                    SlotAction::Deselect if index > 0 && is_unobserved() => write_ids.push(id),
+                    SlotAction::Deselect | SlotAction::Vacate => break,
+                }
+            }
         }
         write_ids.retain(|write_id| !history.is_kept(write_id));
         write_ids
@@ -36,7 +39,7 @@ impl OrSet {
         })
     }
 
-    /// Returns whether the contribution is live, and a write to it has named another weight.
+    /// Returns whether the contribution is live, and a concurrent write has removed it or named another weight.
     pub fn has_weight_conflict(&self, contribution_id: &Hash) -> bool {
         let mut live = self.list_memberships(contribution_id);
         live.retain(Membership::is_live);

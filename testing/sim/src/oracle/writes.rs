@@ -154,13 +154,19 @@ fn check_keep(
         return Ok(());
     };
     let id = keep.contribution_id;
-    let has_selected = |head: &Hash| {
-        slots.iter_writes(&id).any(|it| it.id == *head && it.get_selected_id() == Some(id))
+    let is_own_write = |head: &Hash| {
+        slots.iter_writes(&id).any(|it| {
+            (it.id, it.content.contribution_id) == (*head, id)
+                && (it.get_selected_id().is_some() || !slots.is_head(it))
+        })
     };
     if slots.get_weight(id).is_none() {
         Err((Check::CorrectResponse, "its contribution is not live"))
-    } else if !keep.heads.iter().all(has_selected) {
-        Err((Check::CorrectResponse, "one of its heads has not selected its contribution"))
+    } else if !keep.heads.iter().all(is_own_write) {
+        Err((
+            Check::CorrectResponse,
+            "one of its heads is no selection or lost removal of its contribution",
+        ))
     } else {
         Ok(())
     }

@@ -94,7 +94,7 @@ impl SlotPlanner<'_> {
         Ok(())
     }
 
-    /// Ends the report of the contribution's overridden weights, and returns whether there are any.
+    /// Ends the report of the contribution's overridden writes, and returns whether there are any.
     fn resolve_weight_conflicts(&mut self, contribution_id: Hash) -> bool {
         let write_ids = self.set.list_overridden_writes(&contribution_id);
         for heads in write_ids.chunks(Keep::MAX_HEAD_COUNT).map(<[_]>::to_vec) {

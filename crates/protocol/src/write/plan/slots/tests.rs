@@ -786,3 +786,35 @@ fn a_rollback_names_the_restriction_that_has_emptied_another_slot() {
     stale_node.store_records(restriction);
     assert!(stale_node.get_live_set() == version && is_ready(&stale_node));
 }
+
+#[test]
+fn an_activation_that_beats_a_rollback_is_a_conflict_until_the_next_write() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let version = ContributionSet::default();
+    let (mut other_side, heads) = (node.clone(), list_rollback_heads(&node, &version));
+    write_rollback(&mut node, &version, &heads).unwrap();
+    node.store_records(&other_side.activate(1, "a", create_weight(2.0)).unwrap().records);
+    assert!(node.get_set().has_weight_conflict(&get_id(1)));
+    for is_deactivated in [false, true] {
+        let mut node = node.clone();
+        if is_deactivated {
+            node.deactivate(1, "a").unwrap();
+        }
+        node.activate(1, "a", None).unwrap();
+        assert!(!node.get_set().has_weight_conflict(&get_id(1)));
+    }
+}
+
+#[test]
+fn a_rollback_whose_record_arrives_late_undoes_no_push() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let version = node.get_live_set();
+    node.push(create_run_push(2)).unwrap();
+    let heads = list_rollback_heads(&node, &version);
+    let rollback = write_rollback(&mut node.clone(), &version, &heads).unwrap();
+    node.push(create_run_push(3)).unwrap();
+    node.store_records(&rollback.records);
+    assert_eq!(node.list_statuses([1, 3]), [Status::Inactive { is_conflict: true }, Status::Live]);
+}
