@@ -15,8 +15,11 @@ use crate::Record;
 const MAX_OBSERVED_COUNT: usize = 512;
 /// The origin of a rule that no write has changed.
 const INITIAL_ORIGIN: u64 = 0;
+/// The origin of a rule whose value the write omits, and leaves to the earlier writes.
+const OMITTED_ORIGIN: u64 = u64::MAX;
 
-/// The whole policy after one write, so a replica needs no earlier record.
+/// The whole policy after one write, so a replica needs no earlier record. Only a block list that
+/// exceeds the record is omitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyWrite {
     pub pool_id: Hash,
@@ -70,6 +73,13 @@ impl Origins {
     }
 }
 
+impl PolicyDetails {
+    /// Leaves the block list to the earlier writes.
+    pub fn omit_block_list(&mut self) {
+        self.origins[Policy::BLOCK_INDEX] = OMITTED_ORIGIN;
+    }
+}
+
 impl PolicyWrite {
     /// Every attempt of a request has the same id, which clients name as the head.
     pub fn compute_id(&self, request_id: Option<Hash>) -> Hash {
@@ -103,7 +113,9 @@ impl PolicyRegister {
         });
         let origins = details.origins.into_iter().chain([prefix]);
         for (register, origin) in self.rules.iter_mut().chain([&mut self.tips]).zip(origins) {
-            register.apply_write(origin, id, &details.observed_prefixes);
+            if origin != OMITTED_ORIGIN {
+                register.apply_write(origin, id, &details.observed_prefixes);
+            }
         }
         let values = self.rules.iter().enumerate().flat_map(|(index, rule)| {
             let writes =
@@ -131,10 +143,27 @@ impl PolicyRegister {
         }
     }
 
-    /// Lists the records of the writes that no other has observed, which decide the policy.
+    /// Lists the records that decide the policy: those of the writes that no other has observed, and
+    /// of the block list if one of them omits it.
     pub fn list_deciding_records(&self) -> Vec<&Record> {
-        let tips = self.list_current_origins(&self.tips);
-        tips.iter().filter_map(|(_, id)| Some(&self.get_write(id)?.0)).collect()
+        let mut records = self.list_origin_records(&self.tips);
+        let mut details = records.iter().filter_map(|record| record.decode_policy_details());
+        if details.any(|it| it.origins[Policy::BLOCK_INDEX] == OMITTED_ORIGIN) {
+            let mut block_records = self.list_block_records();
+            block_records.retain(|record| !records.contains(record));
+            records.extend(block_records);
+        }
+        records
+    }
+
+    /// Lists the records of the writes that have the current block list between them.
+    pub fn list_block_records(&self) -> Vec<&Record> {
+        self.list_origin_records(&self.rules[Policy::BLOCK_INDEX])
+    }
+
+    fn list_origin_records(&self, origins: &Origins) -> Vec<&Record> {
+        let ids = self.list_current_origins(origins).into_iter();
+        ids.filter_map(|(_, id)| Some(&self.get_write(&id)?.0)).collect()
     }
 
     pub fn get_write(&self, id: &Hash) -> Option<&(Record, PolicyWrite)> {
@@ -151,7 +180,7 @@ impl PolicyRegister {
 
     /// Returns whether there are writes that the highest-ordered one has not observed.
     pub fn has_conflict(&self) -> bool {
-        self.writes.len() as u64 > self.head.0 || self.list_deciding_records().len() > 1
+        self.writes.len() as u64 > self.head.0 || self.list_current_origins(&self.tips).len() > 1
     }
 
     /// Returns the write that follows `observed_head` if that is the head.

@@ -85,6 +85,8 @@ impl Policy {
     /// Three lists of this many teams fit in one record.
     pub const MAX_TEAM_COUNT: usize = 300;
     const PROMOTERS_INDEX: usize = 1;
+    /// The index of `block` in [`Self::split_rules`].
+    pub const BLOCK_INDEX: usize = 2;
 
     /// Returns a policy for each rule, which has only that rule. Records depend on the order.
     pub fn split_rules(&self) -> [Self; Self::RULE_COUNT] {

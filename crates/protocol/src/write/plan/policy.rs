@@ -1,14 +1,17 @@
 //! The plan that sets a pool's policy, and the check of other plans against it.
 
-use mergemesh_crdt::{Operation, Pools, Record, SlotKey};
+use mergemesh_crdt::{MAX_RECORD_SIZE, Operation, Pools, Record, SlotKey};
 use mergemesh_types::{Hash, Policy};
 
-use super::{Plan, Planner};
+use super::{Plan, Planner, slots::compute_write_id};
 use crate::write::{
     error::{PoolError, WriteError},
     policy::{Action, ActionKind, PolicyError, check_live_count},
     request::{Requester, WriteRequest},
 };
+
+/// Leaves room in a record for the write's other fields and its details.
+const MAX_POLICY_SIZE: usize = MAX_RECORD_SIZE - 5800;
 
 impl Plan {
     /// Checks `max-live` again, with the `pending_slots` of the writes that this node is committing.
@@ -66,14 +69,21 @@ impl Planner<'_> {
         &self,
         pool_id: Hash,
         head: Hash,
-        request_id: Option<Hash>,
+        mut request_id: Option<Hash>,
         team: &str,
         policy: &Policy,
     ) -> Result<Plan, WriteError> {
         let (mut plan, _) = self.plan_pool_copy(&pool_id)?;
         plan.omit_base();
         let register = &self.pools.get_pool(&pool_id).ok_or(WriteError::PoolNotFound)?.policy;
-        let write = register.create_write(pool_id, head, team, policy.clone());
+        let mut write = register.create_write(pool_id, head, team, policy.clone());
+        // Concurrent changes can combine to a block list that no record holds. It stays in theirs.
+        let size = postcard::to_stdvec(policy).expect("a policy is serializable").len();
+        let is_block_list_omitted = size > MAX_POLICY_SIZE;
+        if is_block_list_omitted {
+            request_id =
+                Some(compute_write_id(&(request_id, std::mem::take(&mut write.policy.block))));
+        }
         let (subject_id, current_head) = (write.compute_id(request_id), register.get_head_id());
         let attempt = register.get_write(&subject_id);
         if attempt.is_none() && head != current_head {
@@ -88,7 +98,15 @@ impl Planner<'_> {
             }
             None => {
                 check_blocked_count(policy, register.get_policy())?;
-                let details = register.create_details(&write, request_id);
+                let mut details = register.create_details(&write, request_id);
+                if is_block_list_omitted {
+                    if register.get_policy().is_none_or(|current| current.block != policy.block) {
+                        let (subject, limit) = ("a policy", MAX_POLICY_SIZE);
+                        return Err(PoolError::RecordsTooLarge { subject, size, limit }.into());
+                    }
+                    details.omit_block_list();
+                    plan.records.extend(register.list_block_records().into_iter().cloned());
+                }
                 Record::with_details(self.unix_ms, &Operation::SetPolicy(write), details)
             }
         };

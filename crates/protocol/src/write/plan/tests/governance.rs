@@ -110,6 +110,40 @@ fn a_block_list_above_the_limit_may_stay_but_not_grow() {
 }
 
 #[test]
+fn a_block_list_that_exceeds_a_record_prevents_no_other_change() {
+    let (pool_id, creation) = create_pool(&mut create_node(&[]), 0);
+    let get_policy = |node: &Node| {
+        node.records.get_pools().get_pool(&pool_id).unwrap().policy.get_policy().unwrap().clone()
+    };
+    let list_teams = |prefix| (0..300).map(|index| format!("{prefix}{index:063}")).collect();
+    let (writers, promoters) = (Some(list_teams("w")), Some(list_teams("p")));
+    let [left, right] = ["a", "b"].map(|prefix| {
+        let (mut node, block) = (create_node(&[&creation]), list_teams(prefix));
+        let (writers, promoters) = (writers.clone(), promoters.clone());
+        let policy = Policy { writers, promoters, block, ..Policy::default() };
+        let change = create_policy_change(&node, pool_id, policy);
+        commit_write(&mut node, change).1
+    });
+    let mut node = create_node(&[&left, &right]);
+    let combined = get_policy(&node);
+    assert_eq!(combined.block.len(), 600);
+    for policy in [
+        Policy { freeze: true, ..combined.clone() },
+        combined.clone(),
+        Policy { block: BTreeSet::new(), ..combined },
+    ] {
+        let change = create_policy_change(&node, pool_id, policy.clone());
+        let (_, records) = commit_write(&mut node, change.clone());
+        let retry = node.plan_write(&change).unwrap();
+        assert!(retry.is_duplicate);
+        for node in [&node, &create_node(&[&records]), &create_node(&[&retry.records])] {
+            assert_eq!(get_policy(node), policy);
+        }
+        assert!(!node.records.get_pools().get_pool(&pool_id).unwrap().policy.has_conflict());
+    }
+}
+
+#[test]
 fn no_removal_needs_the_base() {
     let mut node = create_node(&[]);
     let (pool_id, _) = create_pool(&mut node, 0);
