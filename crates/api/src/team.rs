@@ -29,6 +29,10 @@ pub struct TeamPlan {
     /// The contributions beyond the first 5,000, which need another write.
     #[serde(default)]
     pub omitted_count: u64,
+    /// Distinguishes a deactivation's attempts from an equal request on the other side of a partition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub request_id: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -128,6 +128,42 @@ fn an_admins_deactivation_of_a_team_covers_its_staged_and_replaced_contributions
 }
 
 #[test]
+fn a_deactivation_of_a_team_restricts_once_for_each_plan() {
+    let cluster = TestCluster::start_with_pool();
+    let (id, path) =
+        (cluster.push_as_team("a", 1.0, "--stage"), "/v1/pools/chat/teams/a/deactivate");
+    let [first, second] = [(); 2].map(|()| cluster.get_json(0, path));
+    let send_plan = |plan| {
+        let (status, response) =
+            send_request(cluster.build_request(0, &format!("POST {path}")).json(plan));
+        assert_eq!(status, 200, "{response}");
+    };
+    send_plan(&first);
+    cluster.run_json(&format!("activate chat {id}"));
+    for plan in [&first, &second] {
+        run_as_team(&cluster, &format!("activate chat {id}"));
+        run_as_team(&cluster, &format!("deactivate chat {id}"));
+        send_plan(plan);
+    }
+    assert_team_fails(&cluster, &format!("activate chat {id}"), "only an admin");
+}
+
+#[test]
+fn a_push_brings_back_tensors_whose_deactivation_it_has_observed() {
+    let cluster = TestCluster::start_with_pool();
+    let replaced_id = cluster.push_as_team("a", 1.0, "--slot run");
+    let id = cluster.push_as_team("a", 2.0, "--stage");
+    for flags in [format!("--replaces {replaced_id}"), "--slot other".to_owned()] {
+        run_as_team(&cluster, &format!("deactivate chat {id}"));
+        cluster.push_as_team("a", 2.0, &format!("{flags} --wait fleet"));
+        assert_eq!(
+            cluster.get_json(0, &format!("/v1/pools/chat/contributions/{id}"))["state"],
+            "live"
+        );
+    }
+}
+
+#[test]
 fn max_live_counts_every_slot_of_a_replacement() {
     let cluster = TestCluster::start_with_pool();
     cluster.run_json("pool policy chat --max-live 1");

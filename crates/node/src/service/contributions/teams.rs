@@ -95,6 +95,7 @@ impl Node {
                 .map(|contribution| contribution.id)
                 .collect(),
             omitted_count,
+            request_id: (action == TeamAction::Deactivate).then(|| Hash(rand::random())),
         })
     }
 
@@ -113,11 +114,14 @@ impl Node {
         };
         let (pool_id, ids) =
             (self.resolve_pool(address).await?, BTreeSet::from_iter(plan.contribution_ids));
+        // Without heads, a later request would have the same write id.
+        let request_id = plan.request_id.or(plan.heads.is_empty().then(|| Hash(rand::random())));
         let request = TeamRequest {
             pool_id,
             team: team.clone(),
             contribution_ids: ids.iter().copied().chain(plan.inactive_ids).collect(),
-            heads: BTreeSet::from_iter(plan.heads),
+            // The write id covers the heads, and no slot has the request id as its head.
+            heads: plan.heads.into_iter().chain(request_id).collect(),
             requester: create_requester(principal),
         };
         let ack = match action {

@@ -56,15 +56,7 @@ impl SlotPlanner<'_> {
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
         let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
-            if !writes.is_empty() {
-                self.add_restriction(payload_hash, write_id, Some(write_id));
-            } else if set.is_activation_restricted(&payload_hash) {
-                self.plan.records.extend(self.list_restriction_records(&payload_hash));
-            } else {
-                // Without a live slot, a request after a lift may have the same write id.
-                let sequence = set.get_activation_sequence(&payload_hash);
-                self.add_restriction(payload_hash, compute_write_id(&(write_id, sequence)), None);
-            }
+            self.add_restriction(payload_hash, write_id, (!writes.is_empty()).then_some(write_id));
         }
         if !writes.is_empty() {
             self.add_batch(write_id, writes, INACTIVE, ());
@@ -118,7 +110,7 @@ impl SlotPlanner<'_> {
         let is_duplicate = self.plan.slots.changed_count == 0;
         let has_new_restriction = self.plan.records.iter().any(|record| {
             matches!(record.decode_operation(), Some(Operation::RestrictActivation { payload_hash, .. })
-                if !self.set.is_activation_restricted(&payload_hash))
+                if self.set.iter_restriction_records(&payload_hash).all(|other| other != record))
         });
         self.confirm_heads(|head| head.write.slot.team == *team && head.get_selection().is_none());
         if is_duplicate {
