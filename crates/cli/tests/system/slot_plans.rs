@@ -155,7 +155,7 @@ fn a_push_brings_back_tensors_whose_deactivation_it_has_observed() {
     let id = cluster.push_as_team("a", 2.0, "--stage");
     for flags in [format!("--replaces {replaced_id}"), "--slot other".to_owned()] {
         run_as_team(&cluster, &format!("deactivate chat {id}"));
-        cluster.push_as_team("a", 2.0, &format!("{flags} --wait fleet"));
+        cluster.push_as_team("a", 2.0, &flags);
         assert_eq!(
             cluster.get_json(0, &format!("/v1/pools/chat/contributions/{id}"))["state"],
             "live"
