@@ -64,6 +64,7 @@ macro_rules! collector_view {
             users: $crate::core::views::Users {
                 now: $core.context.now,
                 pools: $core.records.get_pools(),
+                has_refused_records: !$core.records.get_backlog().is_empty(),
                 transfers: &$core.transfers,
                 coordinator: &$core.coordinator,
                 leases: &$core.leases,
@@ -87,6 +88,8 @@ pub(super) fn is_leased(
 pub(super) struct Users<'a> {
     pub now: Duration,
     pub pools: &'a Pools,
+    /// Whether the disk has refused a record that is still not stored.
+    pub has_refused_records: bool,
     pub transfers: &'a Transfers,
     pub coordinator: &'a Coordinator,
     pub leases: &'a Leases,
@@ -103,7 +106,12 @@ impl BlobUsers for Users<'_> {
             Hold::ServedChannel => self.channels.is_served(payload_id),
             Hold::Publisher => self.publishers.is_waiting_for_payload(self.pools, payload_id),
             Hold::Version => self.publishers.is_in_version(self.pools, payload_id),
-            Hold::Merge => self.publishers.is_needed_by_merge(self.now, self.pools, payload_id),
+            Hold::Merge => self.publishers.is_needed_by_merge(
+                self.now,
+                self.pools,
+                self.has_refused_records,
+                payload_id,
+            ),
             Hold::Dependent => self.transfers.iter_dependents(payload_id).next().is_some(),
             _ => false,
         }

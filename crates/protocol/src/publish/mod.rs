@@ -183,10 +183,16 @@ impl Publishers {
     }
 
     /// Returns whether a merge may still read a blob that no record references.
-    pub fn is_needed_by_merge(&self, now: Duration, pools: &Pools, payload_id: &PayloadId) -> bool {
+    pub fn is_needed_by_merge(
+        &self,
+        now: Duration,
+        pools: &Pools,
+        has_refused_records: bool,
+        payload_id: &PayloadId,
+    ) -> bool {
         self.iter_with_sets(pools).any(|(publisher, set)| {
             set.get_payload_status(payload_id).is_some()
-                && publisher.is_needed_by_merge(now, payload_id)
+                && publisher.is_needed_by_merge(now, has_refused_records, payload_id)
         })
     }
 

@@ -230,10 +230,18 @@ impl Publisher {
     }
 
     /// Returns whether a merge may still read a blob that no record references.
-    pub fn is_needed_by_merge(&self, now: Duration, payload_id: &PayloadId) -> bool {
-        // A blocked publisher may be waiting for the disk space that this blob occupies.
+    pub fn is_needed_by_merge(
+        &self,
+        now: Duration,
+        has_refused_records: bool,
+        payload_id: &PayloadId,
+    ) -> bool {
+        // A blocked publisher may be waiting for the disk space that this blob occupies. A removal that
+        // is only late needs no space.
+        let is_removal_refused = has_refused_records && !self.unstored_removal_times.is_empty();
         let is_blocked = !self.jobs.is_running()
-            && (self.slots.get_published().is_some() && self.is_blocked()
+            && (self.slots.get_published().is_some()
+                && (is_removal_refused || self.slots.is_blocked())
                 || self.requires_upgrade
                 || self.missing_base.is_some()
                 || self.jobs.get_persistent_failure().is_some());

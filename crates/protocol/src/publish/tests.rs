@@ -275,6 +275,26 @@ fn the_wait_of_a_shared_merge_does_not_delay_the_withdrawal_of_an_outpaced_pool(
 }
 
 #[test]
+fn a_snapshot_keeps_its_payloads_while_a_removal_is_late_but_not_once_it_is_refused() {
+    let mut node = Node::with_slots();
+    node.publishers.handle_snapshot_updated(&node.pool_id, 1);
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3)]);
+    assert_eq!(node.publish_version(), Some(vec![2, 3]));
+    node.publishers.set_unstored_removals(&mut node.context, &[(node.pool_id, Hash::default())]);
+    let is_needed = |has_refused_records| {
+        let (now, pools) = (node.context.now, node.records.get_pools());
+        node.publishers.is_needed_by_merge(
+            now,
+            pools,
+            has_refused_records,
+            &PayloadId(Hash([1; 32])),
+        )
+    };
+    assert_eq!([false, true].map(is_needed), [true, false]);
+}
+
+#[test]
 fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
     let mut node = Node::new(&[1]);
     node.apply_record(&node.create_retraction(1));
@@ -286,6 +306,7 @@ fn a_retracted_payload_is_needed_until_a_snapshot_without_it_exists() {
             node.publishers.is_needed_by_merge(
                 node.context.now,
                 node.records.get_pools(),
+                false,
                 &PayloadId(Hash([1; 32]))
             ),
             expected
