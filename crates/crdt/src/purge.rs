@@ -2,7 +2,7 @@
 
 use mergemesh_types::Hash;
 
-use crate::{Change, Pool, Purge, Record};
+use crate::{Change, PinnedVersion, Pool, Purge, Record};
 
 impl Pool {
     /// Lists the records of the writes for which the pool needs or retains the payload.
@@ -40,6 +40,13 @@ impl Pool {
             self.lifecycle.create_deletions(pool_id, replaced_records).into_iter().skip(1);
         let (deletions, sequence) = (deletions.chain(replaced), self.lifecycle.get_purge_count());
         deletions.map(|deletion| Purge { deletion, sequence }).collect()
+    }
+
+    /// Iterates over the versions of the pins and the channels, except those that a purge has freed.
+    pub fn iter_unpurged_versions(&self) -> impl Iterator<Item = PinnedVersion> {
+        (self.iter_pinned())
+            .filter(|(record, ..)| self.requires_upgrade() || !self.lifecycle.has_purged(record))
+            .map(|(.., version)| version)
     }
 
     /// Returns whether a purge that has spared other writes frees this blob of the pool.

@@ -525,6 +525,24 @@ fn a_payload_of_a_deleted_pool_that_another_pool_replaces_gets_the_longer_period
     }
 }
 
+#[test]
+fn a_purged_pin_does_not_prolong_the_retention_in_another_pool() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, Some("production"));
+    let purges = fixture.records.get_pools().get_pool(&fixture.pool_id).unwrap();
+    let purges = purges.create_purges(fixture.pool_id).into_iter().map(Operation::PurgeObserved);
+    // The purge spares this push, so the pool stays in the index of pins.
+    fixture.select_in_slot("spared", 3);
+    let (name, base) = ("fork".to_owned(), create_payload(BASE));
+    let definition = PoolDefinition { name, recipe: Vec::new(), base, generation: 0 };
+    fixture.pool_id = definition.compute_pool_id();
+    fixture.store_records(&[Record::new(1, &Operation::CreatePool(definition))]);
+    fixture.push_payloads(&[1, 2]);
+    fixture.store_records(&Vec::from_iter(purges.map(|purge| Record::new(5, &purge))));
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [201]);
+    assert_eq!(fixture.collect_after(PERIOD), [1]);
+}
+
 /// An add between a deletion and a restore of one batch reports no change.
 #[test]
 fn a_review_fetches_a_pinned_payload_whose_add_came_after_the_manifest() {

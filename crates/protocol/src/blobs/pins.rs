@@ -48,8 +48,10 @@ fn get_payload_id(set: &OrSet, contribution_id: &Hash) -> Option<PayloadId> {
 impl PoolPins {
     /// Returns the contributions whose rank may have changed.
     fn update_versions(&mut self, pool: &Pool) -> Vec<Hash> {
-        let manifests: BTreeSet<_> =
-            pool.iter_pinned().map(|(.., version)| version.manifest.get_payload_id()).collect();
+        let manifests: BTreeSet<_> = pool
+            .iter_unpurged_versions()
+            .map(|version| version.manifest.get_payload_id())
+            .collect();
         let version_count = self.versions.len();
         self.versions.retain(|manifest_id, _| manifests.contains(manifest_id));
         self.unread_manifests =
