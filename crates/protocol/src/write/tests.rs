@@ -10,7 +10,7 @@ use super::{
     request::{Requester, WriteRequest},
 };
 use crate::{
-    LinkId, Message, Now, REPLICA_COUNT, RequestId,
+    LinkId, Message, Now, REPLICA_COUNT, RequestId, Summary,
     blobs::Blobs,
     context::Context,
     peers::{Link, Peers},
@@ -160,6 +160,36 @@ fn a_write_waits_for_a_decode_queue_but_not_for_a_stuck_or_hung_replica() {
         assert!(finished.unwrap().is_refused);
         assert!(context.now.as_secs().abs_diff(expected_seconds) <= 1, "{:?}", context.now);
     }
+}
+
+#[test]
+fn a_stuck_replica_does_not_prolong_a_write_by_repeating_its_progress_over_new_links() {
+    let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
+    let coordinator = &mut node.start_push(context);
+    let mut link = 2;
+    let finished = (0..10_000).find_map(|tick| {
+        advance_time(context, 250);
+        // Node 2 fails and reconnects every 10 s, and then fetches one chunk again.
+        if tick > 0 && tick % 40 == 0 {
+            coordinator.record_status(
+                context.now,
+                LinkId(link),
+                WRITE_ID,
+                0,
+                ReplicaStatus::Failed,
+            );
+            node.peers.remove_link(context, LinkId(link));
+            link += 1;
+            assert!(node.peers.open_link(context, LinkId(link), create_identity(2), None));
+            let summary = Summary { is_caught_up: true, ..Summary::default() };
+            node.peers.record_summary(LinkId(link), &summary, context.now);
+        }
+        let status = ReplicaStatus::Preparing { progress: u64::from(tick % 40 > 0) };
+        node.advance_write(coordinator, context, &[0, 1], ReplicaStatus::Prepared)
+            .or_else(|| node.advance_write(coordinator, context, &[link], status))
+    });
+    assert!(finished.unwrap().is_refused);
+    assert_eq!(context.now.as_secs(), 40);
 }
 
 #[test]

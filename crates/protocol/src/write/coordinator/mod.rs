@@ -3,6 +3,7 @@
 mod deadline;
 mod defects;
 mod phases;
+mod progress;
 mod selection;
 mod validation;
 
@@ -18,6 +19,7 @@ use mergemesh_types::{BlobRef, Hash, PayloadId};
 pub(crate) use self::selection::select_intended_replicas;
 use self::{
     deadline::Deadline,
+    progress::ProgressHistory,
     validation::{PendingCommits, RefreshState, Validation},
 };
 use super::{
@@ -75,6 +77,8 @@ struct Write {
     replicas: Vec<Replica>,
     /// The replicas that have failed because their disks are full.
     full_node_ids: BTreeSet<Hash>,
+    /// By node id, since a node becomes a replica again over each new link.
+    progress_histories: BTreeMap<Hash, ProgressHistory>,
     validation: Validation,
     deadline: Deadline,
     /// When three nodes had committed, in whichever regions.
@@ -103,9 +107,6 @@ struct Replica {
     last_progress: Duration,
     /// When it last made progress, or reported that it waits in a queue that advances.
     last_advance: Duration,
-    /// The highest progress that it has reported, and how often its progress has fallen.
-    max_progress: u64,
-    regression_count: u32,
     last_answer: Option<Duration>,
     /// The last answer other than a failure.
     last_acceptance: Duration,
@@ -128,6 +129,7 @@ impl Write {
             plan: Plan::default(),
             replicas: Vec::new(),
             full_node_ids: BTreeSet::new(),
+            progress_histories: BTreeMap::new(),
             validation: Validation::default(),
             deadline: Deadline::new(now, last_quorum_time),
             quorum_time: None,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::Hash;
 
-use super::{Phase, Replica, Write, validation::PendingCommits};
+use super::{Phase, Replica, Write, progress::ProgressHistory, validation::PendingCommits};
 use crate::{
     Identity, LinkId, Message, REPLICA_COUNT, RequestId,
     context::Context,
@@ -44,7 +44,8 @@ impl Write {
             ReplicaStatus::Backlogged { progress } => (ReplicaStatus::Preparing { progress }, true),
             _ => (status, status.is_queued()),
         };
-        let is_progress = !replica.record_repetition(status)
+        let history = self.progress_histories.entry(replica.node_id).or_default();
+        let is_progress = !replica.record_repetition(now, history, status)
             && is_progress(replica.status, status, replica.last_answer.is_some());
         replica.status = status;
         replica.last_answer = Some(now);
@@ -283,16 +284,19 @@ pub(super) fn send_prepare(
 }
 
 impl Replica {
-    /// Notes the progress of `status`, and returns whether it only repeats earlier progress. A replica
-    /// may have to fetch a file again once. One that changes between the damaged copies of two forms
-    /// loses and regains chunks without an end.
-    fn record_repetition(&mut self, status: ReplicaStatus) -> bool {
+    /// Notes the progress of `status`, and returns whether it only repeats earlier progress of the node.
+    fn record_repetition(
+        &self,
+        now: Duration,
+        history: &mut ProgressHistory,
+        status: ReplicaStatus,
+    ) -> bool {
         let ReplicaStatus::Preparing { progress } = status else { return false };
-        let has_fallen = matches!(self.status, ReplicaStatus::Preparing { progress: before } if progress < before);
-        self.regression_count += u32::from(has_fallen);
-        let is_repeated = self.regression_count > 1 && progress <= self.max_progress;
-        self.max_progress = self.max_progress.max(progress);
-        is_repeated
+        let previous = match self.status {
+            ReplicaStatus::Preparing { progress } => progress,
+            _ => 0,
+        };
+        history.record_progress(now, self.last_answer.map(|_| previous), progress)
     }
 }
 

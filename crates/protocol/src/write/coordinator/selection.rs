@@ -163,8 +163,6 @@ impl Write {
                 last_poll: now,
                 last_progress: now,
                 last_advance: now,
-                max_progress: 0,
-                regression_count: 0,
                 last_answer: None,
                 last_acceptance: Duration::ZERO,
                 answered_poll: None,
