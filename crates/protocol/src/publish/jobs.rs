@@ -27,6 +27,9 @@ pub(super) struct Jobs {
     /// When a job may defer writes despite `deferral_time`. `None` unless the last such job was valid,
     /// since a discarded one has delayed the writes without publishing a retraction.
     next_deferral_time: Option<Duration>,
+    /// The duration of the last job that deferred writes, until a job with those writes has outlasted it.
+    /// Before that, nothing shows that another such job would publish a retraction sooner.
+    unexceeded_duration: Option<Duration>,
     /// Whether the last job defers writes.
     is_deferring: bool,
 }
@@ -132,6 +135,13 @@ impl Jobs {
     pub fn may_defer_writes(&self, now: Duration) -> bool {
         self.deferral_time < MAX_DEFERRAL_TIME
             || self.next_deferral_time.is_some_and(|time| now >= time)
+                && self.get_unexceeded_duration(now).is_none()
+    }
+
+    /// Returns `unexceeded_duration`, unless the running job has outlasted it.
+    fn get_unexceeded_duration(&self, now: Duration) -> Option<Duration> {
+        let elapsed = self.running.as_ref().map_or(Duration::ZERO, |job| now - job.start_time);
+        self.unexceeded_duration.filter(|duration| elapsed <= *duration)
     }
 
     /// Notes that the running job defers writes. Another one follows even if those are undone, since
@@ -145,11 +155,13 @@ impl Jobs {
     }
 
     pub fn end_job(&mut self, now: Duration, output: Option<MergeOutput>) -> Option<EndedJob> {
+        self.unexceeded_duration = self.get_unexceeded_duration(now);
         let RunningJob { start_time, is_rebuild, is_preempted, .. } = self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
         if self.is_deferring {
             self.deferral_time += duration;
+            self.unexceeded_duration = Some(duration);
         }
         if let Some(output) = output {
             self.merge_time = duration.min(output.local_time.unwrap_or(Duration::MAX));

@@ -132,3 +132,24 @@ fn spaced_retractions_alternate_with_a_long_burst_and_withdraw_no_version() {
     }
     assert_eq!(node.publish_version(), Some(vec![5, 6]));
 }
+
+#[test]
+fn pushes_whose_merge_is_no_longer_than_that_of_a_retraction_are_deferred_only_once() {
+    let (mut node, second) = (Node::new(&[1, 2, 3]), Duration::from_secs(1));
+    (4..=5).for_each(|number| node.push_payload(number));
+    node.retract_payload(1);
+    // Every merge takes 5 s, and the retractions are 9 s apart.
+    assert_eq!(node.start_merge(), Some(vec![2, 3]));
+    node.context.now += 5 * second;
+    assert!(node.finish_merge(Ok(OUTPUT)));
+    assert_eq!(node.start_merge(), Some(vec![2, 3, 4, 5]));
+    node.context.now += 4 * second;
+    node.retract_payload(2);
+    assert!(node.finish_cancelled_merge());
+    assert_eq!(node.start_merge(), Some(vec![3, 4, 5]));
+    for _ in 0..5 {
+        node.context.now += second;
+        assert!(!node.finish_cancelled_merge());
+    }
+    assert!(node.finish_merge(Ok(OUTPUT)));
+}
