@@ -1,6 +1,9 @@
 //! One channel in the ledger: a register whose highest-ordered promotion names its versions.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use mergemesh_crdt::{PinnedVersion, Promotion};
 use mergemesh_types::Hash;
@@ -14,6 +17,8 @@ type SortKey = (u64, Hash);
 pub(crate) struct ChannelLedger {
     /// By sequence, minor number and id, with the sort key of the earliest record that has that id.
     promotions: BTreeMap<(u64, u64, Hash), (SortKey, Arc<Promotion>)>,
+    /// The promotions that any record has observed. Two attempts of one request may resolve other heads.
+    observed_ids: BTreeSet<Hash>,
 }
 
 /// Iterates over the promotion's current version, and then its previous ones.
@@ -24,6 +29,7 @@ pub(crate) fn iter_versions(promotion: &Promotion) -> impl Iterator<Item = Pinne
 impl ChannelLedger {
     pub(super) fn apply_promotion(&mut self, sort_key: SortKey, promotion: Promotion) {
         let order = (promotion.current.sequence, promotion.minor, promotion.compute_order().id);
+        self.observed_ids.extend(promotion.resolved_heads.iter().chain([&promotion.observed_head]));
         if self.promotions.get(&order).is_none_or(|(other_key, _)| sort_key < *other_key) {
             self.promotions.insert(order, (sort_key, promotion.into()));
         }
@@ -43,8 +49,7 @@ impl ChannelLedger {
     }
 
     fn is_observed(&self, id: Hash) -> bool {
-        let mut others = self.iter_promotions().map(|(_, other)| other);
-        others.any(|other| other.observed_head == id || other.resolved_heads.contains(&id))
+        self.observed_ids.contains(&id)
     }
 
     /// Returns version `index` of promotion `id`, unless a later promotion has unpinned it. None

@@ -1,6 +1,6 @@
 //! A purge has observed a write if its entry node had the record, whatever later records make of it.
 
-use mergemesh_crdt::RetractionDetails;
+use mergemesh_crdt::{ChannelSet, PinnedVersion, Promotion, RetractionDetails};
 
 use super::*;
 
@@ -41,4 +41,21 @@ fn a_purge_observes_a_spared_pin_only_by_its_own_record() {
     let spared = PinTag::new(POOL_ID, name, set_digest, 1);
     assert!(ledger.pins.is_live_in(&create_ledger(&[&second]).pins, spared));
     assert!(!ledger.pins.is_live_in(&create_ledger(&[&first]).pins, spared));
+}
+
+#[test]
+fn a_later_attempt_of_a_promotion_unpins_the_loser_that_it_resolves() {
+    let [loser, winner] = [(1, 3), (2, 4)].map(|(sequence, byte)| {
+        let version = PinnedVersion { set_digest: Hash([byte; 32]), model: BLOB, manifest: BLOB };
+        let mut promotion =
+            ChannelSet::default().create_promotion(POOL_ID, "c", "t", BLOB.hash, version);
+        promotion.current.sequence = sequence;
+        promotion
+    });
+    let attempt = Promotion { resolved_heads: vec![loser.compute_order().id], ..winner.clone() };
+    let mut channel = channels::ChannelLedger::default();
+    for (time_ms, promotion, pinned_count) in [(0, loser, 1), (1, winner, 2), (2, attempt, 1)] {
+        channel.apply_promotion((time_ms, Hash::default()), promotion);
+        assert_eq!(channel.iter_pinned().count(), pinned_count);
+    }
 }

@@ -1,0 +1,9 @@
+# Six seeds of `a5d4d02` failed by errors of the oracle
+
+- **Found by:** the simulation, in 10,000 seeds from 160000000, and 10,000 from 161000000 with `--sharing`.
+- **Test:** With these corrections, each seed passes on the code that it failed on.
+- **Cost:** None in the product.
+
+| Seed | Check | Cause | Correction |
+|---|---|---|---|
+| 161006487, 161008990 | `PendingCount` | Two attempts of one promotion differed in `resolved_heads`. The product unites them, so the loser is unpinned. The ledger kept one attempt. | The ledger unites them too. |
