@@ -7,3 +7,4 @@
 | Seed | Check | Cause | Correction |
 |---|---|---|---|
 | 161006487, 161008990 | `PendingCount` | Two attempts of one promotion differed in `resolved_heads`. The product unites them, so the loser is unpinned. The ledger kept one attempt. | The ledger unites them too. |
+| 160004735 | `Availability` | A retraction invalidated a job between the request for its cancellation and its end. The oracle read the set only at the request, and so missed that the node was outpaced. | It reads the set at the end too. |

@@ -26,6 +26,8 @@ pub(crate) struct PoolState {
     running_job: Option<u64>,
     /// The set of that job, until the state machine asks for its cancellation.
     pub uncancelled_set: Option<Vec<Contribution>>,
+    /// The set of that job afterwards. A retraction may invalidate it until the job ends.
+    cancelled_set: Vec<Contribution>,
     pub latest: Option<Version>,
     pub is_withdrawn: bool,
     pub has_computed_wrong_model: bool,
@@ -78,6 +80,11 @@ impl Version {
 }
 
 impl PoolState {
+    fn take_job_set(&mut self) -> Vec<Contribution> {
+        let cancelled_set = std::mem::take(&mut self.cancelled_set);
+        self.uncancelled_set.take().unwrap_or(cancelled_set)
+    }
+
     pub fn get_served(&self) -> Option<&Version> {
         self.latest.as_ref().filter(|_| !self.is_withdrawn && !self.is_model_corrupt)
     }
@@ -145,7 +152,7 @@ impl World {
             self.write_published_blobs(node);
         }
         let Some(pool) = self.get_pool(node, &pool_id) else { return };
-        let set = pool.uncancelled_set.take().unwrap_or_default();
+        let set = pool.take_job_set();
         let is_disk_full = matches!(result, Err(MergeFailure::DiskFull));
         pool.full_disk_count = if is_disk_full { pool.full_disk_count + 1 } else { 0 };
         let result = result.map(|version: Version| {
@@ -179,12 +186,15 @@ impl World {
         let is_ignored = self.scenario.defect == Some(Defect::IgnoreCancellation);
         let Some(pool) = self.get_pool(node, &pool_id).filter(|_| !is_ignored) else { return };
         let (job_number, instance_id) = (pool.running_job, pool.instance_id);
-        let set = pool.uncancelled_set.take().unwrap_or_default();
+        let set = pool.take_job_set();
+        pool.cancelled_set.clone_from(&set);
         self.observe_job_end(node, pool_id, &set);
         let delay = self.scenario.merge_time.mul_f64(self.rng.random_range(0.0..0.2));
         self.schedule_work(node, delay, move |world| {
             let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };
             if pool.running_job.take_if(|number| Some(*number) == job_number).is_some() {
+                let set = pool.take_job_set();
+                world.observe_job_end(node, pool_id, &set);
                 let is_shared = world.end_shared_merge(node, &pool_id);
                 world.report.sharing.cancellation_count += u64::from(is_shared);
                 let result = Err(MergeFailure::Cancelled);
