@@ -72,7 +72,9 @@ impl World {
         match &attempt.request {
             WriteRequest::Pin { pin, .. } => hashes.extend(pin.get_blobs().map(|it| it.hash)),
             WriteRequest::Promote(request) => {
-                hashes.extend(request.version.get_blobs().map(|it| it.hash))
+                hashes.extend(request.version.get_blobs().map(|it| it.hash));
+                // A retraction during the write removes a payload from the pool, but not from its leases.
+                hashes.extend(request.contributions.iter().map(|it| it.payload_hash));
             }
             _ => {}
         }
