@@ -31,6 +31,20 @@ impl World {
         })
     }
 
+    /// Returns whether a fault has destroyed every copy of the blob, or has kept every holder from `node`
+    /// at some time after `start_time`.
+    pub(super) fn is_blob_out_of_reach(
+        &self,
+        node: usize,
+        hash: Hash,
+        start_time: Duration,
+    ) -> bool {
+        let is_holder = |other: &usize| self.hosts[*other].disk.has_intact_copy(hash);
+        let holders = Vec::from_iter(self.list_nodes().filter(is_holder));
+        (!holders.is_empty() || self.oracle.durability.destroyed_blobs.contains(&hash))
+            && !holders.iter().any(|holder| self.is_reachable_since(node, *holder, start_time))
+    }
+
     /// A node that has lost its directory in a partition learns of the others only from a seed.
     fn knows_address(&self, node: usize, other: usize) -> bool {
         let time = self.now.saturating_sub(RECOVERY_TIME);

@@ -518,9 +518,10 @@ impl World {
         }
     }
 
-    /// Returns whether the request leases a base that no disk has. A retraction needs no base.
-    fn needs_lost_base(&self, request: &WriteRequest) -> bool {
-        let pool_id = match request {
+    /// Returns whether the write leases a base that no disk has, or only nodes that its entry node has
+    /// not reached since its start. A retraction needs no base.
+    fn needs_lost_base(&self, write: &PendingWrite) -> bool {
+        let pool_id = match &write.attempt.request {
             WriteRequest::Push { pool_id, .. }
             | WriteRequest::SlotPush(SlotPush { pool_id, .. })
             | WriteRequest::Activate { pool_id, .. }
@@ -535,8 +536,7 @@ impl World {
         };
         let definition = self.oracle.ledger.get_definition(pool_id);
         definition.is_some_and(|it| {
-            self.oracle.durability.destroyed_blobs.contains(&it.base.hash)
-                && !self.hosts.iter().any(|host| host.disk.has_intact_copy(it.base.hash))
+            self.is_blob_out_of_reach(write.attempt.node, it.base.hash, write.start_time)
         })
     }
 
@@ -569,7 +569,7 @@ impl World {
                 self.report_violation(Check::CorrectResponse, message);
             }
             (WriteError::BaseUnavailable, _)
-                if is_undisturbed() && !self.needs_lost_base(request) =>
+                if is_undisturbed() && !self.needs_lost_base(write) =>
             {
                 self.report_violation(Check::CorrectResponse, message);
             }

@@ -33,6 +33,19 @@ fn a_new_copy_contradicts_version_gone_only_after_its_announcement() {
 }
 
 #[test]
+fn a_partition_excuses_a_missing_base_only_if_it_separates_every_holder() {
+    let (mut world, hash) = create_fleet();
+    for node in [0, 1, 2] {
+        world.hosts[node].disk.files.clear();
+    }
+    let start_time = world.now;
+    for (holder, expected) in [(3, false), (4, true)] {
+        isolate_node(&mut world, holder, Duration::from_secs(10));
+        assert_eq!(world.is_blob_out_of_reach(0, hash, start_time), expected);
+    }
+}
+
+#[test]
 fn a_partition_excuses_no_omission_long_after_its_heal() {
     let (mut world, hash) = create_fleet();
     let loss = world.create_loss(0, hash, true);
