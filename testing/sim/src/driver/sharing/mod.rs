@@ -51,9 +51,10 @@ struct Patch {
 }
 
 impl SharingState {
-    /// Returns when the running shared merge has started.
+    /// Returns since when the running shared merge could have done without its peers. A node whose own
+    /// stripes are outvoted has only their patches.
     pub fn get_start_time(&self) -> Option<Duration> {
-        Some(self.requester.as_ref()?.start_time)
+        self.requester.as_ref().map(|requester| requester.start_time.max(requester.repair_time))
     }
 
     /// Returns whether a job or a request is left.

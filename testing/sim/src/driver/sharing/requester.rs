@@ -39,6 +39,19 @@ pub(super) struct Requester {
     failure: Option<MergeFailure>,
     is_poll_scheduled: bool,
     pub start_time: Duration,
+    /// When a peer last sent the patch of a stripe in which two peers outvote the miscomputing node.
+    pub repair_time: Duration,
+}
+
+impl Requester {
+    /// Returns whether this node has computed wrong bytes of the stripe, and two peers the right ones.
+    fn is_outvoted(&self, stripe_index: u32) -> bool {
+        let get_error =
+            |session: &Rc<Session>| Some(session.patches.borrow().get(&stripe_index)?.target.error);
+        let own_error = self.sessions.get(&self.cell.get_own_index()).and_then(get_error);
+        own_error.is_some_and(|error| error != 0)
+            && self.sessions.values().filter(|it| get_error(it) == Some(0)).count() >= 2
+    }
 }
 
 /// Identifies a job's [`Requester`].
@@ -103,6 +116,7 @@ impl World {
             failure: None,
             is_poll_scheduled: false,
             start_time: now,
+            repair_time: Duration::ZERO,
         });
         let handle = Handle { node, pool_id: key.pool_id, job_id };
         self.schedule_work(node, Duration::ZERO, move |world| world.run_tick(handle));
@@ -210,6 +224,9 @@ impl World {
         let is_needed = requester.merge.handle_reply(now, session.member, &reply);
         if let (StripeReply::Patch { stripe_index, .. }, true) = (reply, is_needed) {
             let patch = session.patches.borrow()[&stripe_index];
+            if patch.target.error == 0 && requester.is_outvoted(stripe_index) {
+                requester.repair_time = now;
+            }
             self.report.sharing.patch_count += 1;
             self.report.sharing.base_patch_count += u64::from(patch.reference.is_none());
             let duration = sharing.apply_time.mul_f64(sharing.get_stripe_share(stripe_index));
