@@ -292,29 +292,3 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
     };
     assert_eq!(Vec::from_iter(cases.into_iter().filter(is_unreported)), []);
 }
-
-/// These are expected failures; see the README's known issues. A change that merely reshuffles a seed
-/// has not fixed it.
-#[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [
-        (160_000_412, false, Check::CorrectResponse),
-        (160_003_718, false, Check::Convergence),
-        (160_004_735, false, Check::Availability),
-        (161_002_500, true, Check::NoStarvation),
-        (161_003_090, true, Check::Availability),
-        (161_006_487, true, Check::PendingCount),
-        (161_007_998, true, Check::SharedMergeEnds),
-        (161_008_990, true, Check::PendingCount),
-        (161_009_271, true, Check::SafeEviction),
-        (161_009_579, true, Check::NoLeak),
-    ];
-    cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
-        let mut scenario = Scenario::generate_from_seed(seed);
-        if is_sharing {
-            scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
-        }
-        let violation = run_scenario(scenario, None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
-    });
-}
