@@ -33,25 +33,21 @@ was also 35 to 40% slower, so these pairs do not attribute the latency to the fi
 
 ## `fleet-local`
 
-The last column is the whole machine's CPU time for both commands.
+`1060378` against `83ade6d6`, with 1,000 nodes and 50,000 records. Each commit ran its own release build of this command, three times
+alternately, on an idle 32-core AMD EPYC virtual machine. No run had a violation. Times are in seconds.
 
-| Pair | Commit | Preload and join, s | Heal, s | Result | Machine CPU s |
-|---|---|---|---|---|---|
-| 1 | `1060378` | 110.2 | 0.891 | 0 violations, finished in 200 s | 2,435 |
-| 1 | `b57ff09e` | 147.3 | | Timeout at 207 s | 3,370 |
-| 2 | `1060378` | 111.5 | 0.933 | 0 violations, finished in 201 s | 2,320 |
-| 2 | `b57ff09e` | 136.0 | | Timeout at 207 s | 3,336 |
-| 3 | `1060378` | 117.3 | | Timeout at 168 s | 2,181 |
-| 3 | `b57ff09e` | | | Timeout with no output, after the disk had filled | 5,363 |
+    mergemesh-bench fleet-local --idle-duration 10s --load-duration 30s --partition-duration 6s
 
-- In pairs 1 and 2, preload and join took 34% and 22% longer with `b57ff09e`, and the machine used 38% and 44% more CPU
-  time, although those runs did not finish. The cause was not investigated.
-- The timeout was too short, and is no evidence of a slow heal: `1060378` needed 90 s after the join, and `b57ff09e` had 60
-  and 70 s left. A repetition should allow at least 400 s for this command.
-- The disk probably filled with the data directories of terminated runs, whose removal had a timeout of 10 s. That was not
-  confirmed. Pair 3 is unsuitable for comparison.
+| Pair | Commit | Preload and join | Push p50 / maximum | Retraction p50 / maximum | Heal | Idle MB, median | Machine CPU |
+|---|---|---|---|---|---|---|---|
+| 1 | `1060378` | 110.8 | 0.30 / 0.77 | 0.15 / 0.54 | 1.00 | 23.2 | 1,889 |
+| 1 | `83ade6d6` | 150.8 | 0.38 / 2.01 | 0.23 / 1.16 | 1.22 | 28.2 | 2,985 |
+| 2 | `1060378` | 125.3 | 0.33 / 0.62 | 0.15 / 0.25 | 0.90 | 23.3 | 1,912 |
+| 2 | `83ade6d6` | 147.6 | 0.74 / 2.69 | 0.47 / 1.80 | 1.39 | 28.5 | 2,978 |
+| 3 | `1060378` | 106.6 | 0.28 / 0.98 | 0.21 / 0.55 | 0.82 | 23.3 | 1,785 |
+| 3 | `83ade6d6` | 146.3 | 0.52 / 1.68 | 0.31 / 1.42 | 3.97 | 28.1 | 2,855 |
 
-## One run of `2c1a6f82`
-
-On another idle 32-core machine, `mergemesh-bench fleet-local --idle-duration 10s --load-duration 30s` healed 1,000 nodes with 50,000 records in 3.4 s.
-Preload and join took 165 s. The p50 and maximum were 1.0 and 15.4 s for 14 pushes, and 0.76 and 14.6 s for 11 retractions. The cause of those maxima was not investigated.
+- The fixes make the join 33% slower and the median write about 1.7 to 2 times slower, and the whole run takes 58% more CPU time. The cost was not
+  attributed to single fixes. All nodes share one disk, so each added fsync counts 1,000 times.
+- An idle node has 15 threads instead of 4. Its CPU time rose from 0.11 to 0.13% of a core, and its traffic stayed at 0.48 KB/s.
+- One earlier run of `2c1a6f82`, with a partition of 20 s, had a push and a retraction of 15 s. That did not recur.
