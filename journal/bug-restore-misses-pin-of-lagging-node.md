@@ -2,7 +2,7 @@
 
 - **Found by:** The simulation, seed 151001341 with `--sharing` on `a0200b5`.
 - **Symptom:** `ThreeReplicas` failed: a replica of the restore had not fsynced such a payload.
-- **Cause:** The entry node lists the pinned contributions before the write starts, and had not stored the promotion by then.
-- **Fix:** The node fetches its peers' records before it lists them. The simulation does not run that code, so its oracle requires only the pins that the entry node had at the start. A pin that arrives later is still not leased.
-- **Test:** None for the refresh, which needs a stalled record store at one node.
-- **Cost:** One round trip to the peers for each restore.
+- **Cause:** The entry node lists the pinned contributions before the write starts, and had not stored the promotion by then. Nor did the second plan notice other files that had arrived since the first.
+- **Fix:** The request names the manifests that were read. A prepared restore does not commit if a pin has another manifest, or the pool has a file that is not leased. The node then reads the new manifests and starts again. The oracle no longer excuses late pins.
+- **Test:** `a_restore_does_not_commit_without_the_payloads_of_a_late_pin_or_push` in `write/tests/guards.rs`.
+- **Cost:** One round trip to the peers for each restore. It gives `refused` if such writes interrupt 4 attempts in a row.

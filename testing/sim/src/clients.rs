@@ -78,8 +78,10 @@ impl World {
         {
             *label = Some(request_id.to_string());
         }
-        if let WriteRequest::RestorePool { pool_id, pinned_ids, .. } = &mut attempt.request {
-            *pinned_ids = self.list_pinned_ids(node, *pool_id);
+        if let WriteRequest::RestorePool { pool_id, pinned_ids, manifest_hashes, .. } =
+            &mut attempt.request
+        {
+            (*manifest_hashes, *pinned_ids) = self.read_pinned_manifests(node, *pool_id);
         }
         let (mut request, upload_time) =
             (attempt.request.clone(), self.now - attempt.first_byte_time);

@@ -101,9 +101,15 @@ impl WriteError {
             Self::Refused { .. }
             | Self::BaseUnavailable
             | Self::DiskFull { .. }
+            | Self::Slot(SlotError::PayloadsChanged)
             | Self::RecordNotStored => Self::UnconfirmedDuplicate(Box::new(self)),
             error => error,
         }
+    }
+
+    /// Returns why this attempt has failed, whether or not an earlier one took effect.
+    pub fn get_cause(&self) -> &Self {
+        if let Self::UnconfirmedDuplicate(cause) = self { cause } else { self }
     }
 
     /// Returns whether records that this node has not received yet could make the request valid.

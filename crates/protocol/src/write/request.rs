@@ -103,6 +103,8 @@ pub enum WriteRequest {
         skipped_blobs: BTreeSet<Hash>,
         /// The contributions of the pool's pinned versions, which only their manifests list.
         pinned_ids: BTreeSet<Hash>,
+        /// The manifests that `pinned_ids` covers.
+        manifest_hashes: BTreeSet<Hash>,
     },
     /// A push without a slot.
     Push {

@@ -51,8 +51,6 @@ pub(super) struct StartState {
     deleted_pools: Vec<(Hash, u32)>,
     /// For a restore, the pool's content.
     content: Vec<Subject>,
-    /// For a restore, the contributions of the pool's pinned versions.
-    pinned_ids: BTreeSet<Hash>,
 }
 
 /// The blobs of deleted pools and replaced contributions that a node may still have in the end.
@@ -332,13 +330,11 @@ impl World {
         let deleted_pools = (deleted_pools.filter(|pool_id| ledger.is_pool_deleted(pool_id)))
             .map(|pool_id| (pool_id, ledger.get_lifecycle(&pool_id).get_revision()))
             .collect();
-        let (content, pinned_ids) = match request {
-            WriteRequest::RestorePool { pool_id, .. } => {
-                (self.list_pool_content(ledger, *pool_id), self.list_pinned_ids(node, *pool_id))
-            }
+        let content = match request {
+            WriteRequest::RestorePool { pool_id, .. } => self.list_pool_content(ledger, *pool_id),
             _ => Default::default(),
         };
-        StartState { time: self.now, deleted_pools, content, pinned_ids }
+        StartState { time: self.now, deleted_pools, content }
     }
 
     /// A sole survivor must not have a second pool of the name whose deletion the entry node knew.
@@ -385,12 +381,7 @@ impl World {
         let ledger = &process.observation.ledger;
         let mut content = self.list_pool_content(ledger, *pool_id);
         content.retain(|subject| {
-            // A pin that arrives during the restore is a concurrent write with replicas of its own.
-            let is_pinned_later = matches!(subject, Subject::Push(tag)
-                if !start.pinned_ids.contains(&tag.get_contribution_id())
-                    && ledger.iter_replaced(*pool_id).any(|it| it == *tag));
             start.content.contains(subject)
-                && !is_pinned_later
                 && !skipped_blobs.iter().any(|hash| subject.needs_blob(ledger, *hash))
         });
         content

@@ -24,12 +24,19 @@ impl World {
         iter_manifests(ledger, tag.pool_id).any(|hash| self.has_contribution(&hash, tag))
     }
 
-    /// Lists the contributions of the pool's pinned versions, by the records of `node`.
-    pub fn list_pinned_ids(&self, node: usize, pool_id: Hash) -> BTreeSet<Hash> {
+    /// Returns the manifest hashes and the contributions of the pool's pinned versions, by the
+    /// records of `node`.
+    pub fn read_pinned_manifests(
+        &self,
+        node: usize,
+        pool_id: Hash,
+    ) -> (BTreeSet<Hash>, BTreeSet<Hash>) {
         let processes = self.hosts[node].process.iter();
         let hashes = processes.flat_map(|it| iter_manifests(&it.observation.ledger, pool_id));
-        let manifests = hashes.filter_map(|hash| self.workload.manifests.get(&hash));
-        manifests.flat_map(|ids| ids.iter().copied()).collect()
+        let hashes = BTreeSet::from_iter(hashes);
+        let manifests = hashes.iter().filter_map(|hash| self.workload.manifests.get(hash));
+        let contribution_ids = manifests.flat_map(|ids| ids.iter().copied()).collect();
+        (hashes, contribution_ids)
     }
 
     /// Lists what a restore of the pool must save.

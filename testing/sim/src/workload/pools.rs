@@ -92,6 +92,7 @@ impl World {
                         purge_count,
                         skipped_blobs,
                         pinned_ids: BTreeSet::new(),
+                        manifest_hashes: BTreeSet::new(),
                     }
                 }
             };

@@ -7,15 +7,19 @@ use mergemesh_api::{
     RestoreParameters,
 };
 use mergemesh_crdt::PoolDefinition;
-use mergemesh_protocol::{Core, WriteError, WriteRequest};
+use mergemesh_protocol::{Core, SlotError, WriteError, WriteRequest};
 use mergemesh_types::Hash;
 
 use crate::{
     Node,
     service::{
-        check_caught_up, convert_write_error, describe_missing_pool, writes::wait_for_result,
+        check_caught_up, convert_write_error, describe_missing_pool,
+        pools::pinned_contributions::PinnedContributions, writes::wait_for_result,
     },
 };
+
+/// A restore starts again this often if writes arrive during it, as at a heal, and is then refused.
+const MAX_RESTORE_RESTARTS: usize = 3;
 
 /// A pool that exists or was deleted.
 struct KnownPool {
@@ -141,14 +145,16 @@ impl Node {
         let KnownPool { pool_id, recipe_hash, generation, .. } =
             self.look_up_with_refresh(|core| find_known_pool(core, address)).await?;
         let (mut skipped_blobs, mut missing) = (BTreeSet::new(), Vec::new());
-        let pinned_ids = self.list_pinned_contributions(pool_id).await?;
+        let (mut pinned, mut restart_count) = (PinnedContributions::default(), 0);
+        self.read_pinned_contributions(pool_id, &mut pinned).await?;
         let ack = loop {
             let request = WriteRequest::RestorePool {
                 pool_id,
                 revision,
                 purge_count: purge_count.unwrap_or(0),
                 skipped_blobs: skipped_blobs.clone(),
-                pinned_ids: pinned_ids.clone(),
+                pinned_ids: pinned.contribution_ids.clone(),
+                manifest_hashes: pinned.manifest_hashes.clone(),
             };
             self.check_pool_space(&request).await?;
             let result = self.prepare_write().start_write(request, Duration::ZERO);
@@ -162,6 +168,13 @@ impl Node {
                     let mut error = convert_write_error(error);
                     error.message += ". To restore the rest, use --allow-missing, or allow_missing=true over HTTP";
                     return Err(error);
+                }
+                Err(error)
+                    if *error.get_cause() == SlotError::PayloadsChanged.into()
+                        && restart_count < MAX_RESTORE_RESTARTS =>
+                {
+                    restart_count += 1;
+                    self.read_pinned_contributions(pool_id, &mut pinned).await?;
                 }
                 Err(error) => return Err(convert_write_error(error)),
             }

@@ -14,6 +14,13 @@ use crate::{
     threads::run_and_wait,
 };
 
+#[derive(Default)]
+pub(super) struct PinnedContributions {
+    /// The manifests that have been read.
+    pub manifest_hashes: BTreeSet<Hash>,
+    pub contribution_ids: BTreeSet<Hash>,
+}
+
 impl Node {
     /// A purge may have removed some manifests, which no node fetches again.
     fn list_unpurged_manifests(&self, pool_id: Hash) -> BTreeMap<PayloadId, BlobRef> {
@@ -35,21 +42,25 @@ impl Node {
         .await
     }
 
-    /// Fetches the manifests that this node lacks. It skips one that is gone, which the restore reports.
-    pub(super) async fn list_pinned_contributions(
+    /// Adds the manifests that `pinned` lacks. It skips one that is gone, which the restore reports.
+    pub(super) async fn read_pinned_contributions(
         &self,
         pool_id: Hash,
-    ) -> Result<BTreeSet<Hash>, ApiError> {
+        pinned: &mut PinnedContributions,
+    ) -> Result<(), ApiError> {
         // The restore's plan includes the pins that only the peers have so far.
         self.0.driver.refresh_records().await;
-        let manifests = self.list_unpurged_manifests(pool_id);
+        let mut manifests = self.list_unpurged_manifests(pool_id);
+        manifests.retain(|manifest_id, _| !pinned.manifest_hashes.contains(&manifest_id.0));
         self.0.driver.send_event(Event::RetainedBlobsNeeded(manifests.values().copied().collect()));
         let deadline = Instant::now() + GONE_TIMEOUT + GONE_TIMEOUT_MARGIN;
-        let mut contribution_ids = BTreeSet::new();
         for manifest_id in manifests.into_keys() {
             self.0.driver.wait_with_deadline(StateCondition::BlobHeld(manifest_id), deadline).await;
             match self.read_manifest_ids(manifest_id).await {
-                Some(ids) => contribution_ids.extend(ids),
+                Some(ids) => {
+                    pinned.manifest_hashes.insert(manifest_id.0);
+                    pinned.contribution_ids.extend(ids);
+                }
                 None if self.read_state().core.is_blob_gone(&manifest_id) => {}
                 None => {
                     let message = format!("this node is still fetching manifest {manifest_id}");
@@ -57,6 +68,6 @@ impl Node {
                 }
             }
         }
-        Ok(contribution_ids)
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_crdt::{Record, SlotKey};
+use mergemesh_crdt::{Pool, Pools, Record, SlotKey};
 use mergemesh_types::Hash;
 
 use super::Write;
@@ -14,7 +14,7 @@ use crate::{
     write::{
         WriteView,
         error::{SlotError, WriteError},
-        plan::Planner,
+        plan::{Plan, Planner},
         request::WriteRequest,
         tuning::{QUORUM_TIMEOUT, UNOBSERVED_RECORD_TIMEOUT},
     },
@@ -104,17 +104,29 @@ impl Write {
             self.plan.guard = plan.guard;
             return Ok(false);
         }
-        // A slot, a channel or a pin must not name a blob that no replica has leased.
-        if (plan.slots.changed_count > 0 && !plan.is_duplicate
-            || matches!(self.request, WriteRequest::Promote(_) | WriteRequest::Pin { .. }))
-            && !plan.recalled.is_subset(&self.plan.recalled)
-        {
+        if self.needs_unleased_blobs(view.records.get_pools(), &plan) {
             return Err(SlotError::PayloadsChanged.into());
         }
         plan.check_pending_slots(view.records.get_pools(), &commits.slots)?;
         self.plan = plan;
         self.plan.guard = Guard::default();
         Ok(true)
+    }
+
+    /// A slot, a channel, a pin or a restored pool must not name a blob that no replica has leased.
+    fn needs_unleased_blobs(&self, pools: &Pools, new_plan: &Plan) -> bool {
+        let has_new_blob = || !new_plan.recalled.is_subset(&self.plan.recalled);
+        match &self.request {
+            WriteRequest::Promote(_) | WriteRequest::Pin { .. } => has_new_blob(),
+            WriteRequest::RestorePool { pool_id, skipped_blobs, manifest_hashes, .. } => {
+                let pinned = pools.get_pool(pool_id).into_iter().flat_map(Pool::iter_pinned);
+                let has_unread_manifest = (pinned.map(|(.., version)| version.manifest.hash))
+                    .any(|hash| !manifest_hashes.contains(&hash) && !skipped_blobs.contains(&hash));
+                // The pushes to a pool that is restored already have replicas of their own.
+                has_unread_manifest || !new_plan.is_duplicate && has_new_blob()
+            }
+            _ => new_plan.slots.changed_count > 0 && !new_plan.is_duplicate && has_new_blob(),
+        }
     }
 
     /// Returns whether the wait has ended.

@@ -99,6 +99,7 @@ impl<'a> Planner<'a> {
                 purge_count,
                 skipped_blobs,
                 pinned_ids,
+                ..
             } => self.plan_restore(*pool_id, *revision, *purge_count, skipped_blobs, pinned_ids)?,
             WriteRequest::Push {
                 pool_id,

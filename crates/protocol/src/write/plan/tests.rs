@@ -118,6 +118,7 @@ fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
             purge_count: 0,
             skipped_blobs,
             pinned_ids: Default::default(),
+            manifest_hashes: Default::default(),
         },
     );
     let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));

@@ -283,3 +283,38 @@ fn a_revocation_stops_its_token_s_write_only_in_phase_one() {
         assert_eq!((result.is_some(), has_sent_commit(context)), (is_stopped, !is_stopped));
     }
 }
+
+#[test]
+fn a_restore_does_not_commit_without_the_payloads_of_a_late_pin_or_push() {
+    let pool_id = Node::new(&[]).pool_id;
+    let pin = plan_records(&Node::new(&[]), &create_pin(pool_id));
+    let push = vec![create_add_record(pool_id, create_payload(3))];
+    let manifest_hashes = BTreeSet::from([create_version(10).manifest.hash]);
+    // The records before and after the first plan, the request's manifests, and the expected commit.
+    let cases = [
+        (&pin[..], &[][..], manifest_hashes, true),
+        (&pin, &[], BTreeSet::new(), false),
+        (&[], &pin, BTreeSet::new(), false),
+        (&[], &push, BTreeSet::new(), false),
+    ];
+    for (earlier, later, manifest_hashes, is_committed) in cases {
+        let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
+        let deletion = plan_records(&node, &WriteRequest::SoftDeletePool { pool_id, revision: 0 });
+        node.records.restore_records(&[&deletion, earlier].concat());
+        let request = WriteRequest::RestorePool {
+            pool_id,
+            revision: 0,
+            purge_count: 0,
+            skipped_blobs: BTreeSet::new(),
+            pinned_ids: BTreeSet::new(),
+            manifest_hashes,
+        };
+        let coordinator = &mut Coordinator::default();
+        start_write(&node, coordinator, context, WRITE_ID, request);
+        node.records.restore_records(later);
+        let finished = node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
+        let expected = (!is_committed).then_some(Err(crate::SlotError::PayloadsChanged.into()));
+        assert_eq!(finished.map(|it| it.result), expected);
+        assert_eq!(has_sent_commit(context), is_committed);
+    }
+}

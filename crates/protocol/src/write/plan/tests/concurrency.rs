@@ -39,6 +39,7 @@ fn create_restore(pool_id: Hash, purge_count: u32) -> WriteRequest {
         purge_count,
         skipped_blobs: BTreeSet::new(),
         pinned_ids: BTreeSet::new(),
+        manifest_hashes: BTreeSet::new(),
     }
 }
 
