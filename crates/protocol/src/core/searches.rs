@@ -8,11 +8,11 @@ impl Core {
     pub(super) fn advance_searches(&mut self) {
         if self.catch_up.is_complete() && self.transfers.poll_search_check(self.context.now) {
             self.fetch_replaced_payloads();
-            let recalled_ids = self.coordinator.iter_recalled_ids();
+            let recalled_ids = Vec::from_iter(self.coordinator.iter_recalled_ids());
             let actions = self.transfers.start_due_searches(
                 &mut self.context,
                 transfer_view!(self),
-                recalled_ids,
+                recalled_ids.iter(),
             );
             self.route_search_actions(actions);
         }

@@ -289,6 +289,11 @@ impl WriteRequest {
         }
     }
 
+    /// Returns whether the write goes on without the pool's base once no reachable node supplies it.
+    pub(super) fn allows_lost_base(&self) -> bool {
+        matches!(self, Self::Deactivate { .. } | Self::DeactivateTeam(_) | Self::Unpin { .. })
+    }
+
     /// Returns whether a stale view would give a valid but unintended plan.
     pub(super) fn needs_refresh(&self) -> bool {
         matches!(

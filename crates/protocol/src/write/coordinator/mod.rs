@@ -2,6 +2,7 @@
 
 mod deadline;
 mod defects;
+mod lost_base;
 mod phases;
 mod progress;
 mod selection;
@@ -195,9 +196,11 @@ impl Coordinator {
         uploads.any(|blob| blob.get_payload_id() == *payload_id)
     }
 
-    /// Iterates over the retained blobs that the writes in progress bring back.
-    pub fn iter_recalled_ids(&self) -> impl Iterator<Item = &PayloadId> {
-        self.writes.values().flat_map(|write| write.plan.recalled.iter_payload_ids())
+    /// Iterates over the blobs whose absence from the fleet ends or changes a write in progress.
+    pub fn iter_recalled_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.writes.values().flat_map(|write| {
+            write.plan.recalled.iter_payload_ids().copied().chain(write.get_optional_base_id())
+        })
     }
 
     pub fn start_write(

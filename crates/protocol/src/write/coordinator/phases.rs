@@ -72,6 +72,7 @@ impl Write {
         commits: &PendingCommits,
     ) -> Option<Result<WriteAck, WriteError>> {
         self.deadline.record_check(context.now);
+        self.omit_lost_base(context, view);
         let (mut node_ids, spans_regions) = self.list_finished_nodes();
         super::defects::add_unconfirmed_replica(&mut node_ids, || {
             view.peers.get_membership().iter_members().map(|(_, identity, _)| identity.node_id)

@@ -86,7 +86,7 @@ impl Write {
             return Ok(false);
         }
         // Records that arrived during phase one may refuse the write, or make it a duplicate.
-        let plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request) {
+        let mut plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request) {
             Err(error)
                 if error.may_be_stale()
                     && !self.validation.reported_ids.is_empty()
@@ -108,6 +108,9 @@ impl Write {
             return Err(SlotError::PayloadsChanged.into());
         }
         plan.check_pending_slots(view.records.get_pools(), &commits.slots)?;
+        if self.plan.base.is_none() && self.request.allows_lost_base() {
+            plan.omit_base();
+        }
         self.plan = plan;
         self.plan.guard = Guard::default();
         Ok(true)

@@ -55,7 +55,7 @@ pub(super) struct Plan {
 
 impl Plan {
     /// A removal or a policy is valid without the pool's base, and must get through when that is lost.
-    fn omit_base(&mut self) {
+    pub fn omit_base(&mut self) {
         let base = self.base.take();
         self.blobs.retain(|leased| Some(leased.blob) != base);
     }

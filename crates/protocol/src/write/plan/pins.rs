@@ -69,7 +69,6 @@ impl Planner<'_> {
         selected_revision: Option<u32>,
     ) -> Result<Plan, WriteError> {
         let (mut plan, pins) = self.plan_pin_write(&pool_id)?;
-        plan.omit_base();
         let pool_record_count = plan.records.len();
         plan.is_duplicate = true;
         for element in pins.iter_named(name) {

@@ -68,7 +68,6 @@ impl SlotPlanner<'_> {
         requester: &Requester,
         guard: SlotGuard,
     ) -> Result<Plan, WriteError> {
-        self.plan.omit_base();
         let head = self.set.get_contribution_head(&id);
         let request = ("deactivate", &requester.team, id);
         let write_id =

@@ -97,7 +97,6 @@ impl SlotPlanner<'_> {
         mut self,
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
-        self.plan.omit_base();
         let ids = self.select_team_ids(request)?;
         let TeamRequest { team, contribution_ids, heads, .. } = request;
         let write_id = compute_write_id(&("deactivate team", team, contribution_ids, heads));

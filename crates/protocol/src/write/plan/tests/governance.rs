@@ -144,7 +144,7 @@ fn a_block_list_that_exceeds_a_record_prevents_no_other_change() {
 }
 
 #[test]
-fn no_removal_needs_the_base() {
+fn every_removal_but_a_retraction_leases_the_base_unless_it_is_lost() {
     let mut node = create_node(&[]);
     let (pool_id, _) = create_pool(&mut node, 0);
     let id = commit_slot_push(&mut node, pool_id, 2, false);
@@ -165,7 +165,13 @@ fn no_removal_needs_the_base() {
         create_team_deactivation(pool_id, id),
         WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None },
     ] {
-        assert!(node.plan_write(&request).unwrap().blobs.is_empty(), "{request:?}");
+        let plan = node.plan_write(&request).unwrap();
+        if matches!(request, WriteRequest::Retract { .. }) {
+            assert!(plan.blobs.is_empty());
+        } else {
+            assert!(plan.blobs.iter().any(|it| Some(it.blob) == plan.base), "{request:?}");
+            assert!(request.allows_lost_base(), "{request:?}");
+        }
     }
 }
 
