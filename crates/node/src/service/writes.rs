@@ -55,6 +55,21 @@ impl Node {
         wait_for_ack(result).await
     }
 
+    pub(crate) async fn write_deactivation(
+        &self,
+        request: WriteRequest,
+    ) -> Result<WriteAck, ApiError> {
+        let result = self.prepare_write().start_write(request, Duration::ZERO);
+        wait_for_result(result).await.map_err(|error| {
+            let is_gone = matches!(error.get_cause(), WriteError::PayloadsGone(_));
+            let mut error = convert_write_error(error);
+            if is_gone {
+                error.message += ". A deactivation keeps the payload, so send it to a node that reaches a holder, or retract the contribution, which needs no payload";
+            }
+            error
+        })
+    }
+
     /// Waits until this node has stored the write of `ack`, which three other nodes may have
     /// acknowledged. A response that is read from the node's state must follow this.
     pub(crate) async fn wait_for_local_copy(&self, ack: &WriteAck) -> Result<(), ApiError> {

@@ -291,7 +291,11 @@ impl WriteRequest {
 
     /// Returns whether the write goes on without the pool's base once no reachable node supplies it.
     pub(super) fn allows_lost_base(&self) -> bool {
-        matches!(self, Self::Deactivate { .. } | Self::DeactivateTeam(_) | Self::Unpin { .. })
+        self.is_deactivation() || matches!(self, Self::Unpin { .. })
+    }
+
+    pub(super) fn is_deactivation(&self) -> bool {
+        matches!(self, Self::Deactivate { .. } | Self::DeactivateTeam(_))
     }
 
     /// Returns whether a stale view would give a valid but unintended plan.

@@ -227,7 +227,7 @@ impl Node {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
         let guard = create_guard(head, request_id.as_deref());
         let request = WriteRequest::Deactivate { pool_id, contribution_id, requester, guard };
-        let ack = self.narrow_write_id(&pool_id, self.write(request).await?);
+        let ack = self.narrow_write_id(&pool_id, self.write_deactivation(request).await?);
         let (response, team) = (create_response(ack), &principal.team);
         tracing::info!(pool = %address, %contribution_id, team, "deactivated a contribution");
         Ok(response)

@@ -126,7 +126,9 @@ impl Node {
         };
         let ack = match action {
             TeamAction::Retract => self.write(WriteRequest::RetractTeam(request)).await?,
-            TeamAction::Deactivate => self.write(WriteRequest::DeactivateTeam(request)).await?,
+            TeamAction::Deactivate => {
+                self.write_deactivation(WriteRequest::DeactivateTeam(request)).await?
+            }
         };
         self.wait_for_local_copy(&ack).await?;
         let ((contribution_ids, mut kept_ids), live_count) =

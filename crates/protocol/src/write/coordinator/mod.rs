@@ -169,8 +169,13 @@ impl Write {
             }
         }
         let is_refused = result.is_err() && self.phase != Phase::Committing;
-        let result = result.map_err(|error| {
-            if self.plan.is_duplicate { error.into_duplicate_error() } else { error }
+        let result = result.map_err(|error| match error {
+            _ if !self.plan.is_duplicate => error,
+            // The contribution is inactive, with or without its payload.
+            WriteError::PayloadsGone(_) if self.request.is_deactivation() => {
+                WriteError::UnconfirmedDuplicate(Box::new(error))
+            }
+            _ => error.into_duplicate_error(),
         });
         WriteOutput::Finished(FinishedWrite {
             result,

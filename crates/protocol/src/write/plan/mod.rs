@@ -6,6 +6,7 @@ mod channels;
 mod contributions;
 mod files;
 mod fork;
+mod inactive_payloads;
 mod pinned_payloads;
 mod pins;
 mod policy;
@@ -165,6 +166,7 @@ impl<'a> Planner<'a> {
                 })?,
         };
         self.check_policy(request, &mut plan)?;
+        self.lease_inactive_payloads(request, &mut plan)?;
         sizes::check_record_sizes(&plan.records)?;
         plan.blobs.extend(request.list_uploaded_blobs().into_iter().map(|blob| LeasedBlob {
             blob,

@@ -176,6 +176,35 @@ fn every_removal_but_a_retraction_leases_the_base_unless_it_is_lost() {
 }
 
 #[test]
+fn a_deactivation_and_its_repetition_lease_the_payload_and_carry_its_add() {
+    for is_team_wide in [false, true] {
+        let mut node = create_node(&[]);
+        let (pool_id, _) = create_pool(&mut node, 0);
+        let id = commit_slot_push(&mut node, pool_id, 2, false);
+        let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+        let (head, payload) = (set.get_contribution_head(&id), set.get_saved_by_id(&id));
+        let payload = payload.unwrap().get_payload();
+        let mut request = match is_team_wide {
+            true => create_team_deactivation(pool_id, id),
+            false => create_deactivation(pool_id, id, "vision", SlotGuard::default()),
+        };
+        for heads in [BTreeSet::from([head]), [head].into(), [].into()] {
+            if let WriteRequest::DeactivateTeam(request) = &mut request {
+                request.heads = heads;
+            }
+            let plan = node.plan_write(&request).unwrap();
+            assert!(plan.blobs.iter().any(|leased| leased.blob == payload && leased.is_awaited));
+            let survivor = create_node(&[&plan.records]);
+            let pools = survivor.records.get_pools();
+            let status = pools.get_pool(&pool_id).unwrap().contributions.get_status(&id);
+            assert_eq!(status, Some(mergemesh_crdt::Status::Inactive { is_conflict: false }));
+            assert!(pools.is_referenced(&payload.hash));
+            node.records.restore_records(&plan.records);
+        }
+    }
+}
+
+#[test]
 fn one_team_cannot_take_the_channels_of_other_teams_and_admins() {
     let mut node = create_node(&[]);
     let (pool_id, _) = create_pool(&mut node, 0);
