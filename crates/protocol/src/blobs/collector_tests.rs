@@ -118,7 +118,6 @@ impl Fixture {
 
     fn restart(&mut self, ages: Vec<RetentionAge>) {
         self.start_process(ages);
-        self.collector.may_save_ages = true;
         let view = create_view!(self);
         self.collector.handle_catch_up(&mut self.context, view);
     }
@@ -264,12 +263,19 @@ impl Fixture {
         self.collector.poll_prefetches(create_view!(self))
     }
 
-    fn take_saved_ages(&mut self) -> Vec<RetentionAge> {
+    /// Runs the backfill of a node without peers.
+    fn finish_backfill(&mut self) {
+        let (view, peers) = (create_view!(self), create_peers(&[]));
+        self.collector.advance_listing(&mut self.context, view, peers.get_links(), false);
+        assert!(self.collector.is_backfill_complete());
+    }
+
+    fn take_saved_ages(&mut self) -> Option<Vec<RetentionAge>> {
         let get_ages = |effect| match effect {
             Effect::SaveRetentionAges(ages) => Some(ages),
             _ => None,
         };
-        take_effects(&mut self.context).into_iter().rev().find_map(get_ages).unwrap()
+        take_effects(&mut self.context).into_iter().rev().find_map(get_ages)
     }
 }
 
@@ -428,9 +434,10 @@ fn a_deleted_pool_keeps_the_payloads_of_its_pins_for_its_own_period() {
 #[test]
 fn a_restart_continues_a_period_whatever_the_wall_clock_says() {
     let mut fixture = Fixture::new(u64::MAX);
+    fixture.finish_backfill();
     fixture.delete_pool();
     assert_eq!(fixture.collect_after(4 * PERIOD), NOTHING);
-    let ages = fixture.take_saved_ages();
+    let ages = fixture.take_saved_ages().unwrap();
     fixture.restart(ages);
     fixture.context.unix_ms = u64::MAX;
     assert_eq!(fixture.collect_after(3 * PERIOD - RECHECK_INTERVAL), NOTHING);
@@ -438,11 +445,36 @@ fn a_restart_continues_a_period_whatever_the_wall_clock_says() {
 }
 
 #[test]
-fn an_age_that_was_saved_before_a_later_removal_does_not_count() {
+fn ages_are_saved_only_once_a_backfill_has_ended_on_the_disk() {
+    let collect_ages = |fixture: &mut Fixture| {
+        assert_eq!(fixture.collect_after(PERIOD / 10), NOTHING);
+        fixture.take_saved_ages()
+    };
     let mut fixture = Fixture::new(u64::MAX);
     fixture.push_payloads(&[1, 2]);
+    assert_eq!(collect_ages(&mut fixture), None);
+    fixture.finish_backfill();
+    let ages = collect_ages(&mut fixture).unwrap();
+    fixture.restart(ages);
+    assert!(collect_ages(&mut fixture).is_some());
+
+    // This node never held payload 3, so it repeats the backfill.
+    fixture.select_payload(3);
+    fixture.push_payloads(&[4]);
+    fixture.take_saved_ages();
+    fixture.collector.restart_backfill(create_view!(fixture), 5);
+    assert_eq!(collect_ages(&mut fixture), None);
+    fixture.finish_backfill();
+    assert!(collect_ages(&mut fixture).is_some());
+}
+
+#[test]
+fn an_age_that_was_saved_before_a_later_removal_does_not_count() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.finish_backfill();
+    fixture.push_payloads(&[1, 2]);
     assert_eq!(fixture.collect_after(PERIOD / 2), NOTHING);
-    let ages = fixture.take_saved_ages();
+    let ages = fixture.take_saved_ages().unwrap();
     fixture.delete_pool();
     fixture.restart(ages);
     assert_eq!(fixture.collect_after(PERIOD - RECHECK_INTERVAL), NOTHING);
