@@ -5,6 +5,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::TcpListener,
     path::PathBuf,
+    process::Command,
     sync::mpsc,
     thread,
 };
@@ -192,7 +193,6 @@ fn a_restore_conflicts_with_a_newer_pool_and_loses_against_a_purge() {
         assert_eq!(cluster.run_json(&format!("pool delete {address} --purge"))["purged"], true);
     }
     wait_until_equal(|| list_payload_files(&cluster, &pushed), Vec::new());
-    wait_until_equal(|| fs::read_dir(cluster.get_path("data/node-0/history")).unwrap().count(), 0);
     let restore = format!("POST /v1/pools/chat@{}.0/restore?revision=1", get_text(&recipe_hash));
     assert_error(cluster.build_request(0, &restore), 404, "pool_not_found", "purged");
     assert_eq!(cluster.run_json("pool list --deleted")["pools"], Value::Array(Vec::new()));
@@ -222,4 +222,38 @@ fn a_restore_fetches_from_any_node_and_names_what_is_gone() {
     cluster.wait_for_contribution_count(1);
     push_constant(&cluster, 2.0);
     cluster.wait_for_contribution_count(2);
+}
+
+#[test]
+fn a_purge_that_a_concurrent_restore_undoes_keeps_the_history() {
+    let mut cluster = TestCluster::start_with_pool();
+    let [pushed, _] = [(2.0, 1), (4.0, 2)].map(|(value, count)| {
+        let pushed = push_constant(&cluster, value);
+        cluster.wait_for_contribution_count(count);
+        pushed
+    });
+    let read_log = |cluster: &TestCluster| {
+        cluster.get_json(0, "/v1/pools/chat/log")["versions"].as_array().unwrap().clone()
+    };
+    let versions = read_log(&cluster);
+    cluster.run_json("pool delete chat");
+    cluster.process.stop(Signal::TERM);
+
+    // A copy of the fleet is the other side of the partition.
+    let directory = tempfile::tempdir().unwrap();
+    run_command(Command::new("cp").arg("-a").arg(cluster.get_path("data")).arg(directory.path()));
+    let mut purged = TestCluster::start_in(directory);
+    purged.run_json("pool delete chat --purge");
+    wait_until_equal(|| list_payload_files(&purged, &pushed), Vec::new());
+    purged.process.stop(Signal::TERM);
+    let mut cluster = TestCluster::start_in(cluster.directory);
+    cluster.run_json("pool restore chat");
+    cluster.process.stop(Signal::TERM);
+
+    fs::remove_dir_all(cluster.get_path("data/node-0")).unwrap();
+    fs::rename(purged.get_path("data/node-0"), cluster.get_path("data/node-0")).unwrap();
+    let cluster = TestCluster::start_in(cluster.directory);
+    cluster.wait_for_contribution_count(2);
+    let log = read_log(&cluster);
+    assert!(versions.iter().all(|version| log.contains(version)), "{versions:?} against {log:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, hash_map::Entry},
-    fs, io,
+    io,
     path::PathBuf,
     sync::Arc,
     time::SystemTime,
@@ -127,13 +127,6 @@ impl History {
         }
         read(&mut logs)
     }
-
-    fn remove_pool(&self, pool_id: Hash) {
-        self.read_logs(|logs| {
-            logs.retain(|(other_id, _), _| *other_id != pool_id);
-            let _ = fs::remove_dir_all(self.directory.join(pool_id.to_string()));
-        });
-    }
 }
 
 impl Archive {
@@ -251,16 +244,5 @@ impl Archive {
                 .open_log(logs, pool_id, LogKind::Published)
                 .map_or(0, |log| log.get_last_sequence())
         })
-    }
-
-    pub fn remove_history(self: &Arc<Self>, pool_id: Hash) {
-        self.tasks.run_blocking(self, move |archive| archive.history.remove_pool(pool_id));
-    }
-
-    /// It blocks.
-    pub fn remove_purged_histories(&self, is_purged: impl Fn(&Hash) -> bool) {
-        let entries = fs::read_dir(&self.history.directory).into_iter().flatten().flatten();
-        let pool_ids = entries.filter_map(|entry| entry.file_name().to_string_lossy().parse().ok());
-        pool_ids.filter(is_purged).for_each(|pool_id| self.history.remove_pool(pool_id));
     }
 }

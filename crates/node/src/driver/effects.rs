@@ -75,10 +75,7 @@ impl Driver {
             }
             Effect::RemovePool { pool_id } => {
                 merger.remove_pool(&pool_id, state.pools.remove(&pool_id));
-                // A restore brings back the versions in the history.
-                if state.core.get_pools().is_purged(&pool_id) {
-                    archive.remove_history(pool_id);
-                }
+                // The history stays, since a concurrent restore undoes even a purge.
                 archive.evict_pool(pool_id);
             }
             Effect::AnswerQuery { query_id, question } => {

@@ -319,9 +319,6 @@ impl Driver {
             driver.components.merger.delete_orphan_snapshots(|pool_id| {
                 driver.lock_state().core.get_pools().iter_existing().any(|pool| pool.0 == pool_id)
             });
-            let is_purged =
-                |pool_id: &Hash| driver.lock_state().core.get_pools().is_purged(pool_id);
-            driver.components.archive.remove_purged_histories(is_purged);
         });
         self.components.merger.scrub_snapshots(scrub_interval).await;
     }

@@ -68,7 +68,6 @@ impl Core {
                 self.new_pools.add_pool(pool_id, context.now);
                 self.start_pool(pool_id);
             }
-            // The purge of a deleted pool removes it again, which deletes its history.
             Change::PoolDeleted(pool_id) | Change::PoolPurged(pool_id) => {
                 self.publishers.remove_publisher(context, self.records.get_pools(), pool_id);
                 self.channels.remove_pool(&pool_id);
