@@ -134,3 +134,19 @@ fn a_delayed_request_does_not_create_a_deleted_fork_again() {
         "density",
     );
 }
+
+#[test]
+fn a_node_without_a_quorum_does_not_refuse_the_retry_of_a_saved_fork_or_team_removal() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("red", 2.0, "");
+    cluster.push_as_team("blue", 3.0, "");
+    let get_code = |suffix: &str| {
+        let request_line = format!("POST /v1/pools/chat/{suffix}");
+        send_request(cluster.build_request(0, &request_line)).1["error"]["code"].clone()
+    };
+    let saved_suffixes = ["fork?name=saved", "teams/red/retract"];
+    assert_eq!(saved_suffixes.map(get_code), [Value::Null, Value::Null]);
+    cluster.kill_node(2);
+    assert_eq!(saved_suffixes.map(get_code), ["outcome_unknown"; 2]);
+    assert_eq!(["fork?name=new", "teams/blue/retract"].map(get_code), ["refused"; 2]);
+}

@@ -12,7 +12,9 @@ use mergemesh_types::Hash;
 
 use crate::{
     Node,
-    service::{list_pool_addresses, writes::create_requester},
+    service::{
+        contributions::retries::convert_retry_error, list_pool_addresses, writes::create_requester,
+    },
 };
 
 /// A contribution that a team has pushed.
@@ -110,7 +112,15 @@ impl Node {
         validate_team_name(&team)?;
         let plan = match plan {
             Some(plan) => plan,
-            None => self.plan_team_write(address, principal, &team, action).await?,
+            None => {
+                let pool_id = self.resolve_pool(address).await?;
+                let has_earlier_attempt = || {
+                    self.read_set(address, &pool_id, |set| set.count_live_slots(&team))
+                        .is_ok_and(|count| count == 0)
+                };
+                let plan = self.plan_team_write(address, principal, &team, action).await;
+                plan.map_err(|error| convert_retry_error(error, has_earlier_attempt))?
+            }
         };
         let (pool_id, ids) =
             (self.resolve_pool(address).await?, BTreeSet::from_iter(plan.contribution_ids));

@@ -12,7 +12,8 @@ use mergemesh_protocol::{ForkRequest, WriteRequest};
 use crate::{
     Node,
     service::{
-        contributions::slots::convert_version_error, derive_recipe, describe_missing_pool,
+        contributions::{retries::convert_retry_error, slots::convert_version_error},
+        derive_recipe, describe_missing_pool,
         writes::wait_for_result,
     },
 };
@@ -76,6 +77,20 @@ impl Node {
     }
 
     pub async fn fork_pool(
+        &self,
+        address: &PoolAddress,
+        parameters: ForkParameters,
+    ) -> Result<ForkResponse, ApiError> {
+        let name = parameters.name.clone();
+        let has_earlier_attempt = || {
+            let core = &self.read_state().core;
+            core.get_pools().iter_existing().any(|(_, definition, _)| definition.name == name)
+        };
+        let result = self.write_fork(address, parameters).await;
+        result.map_err(|error| convert_retry_error(error, has_earlier_attempt))
+    }
+
+    async fn write_fork(
         &self,
         address: &PoolAddress,
         parameters: ForkParameters,
