@@ -27,7 +27,7 @@ The design behind the `bug-*` files that link here. docs/retention.md has the re
 - A start waits one round trip longer for readiness, up to 2 s in a cold start, and for the retained files that it lacks: at most `--retention-percent` of its disk, and the pinned payloads.
 - A pull of an earlier version gets `disk_full` on a disk that is full of expirable payloads.
 - An upload above the size of all pools' models, or during a merge that occupies the reserve, is sent twice. The command line sends it up to five times.
-- A manifest that is lost everywhere stops eviction in its pool until the pin is repeated or removed.
+- A manifest that is lost everywhere stops eviction in its pool until the pin is repeated or removed, on the nodes whose history lacks the version.
 - The wire has two more messages and one more field. The disk format is unchanged.
 
 ## Limits

@@ -37,7 +37,7 @@ A record names only the manifest, so the state machine asks the driver to read i
 | **One index of ids for each pool, and a bitmap for each manifest** | The ids are stored once |
 
 Until a manifest is read, any replaced payload of its pool may be in it. So none expires, and while the read itself runs, none is
-evicted. A manifest that is lost on every node therefore stops expiry in its pool until an unpin; it raises an alarm anyway.
+evicted. A manifest that is lost on every node therefore stops expiry in its pool until an unpin, on the nodes whose history lacks the version; it raises an alarm anyway.
 
 ## Ages
 

@@ -1,6 +1,6 @@
 //! What nodes keep of replaced contributions and deleted pools.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -29,6 +29,16 @@ fn count_holders(cluster: &TestCluster, push: &Value) -> usize {
         cluster.build_request(index, &request_line).send().unwrap().status() == 200
     };
     (0..NODE_COUNT).filter(is_holder).count()
+}
+
+/// Restarts the cluster, and meanwhile calls `damage_payloads` with each node's directory `payloads`.
+fn restart_with_damage(cluster: TestCluster, damage_payloads: impl Fn(PathBuf)) -> TestCluster {
+    let TestCluster { mut process, directory, .. } = cluster;
+    process.stop(Signal::TERM);
+    for index in 0..NODE_COUNT {
+        damage_payloads(directory.path().join(format!("data/node-{index}/payloads")));
+    }
+    TestCluster::start_with_variables(directory, &VARIABLES)
 }
 
 /// Returns whether the node could roll back to its first pin, and to its first channel.
@@ -94,4 +104,37 @@ fn a_deleted_pool_counts_its_inactive_contributions_as_retained() {
     let table = run_command(&mut cluster.build_command("pool list --deleted"));
     let column = table.lines().map(|line| line.split_whitespace().nth(2).unwrap());
     assert_eq!(Vec::from_iter(column), ["RETAINED", "2"]);
+}
+
+#[test]
+fn a_lost_manifest_keeps_only_the_payloads_of_its_version() {
+    let cluster = start_cluster();
+    let pinned = push_delta(&cluster, 2.0, "--slot run");
+    cluster.run_json("pin chat paper");
+    // The manifest is the only small blob.
+    let cluster =
+        restart_with_damage(cluster, |path| fs::remove_file(path.join("packed")).unwrap());
+    let unpinned = push_delta(&cluster, 3.0, "--slot run");
+    push_delta(&cluster, 4.0, "--slot run");
+    wait_until_equal(|| count_holders(&cluster, &unpinned), 0);
+    assert_eq!(count_holders(&cluster, &pinned), NODE_COUNT);
+    assert_eq!(get_rollback_states(&cluster, 0)[0], "unknown");
+}
+
+#[test]
+fn an_unpin_and_a_deactivation_succeed_without_a_lost_base() {
+    let cluster = start_cluster();
+    let list_files = |index| fs::read_dir(cluster.get_path(&format!("data/node-{index}/payloads")));
+    let entries = (0..NODE_COUNT).flat_map(|index| list_files(index).unwrap());
+    let mut base_paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    base_paths.retain(|path| path.is_file() && !path.ends_with("packed"));
+    assert_eq!(base_paths.len(), NODE_COUNT);
+    let pushed = push_delta(&cluster, 2.0, "");
+    cluster.run_json("pin chat paper");
+    let cluster = restart_with_damage(cluster, |directory| {
+        let path = base_paths.iter().find(|path| path.starts_with(&directory));
+        fs::remove_file(path.unwrap()).unwrap()
+    });
+    cluster.run_json("unpin chat paper");
+    cluster.run_json(&format!("deactivate chat {}", get_text(&pushed["contribution_id"])));
 }

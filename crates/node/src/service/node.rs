@@ -96,6 +96,7 @@ impl Node {
         node.0.components.tasks.spawn_task(node.clone().copy_initial_history());
         node.0.components.tasks.spawn_task(node.clone().expire_downloads());
         node.0.components.tasks.spawn_task(node.clone().delete_earlier_models());
+        node.0.components.tasks.spawn_task(node.clone().resolve_missing_manifests());
         Ok(node)
     }
 

@@ -222,6 +222,10 @@ impl Collector {
         self.pins.has_readable_manifest(pool_id, blobs)
     }
 
+    pub fn is_unread_manifest(&self, payload_id: &PayloadId) -> bool {
+        self.pins.is_unread_manifest(payload_id)
+    }
+
     pub fn list_rollback_gaps(
         &self,
         view: &CollectorView<impl BlobUsers>,

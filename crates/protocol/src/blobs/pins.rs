@@ -212,7 +212,7 @@ impl PinIndex {
         pools.filter_map(find_hold).max()
     }
 
-    /// Returns the gaps of each version of the pool whose manifest has been read, by manifest.
+    /// Returns the gaps of each version of the pool whose manifest is held and has been read, by manifest.
     pub fn list_rollback_gaps(
         &self,
         pool_id: &Hash,
@@ -234,6 +234,8 @@ impl PinIndex {
             retracted_count: version.intersection_len(&retracted),
             missing_count: version.intersection_len(&missing),
         };
-        pins.versions.iter().map(|(id, version)| (*id, count_gaps(version))).collect()
+        // A rollback reads its slots from the manifest.
+        let versions = pins.versions.iter().filter(|(id, _)| blobs.is_held(id));
+        versions.map(|(id, version)| (*id, count_gaps(version))).collect()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::BlobUse;
+use mergemesh_crdt::{BlobUse, PinnedVersion};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
@@ -91,6 +91,19 @@ impl Core {
         let (view, transferred_ids) = (collector_view!(self), self.transfers.iter_payload_ids());
         let missing = self.collector.list_missing_pinned_payloads(view, pool_id, transferred_ids);
         missing.into_iter().partition(|payload_id| !self.transfers.is_absent(payload_id))
+    }
+
+    /// Lists the pinned versions of existing pools whose manifests this node has neither read nor
+    /// holds, each with its pool id.
+    pub fn list_versions_without_manifest(&self) -> Vec<(Hash, PinnedVersion)> {
+        let versions = self.get_pools().iter_existing().flat_map(|(pool_id, _, pool)| {
+            pool.iter_pinned().map(|(.., version)| (*pool_id, version))
+        });
+        let is_missing = |(_, version): &(Hash, PinnedVersion)| {
+            let manifest_id = version.manifest.get_payload_id();
+            !self.blobs.is_held(&manifest_id) && self.collector.is_unread_manifest(&manifest_id)
+        };
+        versions.filter(is_missing).collect()
     }
 
     /// Lists the held files that another pool needs, and whose encoding has the base of a purged pool.

@@ -273,7 +273,7 @@ impl Core {
     }
 
     /// Returns what this node lacks for a rollback to each of the pool's pinned versions, by manifest.
-    /// It leaves out the versions whose manifests it has not read.
+    /// It leaves out the versions whose manifests it lacks or has not read.
     pub fn list_rollback_gaps(&self, pool_id: &Hash) -> BTreeMap<PayloadId, RollbackGaps> {
         self.collector.list_rollback_gaps(collector_view!(self), pool_id)
     }
