@@ -136,6 +136,30 @@ fn derives_the_version_that_an_activation_would_publish() {
 }
 
 #[test]
+fn displaces_the_contribution_that_the_origin_has_in_the_slot() {
+    let cluster = TestCluster::start_with_pool();
+    for (value, slot) in [(2.0, "last"), (2.0, "best"), (4.0, "last")] {
+        push_delta(&cluster, value, &format!("--slot {slot} --wait fleet"));
+    }
+    cluster.run_json("pin chat release");
+    let staged_id = push_delta(&cluster, 16.0, "--slot last --stage");
+    push_delta(&cluster, 4.0, "--slot best --wait fleet");
+    let variant = pull_model(&cluster, &format!("--version release --with {staged_id}"));
+
+    cluster.run_json("rollback chat release --wait fleet");
+    cluster.run_json(&format!("activate chat {staged_id} --wait fleet"));
+    assert_eq!(variant.0, pull_model(&cluster, "").0);
+}
+
+#[test]
+fn refuses_a_variant_whose_weight_overflows() {
+    let cluster = TestCluster::start_with_pool();
+    let id = push_delta(&cluster, 1e13, "--force --wait fleet");
+    let request_line = format!("GET /v1/pools/chat/manifest?with={id}&with_weights=1000000");
+    assert_error(cluster.build_request(0, &request_line), 422, "invalid_parameter", "weight");
+}
+
+#[test]
 fn promotes_a_variant_that_no_cache_has_through_another_node() {
     let mut cluster = TestCluster::start_with_pool();
     let ids = [2.0, 4.0].map(|value| push_delta(&cluster, value, "--wait fleet"));

@@ -144,7 +144,7 @@ impl Node {
     /// A push has checked that its elements times its weight fit the merge's sums. A higher weight
     /// needs that check again, and so does a policy's limit on norms if the push recorded none. It
     /// returns the norm if it has read the payload.
-    async fn validate_activation(
+    pub(crate) async fn validate_activation(
         &self,
         address: &PoolAddress,
         pool_id: Hash,

@@ -61,7 +61,8 @@ impl Node {
         if !parameters.is_variant() {
             return Ok(origin);
         }
-        let variant = self.derive_variant(self.describe_target(origin).await?, parameters).await?;
+        let origin = self.describe_target(origin).await?;
+        let variant = self.derive_variant(address, origin, parameters).await?;
         let VersionDescription { pool_id, set_digest, has_other_recipe, .. } = variant;
         Ok(if has_other_recipe {
             Target::OtherRecipe(variant)

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use mergemesh_api::{ApiError, ErrorCode, IdList, VersionParameters, WeightList};
-use mergemesh_crdt::{OrSet, SlotKey};
+use mergemesh_api::{ApiError, ErrorCode, IdList, PoolAddress, VersionParameters, WeightList};
+use mergemesh_crdt::{Assignment, OrSet, SlotKey};
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{Core, WriteError};
 use mergemesh_types::{Contribution, ContributionSet, Hash, VersionSlots, Weight};
@@ -69,23 +69,33 @@ fn list_additions(
     Ok(additions)
 }
 
-/// Returns what remains of `entry` once the additions have taken their slots. If it loses one slot
-/// and is live in another, it gets the weight of that one.
+/// Returns whether the contribution has had several slots, of which an addition takes one.
+fn needs_origin_slots(set: &OrSet, additions: &Additions, id: &Hash) -> bool {
+    let slots = set.list_slots(id);
+    slots.len() > 1 && slots.iter().any(|slot| additions.contains_key(slot))
+}
+
+/// Returns what remains of `entry` once the additions have taken their slots. If it loses one of its
+/// slots in the origin and has another, it gets the weight of that one.
 fn apply_additions(
     set: &OrSet,
     additions: &Additions,
+    origin_slots: &Assignment,
     entry: Contribution,
 ) -> Option<Contribution> {
     let id = entry.contribution_id;
-    let memberships = set.list_memberships(&id);
-    let mut successors = memberships.iter().filter_map(|own| additions.get(&own.slot)).peekable();
+    let mut slots = origin_slots.get(&id).cloned().unwrap_or_else(|| set.list_slots(&id));
+    let mut successors = slots.iter().filter_map(|slot| additions.get(slot)).peekable();
     if successors.peek().is_none() || successors.any(|other| other.contribution_id == id) {
         return Some(entry);
     }
-    let weight = set.select_weight(id, |slot| additions.contains_key(slot).then_some(None))?;
+    slots.retain(|slot| !additions.contains_key(slot));
+    slots.first()?;
     // An older version keeps the weight that it had.
     let has_live_weight = set.select_weight(id, |_| None) == Some(entry.weight);
-    Some(if has_live_weight { Contribution { weight, ..entry } } else { entry })
+    let weight = set.select_weight(id, |slot| (!slots.contains(slot)).then_some(None));
+    let weight = weight.filter(|_| has_live_weight).unwrap_or(entry.weight);
+    Some(Contribution { weight, ..entry })
 }
 
 /// Returns the weights that `parameters` give to the contributions in `with`.
@@ -103,6 +113,32 @@ fn list_requested_weights(
 }
 
 impl Node {
+    /// Returns the slots that a rollback to `origin` would give its contributions. The result is empty
+    /// if the additions take no slot of a contribution that has had several.
+    async fn assign_origin_slots(
+        &self,
+        origin: &VersionDescription,
+        additions: &Additions,
+        origin_selector: Option<&str>,
+    ) -> Result<Assignment, ApiError> {
+        let entries = if additions.is_empty() { Vec::new() } else { origin.contributions.to_vec() };
+        let select_affected = |_: &_, set: &OrSet, entry: &Contribution| {
+            needs_origin_slots(set, additions, &entry.contribution_id).then_some(())
+        };
+        if self.map_in_batches(origin.pool_id, &entries, select_affected).await.is_empty() {
+            return Ok(Assignment::new());
+        }
+        let manifest_hash = self.find_named_manifest(origin, origin_selector);
+        let slots = self.find_version_slots(origin, manifest_hash).await?;
+        let assign_slots = || {
+            let core = &self.read_state().core;
+            let pool =
+                core.get_pools().get_pool(&origin.pool_id).ok_or(WriteError::PoolNotFound)?;
+            Ok(pool.contributions.assign_slots(&origin.contributions, &slots)?)
+        };
+        self.run_bulk_read(assign_slots).await.map_err(convert_write_error)
+    }
+
     async fn select_variant(
         &self,
         origin: &VersionDescription,
@@ -123,6 +159,8 @@ impl Node {
             list_additions(&pool.contributions, &self.get_account().team, with, without)
         };
         let additions = self.look_up_with_refresh(look_up).await?;
+        let origin_selector = parameters.version.as_deref();
+        let origin_slots = self.assign_origin_slots(origin, &additions, origin_selector).await?;
         let remaining = self
             .map_in_batches(origin.pool_id, &origin.contributions.to_vec(), |_, set, entry| {
                 match without.contains(&entry.contribution_id) {
@@ -131,7 +169,7 @@ impl Node {
                         Some(Contribution { weight: weights[&entry.contribution_id], ..*entry })
                     }
                     false if additions.is_empty() => Some(*entry),
-                    false => apply_additions(set, &additions, *entry),
+                    false => apply_additions(set, &additions, &origin_slots, *entry),
                 }
             })
             .await;
@@ -177,6 +215,7 @@ impl Node {
     /// With the pool's own recipe, this node then serves it by its digest.
     pub(crate) async fn derive_variant(
         &self,
+        address: &PoolAddress,
         origin: VersionDescription,
         parameters: &VersionParameters,
     ) -> Result<VersionDescription, ApiError> {
@@ -198,6 +237,9 @@ impl Node {
             false => self.find_local_description(pool_id, set_digest).await,
         };
         let Some(variant) = known else {
+            for (id, weight) in list_requested_weights(parameters)? {
+                self.validate_activation(address, pool_id, id, Some(weight), false).await?;
+            }
             let retracted = Vec::new();
             let variant = VersionDescription {
                 set_digest,
@@ -256,7 +298,7 @@ mod tests {
             |pools: &Pools| get_set(pools).get_live(&Hash([2; 32])).unwrap().contribution;
         let shared = get_shared(&pools);
         let additions = list_additions(get_set(&pools), "a", &[replaced_id], &[]).unwrap();
-        let derived = apply_additions(get_set(&pools), &additions, shared);
+        let derived = apply_additions(get_set(&pools), &additions, &Assignment::new(), shared);
 
         store_push(&mut pools, 1, "math", 1.0);
         assert_ne!(get_shared(&pools), shared);
