@@ -293,7 +293,15 @@ impl World {
             let slots = ledger.get_slots(&pool_id);
             slots.is_some_and(|slots| slots.iter_own_heads(entry.contribution_id).next().is_some())
         };
-        match removed.find(|it| !is_retracted(it) && !is_unavailable(it) && !is_in_slot(it)) {
+        // An admin's deactivation of another revision cancels a concurrent push without a write to its slot.
+        let is_cancelled = |entry: &Contribution| {
+            ledger.get_activation_sequence(&pool_id, &entry.payload_hash) > 0
+                && (ledger.get_slots(&pool_id))
+                    .is_some_and(|slots| slots.get_weight(entry.contribution_id).is_none())
+        };
+        match removed.find(|it| {
+            !is_retracted(it) && !is_unavailable(it) && !is_in_slot(it) && !is_cancelled(it)
+        }) {
             Some(entry) => Err((Check::RemovalNeedsRetraction, format!("without {entry:?}"))),
             None => Ok(()),
         }
