@@ -12,4 +12,6 @@ Stricter rules were tried, and showed two behaviors that the oracle still accept
 - A node that a partition or a reset has left one link could refuse a write at once. [That is fixed](bug-write-is-refused-before-any-dial.md).
 - A write has one region if the only node of another region is a clone of one of its replicas.
 
-`has_predecessor` still skips every unpublished rollback, `SlotOrder` reads the job's `is_deferring`, and any fault makes `find_missed_write` accept 2 stale contacts.
+`has_predecessor` skips an unpublished rollback only while the node lacks a record or a selected payload, or the job only retracts. `find_missed_write`
+accepts no 2 stale contacts after 3 s with an unaffected link to an informed one. In the history checker, a fault that destroys no file excuses a rollback's
+earlier writes for 60 s, on whichever node it was. The job's `is_deferring` excuses nothing: it selects a check that permits only the slots of retractions to change.

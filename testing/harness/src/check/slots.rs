@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, HashSet};
 use rayon::prelude::*;
 
 use super::{
-    Check, Checker, format_time,
+    CONVERGENCE_LIMIT, Check, Checker, format_time,
     predecessors::Fallback,
     registers::{Register, RegisterWrite},
 };
 use crate::{
     clock::{Micros, SECOND},
-    faults::Degradation,
+    faults::{Degradation, DownCause, Fault, FaultKind},
     record::{ShortHash, WriteKind},
     slots::{GuardedAction, timeline::SlotChange},
 };
@@ -266,8 +266,20 @@ impl<'a> Checker<'a> {
     ) -> bool {
         let mut attempts = register.writes[rollback_index].attempts.iter();
         let earlier = (0..rollback_index).filter(|&i| register.precedes(i, rollback_index));
+        // The fleet has converged since an earlier fault, unless that may have destroyed a payload.
+        let convergence_start =
+            register.writes[rollback_index].get_first().time - CONVERGENCE_LIMIT;
+        let may_last = |fault: &Fault| {
+            fault.end >= convergence_start
+                || matches!(
+                    fault.kind,
+                    FaultKind::Down(_, DownCause::DiskLost)
+                        | FaultKind::Degraded(_, Degradation::DiskErrors)
+                )
+        };
         let has_fault_since = |start| {
-            (self.history.faults.iter()).any(|fault| fault.start <= time && fault.end >= start)
+            (self.history.faults.iter())
+                .any(|fault| fault.start <= time && fault.end >= start && may_last(fault))
         };
         let start = earlier.map(|index| register.writes[index].get_first().time).max();
         attempts.any(|it| it.head_read.as_ref().is_none_or(|read| read.node != it.node))

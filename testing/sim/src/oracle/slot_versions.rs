@@ -235,6 +235,18 @@ impl<'a> JobCheck<'a> {
             || !is_first && arrival.is_some_and(has_waited)
     }
 
+    /// Returns whether the job may leave out the pool's rollbacks: it only retracts, or the node lacks a
+    /// record or a selected payload.
+    fn may_delay_rollbacks(&self) -> bool {
+        let Self { world, node, process, job, slots, .. } = *self;
+        let live = process.observation.ledger.iter_live(job.pool_id);
+        let mut selected_ids = (slots.iter_heads().filter_map(|head| head.get_selected_id()))
+            .chain(live.map(|(_, entry)| entry.contribution_id));
+        job.is_deferring
+            || world.may_rollback_wait_for_record(node, job.pool_id)
+            || selected_ids.any(|id| !self.is_held(id) && !self.is_retracted(id))
+    }
+
     /// Returns whether `slot`, which had the contribution `id`, may lack it with the `possible` values.
     fn may_drop_contribution(&self, slot: &SlotKey, id: Hash, possible: &[SlotValue]) -> bool {
         // If the slot had another contribution, `id` was served until a late write moved it here.
@@ -260,7 +272,9 @@ impl<'a> JobCheck<'a> {
             let values = self.slots.list_values(slot).into_iter().rev();
             // A rollback that the node has not published may be waiting for another slot.
             let is_published = |value: &SlotValue| {
-                value.order <= history.order || !value.write.is_some_and(Write::is_rollback)
+                value.order <= history.order
+                    || !value.write.is_some_and(Write::is_rollback)
+                    || !self.may_delay_rollbacks()
             };
             let selections = values.take_while(|value| value.selected_id.is_some());
             let mut ids = selections.filter(is_published).filter_map(|value| value.selected_id);

@@ -17,6 +17,8 @@ use crate::{
 
 /// After this long without a fault, every running node is expected to have every saved record.
 const SPREAD_TIME: Duration = Duration::from_secs(20);
+/// A starting node gets the records of a peer within this time after their link has opened.
+const FIRST_SYNC_TIME: Duration = Duration::from_secs(3);
 /// A healthy node publishes a change within this time plus [`STARVATION_MERGE_COUNT`] merges.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const STARVATION_MERGE_COUNT: u32 = 6;
@@ -35,6 +37,7 @@ pub(crate) struct Versions {
 pub(super) struct Contact {
     node: usize,
     node_id: Hash,
+    open_time: Duration,
     ledger: Ledger,
 }
 
@@ -56,9 +59,14 @@ impl World {
             self.get_process(node).is_some_and(|process| !process.core.is_caught_up());
         if is_catching_up && !self.oracle.durability.saved_writes.is_empty() {
             let ledger = self.get_process(peer).map(|process| process.observation.ledger.clone());
-            let node_id = self.hosts[peer].disk.node_id;
+            let (node_id, open_time) = (self.hosts[peer].disk.node_id, self.now);
             if let Some((process, ledger)) = self.get_process(node).zip(ledger) {
-                process.observation.contacts.push(Contact { node: peer, node_id, ledger });
+                process.observation.contacts.push(Contact {
+                    node: peer,
+                    node_id,
+                    open_time,
+                    ledger,
+                });
             }
         }
     }
@@ -138,16 +146,26 @@ impl World {
             let stale_count =
                 stale_contacts.map(|contact| contact.node_id).collect::<BTreeSet<_>>().len();
             // A peer that was linked throughout and answered promptly must have been asked.
-            let informed_peer = observation.contacts.iter().find(|contact| {
+            let mut informed_peers = observation.contacts.iter().filter(|contact| {
                 is_known(&contact.ledger)
                     && self.is_node_healthy(contact.node)
                     && process.links.values().any(|end| end.peer == contact.node)
+            });
+            let informed_peer = informed_peers.clone().next();
+            // The faults of other nodes do not keep it from asking that peer.
+            let has_working_link = informed_peers.any(|contact| {
+                self.now >= contact.open_time + FIRST_SYNC_TIME
+                    && [node, contact.node].into_iter().all(|end| {
+                        self.is_reachable_since(node, end, contact.open_time)
+                            && !self.has_link_fault_since(end, contact.open_time)
+                    })
             });
             let is_undisturbed = self.is_network_healthy()
                 && self.oracle.last_disturbance <= Some(process.start_time);
             let has_spread = self.oracle.last_disturbance.max(Some(write.time))
                 <= process.start_time.checked_sub(SPREAD_TIME);
             let is_excused = stale_count >= REPLICA_COUNT - 1
+                && !has_working_link
                 && !(is_undisturbed && (informed_peer.is_some() || has_spread));
             (!is_excused).then(|| {
                 let informed_peer = informed_peer.map(|contact| contact.node);
@@ -396,5 +414,36 @@ impl World {
             );
             self.report_violation(Check::NoStarvation, message);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::oracle::errors::tests::{create_fleet, isolate_node};
+
+    #[test]
+    fn only_a_fault_between_a_node_and_its_informed_peer_excuses_a_missed_write() {
+        let (mut world, _) = create_fleet();
+        world.run_for(Duration::from_secs(1)).unwrap();
+        let open_time = world.now;
+        world.run_for(FIRST_SYNC_TIME).unwrap();
+        let node_ids = Vec::from_iter(world.hosts.iter().map(|host| host.disk.node_id));
+        // Node 0 has caught up without any record, and of its contacts only node 3 had them.
+        let process = world.get_process(0).unwrap();
+        process.start_time = open_time;
+        let informed = std::mem::take(&mut process.observation.ledger);
+        let ledgers = [(1, Ledger::default()), (2, Ledger::default()), (3, informed)];
+        let create_contact = |(node, ledger): (usize, Ledger)| Contact {
+            node,
+            node_id: node_ids[node],
+            open_time,
+            ledger,
+        };
+        process.observation.contacts = ledgers.map(create_contact).into();
+        world.destroy_host(4);
+        assert!(world.find_missed_write(0).is_some());
+        isolate_node(&mut world, 3, Duration::from_secs(10));
+        assert_eq!(world.find_missed_write(0), None);
     }
 }

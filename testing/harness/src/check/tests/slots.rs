@@ -372,6 +372,19 @@ fn detects_a_rollback_without_an_earlier_write_to_a_slot_that_it_leaves_unchange
 }
 
 #[test]
+fn only_a_recent_fault_excuses_a_rollback_without_an_earlier_write() {
+    for (fault_seconds, expected) in [(40.0, &[AtomicRollback][..]), (100.0, &[])] {
+        assert_slot_failures(expected, |builder| {
+            builder.degrade_entry_node(fault_seconds);
+            builder.add_guarded(39.0, builder.build_push(8));
+            builder.add_guarded(105.0, Rollback(builder.build_version(&[1, 3, 8])));
+            builder.publish(3, 105.2, &[1, 3, 7]);
+            builder.publish_everywhere(105.5, &[1, 3, 8]);
+        });
+    }
+}
+
+#[test]
 fn detects_the_return_of_a_retracted_contribution() {
     assert_slot_failures(&[RetractionIsFinal], |builder| {
         builder.degrade_entry_node(40.0);

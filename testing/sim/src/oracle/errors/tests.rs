@@ -2,7 +2,7 @@ use super::*;
 use crate::Scenario;
 
 /// Returns a fleet without faults, and the hash of a base that its nodes have just fetched.
-fn create_fleet() -> (World, Hash) {
+pub fn create_fleet() -> (World, Hash) {
     let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 5) };
     let mut world = World::new(scenario, None);
     world.list_nodes().for_each(|node| world.start_process(node));
@@ -12,7 +12,7 @@ fn create_fleet() -> (World, Hash) {
     (world, hash)
 }
 
-fn isolate_node(world: &mut World, node: usize, duration: Duration) {
+pub fn isolate_node(world: &mut World, node: usize, duration: Duration) {
     let sides = world.list_nodes().map(|other| Some(usize::from(other == node))).collect();
     world.partition_nodes(sides, false, duration);
     world.observe_reachability();
