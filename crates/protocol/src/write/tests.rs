@@ -193,6 +193,23 @@ fn a_stuck_replica_does_not_prolong_a_write_by_repeating_its_progress_over_new_l
 }
 
 #[test]
+fn a_full_disk_is_not_the_cause_of_a_refusal_if_three_other_nodes_answer() {
+    for (links, is_disk_full) in [(&[0, 1, 2][..], false), (&[0, 1], true)] {
+        let (context, node) = (&mut create_context(), Node::new(&[1, 2, FIRST_REMOTE_INDEX]));
+        let coordinator = &mut node.start_push(context);
+        let stuck = ReplicaStatus::Preparing { progress: 1 };
+        node.advance_write(coordinator, context, &[0, 1, 2], stuck);
+        node.advance_write(coordinator, context, &[FIRST_REMOTE_INDEX], ReplicaStatus::DiskFull);
+        let finished = (0..1000).find_map(|_| {
+            advance_time(context, 250);
+            node.advance_write(coordinator, context, links, stuck)
+        });
+        let error = finished.unwrap().result.unwrap_err();
+        assert_eq!(matches!(error, WriteError::DiskFull { .. }), is_disk_full, "{error:?}");
+    }
+}
+
+#[test]
 fn commits_in_its_region_and_acknowledges_once_another_region_has_committed() {
     let (context, node) = (&mut create_context(), Node::new(&[1, 2, FIRST_REMOTE_INDEX]));
     let coordinator = &mut node.start_push(context);

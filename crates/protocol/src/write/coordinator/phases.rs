@@ -122,12 +122,12 @@ impl Write {
         }
         let has_failed = self.deadline.has_expired(context.now)
             || self.has_unreplaced_failure(context.now)
-            || self.are_too_many_disks_full(view)
+            || self.are_too_many_disks_full(context.now, view)
             || node_ids.is_empty() && self.has_lost_upload(context, view)
             || context.now > self.last_progress + PROGRESS_TIMEOUT + 4 * self.get_disk_time();
         has_failed.then_some(Err(match self.phase {
             Phase::Committing => WriteError::OutcomeUnknown { committed_count: node_ids.len() },
-            _ if self.is_space_the_cause() => {
+            _ if self.is_space_the_cause(context.now) => {
                 WriteError::DiskFull { full_count: self.full_node_ids.len() }
             }
             _ if self.is_base_unavailable(context, view) => WriteError::BaseUnavailable,
@@ -144,14 +144,14 @@ impl Write {
     }
 
     /// A write that cannot succeed ends at once, since other writes may be waiting for its space.
-    fn are_too_many_disks_full(&self, view: WriteView) -> bool {
+    fn are_too_many_disks_full(&self, now: Duration, view: WriteView) -> bool {
         let is_candidate = |(_, identity, is_live): &(u64, &Identity, bool)| {
             *is_live && !self.full_node_ids.contains(&identity.node_id)
         };
         let members = view.peers.get_membership().iter_members();
         self.phase == Phase::Preparing
             && !self.full_node_ids.is_empty()
-            && self.is_space_the_cause()
+            && self.is_space_the_cause(now)
             && members.filter(is_candidate).nth(REPLICA_COUNT - 1).is_none()
     }
 
@@ -210,14 +210,22 @@ impl Write {
         remaining.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() < REPLICA_COUNT
     }
 
-    /// Returns whether the write would have had a quorum with the nodes whose disks are full.
-    fn is_space_the_cause(&self) -> bool {
+    /// Returns whether the write would have had a quorum with the nodes whose disks are full, and has
+    /// none without them.
+    fn is_space_the_cause(&self, now: Duration) -> bool {
         let working = self.replicas.iter().filter(|replica| {
             replica.status != ReplicaStatus::Failed && replica.last_answer.is_some()
         });
         let mut node_ids = self.full_node_ids.clone();
-        node_ids.extend(working.map(|replica| replica.node_id));
-        !self.full_node_ids.is_empty() && node_ids.len() >= REPLICA_COUNT
+        node_ids.extend(working.clone().map(|replica| replica.node_id));
+        let answering = working.filter(|replica| {
+            now <= replica.answered_poll.unwrap_or_default() + QUORUM_TIMEOUT
+                && !self.full_node_ids.contains(&replica.node_id)
+        });
+        let answering_ids = BTreeSet::from_iter(answering.map(|replica| replica.node_id));
+        !self.full_node_ids.is_empty()
+            && node_ids.len() >= REPLICA_COUNT
+            && answering_ids.len() < REPLICA_COUNT
     }
 
     /// Returns the distinct nodes that have finished the phase, and whether they span regions.
