@@ -21,6 +21,15 @@ _WARNING_PREFIX = "warning: "
 
 _logger = logging.getLogger("mergemesh")
 
+# A fork during `Popen`, as of a DataLoader worker, would inherit the write ends of its pipes, and
+# so delay their EOF until the fork exits. The lock is reentrant, since a signal handler may fork.
+_spawn_lock = threading.RLock()
+os.register_at_fork(
+    before=_spawn_lock.acquire,
+    after_in_parent=_spawn_lock.release,
+    after_in_child=_spawn_lock.release,
+)
+
 
 @functools.cache
 def _find_bundled_binary() -> str | None:
@@ -82,13 +91,15 @@ def stream_command(
     with ExitStack() as stack:
         try:
             stderr = stack.enter_context(tempfile.TemporaryFile())
-            process = subprocess.Popen(
-                [find_binary(), *arguments],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=stderr,
-                env={**os.environ, **environment},
-            )
+            command = [find_binary(), *arguments]
+            with _spawn_lock:
+                process = subprocess.Popen(
+                    command,
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE,
+                    stderr=stderr,
+                    env={**os.environ, **environment},
+                )
         except OSError as error:
             raise ClientError("client_error", f"cannot run mergemesh: {error}") from error
         except ValueError as error:
