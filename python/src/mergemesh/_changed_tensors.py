@@ -16,7 +16,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from mergemesh._errors import InvalidInputError, MergemeshError, NotFoundError
-from mergemesh._peft import get_base_model, is_sharded, iterate_base_tensors
+from mergemesh._peft import (
+    find_local_region,
+    get_base_model,
+    get_local_value,
+    is_sharded,
+    iterate_base_tensors,
+)
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
@@ -93,16 +99,37 @@ def _is_factor(name: str) -> bool:
     return ".lora_" in name and ".lora_magnitude" not in name
 
 
-def _get_local_value(value: Any) -> Any:
-    return (value.to_local() if hasattr(value, "to_local") else value).detach()
-
-
 def _is_readable(value: Any) -> bool:
-    return not (value.is_meta or is_sharded(value))
+    """Return whether this rank has `value`, or a shard of it that can be compared."""
+    if value.is_meta:
+        return False
+    return not is_sharded(value) or (
+        find_local_region(value) is not None and get_local_value(value).numel() > 0
+    )
+
+
+def _convert_readable_tensors(model: Any, tensors: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the stored form of `tensors`. Only the name of a sharded tensor can be converted."""
+    import torch
+
+    if not any(map(is_sharded, tensors.values())):
+        return convert_to_stored_form(model, {n: get_local_value(it) for n, it in tensors.items()})
+    # An operation on a sharded tensor may wait for the other ranks.
+    placeholders = {name: torch.empty(it.shape, device="meta") for name, it in tensors.items()}
+    originals = {id(placeholders[name]): value for name, value in tensors.items()}
+    converted = convert_to_stored_form(model, placeholders)
+    if all(id(value) in originals for value in converted.values()):
+        return {name: originals[id(value)] for name, value in converted.items()}
+    return dict(tensors)
+
+
+def _create_shard_error(name: str, cause: str) -> InvalidInputError:
+    message = f"{name!r} {cause}, but is sharded or offloaded; list its module in modules_to_save"
+    return InvalidInputError("invalid_payload", message)
 
 
 def _compute_checksum(value: Any) -> int:
-    return zlib.crc32(_get_local_value(value).cpu().float().contiguous().numpy())
+    return zlib.crc32(get_local_value(value).cpu().float().contiguous().numpy())
 
 
 class ChangeDetector:
@@ -111,7 +138,8 @@ class ChangeDetector:
     def __init__(self, model: Any, target: PushTarget | None) -> None:
         self._model, self._target = model, target
         self._mark = getattr(getattr(get_base_model(model), "config", None), VERSION_KEY, None)
-        self._checksums: dict[str, int] = {}
+        self._checksums: dict[tuple[str, bool], int] = {}
+        """By name and by whether the tensor is sharded, which FSDP changes at a forward pass."""
         self._comparisons: list[_Comparison] = []
         frozen_names = _list_frozen_parameters(self._list_readable_tensors())
         for path, is_loaded_model in self._list_local_models():
@@ -155,9 +183,9 @@ class ChangeDetector:
 
         def compare_tensors(names: list[str]) -> bool:
             """Return false if the files have no counterpart of the tensors `names` together."""
-            parts = {name: _get_local_value(tensors[name]) for name in names}
+            parts = {name: tensors[name] for name in names}
             if not stored.has_names(parts):
-                parts = convert_to_stored_form(base_model, parts)
+                parts = _convert_readable_tensors(base_model, parts)
             if not stored.has_names(parts):
                 return False
             compared_names.update(names)
@@ -176,7 +204,7 @@ class ChangeDetector:
                 compare_tensors(names)
             for name in tensors.keys() - compared_names:
                 value = tensors[name]
-                if value.requires_grad and not stored.has_tensor(name, _get_local_value(value)):
+                if value.requires_grad and not stored.has_tensor(name, value):
                     changed_names.add(name)
         return _Comparison(read_set_digest(path), is_loaded_model, compared_names, changed_names)
 
@@ -189,7 +217,9 @@ class ChangeDetector:
     def record_checksums(self) -> None:
         """Prepare for later calls, by which the files and the model may have changed."""
         tensors = self._list_readable_tensors()
-        self._checksums = {name: _compute_checksum(value) for name, value in tensors.items()}
+        self._checksums = {
+            (name, is_sharded(it)): _compute_checksum(it) for name, it in tensors.items()
+        }
         # The pool's served version changes too. Each save repeats a search that has failed.
         with suppress(MergemeshError), provide_config_directory(self._model) as directory:
             comparison = self._find_start(tensors, directory)
@@ -283,18 +313,17 @@ class ChangeDetector:
         """Return the tensors beyond `saved_names` that differ from the model that was loaded."""
         tensors = {}
         for name, value in iterate_base_tensors(self._model):
-            if name not in saved_names and _is_readable(value):
+            if name in saved_names:
+                continue
+            if value.requires_grad and (value.is_meta or is_sharded(value)):
+                raise _create_shard_error(name, "is trained outside the adapter")
+            if _is_readable(value):
                 tensors[name] = value
-            elif name not in saved_names and value.requires_grad:
-                message = (
-                    f"{name!r} is trained outside the adapter, but is sharded or offloaded; "
-                    "list its module in modules_to_save"
-                )
-                raise InvalidInputError("invalid_payload", message)
         changed_names = {
             name
-            for name in tensors.keys() & self._checksums.keys()
-            if _compute_checksum(tensors[name]) != self._checksums[name]
+            for name, value in tensors.items()
+            if (checksum := self._checksums.get((name, is_sharded(value)))) is not None
+            and _compute_checksum(value) != checksum
         }
         other_tensors = {name: it for name, it in tensors.items() if name not in changed_names}
         if (start := self._find_start(other_tensors, adapter_directory)) is None:
@@ -311,6 +340,8 @@ class ChangeDetector:
         # A tied tensor has several names, of which the files have one.
         changed_ids = {id(tensors[name]) for name in changed_names & tensors.keys()}
         tensors = {name: value for name, value in tensors.items() if id(value) in changed_ids}
+        if names := [name for name, value in tensors.items() if is_sharded(value)]:
+            raise _create_shard_error(names[0], "differs from the model that was loaded")
         if names := [name for name, value in tensors.items() if not value.requires_grad]:
             message = (
                 f"{len(names)} frozen tensors, such as {names[0]!r}, differ from the model that "

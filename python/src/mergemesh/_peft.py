@@ -44,6 +44,23 @@ def is_sharded(value: Any) -> bool:
     return any(hasattr(value, name) for name in ("ds_id", "_fsdp_flattened", "_is_flat_param"))
 
 
+def get_local_value(value: Any) -> Any:
+    return (value.to_local() if hasattr(value, "to_local") else value).detach()
+
+
+def find_local_region(value: Any) -> tuple[slice, ...] | None:
+    """Return the index of this rank's part of the tensor `value`, or `None` if it has no index."""
+    if not is_sharded(value):
+        return tuple(slice(0, size) for size in value.shape)
+    # A strided shard is not contiguous, and ZeRO-3 and the first FSDP flatten their parameters.
+    kinds = {type(entry).__name__ for entry in getattr(value, "placements", [None])}
+    if not kinds <= {"Shard", "Replicate"} or not hasattr(value, "__create_chunk_list__"):
+        return None
+    (chunk,) = value.__create_chunk_list__()
+    bounds = zip(chunk.offsets, chunk.sizes, strict=True)
+    return tuple(slice(offset, offset + size) for offset, size in bounds)
+
+
 def _describe_layer_change(layer: Any, adapter: str) -> str | None:
     if layer.merged:
         return "is merged into its weight; call unmerge_adapter()"
@@ -93,7 +110,7 @@ def iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
         is_constant = is_quantized or ".original_module" in module_name
         for local_name, value in tensors.items():
             if value.requires_grad or (_is_float(value) and not is_constant):
-                if id(value) in divisors and not is_sharded(value):
+                if id(value) in divisors and find_local_region(value) is not None:
                     value = restore_scale(value, divisors[id(value)])
                 # The first FSDP joins several parameters in one.
                 for part_name in getattr(value, "_fqns", [local_name]):

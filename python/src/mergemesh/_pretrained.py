@@ -11,6 +11,8 @@ from typing import Any
 
 from safetensors import SafetensorError, safe_open
 
+from mergemesh._peft import find_local_region, get_local_value
+
 _FLOAT_DTYPES = ("F64", "F32", "F16", "BF16")
 VERSION_KEY = "_mergemesh_version"
 # A shorter prefix may be the name of a pin or a channel.
@@ -151,15 +153,18 @@ class StoredTensors:
         return all(self._find_slices(name, value) for name, value in tensors.items())
 
     def has_tensor(self, name: str, value: Any) -> bool:
-        """Return whether `value` is stored. Loaders rename tensors, so `name` may be absent."""
+        """Return whether this rank's part of `value` is stored. Its `name` may be absent."""
         slices = self._find_slices(name, value)
         if not slices or not self._is_stored_name(name):
             slices += self._slices_by_shape[tuple(value.shape)]
-        if value.ndim == 0:
+        region, value = find_local_region(value), get_local_value(value)
+        if not region:
             return any(_is_loaded_from(value, stored[...]) for stored in slices)
         first_row = value[:1].cpu()
+        row_region = slice(region[0].start, region[0].start + 1), *region[1:]
         return any(
-            _is_loaded_from(first_row, stored[:1]) and _is_loaded_from(value, stored[:])
+            _is_loaded_from(first_row, stored[row_region])
+            and _is_loaded_from(value, stored[region])
             for stored in slices
         )
 
