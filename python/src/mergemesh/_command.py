@@ -10,6 +10,7 @@ import tempfile
 import threading
 from collections.abc import Generator, Mapping, Sequence
 from contextlib import ExitStack, suppress
+from contextvars import ContextVar
 from importlib import metadata
 from typing import Any
 
@@ -20,6 +21,9 @@ _WARNING_POLL_SECONDS = 0.5
 _WARNING_PREFIX = "warning: "
 
 _logger = logging.getLogger("mergemesh")
+
+inherited_descriptors = ContextVar[tuple[int, ...]]("inherited_descriptors", default=())
+"""The file descriptors that the processes of this context inherit."""
 
 # A fork during `Popen`, as of a DataLoader worker, would inherit the write ends of its pipes, and
 # so delay their EOF until the fork exits. The lock is reentrant, since a signal handler may fork.
@@ -98,6 +102,7 @@ def stream_command(
                     stdin=subprocess.PIPE,
                     stdout=subprocess.PIPE,
                     stderr=stderr,
+                    pass_fds=inherited_descriptors.get(),
                     env={**os.environ, **environment},
                 )
         except OSError as error:

@@ -3,7 +3,6 @@
 import logging
 import os
 import shutil
-import tempfile
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -32,6 +31,7 @@ from mergemesh._peft import (
 from mergemesh._pretrained import list_weight_files, read_set_digest
 from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
+from mergemesh._run_directory import RunDirectory, delete_unused_directories
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
 __all__ = ["PushCallback"]
@@ -59,9 +59,9 @@ def _list_trainer_state(directory: str, names: list[str]) -> set[str]:
     return {name for name in matches if not Path(directory, name, "adapter_config.json").exists()}
 
 
-def _create_snapshot(checkpoint: Path) -> Path:
+def _create_snapshot(checkpoint: Path, run_directory: RunDirectory) -> Path:
     """Return a directory of links to `checkpoint`, which the trainer may delete during the push."""
-    snapshot = Path(tempfile.mkdtemp(prefix=".mergemesh-", dir=checkpoint.parent))
+    snapshot = run_directory.create_subdirectory()
     try:
         shutil.copytree(
             checkpoint,
@@ -136,7 +136,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             "force": force,
         }
         self._parent = parent
-        self._parent_copy: tempfile.TemporaryDirectory[str] | None = None
+        self._run_directory: RunDirectory | None = None
         self._parent_digest: str | None = None
         self._recorded_digests: dict[str, str] = {}
         """The entry `_PARENT_STATE_KEY`, which all callbacks of a run share."""
@@ -153,12 +153,19 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self.failures[step] = error
         _logger.error("step %d was not pushed to pool %s: %s", step, self._pool, error)
 
-    def _push_snapshot(self, step: int, path: Path, is_adapter: bool) -> None:
+    def _open_run_directory(self, output_directory: Path) -> RunDirectory:
+        self._run_directory = self._run_directory or RunDirectory(output_directory)
+        return self._run_directory
+
+    def _push_snapshot(
+        self, step: int, path: Path, is_adapter: bool, run_directory: RunDirectory
+    ) -> None:
         label = f"step {step}" if self._label is None else f"{self._label}, step {step}"
         try:
-            self.results[step] = self._client.push(
-                self._pool, path, checkpoint=not is_adapter, label=label, **self._options
-            )
+            with run_directory.share_lock():
+                self.results[step] = self._client.push(
+                    self._pool, path, checkpoint=not is_adapter, label=label, **self._options
+                )
         except Exception as error:
             self._report_failure(step, error)
 
@@ -185,9 +192,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             self._options["parent"] = parent
             self._parent_digest = parent if DIGEST_PATTERN.fullmatch(parent) else None
             return
-        output_directory.mkdir(parents=True, exist_ok=True)
-        self._parent_copy = tempfile.TemporaryDirectory(prefix=".mergemesh-", dir=output_directory)
-        directory = self._options["parent"] = Path(self._parent_copy.name)
+        directory = self._open_run_directory(output_directory).create_subdirectory()
+        self._options["parent"] = directory
         for index, path in enumerate(list_weight_files(parent)):
             _link_or_copy(str(path.resolve()), str(directory / f"{index}.safetensors"))
         self._parent_digest = read_set_digest(directory)
@@ -274,7 +280,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                         "as a trial of hyperparameter_search does"
                     )
                     raise InvalidInputError("invalid_payload", message)
-                snapshot = _create_snapshot(checkpoint)
+                run_directory = self._open_run_directory(checkpoint.parent)
+                snapshot = _create_snapshot(checkpoint, run_directory)
                 (snapshot / PARENT_FILE_NAME).unlink(missing_ok=True)
                 (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
                 if digest := self._parent_digest or min(
@@ -293,7 +300,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             return
         # One thread keeps the pushes in order, so the slot ends with the last checkpoint.
         self._executor = self._executor or ThreadPoolExecutor(1, "mergemesh-push")
-        push = self._executor.submit(self._push_snapshot, step, path, is_adapter)
+        push = self._executor.submit(self._push_snapshot, step, path, is_adapter, run_directory)
         push.add_done_callback(lambda _: shutil.rmtree(snapshot, ignore_errors=True))
         self._pushes[step] = push
         self._drop_oldest_pushes()
@@ -301,9 +308,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
     def _wait_for_pushes(self) -> None:
         if self._executor is not None:
             self._executor.shutdown()
-        if self._parent_copy is not None:
-            self._parent_copy.cleanup()
-        self._executor, self._pushes, self._parent_copy = None, {}, None
+        if self._run_directory is not None:
+            self._run_directory.delete_files()
+        self._executor, self._pushes, self._run_directory = None, {}, None
 
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -312,6 +319,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             return
         # A run that ended with an exception has not called `on_train_end`.
         self._wait_for_pushes()
+        delete_unused_directories(Path(args.output_dir))
         self._initial_save_times, self._last_step = _list_save_times(args), None
         with convert_save_errors():
             self._prepare_run(args, state, kwargs["model"])
@@ -334,6 +342,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             is_current = step == state.global_step and not args.load_best_model_at_end
             self._submit_push(args, step, kwargs["model"], is_current)
         self._wait_for_pushes()
+        # The push process of a killed run may have held its lock at the start of this one.
+        delete_unused_directories(Path(args.output_dir))
         self._detector = None
         if self._last_step is not None and (error := self.failures.get(self._last_step)):
             if not isinstance(error, MergemeshError):
