@@ -11,7 +11,14 @@ import mergemesh
 import test_training
 from mergemesh.trainer import PushCallback
 from product import REPOSITORY_ROOT, wait_until
-from test_training import StepCallback, create_trainer, load_model
+from test_training import (
+    assert_pool_has,
+    create_adapter,
+    create_trainer,
+    load_model,
+    push_other_delta,
+    unfreeze_norms,
+)
 
 client, pool = test_training.client, test_training.pool
 
@@ -56,3 +63,75 @@ def test_keeps_the_files_of_a_running_callback(client, pool):
     callbacks = [PushCallback(pool, slot, client=client, parent="start") for slot in "ab"]
     create_trainer(load_model("start"), *callbacks).train()
     assert [list(callback.results) for callback in callbacks] == [[2, 4], [2, 4]]
+
+
+def run_epochs(client, pool, model=None, checkpoint=None, options=None, **arguments):
+    callback = PushCallback(pool, "run", client=client, **(options or {}))
+    arguments = {"max_steps": -1, "num_train_epochs": 4} | arguments
+    create_trainer(model or load_model(), callback, **arguments).train(checkpoint)
+    return callback
+
+
+def fail_last_push(client, pool, model=None, is_saved=False, **arguments):
+    push = client.push
+
+    def push_or_fail(*operands, **options):
+        if options["label"] != "step 4":
+            return push(*operands, **options)
+        if is_saved:
+            push(*operands, **options)
+        raise mergemesh.OutcomeUnknownError("outcome_unknown", "no response")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(client, "push", push_or_fail)
+        with pytest.raises(mergemesh.OutcomeUnknownError):
+            run_epochs(client, pool, model, **arguments)
+
+
+def get_last_entry(client, pool):
+    return max(client.list_contributions(pool), key=lambda entry: entry.pushed_at_ms)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("create_model", [load_model, create_adapter])
+def test_a_restart_pushes_an_unconfirmed_last_checkpoint_once(create_model, is_saved, client, pool):
+    # This run leaves a receipt in the checkpoint, and a replaced contribution with the same label.
+    run_epochs(client, pool, create_model(), learning_rate=2e-3)
+    model = create_model()
+    fail_last_push(client, pool, model, is_saved)
+    callback = run_epochs(client, pool, create_model(), "run/checkpoint-4")
+    assert_pool_has(client, pool, callback.results[4], model)
+    assert not run_epochs(client, pool, create_model(), "run/checkpoint-4").results
+
+
+def test_a_restart_pushes_its_last_checkpoint_with_the_recorded_parent(client, pool):
+    digest, options = push_other_delta(client, pool), {"parent": "start"}
+    fail_last_push(client, pool, load_model("start"), options=options)
+    client.pull(pool, "start")
+    callback = run_epochs(client, pool, load_model("start"), "run/checkpoint-4", options)
+    assert get_last_entry(client, pool).parent == digest
+    assert_pool_has(client, pool, callback.results[4], load_model("run/checkpoint-4"))
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+@pytest.mark.parametrize("removal", ["retract", "deactivate", "rollback"])
+def test_a_restart_does_not_undo_a_removal(removal, is_confirmed, client, pool):
+    client.pin(pool, "empty")
+    if is_confirmed:
+        run_epochs(client, pool)
+    else:
+        fail_last_push(client, pool, is_saved=True)
+    contribution_id = get_last_entry(client, pool).contribution_id
+    getattr(client, removal)(pool, "empty" if removal == "rollback" else contribution_id)
+    if is_confirmed:
+        run_epochs(client, pool, checkpoint="run/checkpoint-4")
+    else:
+        with pytest.raises(mergemesh.ConflictError):
+            run_epochs(client, pool, checkpoint="run/checkpoint-4")
+    assert not {entry.state for entry in client.list_contributions(pool)} & {"live", "pending"}
+
+
+def test_a_restart_refuses_a_last_checkpoint_that_lacks_trained_tensors(client, pool):
+    fail_last_push(client, pool, unfreeze_norms(create_adapter()))
+    with pytest.raises(mergemesh.InvalidInputError, match="the resumed checkpoint lacks"):
+        run_epochs(client, pool, unfreeze_norms(create_adapter()), "run/checkpoint-4")

@@ -3,6 +3,7 @@
 import logging
 import os
 import shutil
+import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -31,6 +32,7 @@ from mergemesh._peft import (
 from mergemesh._pretrained import list_weight_files, read_set_digest
 from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
+from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
@@ -92,6 +94,12 @@ def _select_input(snapshot: Path, adapted_model: Any | None) -> Path:
     return snapshot / adapter if is_nested else snapshot
 
 
+def _list_trained_base_names(adapted_model: Any) -> list[str]:
+    """Return the trained tensors that a checkpoint does not restore. It may have the biases."""
+    tensors = iterate_base_tensors(adapted_model)
+    return [name for name, it in tensors if it.requires_grad and not name.endswith(".bias")]
+
+
 def _list_save_times(args: TrainingArguments) -> dict[int, int]:
     """Return the modification time of each complete checkpoint, by training step."""
     save_times = {}
@@ -145,6 +153,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         """Whether a resumed adapter may be on another version than its parent."""
         self._initial_save_times: dict[int, int] = {}
         self._last_step: int | None = None
+        self._run_id: RunId | None = None
+        self._resumed_run: tuple[RunId, int] | None = None
+        """The run that has saved the resumed checkpoint, and that checkpoint's step."""
         # Workers of a distributed run pickle their callbacks, which an executor does not allow.
         self._executor: ThreadPoolExecutor | None = None
         self._pushes: dict[int, Future[None]] = {}
@@ -257,15 +268,38 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if self._detector is not None:
             loaded_digest = self._detector.find_loaded_digest()
             self._has_other_base_version = loaded_digest != self._parent_digest
-            # An adapter's file may have the biases. Each save checks the others again.
-            tensors = iterate_base_tensors(adapted_model)
-            self._check_base_version(
-                [name for name, it in tensors if it.requires_grad and not name.endswith(".bias")]
-            )
+            # Each save checks the other tensors.
+            self._check_base_version(_list_trained_base_names(adapted_model))
         replace_version_mark(model, self._parent_digest)
 
+    def _record_start_time(self, state: TrainerState) -> None:
+        states: Any = state.stateful_callbacks
+        start_times = states.setdefault(START_TIME_STATE_KEY, {})
+        key = f"{self._pool.partition('@')[0]}/{self._options['slot']}"
+        self._resumed_run = None
+        if state.global_step > 0 and key in start_times:
+            self._resumed_run = RunId(key, start_times[key]), state.global_step
+        self._run_id = RunId(key, time.time_ns() // 1_000_000)
+        start_times[key] = self._run_id.start_time_ms
+
+    def _check_resumed_push(self, run_id: RunId, step: int, model: Any) -> None:
+        adapted_model = find_adapted_model(model)
+        if adapted_model is not None and (names := _list_trained_base_names(adapted_model)):
+            message = (
+                f"the resumed checkpoint lacks {names[0]!r}, which is trained outside the adapter"
+            )
+            raise InvalidInputError("invalid_payload", message)
+        if not self._options["stage"]:
+            entries = self._client.list_contributions(self._pool)
+            run_id.check_removals(entries, self._options["slot"], step)
+
     def _submit_push(
-        self, args: TrainingArguments, step: int, model: Any, is_current: bool
+        self,
+        args: TrainingArguments,
+        step: int,
+        model: Any,
+        is_current: bool,
+        resumed_run_id: RunId | None = None,
     ) -> None:
         checkpoint, snapshot = Path(args.output_dir, f"checkpoint-{step}"), None
         self._last_step = step
@@ -274,7 +308,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self.failures.pop(step, None)
         try:
             with convert_save_errors():
-                if (step, _list_save_times(args).get(step)) in self._initial_save_times.items():
+                if resumed_run_id is not None:
+                    self._check_resumed_push(resumed_run_id, step, model)
+                elif (step, _list_save_times(args).get(step)) in self._initial_save_times.items():
                     message = (
                         f"{checkpoint} is of an earlier run; this one saves to another directory, "
                         "as a trial of hyperparameter_search does"
@@ -321,6 +357,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._wait_for_pushes()
         delete_unused_directories(Path(args.output_dir))
         self._initial_save_times, self._last_step = _list_save_times(args), None
+        self._record_start_time(state)
         with convert_save_errors():
             self._prepare_run(args, state, kwargs["model"])
 
@@ -341,7 +378,15 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if step is not None and (self._last_step is None or step > self._last_step):
             is_current = step == state.global_step and not args.load_best_model_at_end
             self._submit_push(args, step, kwargs["model"], is_current)
+        run_id = self._run_id
+        if self._last_step is None and self._resumed_run is not None:
+            # This run has saved nothing, so the resumed checkpoint is the last one.
+            run_id, step = self._resumed_run
+            if run_id.has_unconfirmed_push(Path(args.output_dir, f"checkpoint-{step}")):
+                self._submit_push(args, step, kwargs["model"], False, run_id)
         self._wait_for_pushes()
+        if run_id is not None and self._last_step in self.results:
+            run_id.record_push(Path(args.output_dir, f"checkpoint-{self._last_step}"))
         # The push process of a killed run may have held its lock at the start of this one.
         delete_unused_directories(Path(args.output_dir))
         self._detector = None
