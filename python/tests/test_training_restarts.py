@@ -9,7 +9,8 @@ import pytest
 
 import mergemesh
 import test_training
-from mergemesh.trainer import PushCallback
+from mergemesh._changed_tensors import PushTarget
+from mergemesh.trainer import PushCallback, _link_or_copy
 from product import REPOSITORY_ROOT, wait_until
 from test_training import (
     assert_pool_has,
@@ -135,3 +136,31 @@ def test_a_restart_refuses_a_last_checkpoint_that_lacks_trained_tensors(client, 
     fail_last_push(client, pool, unfreeze_norms(create_adapter()))
     with pytest.raises(mergemesh.InvalidInputError, match="the resumed checkpoint lacks"):
         run_epochs(client, pool, unfreeze_norms(create_adapter()), "run/checkpoint-4")
+
+
+def test_a_snapshot_without_hard_links_keeps_the_modification_times(tmp_path, monkeypatch):
+    def raise_unsupported(*arguments):
+        raise PermissionError("hard links are not supported")
+
+    monkeypatch.setattr(os, "link", raise_unsupported)
+    (tmp_path / "shard").touch()
+    os.utime(tmp_path / "shard", (1000, 1000))
+    _link_or_copy(tmp_path / "shard", tmp_path / "copy")
+    assert (tmp_path / "copy").stat().st_mtime == 1000
+
+
+def test_the_cache_keeps_an_old_parent_that_is_in_use(client, pool):
+    def fetch_parent(digest):
+        return PushTarget(client, pool).fetch_start(Path("base"), digest)
+
+    digests, paths = [], []
+    for value in 0.125, 0.25:
+        digests.append(push_other_delta(client, pool, value=value))
+        paths.append(fetch_parent(digests[-1]))
+    os.utime(paths[0], (1000, 1000))
+    fetch_parent(digests[0])
+    fetch_parent(digests[1])
+    assert paths[0].exists()
+    os.utime(paths[0], (1000, 1000))
+    fetch_parent(digests[1])
+    assert not paths[0].exists()

@@ -52,7 +52,8 @@ def _link_or_copy(source: str, destination: str) -> None:
     try:
         os.link(source, destination)
     except OSError:
-        shutil.copy(source, destination)
+        # `push` compares the modification times of the shards and their index.
+        shutil.copy2(source, destination)
 
 
 def _list_trainer_state(directory: str, names: list[str]) -> set[str]:

@@ -5,7 +5,7 @@ use std::{
     io::{BufReader, Read},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -26,7 +26,7 @@ use super::{
 use crate::prepare::create_cache_directory;
 
 const PARENT_DIRECTORY: &str = "parents";
-/// A run pushes against one parent for about this long. Each cached parent is a whole model.
+/// A cached parent is deleted once it has been unused for this long. Each cached parent is a whole model.
 const PARENT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A commit of the Hub protocol starts with this many characters of its set digest.
 const COMMIT_PREFIX_LENGTH: usize = 16;
@@ -236,6 +236,8 @@ async fn download_parent(
     let (set_digest, directory) =
         (manifest.set_digest, create_cache_directory()?.join(PARENT_DIRECTORY));
     let path = directory.join(format!("{set_digest}.safetensors"));
+    // The modification time records the last use. The file may be absent or another user's.
+    let _ = File::open(&path).and_then(|file| file.set_modified(SystemTime::now()));
     for entry in fs::read_dir(&directory).into_iter().flatten().flatten() {
         let age =
             entry.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
