@@ -5,4 +5,4 @@
 - **Cause.** The directory has one entry for each address. [The first fix](bug-swapped-address-gives-minority-a-majority.md) covered only a fleet that had stopped.
 - **Fix.** The displaced member is listed as down at the address that the other has left.
 - **Test.** `a_member_stays_listed_after_another_has_moved_to_its_address`.
-- **Cost.** None. That address must be marked down, since a running clone would refute the entry forever. So [a move after a crash](bug-address-reuse-after-crash-removes-member.md) still removes the member.
+- **Cost.** None. [A move after a crash](bug-address-reuse-after-crash-removes-member.md) needed a further fix.

@@ -20,9 +20,9 @@ use super::{
     directory::{Directory, KeyMap},
     links::Links,
     tuning::{
-        DOWN_MEMBER_RETENTION_MS, MAX_FLOOD_LINKS, MAX_MARK_SKEW_MS, MAX_MEMBERS_PER_MESSAGE,
-        MEMBER_FLUSH_INTERVAL, MEMBER_SAMPLE_SIZE, MEMBER_SAVE_INTERVAL, REFUTATION_INTERVAL,
-        REPAIR_INTERVAL, REPEATED_REPAIR_INTERVAL, SUSPICION_TIMEOUT,
+        DOWN_MEMBER_RETENTION_MS, MAX_FLOOD_LINKS, MAX_INCARNATION_STEP, MAX_MARK_SKEW_MS,
+        MAX_MEMBERS_PER_MESSAGE, MEMBER_FLUSH_INTERVAL, MEMBER_SAMPLE_SIZE, MEMBER_SAVE_INTERVAL,
+        REFUTATION_INTERVAL, REPAIR_INTERVAL, REPEATED_REPAIR_INTERVAL, SUSPICION_TIMEOUT,
     },
 };
 use crate::{Effect, Identity, LinkId, Member, Message, Now, context::Context, wire::hash_address};
@@ -44,8 +44,8 @@ pub(crate) struct Membership {
     refuted_incarnation: Option<u64>,
     /// The keys of the members that an earlier release had marked down when it last saved them.
     pub down_before_upgrade: BTreeSet<u64>,
-    /// The node id that the disk listed at this node's address, which may have been another member's.
-    pub previous_id_at_address: Option<Hash>,
+    /// Until the first tick, the member that the disk listed at this node's address. It may be another node.
+    pub previous_member_at_address: Option<Arc<Member>>,
     /// Grows whenever the set of live members changes.
     pub(super) view_number: u64,
     saved_view_number: u64,
@@ -67,9 +67,7 @@ impl Membership {
             updates: KeyMap::default(),
             refuted_incarnation: None,
             down_before_upgrade: BTreeSet::new(),
-            previous_id_at_address: (restored.iter())
-                .find(|member| member.identity.address == identity.address)
-                .map(|member| member.identity.node_id),
+            previous_member_at_address: None,
             view_number: 1,
             saved_view_number: 1,
             may_expire_members: false,
@@ -81,7 +79,7 @@ impl Membership {
         };
         // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
         let own = Member::new(identity.clone(), now.unix_ms);
-        for mut member in restored.into_iter().chain([Arc::new(own)]) {
+        for mut member in restored {
             let key = hash_address(&member.identity.address);
             // It may have started again since the save. Its peers repeat an announcement that holds.
             if member.has_stopped && member.identity.node_id != identity.node_id {
@@ -94,6 +92,9 @@ impl Membership {
             let is_live = member.down_at_ms.is_none();
             membership.directory.insert_member(key, member, is_live);
         }
+        let previous = membership.directory.get_entry(membership.own_key);
+        membership.previous_member_at_address = previous.map(|entry| entry.member.clone());
+        membership.directory.insert_member(membership.own_key, Arc::new(own), true);
         membership
     }
 
@@ -136,26 +137,47 @@ impl Membership {
         }
         self.view_number += u64::from(!is_same_node || was_live != is_live);
         let node_id = member.identity.node_id;
-        let displaced = current
-            .map(|it| it.member.clone())
-            .filter(|it| it.identity.node_id != node_id && member.down_at_ms.is_none());
+        let displaced =
+            current.map(|it| it.member.clone()).filter(|it| it.identity.node_id != node_id);
         self.directory.insert_member(key, member.clone(), is_live);
-        self.updates.insert(key, (member, vec![source]));
-        if let Some(displaced) = displaced {
-            self.keep_displaced_member(&displaced, node_id, now);
+        self.updates.insert(key, (member.clone(), vec![source]));
+        let Some(displaced) = displaced else { return };
+        let is_new_process = member.incarnation - displaced.incarnation > MAX_INCARNATION_STEP;
+        // A process that has already ended may have replaced the member for good, and moved on later.
+        if !is_new_process || member.down_at_ms.is_none() {
+            self.keep_displaced_member(&displaced, &member, is_new_process, now);
         }
     }
 
-    /// Lists a member whose address `moved_id` has taken at the address that `moved_id` has left. It may
-    /// return with later writes, so a cold start must still count it.
-    fn keep_displaced_member(&mut self, displaced: &Member, moved_id: Hash, now: Now) {
-        let members = || self.directory.iter_entries().map(|(_, entry)| &entry.member);
-        let node_id = displaced.identity.node_id;
-        let vacated =
-            members().find(|it| it.identity.node_id == moved_id && it.down_at_ms.is_some());
-        if let Some(vacated) =
-            vacated.filter(|_| members().all(|it| it.identity.node_id != node_id))
-        {
+    /// Lists a member whose address `moved` has taken at an address that `moved` has left. It may return
+    /// with later writes, so a cold start must still count it.
+    ///
+    /// After a crash, that address is not marked down yet. A clone that still runs there refutes the entry.
+    /// Without `is_new_process` only a marked address qualifies, or two clones would do that forever.
+    fn keep_displaced_member(
+        &mut self,
+        displaced: &Member,
+        moved: &Member,
+        is_new_process: bool,
+        now: Now,
+    ) {
+        let iter_entries_of = |node_id: Hash| {
+            let members = self.directory.iter_entries().map(|(_, entry)| &entry.member);
+            members.filter(move |it| it.identity.node_id == node_id)
+        };
+        let (node_id, moved_id) = (displaced.identity.node_id, moved.identity.node_id);
+        if iter_entries_of(node_id).next().is_some() || iter_entries_of(moved_id).count() < 2 {
+            return;
+        }
+        let is_vacated = |it: &&Arc<Member>| {
+            let is_running = [moved, &self.get_own_member()]
+                .iter()
+                .any(|running| running.identity.address == it.identity.address);
+            it.down_at_ms.is_some() || is_new_process && !is_running
+        };
+        let vacated = (iter_entries_of(moved_id).filter(is_vacated))
+            .min_by_key(|it| (it.down_at_ms.is_none(), it.incarnation, &it.identity.address));
+        if let Some(vacated) = vacated {
             let member = Member {
                 identity: Identity { node_id, ..vacated.identity.clone() },
                 incarnation: vacated.incarnation.saturating_add(1),
@@ -290,6 +312,10 @@ impl Membership {
 
     pub(super) fn handle_tick(&mut self, context: &mut Context, links: &Links) {
         let now = context.now;
+        if let Some(displaced) = self.previous_member_at_address.take() {
+            let own = self.get_own_member();
+            self.keep_displaced_member(&displaced, &own, true, context.get_time());
+        }
         self.expire_suspects(now);
         if now >= self.next_refutation
             && let Some(refuted) = self.refuted_incarnation.take()

@@ -38,6 +38,9 @@ pub const MEMBER_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// Several refutations fit in the suspicion timeout. It also limits the traffic of two nodes that
 /// advertise one address.
 pub const REFUTATION_INTERVAL: Duration = Duration::from_millis(500);
+/// A refutation adds 1 to an address's incarnation, and a start sets it to the Unix time in milliseconds.
+/// So a larger increase shows a new process.
+pub const MAX_INCARNATION_STEP: u64 = 100;
 /// Roots differ on every link while a change is flooded, and one repair is enough for all.
 pub const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 /// A difference that a repair has left unchanged is retried rarely, since it may be permanent.

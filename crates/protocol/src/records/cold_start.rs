@@ -54,8 +54,8 @@ impl ColdStart {
     pub fn new(peers: &Peers) -> Self {
         let membership = peers.get_membership();
         let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
-        let members =
-            members.chain(membership.previous_id_at_address.map(|id| (peers.get_own_key(), id)));
+        let previous = membership.previous_member_at_address.iter();
+        let members = members.chain(previous.map(|it| (peers.get_own_key(), it.identity.node_id)));
         let remembered_ids = Some(BTreeMap::from_iter(members)).filter(|ids| ids.len() > 1);
         let own_id = peers.get_identity().node_id.get_prefix();
         let remembering_ids = remembered_ids.iter().map(|_| own_id).collect();
