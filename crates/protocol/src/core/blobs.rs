@@ -274,6 +274,7 @@ impl Core {
         let (pools, is_caught_up) = (self.records.get_pools(), self.catch_up.is_complete());
         if is_caught_up {
             self.transfers.report_unavailable_blobs(self.context.now, &self.blobs, pools);
+            self.transfers.update_slot_shortages(self.context.now, pools);
             self.transfers.send_queue_reports(&mut self.context, transfer_view!(self));
         }
         self.blobs.prune_recovery(pools, |blobs, payload_id| {

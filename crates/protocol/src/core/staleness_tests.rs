@@ -11,8 +11,9 @@ use crate::{
     RestoredState, Summary, WriteError, WriteRequest,
     test_support::{
         create_add_record, create_file, create_identity, create_payload, create_pool_record,
-        create_retraction_record,
+        create_retraction_record, create_slot_records,
     },
+    wire::Availability,
 };
 
 struct Fixture {
@@ -262,4 +263,50 @@ fn a_pool_that_a_peer_relays_in_pages_starts_with_all_of_its_records() {
         _ => None,
     });
     assert_eq!(first_count, Some(1));
+}
+
+/// Starts a node whose disk has no room for a payload, and replaces a slot every 10 s. Returns the node's
+/// readiness in each of 40 seconds. The payloads numbered `held_numbers` are on the disk already.
+fn replace_slot_on_full_disk(held_numbers: &[u8]) -> Vec<Result<(), NotReady>> {
+    let (pool_id, creation) = create_pool_record(create_payload(1));
+    let durable_files = [1].iter().chain(held_numbers).map(|it| create_file(*it, 1)).collect();
+    let restored =
+        RestoredState { records: vec![creation], durable_files, ..RestoredState::default() };
+    let (mut fixture, mut results) = (Fixture::new(restored, &[1, 2]), Vec::new());
+    let (set_digest, model_hash) = (Hash([1; 32]), Hash([2; 32]));
+    let output = MergeOutput { set_digest, model_hash, is_copy: false, local_time: None };
+    fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
+    for step in 0..400 {
+        let number = (2 + step / 100) as u8;
+        if step % 100 == 0 {
+            let selections = [("run", create_payload(number))];
+            let records = create_slot_records(fixture.core.get_pools(), pool_id, &selections);
+            fixture.receive_message(1, Message::Records(records.clone()));
+            fixture.core.handle_event(fixture.now, Event::RecordsStored(records));
+        } else if step % 100 == 10 {
+            let entries = vec![(create_file(number, 1).blob, Availability::Complete)];
+            fixture.receive_message(1, Message::Have(entries));
+        }
+        for effect in fixture.run_for(Duration::from_millis(100)) {
+            if let Effect::CreateFile(file) = effect {
+                fixture.core.handle_event(fixture.now, Event::NoSpaceForFile(file));
+            }
+        }
+        results.extend((step % 10 == 9).then(|| fixture.core.check_readiness()));
+    }
+    results
+}
+
+#[test]
+fn replacements_do_not_restart_the_timeout_of_a_full_disk() {
+    let results = replace_slot_on_full_disk(&[]);
+    assert_eq!(results[5..20], vec![Ok(()); 15]);
+    assert_eq!(results[23..], vec![Err(NotReady::NoSpaceForPayload); 17]);
+}
+
+#[test]
+fn a_held_payload_ends_the_shortage_of_its_slot() {
+    assert_eq!(replace_slot_on_full_disk(&[3])[5..], vec![Ok(()); 35]);
+    let results = replace_slot_on_full_disk(&[5]);
+    assert_eq!((&results[29], &results[31]), (&Err(NotReady::NoSpaceForPayload), &Ok(())));
 }

@@ -85,7 +85,7 @@ impl Core {
             Err(NotReady::NoSpaceForModel)
         } else if self.publishers.is_outpaced() {
             Err(NotReady::OutpacedByRetractions)
-        } else if self.lacks_space_for_live_payload() {
+        } else if self.lacks_space_for_live_payload() || self.transfers.lacks_space_for_slot() {
             Err(NotReady::NoSpaceForPayload)
         } else if self.is_recovering() {
             Err(NotReady::Recovering)

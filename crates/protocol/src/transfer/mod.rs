@@ -16,6 +16,7 @@
 //! | `pace` | Whether this node is slower than its neighbors |
 //! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
 //! | `holders`, `absence` | The fleet-wide searches for holders, and what they show about each blob |
+//! | `slot_shortage` | How long the disk has had no room for each slot |
 //! | `copies` | Files of other stored forms than a payload's current one |
 //!
 //! The other modules route inputs to them: `demand` records, `uploads` offers, `exchange` messages,
@@ -41,6 +42,7 @@ mod scheduling;
 mod search;
 mod seeding;
 mod selection;
+mod slot_shortage;
 mod space;
 mod state;
 mod stragglers;
@@ -67,6 +69,7 @@ use self::{
     requests::Requests,
     search::Search,
     seeding::Seedings,
+    slot_shortage::SlotShortages,
     space::Shortage,
     state::{Phase, Transfer},
     subscriptions::Subscriptions,
@@ -97,6 +100,7 @@ pub(crate) struct Transfers {
     queue_monitor: QueueMonitor,
     alternate_copies: AlternateCopies,
     shortage: Shortage,
+    slot_shortages: SlotShortages,
     /// When the last decoding of a file from peers ended.
     last_decoding_end: Duration,
 }

@@ -14,6 +14,9 @@ pub const MAX_SEARCHED_BLOBS: usize = 6;
 /// How long a transfer pauses after the disk refused it. Without it, a failing disk would be
 /// retried at every event.
 pub const SUSPENSION: Duration = Duration::from_secs(1);
+/// A slot's lack of space continues if its next payload finds the disk full within this time. It covers
+/// the search for a holder and a few times [`SUSPENSION`].
+pub const MAX_SHORTAGE_GAP: Duration = Duration::from_secs(5);
 /// After this long without progress, a transfer looks for holders beyond the node's neighbors.
 /// Backup imports and hedged requests take less.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
