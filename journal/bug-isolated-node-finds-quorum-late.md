@@ -7,5 +7,4 @@
 - **Test.** `only_a_caught_up_node_without_a_quorum_probes_further_down_members`, and
   `three_isolated_nodes_of_a_large_fleet_find_each_other`, since the fix changes the faults of the seed.
 - **Cost.** Such a node opens up to 4 more connections a second.
-- **Limit.** The search is still random, and its time grows with the directory. By calculation, a node needs about 30 s to find one of 2 reachable
-  members among 500.
+- **Limit.** [The time of the search grows with the directory](bug-quorum-search-is-slow.md).

@@ -49,6 +49,8 @@ pub(super) struct Overlay {
     view_number: u64,
     next_update: Duration,
     next_probe: Duration,
+    /// The key of the last member that was dialed for a quorum.
+    quorum_cursor: Option<u64>,
     /// `None` until the first tick.
     next_seed_probe: Option<Duration>,
 }
@@ -308,7 +310,8 @@ impl Overlay {
         }
     }
 
-    /// Dials further members that are down, if `links` lead to too few nodes for a write.
+    /// Dials the next members in key order, if `links` lead to too few nodes for a write. Live ones are
+    /// included: through a single link, every member refutes its mark, although few may be reachable.
     fn probe_for_quorum(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
         let mut node_ids = BTreeSet::from_iter(links.open.values().map(|link| link.peer.node_id));
         node_ids.insert(membership.identity.node_id);
@@ -316,8 +319,17 @@ impl Overlay {
             return;
         }
         let free_dial_count = MAX_QUORUM_PROBE_DIALS.saturating_sub(self.dialing.len());
-        for _ in 0..QUORUM_PROBE_COUNT.min(free_dial_count) {
-            self.dial_random_member(context, membership, links, &MemberFilter::Down);
+        let cursor = self.quorum_cursor.unwrap_or(membership.own_key);
+        let mut members = Vec::from_iter(membership.iter_members().filter(|(key, identity, _)| {
+            *key != membership.own_key
+                && !links.is_linked(&identity.address)
+                && !self.dialing.contains_key(&identity.address)
+        }));
+        members.sort_unstable_by_key(|(key, ..)| (*key <= cursor, *key));
+        for (key, identity, _) in members.into_iter().take(QUORUM_PROBE_COUNT.min(free_dial_count))
+        {
+            self.quorum_cursor = Some(key);
+            self.dial_address(context, membership, links, &identity.address);
         }
     }
 

@@ -108,12 +108,13 @@ fn a_member_is_down_after_two_failed_dials_and_the_suspicion_timeout() {
 
 #[test]
 fn only_a_caught_up_node_without_a_quorum_probes_further_down_members() {
-    let without_quorum = [1 + QUORUM_PROBE_COUNT, MAX_QUORUM_PROBE_DIALS];
+    let without_quorum =
+        [1 + QUORUM_PROBE_COUNT, 2 + 2 * QUORUM_PROBE_COUNT, MAX_QUORUM_PROBE_DIALS];
     for (linked_indexes, is_caught_up, expected_counts) in [
         (&[][..], true, without_quorum),
         (&[1], true, without_quorum),
-        (&[1, 2], true, [1, 2]),
-        (&[], false, [1, 2]),
+        (&[1, 2], true, [1, 2, 3]),
+        (&[], false, [1, 2, 3]),
     ] {
         let (context, mut peers) = (&mut create_context(), create_peers(linked_indexes));
         let down_at_ms = Some(context.unix_ms);

@@ -88,11 +88,12 @@ pub const MAX_SEED_PROBES: usize = 8;
 /// How many random members that are down the whole fleet probes in each interval. The limit keeps a
 /// returning member from being flooded with dials.
 pub const MAX_FLEET_PROBES: u32 = 32;
-/// How many further members that are down a node without a quorum probes in each interval. With one
+/// How many further members a node without a quorum probes in each interval. With one
 /// probe, it needs about 20 s to find 2 reachable members among 40.
 pub const QUORUM_PROBE_COUNT: usize = 8;
-/// Those probes stop at this many pending dials, which leaves outbound links to the seeds and the overlay.
-pub const MAX_QUORUM_PROBE_DIALS: usize = 14;
+/// Those probes stop at this many pending dials of any kind. That leaves outbound links to the seeds and
+/// the overlay, whose own failing dials would stop the probes at a lower limit.
+pub const MAX_QUORUM_PROBE_DIALS: usize = 24;
 /// Short, since a first failure is often a node that is still starting.
 pub const MIN_BACKOFF: Duration = Duration::from_millis(100);
 /// Bounds how long a member that has returned waits for a dial.
