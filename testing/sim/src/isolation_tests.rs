@@ -76,3 +76,17 @@ fn a_node_finds_2_reachable_members_among_300_within_20_seconds() {
     let duration = measure_quorum_search();
     assert!(duration <= Duration::from_secs(20), "the search for a quorum took {duration:?}");
 }
+
+#[test]
+fn a_member_that_only_its_own_dials_have_linked_is_marked_down_after_its_crash() {
+    let mut world = World::new(Scenario::create_scale_test(0, 100), None);
+    world.start_joined_fleet().unwrap();
+    let node = 50;
+    let mut sides = Vec::from_iter(world.list_nodes().map(|it| Some(usize::from(it == node))));
+    (sides[60], sides[70]) = (None, None);
+    world.partition_nodes(sides, false, Duration::from_secs(3600));
+    world.run_for(Duration::from_secs(120)).unwrap();
+    assert_eq!(world.get_process(node).unwrap().links.len(), 2);
+    world.stop_process(node, false);
+    world.wait_until(Check::Convergence, Duration::from_secs(20), World::check_readiness).unwrap();
+}

@@ -11,6 +11,7 @@ pub(crate) struct Link {
     pub(super) peer_key: u64,
     pub(super) is_dialer: bool,
     pub(super) is_remote_region: bool,
+    pub(super) opened_at: Duration,
     pub(super) last_received: Duration,
     /// The link is not closed as unneeded before this time.
     pub(super) retained_until: Duration,
@@ -173,6 +174,7 @@ impl Links {
             peer,
             is_dialer,
             is_remote_region,
+            opened_at: now,
             last_received: now,
             retained_until: now + LINK_IDLE_TIMEOUT,
             round_trip: None,

@@ -3,6 +3,7 @@
 mod directory;
 mod importers;
 mod links;
+mod lost_peers;
 mod membership;
 mod overlay;
 mod reachability;
@@ -21,9 +22,12 @@ pub(crate) use self::{
     tuning::HEARTBEAT_INTERVAL,
 };
 use self::{
+    lost_peers::LostPeers,
     overlay::{Overlay, compute_inbound_limit},
     reachability::Reachability,
-    tuning::{MAX_SURVEY_DIALS, REMOTE_PROBE_COUNT, SURVEY_DIALS_PER_INTERVAL},
+    tuning::{
+        MAX_LOST_PEER_DIALS, MAX_SURVEY_DIALS, REMOTE_PROBE_COUNT, SURVEY_DIALS_PER_INTERVAL,
+    },
     version_survey::VersionSurvey,
 };
 use crate::{Effect, Identity, LinkId, Member, Message, NotReady, Now, Summary, context::Context};
@@ -32,6 +36,7 @@ pub(crate) struct Peers {
     membership: Membership,
     overlay: Overlay,
     links: Links,
+    lost_peers: LostPeers,
     reachability: Reachability,
     survey: VersionSurvey,
     delegate_key: Option<u64>,
@@ -115,6 +120,7 @@ impl Peers {
             membership: Membership::new(identity, members, now),
             overlay: Overlay::new(seeds),
             links: Links::default(),
+            lost_peers: LostPeers::default(),
             reachability: Reachability::default(),
             survey: VersionSurvey::default(),
             delegate_key: None,
@@ -147,6 +153,7 @@ impl Peers {
             self.overlay.handle_dial_succeeded(address, &peer.address);
         }
         self.survey.forget_peer(&peer.address);
+        self.lost_peers.forget_peer(&peer.address);
         let own = self.get_identity();
         if peer.address == own.address {
             context.emit_effect(Effect::CloseLink { link });
@@ -179,6 +186,7 @@ impl Peers {
     pub fn remove_link(&mut self, context: &mut Context, link: LinkId) -> bool {
         let Some(state) = self.links.remove_link(link, context.now) else { return false };
         self.overlay.handle_link_removed(&state, context.now, &mut context.rng);
+        self.lost_peers.handle_link_removed(&state, context.now);
         true
     }
 
@@ -267,9 +275,14 @@ impl Peers {
         self.overlay.list_unneeded_links(context, &self.membership, &self.links)
     }
 
-    /// Dials the seeds, and the members that are down or outdated, when that is due.
+    /// Dials the seeds, the lost peers, and the members that are down or outdated, when that is due.
     pub fn probe_members(&mut self, context: &mut Context, is_caught_up: bool) {
         self.overlay.probe_members(context, &self.membership, &self.links, is_caught_up);
+        for address in self.lost_peers.list_addresses(context.now, &self.membership, &self.links) {
+            if self.overlay.count_dials() < MAX_LOST_PEER_DIALS {
+                self.overlay.dial_address(context, &self.membership, &self.links, &address);
+            }
+        }
         let dial_limit =
             MAX_SURVEY_DIALS.min(self.overlay.count_dials() + SURVEY_DIALS_PER_INTERVAL);
         for address in self.survey.start_round(context, &self.membership, is_caught_up) {

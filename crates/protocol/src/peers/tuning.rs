@@ -106,6 +106,13 @@ pub const FIRST_MARK_DELAY: Duration = Duration::from_secs(30);
 pub const MIN_REPEATED_MARK_DELAY: Duration = Duration::from_secs(240);
 /// Keeps the whole fleet at about one repeated mark a second.
 pub const MARK_DELAY_PER_MEMBER: Duration = Duration::from_secs(1);
+/// The end of an accepted link of this age causes a dial to its peer. Temporary links, such as the one
+/// from that dial, end sooner.
+pub const MIN_LOST_LINK_AGE: Duration = Duration::from_secs(10);
+/// Covers the two failed dials of a mark, also after those to other lost peers.
+pub const LOST_PEER_TIMEOUT: Duration = Duration::from_secs(20);
+/// Lost peers are dialed only below this many pending dials, since a partition ends many links at once.
+pub const MAX_LOST_PEER_DIALS: usize = 8;
 
 // The version survey
 
