@@ -2,6 +2,7 @@
 
 import json
 import re
+from itertools import product
 from pathlib import Path
 
 import peft
@@ -179,12 +180,35 @@ def test_the_refusal_of_saved_modules_names_the_digest(update, admin, client, po
     client.push(pool, path, parent=digest)
 
 
-@pytest.mark.parametrize(("start", "parent"), [("base", None), ("start", None), ("start", "start")])
+@pytest.mark.parametrize(("start", "parent"), [*product(["base", "start"], [None, "start"])])
 def test_refuses_an_adapter_of_a_merged_lora(start, parent, client, pool):
     model = peft.PeftModel.from_pretrained(load_model(start), save_adapter(start))
     model.merge_and_unload().save_pretrained("stage")
     with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
         client.push(pool, save_adapter("stage"), parent=parent)
+
+
+@pytest.mark.parametrize("name", ["model.layers.7.self_attn.q_proj.weight", "lm_head.weight"])
+def test_refuses_an_adapter_of_a_model_with_one_trained_tensor(name, admin, pool):
+    config = load_model("base").config
+    config.num_hidden_layers = 8
+    model = AutoModelForCausalLM.from_config(config)
+    model.save_pretrained("deep")
+    pool = admin.create_pool(f"{pool}-deep", "deep", strategy="average").pool
+    model.get_parameter(name).data += 1e-6
+    model.save_pretrained("stage")
+    with pytest.raises(mergemesh.InvalidInputError, match=f"trained on another base.*{name}"):
+        admin.push(pool, save_adapter("stage"))
+    flags = ("--base=deep", "--strategy=average", "--output=offline.safetensors")
+    assert name in run_command("merge", *flags, "adapter", expected_status=1)["error"]["message"]
+
+
+def test_accepts_lora_that_names_the_base_with_any_parent(admin, client, pool):
+    admin.push(pool, save_checkpoint("base"), checkpoint=True, wait="fleet")
+    digest = admin.pull(pool, "start").set_digest
+    client.push(pool, save_adapter("base"), parent=digest)
+    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+        client.push(pool, save_adapter("base", modules_to_save=["lm_head"]), parent=digest)
 
 
 def test_accepts_lora_of_a_gone_download_unless_it_is_modified(admin, client, pool):

@@ -34,6 +34,9 @@ pub use directory::FilePaths;
 pub use error::CheckpointError;
 pub use lineage::{Comparison, Sample, SampledCheckpoint};
 pub use module_file::{ModuleFile, list_module_files};
-pub use sample::{check_delta, check_delta_values, sample_base, sample_matrices};
+pub use sample::{
+    check_delta, check_delta_values, decode_sample, list_sampled_ranges, sample_all_tensors,
+    sample_base,
+};
 pub use source::{Source, read_json_file};
 pub use weight_files::WeightFiles;

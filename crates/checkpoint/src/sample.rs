@@ -6,7 +6,12 @@ use std::{cmp::Reverse, io, ops::Range, sync::Arc};
 use mergemesh_api::{BaseSample, TensorSample};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Layout, Tensor, chunk::visit_ranges};
 
-use crate::{CheckpointError, Source, error::Result, names::is_buffer, tensors::FloatTensor};
+use crate::{
+    CheckpointError, Source,
+    error::Result,
+    names::{is_buffer, split_layer_index},
+    tensors::FloatTensor,
+};
 
 const MAX_TENSOR_COUNT: usize = 16;
 const MAX_VALUE_COUNT: u64 = 128;
@@ -35,43 +40,55 @@ fn select_tensors<T>(mut items: Vec<T>, get_tensor: impl Fn(&T) -> &Tensor) -> V
     items.into_iter().step_by(step).collect()
 }
 
-fn read_sample(source: &dyn ChunkSource, tensor: &Tensor) -> io::Result<Vec<f32>> {
+fn select_byte_range(tensor: &Tensor) -> Range<u64> {
+    let size = tensor.dtype.to_float().expect("only float tensors are selected").get_size() as u64;
+    let range = select_range(tensor);
+    tensor.range.start + range.start * size..tensor.range.start + range.end * size
+}
+
+/// Decodes the `bytes` of the range that [`list_sampled_ranges`] gives for `tensor`.
+pub fn decode_sample(tensor: &Tensor, bytes: &[u8]) -> TensorSample {
+    let mut values = Vec::new();
     let dtype = tensor.dtype.to_float().expect("only float tensors are selected");
-    let get_offset = |index: u64| tensor.range.start + index * dtype.get_size() as u64;
-    let (range, mut bytes) = (select_range(tensor), Vec::new());
-    let byte_range = get_offset(range.start)..get_offset(range.end);
-    visit_ranges(source, [((), byte_range)], &mut Vec::new(), |_, _, part| {
+    dtype.decode_elements(bytes, &mut values);
+    TensorSample { name: tensor.name.clone(), start: select_range(tensor).start, values }
+}
+
+fn read_sample(source: &dyn ChunkSource, tensor: &Tensor) -> io::Result<TensorSample> {
+    let mut bytes = Vec::new();
+    visit_ranges(source, [((), select_byte_range(tensor))], &mut Vec::new(), |_, _, part| {
         bytes.extend_from_slice(part);
         io::Result::Ok(())
     })?;
-    let mut values = Vec::new();
-    dtype.decode_elements(&bytes, &mut values);
-    Ok(values)
+    Ok(decode_sample(tensor, &bytes))
 }
 
 /// Returns the values that [`check_delta`] needs, so that a delta's push needs no copy of the base.
 pub fn sample_base(base: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSample> {
-    sample_tensors(base, select_tensors(layout.get_tensors().iter().collect(), |tensor| tensor))
-}
-
-/// Returns a sample of every matrix, since LoRA may have changed none that [`sample_base`] selects.
-pub fn sample_matrices(model: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSample> {
-    let tensors = layout.get_tensors().iter();
-    sample_tensors(model, tensors.filter(|it| it.shape.len() > 1 && can_sample(it)).collect())
-}
-
-fn sample_tensors(base: &dyn ChunkSource, selection: Vec<&Tensor>) -> io::Result<BaseSample> {
-    let mut tensors = Vec::new();
-    for tensor in selection {
-        let (start, values) = (select_range(tensor).start, read_sample(base, tensor)?);
-        if is_informative(&values) {
-            tensors.push(TensorSample { name: tensor.name.clone(), start, values });
-        }
-    }
+    let selection = select_tensors(layout.get_tensors().iter().collect(), |tensor| tensor);
+    let samples = selection.into_iter().map(|tensor| read_sample(base, tensor));
+    let mut tensors = samples.collect::<io::Result<Vec<_>>>()?;
+    tensors.retain(|tensor| is_informative(&tensor.values));
     Ok(BaseSample { tensors })
 }
 
-fn is_informative(values: &[f32]) -> bool {
+/// Returns a byte range in every matrix and every tensor of a layer, since a training may have
+/// changed none that [`sample_base`] selects.
+pub fn list_sampled_ranges(layout: &Layout) -> impl Iterator<Item = (&Tensor, Range<u64>)> {
+    (layout.get_tensors().iter())
+        .filter(|it| {
+            can_sample(it) && (it.shape.len() > 1 || split_layer_index(&it.name).is_some())
+        })
+        .map(|tensor| (tensor, select_byte_range(tensor)))
+}
+
+/// Reads the ranges of [`list_sampled_ranges`].
+pub fn sample_all_tensors(model: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSample> {
+    let samples = list_sampled_ranges(layout).map(|(tensor, _)| read_sample(model, tensor));
+    Ok(BaseSample { tensors: samples.collect::<io::Result<_>>()? })
+}
+
+pub(crate) fn is_informative(values: &[f32]) -> bool {
     values.iter().all(|value| value.is_finite()) && values.iter().any(|value| *value != values[0])
 }
 
@@ -162,7 +179,8 @@ pub fn check_delta_values(
         .collect();
     let mut verdicts = Vec::new();
     for (base_tensor, tensor) in select_tensors(pairs, |(base_tensor, _)| base_tensor) {
-        let (values, base_values) = (read_sample(delta, tensor)?, read_sample(base, base_tensor)?);
+        let (values, base_values) =
+            (read_sample(delta, tensor)?.values, read_sample(base, base_tensor)?.values);
         verdicts.extend(is_near_base(&values, &base_values).map(|v| (&*tensor.name, v)));
     }
     check_verdicts(verdicts)

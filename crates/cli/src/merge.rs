@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
     CONFIG_NAME, Conversion, MatchMode, Source, check_delta_content, check_delta_values,
-    check_named_base, read_json_file, sample_base,
+    check_named_base, read_json_file, sample_all_tensors,
 };
 use mergemesh_client::replace_file;
 use mergemesh_merge::{
@@ -232,11 +232,11 @@ fn prepare_inputs<'a>(
     output_path: &Path,
 ) -> Result<Vec<MergeInput<'a>>> {
     let (reader, base_files) = (base.get_reader(), base.read_model_files()?);
-    let sample = sample_base(&**reader, reader.get_layout())?;
+    let sample = sample_all_tensors(&**reader, reader.get_layout())?;
     let convert_source = |source: &Source| -> Result<PayloadFile> {
         let conversion = Conversion::new(reader, &base_files, source)?;
         if !arguments.force {
-            check_named_base(source, &sample, MatchMode::MostTensors)?;
+            check_named_base(source, &sample, MatchMode::AllTensors)?;
         }
         let (delta, report) = arguments.create_delta(&conversion)?;
         PayloadFile::write_delta(&delta, report)

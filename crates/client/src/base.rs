@@ -3,6 +3,8 @@
 use std::{
     collections::BTreeMap,
     fs::File,
+    io,
+    ops::Range,
     path::{Path, PathBuf},
     pin::pin,
     time::Duration,
@@ -15,7 +17,7 @@ use mergemesh_api::{
 use mergemesh_merge::{Density, Recipe};
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
 use mergemesh_types::Hash;
-use reqwest::{Method, header::RANGE};
+use reqwest::{Method, StatusCode, header::RANGE};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -89,6 +91,35 @@ impl Client {
         let segments = ["pools", &base.pool.to_string(), "base"];
         persist_download(self.stage_file(&segments, base.hash, &path).await?, &path)?;
         Ok(path)
+    }
+
+    /// Downloads the bytes of `base` in `range`.
+    pub async fn fetch_base_range(
+        &self,
+        base: &BaseReference,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, ClientError> {
+        let (segments, range) = (["pools", &base.pool.to_string(), "base"], &range);
+        self.run_with_failover(Operation::Read, |endpoint| async move {
+            let request = endpoint.build_request(Method::GET, &segments);
+            let request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+            let response = endpoint.send_request(request).await?;
+            // A proxy may ignore `Range`, and send the whole file.
+            let offset = if response.status() == StatusCode::OK { range.start as usize } else { 0 };
+            let (size, mut position) = ((range.end - range.start) as usize, 0);
+            let (mut body, mut bytes) = (pin!(endpoint.stream_body(response)), Vec::new());
+            while let Some(piece) = body.try_next().await?.filter(|_| bytes.len() < size) {
+                bytes.extend(piece.get(offset.saturating_sub(position)..).unwrap_or_default());
+                position += piece.len();
+            }
+            if bytes.len() < size {
+                let message = format!("bytes {range:?} of the base end after {}", bytes.len());
+                return Err(endpoint.create_transport_error(io::Error::other(message)));
+            }
+            bytes.truncate(size);
+            Ok(bytes)
+        })
+        .await
     }
 
     /// Downloads only the header of `base`, which names its tensors and their shapes.

@@ -15,7 +15,7 @@ use crate::{
     error::{Result, list_names},
     names::{has_suffix, split_layer_index},
     read_json_file,
-    sample::{find_majority, is_closer_to_zero, read_sampled_values},
+    sample::{find_majority, is_closer_to_zero, is_informative, read_sampled_values},
     tensors::round_value,
 };
 
@@ -56,7 +56,33 @@ pub fn find_named_base_path(adapter: &Source) -> Option<PathBuf> {
     open_named_base(adapter)?.1.list_shard_paths().into_iter().next()
 }
 
-/// Returns whether `model` has other values than `sample`, or `None` if it lacks that tensor.
+/// Returns whether a conversion to `dtype`, also through a 16-bit type, can turn `source` into `value`.
+fn is_rounded_from(value: f32, source: f32, dtype: FloatDtype) -> bool {
+    [FloatDtype::F32, FloatDtype::BF16, FloatDtype::F16].into_iter().any(|intermediate_dtype| {
+        let source = round_value(source, intermediate_dtype);
+        // After an earlier rounding, either neighbor of a tie can be the result.
+        (value - source).abs() <= (round_value(source, dtype) - source).abs()
+    })
+}
+
+/// Returns whether the two lists are the same weights, apart from conversions of their dtype.
+fn has_same_values(left: &[f32], right: &[f32]) -> bool {
+    let list_dtypes = |values: &[f32]| {
+        let mut dtypes = vec![FloatDtype::BF16, FloatDtype::F16];
+        dtypes
+            .retain(|&dtype| values.iter().all(|&it| it.is_nan() || round_value(it, dtype) == it));
+        dtypes
+    };
+    let (left_dtypes, right_dtypes) = (list_dtypes(left), list_dtypes(right));
+    left.iter().zip(right).all(|(&left, &right)| {
+        left == right
+            || !(left.is_finite() && right.is_finite())
+            || left_dtypes.iter().any(|&dtype| is_rounded_from(left, right, dtype))
+            || right_dtypes.iter().any(|&dtype| is_rounded_from(right, left, dtype))
+    })
+}
+
+/// Returns whether `model` has other values than `sample`, or `None` if that tensor cannot tell.
 /// With `is_version`, only unrelated values count.
 fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Result<Option<bool>> {
     let layout = model.reader.get_layout();
@@ -69,15 +95,17 @@ fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Re
     });
     let Some(index) = index else { return Ok(None) };
     let Some(values) = read_sampled_values(&model.reader, index, sample)? else { return Ok(None) };
+    let is_in_layer = split_layer_index(&sample.name).is_some();
+    let is_unrelated = is_closer_to_zero(&values, &sample.values);
     if is_version {
-        return Ok(Some(is_closer_to_zero(&values, &sample.values)));
+        // The norms of unrelated models are similar.
+        let is_matrix = layout.get_tensors()[index].shape.len() > 1;
+        return Ok(
+            (is_in_layer && is_matrix && is_informative(&sample.values)).then_some(is_unrelated)
+        );
     }
-    let is_different = |&(&value, &other): &(&f32, &f32)| {
-        let dtypes = [FloatDtype::BF16, FloatDtype::F16];
-        dtypes.iter().all(|&dtype| round_value(value, dtype) != round_value(other, dtype))
-    };
-    // A value that was rounded twice can differ by one unit.
-    Ok(Some(4 * values.iter().zip(&sample.values).filter(is_different).count() > values.len()))
+    // A head or an embedding may have been replaced before the pool was created.
+    Ok((is_in_layer || !is_unrelated).then(|| !has_same_values(&values, &sample.values)))
 }
 
 /// Fails if `adapter` names a model on this machine that is not the one that `sample` describes.
@@ -87,8 +115,7 @@ pub fn check_named_base(adapter: &Source, sample: &BaseSample, mode: MatchMode) 
     let is_version = mode == MatchMode::RelatedValues
         || read_metadata(&model.list_shard_paths()[0])?.contains_key("set_digest");
     let mut verdicts = Vec::new();
-    // A head or an embedding may have been replaced before the pool was created.
-    for tensor in sample.tensors.iter().filter(|tensor| split_layer_index(&tensor.name).is_some()) {
+    for tensor in &sample.tensors {
         verdicts.extend(
             compare_tensor(&model, tensor, is_version)?.map(|differs| (&*tensor.name, differs)),
         );
@@ -100,8 +127,46 @@ pub fn check_named_base(adapter: &Source, sample: &BaseSample, mode: MatchMode) 
     find_majority(verdicts).map_or(Ok(()), |names| {
         Err(CheckpointError::Mismatch(format!(
             "the adapter was trained on another base: its base_model_name_or_path {name:?} has \
-             other values than this base in {}. Push it to a pool of that model, or pass --force",
+             other values than this base in {}. If that model was fine-tuned from this base, merge \
+             the adapter into it and push the result with --checkpoint. Otherwise push the adapter \
+             to a pool of that model, or pass --force",
             list_names(&names)
         )))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_tensor::FloatDtype::{BF16, F16};
+
+    use super::*;
+
+    #[test]
+    fn tells_a_small_update_from_conversions_of_the_dtype() {
+        let generate_value =
+            |index: i32| (index - 10_000) as f32 / 9973.0 / (1 << (index % 24)) as f32;
+        let weights = Vec::from_iter((0..20_000).map(generate_value));
+        let convert_values = |dtypes: &[FloatDtype], values: &[f32]| {
+            let convert_value =
+                |&value| dtypes.iter().fold(value, |it, &dtype| round_value(it, dtype));
+            Vec::from_iter(values.iter().map(convert_value))
+        };
+        let updated = Vec::from_iter(weights.iter().map(|value| value * 1.0002));
+        for stored in [&[][..], &[BF16], &[F16]] {
+            let base = convert_values(stored, &weights);
+            for loaded in [&[][..], &[BF16], &[F16], &[BF16, F16], &[F16, BF16]] {
+                assert!(
+                    has_same_values(&convert_values(loaded, &base), &base),
+                    "{stored:?} {loaded:?}"
+                );
+            }
+            for other in [&[][..], &[BF16], &[F16]] {
+                assert!(
+                    has_same_values(&convert_values(other, &weights), &base),
+                    "{stored:?} {other:?}"
+                );
+            }
+            assert!(!has_same_values(&convert_values(stored, &updated), &base), "{stored:?}");
+        }
+    }
 }

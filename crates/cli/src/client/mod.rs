@@ -1,5 +1,6 @@
 //! The commands that call a node's HTTP API.
 
+mod adapted_model;
 mod base_copy;
 mod channels;
 mod contributions;

@@ -5,8 +5,7 @@ use std::{io, path::Path, sync::Arc};
 use anyhow::{Result, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{
-    CheckpointError, Conversion, ConversionReport, MatchMode, ModelFiles, Source, check_delta,
-    check_named_base, find_named_base_path, sample_base, sample_matrices,
+    CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
 use mergemesh_client::{BaseReference, Client, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
@@ -14,6 +13,7 @@ use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
 use mergemesh_types::Norm;
 
 use super::{
+    adapted_model::check_adapted_model,
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
     parent::{Origin, Parent, has_absolute_values, push_unless_inherited},
@@ -137,38 +137,17 @@ impl Pusher<'_> {
         Ok((self.create_upload(Arc::new(delta), base), report))
     }
 
-    /// Fails if the adapter names a model that is neither the base nor a version.
-    async fn check_adapted_model(&self) -> Result<()> {
-        let Some(path) = find_named_base_path(&self.source) else { return Ok(()) };
-        let sample_version = |it: &Parent| sample_matrices(&*it.model, it.model.get_layout());
-        let (sample, mode) = match &self.input.parent {
-            // After `load_state_dict` of the parent, the adapter still names the unmarked base.
-            Some(Parent { model, .. }) if path.parent().and_then(read_mark).is_none() => {
-                (sample_base(&**model, model.get_layout())?, MatchMode::MostTensors)
-            }
-            Some(parent) => (sample_version(parent)?, MatchMode::AllTensors),
-            None => (self.client.get_base_sample(self.pool).await?, MatchMode::AllTensors),
-        };
-        let Err(error) = check_named_base(&self.source, &sample, mode) else { return Ok(()) };
-        // A version that was saved again keeps its mark, but so does a fine-tuned one.
-        let (sample, mode) = match Parent::fetch_origin(self.client, self.pool, &path).await? {
-            Origin::Available(version) => (sample_version(&version)?, MatchMode::AllTensors),
-            Origin::GoneDownload => (sample, MatchMode::RelatedValues),
-            Origin::Unknown => return Err(error.into()),
-        };
-        Ok(check_named_base(&self.source, &sample, mode)?)
-    }
-
     async fn prepare_conversion(&mut self) -> Result<(Upload, ConversionReport)> {
         let (client, arguments) = (self.client, self.input.arguments);
         let (directory, paths) = (create_cache_directory()?, self.source.list_model_files()?);
         let base_files = ModelFiles::read(
             &client.fetch_files(self.pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
         )?;
-        if self.source.is_adapter() && !arguments.force {
-            self.check_adapted_model().await?;
-        }
         let source = self.source.clone();
+        if source.is_adapter() && !arguments.force {
+            let parent = self.input.parent.as_ref();
+            check_adapted_model(client, self.pool, &self.reference, &source, parent).await?;
+        }
         if let Some(parent) = self.input.parent.as_ref().map(|parent| parent.model.clone()) {
             let mut conversion = Conversion::new(&parent, &base_files, &source)?;
             if conversion.has_running_statistics() {
