@@ -211,6 +211,25 @@ def test_accepts_lora_that_names_the_base_with_any_parent(admin, client, pool):
         client.push(pool, save_adapter("base", modules_to_save=["lm_head"]), parent=digest)
 
 
+def test_a_lockfile_notices_other_files_of_its_digest(admin, pool):
+    admin.create_pool("relocked", "base", strategy="average")
+    digest = admin.pull("relocked", "locked", lockfile="pool.lock").set_digest
+    admin.delete_pool("relocked", purge=True)
+    Path("base/generation_config.json").write_text('{"max_length": 7}')
+    admin.create_pool("relocked", "base", strategy="average")
+    with pytest.raises(mergemesh.MergemeshError, match=r"the pool: generation_config\.json"):
+        admin.pull("relocked", "locked", lockfile="pool.lock")
+    assert "max_length" not in Path("locked/generation_config.json").read_text()
+    assert admin.pull("relocked", "a.safetensors", lockfile="pool.lock").set_digest == digest
+    # The lockfile of an earlier release lists no files.
+    values = json.loads(Path("pool.lock").read_text())
+    del values["files"]
+    Path("earlier.lock").write_text(json.dumps(values))
+    admin.pull("relocked", "locked", lockfile="earlier.lock")
+    for version in digest, None:
+        admin.pull("relocked", "locked", lockfile="pool.lock", version=version)
+
+
 def test_accepts_lora_of_a_gone_download_unless_it_is_modified(admin, client, pool):
     result = admin.push(pool, save_checkpoint("base"), checkpoint=True, wait="fleet")
     pulled, model = admin.pull(pool, "start"), load_model("base")

@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 const MAX_ORIGIN_COUNT: usize = 1000;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 
+/// The hashes of a pool's config and tokenizer files, by name.
+pub type FileHashes = BTreeMap<String, Hash>;
+
 /// Tells a reader of the lockfile where to find a contribution's input.
 #[derive(Serialize, Deserialize)]
 struct Origin {
@@ -34,6 +37,9 @@ pub struct Lockfile {
     /// By contribution id.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     origins: BTreeMap<Hash, Origin>,
+    /// The set digest does not cover these. Only the pull of a directory lists them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    files: FileHashes,
 }
 
 pub async fn create_lockfile(
@@ -41,6 +47,7 @@ pub async fn create_lockfile(
     pool: &PoolAddress,
     manifest: Manifest,
     version: &VersionParameters,
+    files: FileHashes,
 ) -> Lockfile {
     let entries =
         manifest.contributions.iter().filter(|_| manifest.contributions.len() <= MAX_ORIGIN_COUNT);
@@ -56,7 +63,7 @@ pub async fn create_lockfile(
         .collect()
         .await;
     let derived_from = version.is_variant().then(|| version.clone());
-    Lockfile { manifest, derived_from, origins }
+    Lockfile { manifest, derived_from, origins, files }
 }
 
 /// Fails if the lockfile at `path` and the weights at `model_path` would overwrite each other.
@@ -157,14 +164,28 @@ pub fn check_derived_digest(path: &Path, locked: Hash, actual: Hash) -> Result<(
     Ok(())
 }
 
+/// Fails if the lockfile at `path` lists the files `locked`, and the pool has others.
+pub fn check_locked_files(path: &Path, locked: &FileHashes, actual: &FileHashes) -> Result<()> {
+    let names = locked.keys().chain(actual.keys()).map(String::as_str);
+    let names = BTreeSet::from_iter(names.filter(|name| locked.get(*name) != actual.get(*name)));
+    ensure!(
+        locked.is_empty() || names.is_empty(),
+        "lockfile {path:?} has other config or tokenizer files than the pool: {}. The pool was created \
+         again, or got its files on two sides of a partition. To accept the pool's files, pass \
+         --version with the lockfile's set digest, which rewrites the lockfile",
+        Vec::from_iter(names).join(", ")
+    );
+    Ok(())
+}
+
 /// Returns the parameters that select the lockfile's version, whose whole manifest a node confirms,
-/// and its set digest.
+/// its set digest and its files.
 pub async fn select_locked_version(
     client: &Client,
     pool: &PoolAddress,
     path: &Path,
-) -> Result<(VersionParameters, Hash)> {
-    let Lockfile { manifest: locked, derived_from, .. } =
+) -> Result<(VersionParameters, Hash, FileHashes)> {
+    let Lockfile { manifest: locked, derived_from, files, .. } =
         mergemesh_checkpoint::read_json_file(path).context("cannot read lockfile")?;
     let derived_from = derived_from.map(|variant| add_locked_weights(variant, &locked));
     // A model of another recipe cannot be requested by its digest.
@@ -184,5 +205,5 @@ pub async fn select_locked_version(
     }
     check_derived_digest(path, locked.set_digest, actual.set_digest)?;
     compare_manifests(path, &locked, &actual)?;
-    Ok((if version.has_recipe() { version } else { by_digest }, locked.set_digest))
+    Ok((if version.has_recipe() { version } else { by_digest }, locked.set_digest, files))
 }

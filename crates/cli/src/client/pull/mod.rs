@@ -19,7 +19,10 @@ use serde_json::{Value, json};
 
 use self::update::PullOutput;
 use super::{
-    lockfile::{check_derived_digest, check_lockfile_path, create_lockfile, select_locked_version},
+    lockfile::{
+        FileHashes, check_derived_digest, check_locked_files, check_lockfile_path, create_lockfile,
+        select_locked_version,
+    },
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_generation, resolve_version},
 };
@@ -117,9 +120,11 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
                 pull.lockfile.take_if(|path| pull.must_keep_lockfile && path.exists());
             let mut locked = None;
             if let Some(path) = &existing_lockfile {
-                let (parameters, set_digest) =
+                let (parameters, set_digest, files) =
                     select_locked_version(client, &pull.pool, path).await?;
                 (version, locked) = (parameters, Some((path, set_digest)));
+                pull.locked_files =
+                    Some((path.clone(), files)).filter(|_| pull.target.is_directory);
             }
             // A node derives a variant under another recipe again for the download.
             let check_model = async |model: &DownloadedModel| {
@@ -155,6 +160,8 @@ struct Pull<'a> {
     lockfile: Option<PathBuf>,
     /// Whether an existing lockfile selects the version, and so is never replaced.
     must_keep_lockfile: bool,
+    /// The lockfile that selects the version of a directory, and the files that it lists.
+    locked_files: Option<(PathBuf, FileHashes)>,
     conflicting_files: Vec<ConflictingFiles>,
 }
 
@@ -172,7 +179,15 @@ impl<'a> Pull<'a> {
         if target.is_directory {
             conflicting_files = client.get_pool(&pool).await?.conflicting_files;
         }
-        Ok(Self { client, pool, target, lockfile, must_keep_lockfile: false, conflicting_files })
+        Ok(Self {
+            client,
+            pool,
+            target,
+            lockfile,
+            must_keep_lockfile: false,
+            locked_files: None,
+            conflicting_files,
+        })
     }
 
     /// `check` runs after the download, and its error leaves the output as it is.
@@ -184,12 +199,16 @@ impl<'a> Pull<'a> {
     ) -> Result<(DownloadedModel, T)> {
         let needs_manifest = self.lockfile.is_some();
         let request = ModelRequest { pool: &self.pool, parameters, needs_manifest, known_file };
-        let prepare_lockfile = async |model: &DownloadedModel, manifest| {
+        let prepare_lockfile = async |model: &DownloadedModel, manifest, files| {
+            if let Some((path, locked_files)) = &self.locked_files {
+                check_locked_files(path, locked_files, &files)?;
+            }
             let value = check(model).await?;
             let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) else {
                 return Ok((value, None));
             };
-            let lockfile = create_lockfile(self.client, &self.pool, manifest, parameters).await;
+            let lockfile =
+                create_lockfile(self.client, &self.pool, manifest, parameters, files).await;
             ensure!(
                 !self.must_keep_lockfile || create_json_file(path, &lockfile)?,
                 LockfileCreated

@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     client::{
+        lockfile::FileHashes,
         parent::read_set_digest,
         version_mark::{PREVIOUS_VERSION_NAME, add_mark, create_updated_config, remove_mark},
     },
@@ -84,7 +85,7 @@ impl PullOutput {
         &self,
         client: &Client,
         mut request: ModelRequest<'_>,
-        check: impl AsyncFnOnce(&DownloadedModel, Option<Manifest>) -> Result<T>,
+        check: impl AsyncFnOnce(&DownloadedModel, Option<Manifest>, FileHashes) -> Result<T>,
     ) -> Result<(DownloadedModel, T)> {
         let describe_failure = || format!("cannot write {:?}", self.model_path);
         // A model file with another name is no part of a model directory.
@@ -94,7 +95,7 @@ impl PullOutput {
         else {
             let StagedModel { model, manifest, file } =
                 client.stage_model(request, &self.model_path).await?;
-            let value = check(&model, manifest).await?;
+            let value = check(&model, manifest, FileHashes::new()).await?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))
                 .with_context(describe_failure)?;
             return Ok((model, value));
@@ -118,6 +119,7 @@ impl PullOutput {
             find_stale_files(directory, model_name, request.known_file.is_some(), &inventory)
                 .await?;
         }
+        let file_hashes = pool_files.iter().map(|file| (file.name.clone(), file.hash)).collect();
         let model_path = self.model_path.with_file_name(model_name);
         let StagedModel { model, manifest, file } =
             client.stage_model(request, &model_path).await?;
@@ -166,7 +168,7 @@ impl PullOutput {
             inventory = update_inventory(directory, inventory).await;
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
-        let value = check(&model, manifest).await?;
+        let value = check(&model, manifest, file_hashes).await?;
         // After a crash, the files of either version must count as pulled.
         write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
         lock.apply_changes(changes, model_name).with_context(describe_failure)?;
