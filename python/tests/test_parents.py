@@ -211,6 +211,68 @@ def test_accepts_lora_that_names_the_base_with_any_parent(admin, client, pool):
         client.push(pool, save_adapter("base", modules_to_save=["lm_head"]), parent=digest)
 
 
+def train_state_dict(path):
+    tensors = load_file(path)
+    return {name: value + torch.randn_like(value) * 1e-4 for name, value in tensors.items()}
+
+
+@pytest.mark.parametrize(
+    ("output", "has_push"), [*product(["start", "a.safetensors"], [False, True])]
+)
+def test_refuses_a_state_dict_of_a_replaced_version(output, has_push, admin, client, pool):
+    (entry,), pulled = admin.list_contributions(pool), admin.pull(pool, output)
+    if has_push:
+        client.push(pool, train_state_dict(pulled.path), checkpoint=True, parent=output, stage=True)
+    state_dict = train_state_dict(pulled.path)
+    admin.pin(pool, "first")
+    admin.retract(pool, entry.contribution_id, wait="fleet")
+    admin.pull(pool, output)
+    with pytest.raises(mergemesh.InvalidInputError, match=f"earlier version {pulled.set_digest}"):
+        client.push(pool, state_dict, checkpoint=True, parent=output)
+    client.push(pool, state_dict, checkpoint=True, parent=pulled.set_digest)
+
+
+@pytest.mark.parametrize("pull_count", [1, 2])
+def test_a_loop_pushes_state_dicts_with_its_pulled_directory(pull_count, admin, client, pool):
+    update = {"lm_head.weight": torch.randn(64, 16) * 1e-4}
+    for _ in range(3):
+        # Each round resembles the one before it.
+        tensors = train_state_dict("start/model.safetensors")
+        tensors["lm_head.weight"] += update["lm_head.weight"]
+        client.push(pool, tensors, checkpoint=True, parent="start", wait="fleet")
+        for _ in range(pull_count):
+            admin.push(pool, {"lm_head.weight": torch.randn(64, 16) * 4e-4}, wait="fleet")
+            admin.pull(pool, "start")
+
+
+def test_refuses_a_state_dict_whose_weights_do_not_decide(admin, client, pool):
+    push_other_delta(admin, pool)
+    pulled = admin.pull(pool, "start")
+    # The training is far larger than the difference between the two versions.
+    tensors = perturb_parameters(load_model("start")).state_dict()
+    write_download_metadata("base", pulled.set_digest)
+    Path("base/model.safetensors").write_bytes(pulled.path.read_bytes())
+    for parent in "start", "base":
+        with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {pulled.set_digest}"):
+            client.push(pool, tensors, checkpoint=True, parent=parent)
+
+
+def test_a_push_does_not_excuse_a_replaced_version_with_a_retraction(admin, client, pool):
+    def push_state_dict():
+        tensors = perturb_parameters(load_model("start")).state_dict()
+        return client.push(pool, tensors, checkpoint=True, parent="start", stage=True)
+
+    push_state_dict()
+    other = push_other_delta(admin, pool)
+    digest = admin.pull(pool, "start").set_digest
+    push_state_dict()
+    admin.retract(pool, other.contribution_id, wait="fleet")
+    push_other_delta(admin, pool)
+    admin.pull(pool, "start")
+    with pytest.raises(mergemesh.InvalidInputError, match=f"earlier version {digest}"):
+        push_state_dict()
+
+
 def test_a_lockfile_notices_other_files_of_its_digest(admin, pool):
     admin.create_pool("relocked", "base", strategy="average")
     digest = admin.pull("relocked", "locked", lockfile="pool.lock").set_digest

@@ -3,14 +3,19 @@
 //! Such a checkpoint's delta contains the merged delta once. A delta from the base resembles the
 //! merged one too, since runs learn similar things. `journal/lineage.md` compares the tests.
 
+mod earlier_version;
 mod regression;
 
 use std::{collections::BTreeMap, io};
 
 use mergemesh_api::TensorSample;
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
+use serde::{Deserialize, Serialize};
 
-pub use self::regression::Comparison;
+pub use self::{
+    earlier_version::{ParentEvidence, SampledUpdate},
+    regression::Comparison,
+};
 use crate::names::is_buffer;
 
 const MAX_TENSOR_COUNT: usize = 256;
@@ -21,7 +26,7 @@ const MIN_ELEMENT_COUNT: u64 = 4096;
 
 /// Consecutive values of some tensors, by tensor name. A run's start depends only on its tensor's
 /// size, so the runs of a model and of a delta that has fewer tensors share a prefix.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample(BTreeMap<String, TensorSample>);
 
 /// A model has the tensors of its base after a longer header, so it can be read with that `layout`.
@@ -48,7 +53,15 @@ impl Sample {
         tensors.retain(|it| it.count_elements() >= MIN_ELEMENT_COUNT && !is_buffer(&it.name));
         tensors.sort_by_key(|tensor| &tensor.name);
         tensors.truncate(MAX_TENSOR_COUNT);
-        let run_length = VALUE_COUNT / tensors.len().max(1) as u64;
+        Self::read_tensors(source, layout, tensors)
+    }
+
+    fn read_tensors(
+        source: &dyn ChunkSource,
+        layout: &Layout,
+        tensors: Vec<&Tensor>,
+    ) -> io::Result<Self> {
+        let run_length = (VALUE_COUNT / tensors.len().max(1) as u64).max(1);
         let runs = tensors.into_iter().map(|tensor| {
             let max_length = tensor.count_elements().min(MAX_RUN_LENGTH);
             read_run(
@@ -73,6 +86,15 @@ impl Sample {
                 start: run.start,
                 values: values.collect(),
             })
+        });
+        runs.collect()
+    }
+
+    /// Reads this sample's positions from another file, and omits the tensors that it lacks.
+    fn read_positions(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Self> {
+        let runs = self.0.values().filter_map(|run| {
+            let tensor = layout.find_tensor(&run.name)?;
+            read_run(source, layout, tensor, run.start, run.values.len() as u64).transpose()
         });
         runs.collect()
     }
@@ -115,11 +137,7 @@ impl SampledCheckpoint {
 
     /// Reads the checkpoint's positions from another delta, which is zero in a tensor that it lacks.
     pub fn read_delta(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Sample> {
-        let runs = self.delta.0.values().filter_map(|run| {
-            let tensor = layout.find_tensor(&run.name)?;
-            read_run(source, layout, tensor, run.start, run.values.len() as u64).transpose()
-        });
-        runs.collect()
+        self.delta.read_positions(source, layout)
     }
 
     /// Compares the checkpoint with a version's `model`, as a training in its type would load it.

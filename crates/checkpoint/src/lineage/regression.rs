@@ -29,9 +29,9 @@ pub struct Comparison {
 }
 
 #[derive(Default)]
-struct Fit {
-    slope: f64,
-    standard_error: f64,
+pub(super) struct Fit {
+    pub slope: f64,
+    pub standard_error: f64,
     correlation: f64,
 }
 
@@ -95,7 +95,7 @@ impl Comparison {
     }
 
     /// Returns `None` if the excluded deltas explain the merged delta or the checkpoint's.
-    fn fit_residuals(&self) -> Option<Fit> {
+    pub(super) fn fit_residuals(&self) -> Option<Fit> {
         let (merged, delta) =
             (find_residual(&self.merged, &self.basis)?, find_residual(&self.delta, &self.basis)?);
         let (square_sum, product) =

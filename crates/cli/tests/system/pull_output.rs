@@ -19,14 +19,15 @@ pub fn read_visible_files(directory: &Path) -> Files {
     paths.filter_map(read_file).collect()
 }
 
-/// Returns the hidden names and the links in `directory`, apart from the inventory and a follower's log.
+/// Returns the hidden names and the links in `directory`, apart from the records that `pull` keeps.
 pub fn list_temporary_files(directory: &Path) -> Vec<String> {
     let entries = WalkDir::new(directory).min_depth(1).into_iter().map(Result::unwrap);
     let names = entries.filter_map(|entry| {
         let name = entry.file_name().to_str().unwrap().to_owned();
         (name.starts_with('.') || entry.path_is_symlink()).then_some(name)
     });
-    names.filter(|name| name != ".mergemesh-files.json" && !name.ends_with(".follow")).collect()
+    let records = [".mergemesh-files.json", ".mergemesh-model.safetensors.history"];
+    names.filter(|name| !records.contains(&&**name) && !name.ends_with(".follow")).collect()
 }
 
 /// Starts a cluster with the pools `first` and `second`, and returns the files of each.

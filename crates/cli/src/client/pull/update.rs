@@ -22,6 +22,7 @@ use crate::{
     client::{
         lockfile::FileHashes,
         parent::read_set_digest,
+        pull_history::record_replacement,
         version_mark::{PREVIOUS_VERSION_NAME, add_mark, create_updated_config, remove_mark},
     },
     module_files::read_module_files,
@@ -96,6 +97,7 @@ impl PullOutput {
             let StagedModel { model, manifest, file } =
                 client.stage_model(request, &self.model_path).await?;
             let value = check(&model, manifest, FileHashes::new()).await?;
+            record_replacement(&self.model_path, model.set_digest)?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))
                 .with_context(describe_failure)?;
             return Ok((model, value));
@@ -169,6 +171,7 @@ impl PullOutput {
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
         let value = check(&model, manifest, file_hashes).await?;
+        record_replacement(&model_path, model.set_digest)?;
         // After a crash, the files of either version must count as pulled.
         write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
         lock.apply_changes(changes, model_name).with_context(describe_failure)?;
