@@ -64,6 +64,18 @@ def test_lists_refs_commits_and_paths(cluster, tmp_path):
     )
 
 
+def test_refuses_the_snapshot_of_a_pin_that_is_named_like_a_commit(cluster, tmp_path):
+    api, repository, name = create_api(cluster.nodes[0]), "mergemesh/git", "a1" * 20
+    create_pool(cluster.nodes[0], "git", tmp_path)
+    create_client(cluster.nodes[0]).pin("git", name)
+    commit = api.model_info(repository, revision=name).sha
+    with pytest.raises(RevisionNotFoundError, match=f"pass its commit {commit}"):
+        api.snapshot_download(repository, revision=name, cache_dir=tmp_path / "hub")
+    snapshot = api.snapshot_download(repository, revision=commit, cache_dir=tmp_path / "hub")
+    path = api.hf_hub_download(repository, "config.json", revision=name, cache_dir=tmp_path / "hub")
+    assert Path(path).samefile(Path(snapshot, "config.json"))
+
+
 def test_checks_a_token(cluster, tmp_path):
     api = create_api(cluster.nodes[0])
     create_pool(cluster.nodes[0], "checked", tmp_path)

@@ -1,8 +1,11 @@
 """`snapshot_download` accepts a pin as its revision (docs/checkpoints.md), also one that is named after a Git commit.
 
 Trigger: huggingface_hub 2.9 downloads a pin whose name has 40 hexadecimal digits. The control's name has the prefix `git-`.
-Expected: the returned directory has the model. With the bug: the call succeeds, and that directory does not exist.
+Expected: the returned directory has the model, or the call fails with the commit to pass, which gives the model.
+With the bug: the call succeeds, and that directory does not exist.
 """
+
+import re
 
 from client_support import *
 
@@ -16,7 +19,11 @@ def run_test(is_control):
         run_successfully(cluster, [0], "pin", "sum", name)
         variables = {"HF_ENDPOINT": get_url(0), "HF_TOKEN": cluster.token, "HF_HOME": str(cluster.directory / "hub")}
         command = [sys.executable, "-c", PROGRAM, name]
-        result = subprocess.run(command, env=os.environ | variables, check=True, capture_output=True, text=True)
+        options = {"env": os.environ | variables, "capture_output": True, "text": True}
+        result = subprocess.run(command, check=is_control, **options)
+        if advice := re.search(r"pass its commit ([0-9a-f]{40})", result.stderr):
+            result = subprocess.run([*command[:-1], advice[1]], **options)
+        result.check_returncode()
         path = Path(result.stdout.strip(), "model.safetensors")
         return [] if path.exists() else [f"{path} does not exist"]
 

@@ -90,6 +90,19 @@ async fn describe_paths(
     Ok(entries)
 }
 
+/// Fails if the revision has the form of a commit, and is a pin or a channel. `snapshot_download` would
+/// store its files under their commit, and return the directory of the name. With the name as their
+/// commit, clients would use their cache even after the name has moved.
+async fn check_commit(state: &RequestState, path: &HubPath) -> Result<(), ApiError> {
+    let commit = path.resolve_snapshot(&state.node).await?.commit.to_string();
+    let Some(name) = path.revision.as_ref().filter(|name| **name != commit) else { return Ok(()) };
+    let message = format!(
+        "revision {name} is a pin or a channel, but Hub clients take 40 hexadecimal digits for a \
+         commit; pass its commit {commit} as revision, or use a name with a prefix such as git-"
+    );
+    Err(ApiError::new(ErrorCode::VersionNotFound, message))
+}
+
 /// Hub protocol: list a version's files
 #[utoipa::path(
     get, path = "/api/models/mergemesh/{pool}/tree/{revision}",
@@ -105,6 +118,9 @@ pub async fn list_hub_files(
         form_urlencoded::parse(query.unwrap_or_default().as_bytes()).any(|(name, value)| {
             name == "recursive" && ["true", "1"].contains(&&*value.to_lowercase())
         });
+    if is_recursive && path.path.is_empty() && path.has_commit() {
+        check_commit(&state, &path).await?;
+    }
     let prefix = if path.path.is_empty() { String::new() } else { format!("{}/", path.path) };
     let is_selected = |name: &str| {
         name.strip_prefix(&prefix).is_some_and(|rest| is_recursive || !rest.contains('/'))
