@@ -227,6 +227,30 @@ def test_the_weights_override_a_stale_version_mark(parent, client, pool):
         create_trainer(other_model, callback).train()
 
 
+def test_an_outage_does_not_confirm_a_stale_version_mark(client, pool, monkeypatch):
+    def raise_unavailable(*arguments):
+        raise mergemesh.UnavailableError("unavailable", "no node is reachable")
+
+    client.pull(pool, "empty")
+    push_other_delta(client, pool)
+    client.promote(pool, "production")
+    monkeypatch.setattr(client, "list_pins", raise_unavailable)
+    callback = PushCallback(pool, "run", client=client, parent="production")
+    with pytest.raises(mergemesh.InvalidInputError, match="was not resolved"):
+        create_trainer(load_pulled_weights("empty"), callback, max_steps=2).train()
+    create_trainer(load_model("start"), callback, max_steps=2).train()
+
+
+def test_the_weights_select_one_of_two_pulled_directories(client, pool):
+    client.pull(pool, "empty")
+    digest = push_other_delta(client, pool)
+    callback = PushCallback(pool, "run", client=client, parent="start")
+    create_trainer(load_pulled_weights("empty"), callback, max_steps=2).train()
+    assert get_parent(client, pool, callback.results[2]) == digest
+    with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
+        create_trainer(perturb_parameters(load_model("empty")), callback).train()
+
+
 @pytest.mark.filterwarnings("ignore::UserWarning")
 @pytest.mark.parametrize("has_stored_prefix", [False, True])
 def test_finds_a_copied_tensor_despite_a_base_model_prefix(has_stored_prefix, tmp_path):

@@ -70,7 +70,10 @@ def select_parent(
             name
         )
         return name if is_other_digest else start
-    if source_digest not in (None, read_set_digest(path)):
+    if start is not None and source_digest not in (None, path_digest := read_set_digest(path)):
+        if path_digest is not None:
+            # `load_state_dict` may have taken the weights from `path`. `confirm_parent` compares.
+            return start
         message = f"the model was loaded from version {source_digest}, which parent {path} is not"
         raise InvalidInputError("invalid_parameter", message)
     return path
@@ -89,7 +92,7 @@ def _find_digest(parent: Path | str, target: PushTarget) -> str | None:
 
 
 def confirm_parent(selected: Path | str, model: Any, target: PushTarget) -> Path | str:
-    """Return `selected` or `target.parent`. If their versions differ, the weights decide.
+    """Return `selected` or `target.parent`. Unless they are one version, the weights decide.
 
     `load_state_dict` updates neither the mark nor the directory that `selected` is derived from.
     """
@@ -97,19 +100,25 @@ def confirm_parent(selected: Path | str, model: Any, target: PushTarget) -> Path
     if given == selected:
         return selected
     selected_digest, given_digest = (_find_digest(it, target) for it in (selected, given))
-    if selected_digest is None or given_digest is None or selected_digest == given_digest:
+    is_prefix = isinstance(given, str) and DIGEST_PREFIX_PATTERN.fullmatch(given)
+    if selected_digest is None or selected_digest == given_digest:
+        return selected
+    if given_digest is None and is_prefix and selected_digest.startswith(str(given)):
         return selected
     inner_model = find_adapted_model(model) or model
     detector = ChangeDetector(inner_model, None)
     for parent, digest in (selected, selected_digest), (given, given_digest):
+        if digest is None:
+            continue
         with suppress(MergemeshError), provide_config_directory(inner_model) as directory:
             path = parent if isinstance(parent, Path) else target.fetch_start(directory, digest)
             if detector.has_stored_weights(path):
                 replace_version_mark(model, digest)
                 return parent if isinstance(parent, Path) else digest
+    state = f"is version {given_digest}" if given_digest else "was not resolved by any node"
     message = (
-        f"the model was loaded from version {selected_digest}, but parent {given} is version "
-        f"{given_digest}, and the weights confirm neither. Pass as parent the whole digest of the "
+        f"the model was loaded from version {selected_digest}, but parent {given} {state}, "
+        "and the weights confirm neither. Pass as parent the whole digest of the "
         "version that the training starts from"
     )
     raise InvalidInputError("invalid_parameter", message)
