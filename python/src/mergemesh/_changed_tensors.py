@@ -132,6 +132,52 @@ def _compute_checksum(value: Any) -> int:
     return zlib.crc32(get_local_value(value).cpu().float().contiguous().numpy())
 
 
+def _compare_tensors(
+    model: Any, tensors: Mapping[str, Any], path: Path, is_loaded_model: bool
+) -> _Comparison:
+    base_model = get_base_model(model)
+    compared_names: set[str] = set()
+    changed_names: set[str] = set()
+    # A model computes these when it is loaded, as Marian does its position embeddings.
+    unsaved_names = tuple(getattr(base_model, "_keys_to_ignore_on_save", None) or ())
+
+    def compare_tensors(names: list[str]) -> bool:
+        """Return false if the files have no counterpart of the tensors `names` together."""
+        parts = {name: tensors[name] for name in names}
+        if not stored.has_names(parts):
+            parts = _convert_readable_tensors(base_model, parts)
+        if not stored.has_names(parts):
+            return False
+        compared_names.update(names)
+        if not all(stored.has_tensor(*part) for part in parts.items()):
+            changed_names.update(names)
+        return True
+
+    with open_stored_tensors(path) as stored:
+        # A loader splits a stored tensor over sibling modules, as `qkv` into three projections.
+        siblings = defaultdict(list)
+        for name in tensors:
+            if not name.endswith(unsaved_names) and not compare_tensors([name]):
+                segments = name.replace(".base_layer.", ".").split(".")
+                siblings[*segments[:-2], segments[-1]].append(name)
+        for names in siblings.values():
+            compare_tensors(names)
+        for name in tensors.keys() - compared_names:
+            value = tensors[name]
+            if value.requires_grad and not stored.has_tensor(name, value):
+                changed_names.add(name)
+    return _Comparison(read_set_digest(path), is_loaded_model, compared_names, changed_names)
+
+
+def compare_weights(model: Any, path: Path) -> bool | None:
+    """Return whether `model` equals the files at `path`, or `None` if they share no tensor."""
+    entries = iterate_base_tensors(model, includes_originals=True)
+    tensors = {name: value for name, value in entries if _is_readable(value)}
+    comparison = _compare_tensors(model, tensors, path, False)
+    names = comparison.compared_names
+    return names.isdisjoint(comparison.changed_names) if names else None
+
+
 class ChangeDetector:
     """Compares a model with the local files that it may have loaded, as they are at this call."""
 
@@ -175,44 +221,10 @@ class ChangeDetector:
         return {name: it for name, it in iterate_base_tensors(self._model) if _is_readable(it)}
 
     def _compare_files(self, path: Path, is_loaded_model: bool) -> _Comparison:
-        base_model, tensors = get_base_model(self._model), self._list_readable_tensors()
-        compared_names: set[str] = set()
-        changed_names: set[str] = set()
-        # A model computes these when it is loaded, as Marian does its position embeddings.
-        unsaved_names = tuple(getattr(base_model, "_keys_to_ignore_on_save", None) or ())
-
-        def compare_tensors(names: list[str]) -> bool:
-            """Return false if the files have no counterpart of the tensors `names` together."""
-            parts = {name: tensors[name] for name in names}
-            if not stored.has_names(parts):
-                parts = _convert_readable_tensors(base_model, parts)
-            if not stored.has_names(parts):
-                return False
-            compared_names.update(names)
-            if not all(stored.has_tensor(*part) for part in parts.items()):
-                changed_names.update(names)
-            return True
-
-        with open_stored_tensors(path) as stored:
-            # A loader splits a stored tensor over sibling modules, as `qkv` into three projections.
-            siblings = defaultdict(list)
-            for name in tensors:
-                if not name.endswith(unsaved_names) and not compare_tensors([name]):
-                    segments = name.replace(".base_layer.", ".").split(".")
-                    siblings[*segments[:-2], segments[-1]].append(name)
-            for names in siblings.values():
-                compare_tensors(names)
-            for name in tensors.keys() - compared_names:
-                value = tensors[name]
-                if value.requires_grad and not stored.has_tensor(name, value):
-                    changed_names.add(name)
-        return _Comparison(read_set_digest(path), is_loaded_model, compared_names, changed_names)
+        return _compare_tensors(self._model, self._list_readable_tensors(), path, is_loaded_model)
 
     def has_stored_weights(self, path: Path) -> bool:
-        """Return whether the model equals the files at `path` in every tensor that both have."""
-        comparison = self._compare_files(path, False)
-        names = comparison.compared_names
-        return bool(names) and names.isdisjoint(comparison.changed_names)
+        return bool(compare_weights(self._model, path))
 
     def record_checksums(self) -> None:
         """Prepare for later calls, by which the files and the model may have changed."""

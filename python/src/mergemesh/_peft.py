@@ -96,7 +96,9 @@ def _is_float(value: Any) -> bool:
     return str(value.dtype) in _FLOAT_DTYPES and not (is_wrapper or hasattr(value, "quant_state"))
 
 
-def iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
+def iterate_base_tensors(
+    model: Any, *, includes_originals: bool = False
+) -> Iterator[tuple[str, Any]]:
     """Yield the tensors outside the adapters that can be trained, with their names in its file."""
     prefix = "" if is_peft_model(model) else "base_model.model"
     divisors = list_divisors(model)
@@ -107,6 +109,8 @@ def iterate_base_tensors(model: Any) -> Iterator[tuple[str, Any]]:
                 tensors[name] = value
         is_quantized = any(value.ndim > 1 and not _is_float(value) for value in tensors.values())
         # PEFT keeps the original of each saved module, which its adapter replaces.
+        if includes_originals:
+            module_name = module_name.replace(".original_module", "")
         is_constant = is_quantized or ".original_module" in module_name
         for local_name, value in tensors.items():
             if value.requires_grad or (_is_float(value) and not is_constant):

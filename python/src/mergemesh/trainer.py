@@ -34,6 +34,7 @@ from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
+from mergemesh._start_weights import find_loaded_model, verify_parent
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
 __all__ = ["PushCallback"]
@@ -45,6 +46,8 @@ _MAX_WAITING_COUNT = 4
 # The `Trainer` restores this entry of its state, but does not tell from which directory.
 # It has the set digest of the parent by pool name.
 _PARENT_STATE_KEY = "mergemesh_parent"
+# That entry has this value if the weights have shown that the run starts from the pool's base.
+_BASE_RECORD = ""
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
 
 
@@ -193,7 +196,6 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         """Return the digest of the version `name`, or `name` if each push has to resolve it."""
         target = PushTarget(self._client, self._pool)
         ignored_class = MergemeshError if self._options["force"] else UnavailableError
-        model = find_adapted_model(model) or model
         with suppress(ignored_class), provide_config_directory(model) as directory:
             return read_set_digest(target.fetch_start(directory, name)) or name
         return name
@@ -246,22 +248,36 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._recorded_digests = states.setdefault(_PARENT_STATE_KEY, {})
         pool_name = self._pool.partition("@")[0]
         digest = self._recorded_digests.get(pool_name) if is_resumed else None
-        if (parent := self._parent or digest) is None:
+        if digest == _BASE_RECORD or (parent := self._parent or digest) is None:
             return
-        parent = select_parent(parent, model, is_resumed=is_resumed, resumed_digest=digest)
+        loaded_model, version = find_loaded_model(model), None
+        parent = select_parent(parent, loaded_model, is_resumed=is_resumed, resumed_digest=digest)
         if not is_resumed:
-            target = PushTarget(self._client, self._pool, self._parent)
-            parent = confirm_parent(parent, model, target)
+            target = PushTarget(self._client, self._pool, self._parent, self._options["base"])
+            parent = confirm_parent(parent, loaded_model, target)
+            parent, version = verify_parent(parent, loaded_model, target)
+        if parent is None:
+            _logger.warning(
+                "parent %s is ignored, since the model is the pool's base", self._parent
+            )
+            self._recorded_digests[pool_name] = _BASE_RECORD
+            return
         if isinstance(parent, str) and not DIGEST_PATTERN.fullmatch(parent):
-            parent = self._resolve_parent(parent, model)
+            parent = self._resolve_parent(parent, loaded_model)
         elif isinstance(parent, str):
             # The cached copy outlasts a retraction. Each push repeats a download that has failed.
             with suppress(MergemeshError):
-                self._resolve_parent(parent, model)
-        elif not is_resumed and get_version_mark(model) not in (None, read_set_digest(parent)):
+                self._resolve_parent(parent, loaded_model)
+        elif not is_resumed and get_version_mark(loaded_model) not in (
+            None,
+            read_set_digest(parent),
+        ):
             # A resumption trusts the recorded parent, so it must pass the check of a push now.
-            self._resolve_parent(str(parent), model)
+            self._resolve_parent(str(parent), loaded_model)
         self._retain_parent(parent, Path(args.output_dir))
+        if isinstance(parent, Path) and version not in (None, self._parent_digest):
+            # A `pull` has replaced the files since their verification.
+            self._retain_parent(str(version), Path(args.output_dir))
         if self._parent_digest is not None:
             self._recorded_digests[pool_name] = self._parent_digest
         if not is_resumed or self._parent_digest is None:
@@ -322,7 +338,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 (snapshot / PARENT_FILE_NAME).unlink(missing_ok=True)
                 (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
                 if digest := self._parent_digest or min(
-                    self._recorded_digests.values(), default=None
+                    filter(None, self._recorded_digests.values()), default=None
                 ):
                     (checkpoint / PARENT_FILE_NAME).write_text(digest)
                 adapted_model = find_adapted_model(model)

@@ -1,0 +1,144 @@
+"""A `PushCallback` subtracts the version whose weights the model has at the start of `train()`."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+import torch
+
+import mergemesh
+import test_training
+from mergemesh import trainer
+from mergemesh.trainer import PushCallback
+from small_models import perturb_parameters
+from test_training import (
+    assert_pool_has,
+    cache_hub_revision,
+    create_adapter,
+    create_trainer,
+    load_model,
+    push_other_delta,
+)
+from test_training_start import get_parent, load_pulled_weights
+
+client, pool = test_training.client, test_training.pool
+
+
+class Wrapper(torch.nn.Module):
+    def __init__(self, model):
+        super().__init__()
+        self.model = model
+
+    def forward(self, input_ids, labels):
+        return {"loss": self.model(input_ids=input_ids, labels=labels).loss}
+
+
+def train_for_parent(client, pool, model, **options):
+    """Return the parent that the push of a short run has subtracted."""
+    callback = PushCallback(pool, "run", client=client, stage=True, **options)
+    create_trainer(model, callback, max_steps=2).train()
+    return get_parent(client, pool, callback.results[2])
+
+
+def move_parents(client, pool):
+    digest = push_other_delta(client, pool, value=0.0625)
+    client.promote(pool, "production")
+    return digest
+
+
+@pytest.mark.parametrize("kind", ["start", "production", "digest", "prefix"])
+def test_takes_the_hub_revision_that_has_the_weights(kind, client, pool, monkeypatch):
+    digest = push_other_delta(client, pool)
+    model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
+    other_digest = move_parents(client, pool)
+    cache_hub_revision(client, pool, "b" * 40, monkeypatch)
+    parent = {"digest": other_digest, "prefix": other_digest[:12]}.get(kind, kind)
+    assert train_for_parent(client, pool, model, parent=parent, force=True) == digest
+
+
+def test_takes_the_version_of_a_sharded_hub_revision(client, pool, monkeypatch):
+    digest = push_other_delta(client, pool)
+    commit = digest[:16] + "a" * 24
+    model = cache_hub_revision(client, pool, commit, monkeypatch)
+    snapshot = Path("hub/models--mergemesh--chat/snapshots", commit)
+    shutil.rmtree(snapshot)
+    model.save_pretrained(snapshot, max_shard_size="5KB")
+    move_parents(client, pool)
+    assert train_for_parent(client, pool, model, parent="start") == digest
+
+
+def test_compares_the_originals_of_saved_modules(client, pool, monkeypatch):
+    digest = push_other_delta(client, pool)
+    model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
+    move_parents(client, pool)
+    model = create_adapter(model, modules_to_save=["lm_head"])
+    assert train_for_parent(client, pool, model, parent="production", force=True) == digest
+
+
+def test_takes_the_version_of_a_wrapped_model(client, pool):
+    digest = push_other_delta(client, pool)
+    model = Wrapper(load_model("start"))
+    move_parents(client, pool)
+    assert train_for_parent(client, pool, model, parent="start") == digest
+
+
+@pytest.mark.parametrize("is_digest", [False, True])
+def test_subtracts_no_parent_from_the_base(is_digest, client, pool):
+    digest = push_other_delta(client, pool)
+    for step_count, checkpoint in (2, None), (4, "run/checkpoint-2"):
+        model = load_model()
+        callback = PushCallback(pool, "run", client=client, parent=digest if is_digest else "start")
+        create_trainer(model, callback, max_steps=step_count).train(checkpoint)
+    model.lm_head.weight.data += 0.03125
+    assert_pool_has(client, pool, callback.results[4], model)
+
+
+@pytest.mark.parametrize("parent", ["start", "production"])
+def test_other_weights_without_a_record_need_a_digest(parent, client, pool):
+    digest = push_other_delta(client, pool)
+    model = load_pulled_weights()
+    move_parents(client, pool)
+    with pytest.raises(mergemesh.InvalidInputError, match="weights do not confirm"):
+        train_for_parent(client, pool, model, parent=parent, force=True)
+    assert train_for_parent(client, pool, perturb_parameters(model), parent=digest) == digest
+
+
+def test_accepts_trained_weights_with_a_record_of_their_start(client, pool, monkeypatch):
+    digest = move_parents(client, pool)
+    for model in load_model("start"), cache_hub_revision(client, pool, "a" * 40, monkeypatch):
+        assert train_for_parent(client, pool, perturb_parameters(model), parent="start") == digest
+    model = load_pulled_weights()
+    for _ in range(2):
+        assert train_for_parent(client, pool, model, parent="production") == digest
+    model = load_model(shutil.copytree("run/checkpoint-2", "stage"))
+    assert train_for_parent(client, pool, model, parent="start") == digest
+
+
+@pytest.mark.parametrize("change", ["dtype", "vocabulary"])
+def test_confirms_converted_weights_without_a_record(change, client, pool):
+    digest, model = move_parents(client, pool), load_pulled_weights()
+    if change == "dtype":
+        model.bfloat16()
+    else:
+        model.resize_token_embeddings(72)
+    target = trainer.PushTarget(client, pool, "production")
+    assert trainer.verify_parent("production", model, target) == (digest, digest)
+
+
+def test_keeps_the_verified_version_despite_a_concurrent_pull(client, pool, monkeypatch):
+    digest, verify_parent = push_other_delta(client, pool), trainer.verify_parent
+
+    def verify_and_pull(*arguments):
+        result = verify_parent(*arguments)
+        move_parents(client, pool)
+        return result
+
+    monkeypatch.setattr(trainer, "verify_parent", verify_and_pull)
+    assert train_for_parent(client, pool, load_pulled_weights(), parent="start") == digest
+
+
+def test_finds_a_hub_revision_without_a_cached_main(client, pool, monkeypatch):
+    digest = move_parents(client, pool)
+    model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
+    Path("hub/models--mergemesh--chat/refs/main").unlink()
+    assert train_for_parent(client, pool, perturb_parameters(model), parent="start") == digest
