@@ -26,7 +26,7 @@ pub(crate) struct PoolState {
     running_job: Option<u64>,
     /// The set of that job, until the state machine asks for its cancellation.
     pub uncancelled_set: Option<Vec<Contribution>>,
-    /// The set of that job afterwards. A retraction may invalidate it until the job ends.
+    /// The set of that job afterwards. If the job finishes anyway, a later retraction may discard its result.
     cancelled_set: Vec<Contribution>,
     pub latest: Option<Version>,
     pub is_withdrawn: bool,
@@ -193,8 +193,6 @@ impl World {
         self.schedule_work(node, delay, move |world| {
             let Some(pool) = world.get_instance(node, &pool_id, instance_id) else { return };
             if pool.running_job.take_if(|number| Some(*number) == job_number).is_some() {
-                let set = pool.take_job_set();
-                world.observe_job_end(node, pool_id, &set);
                 let is_shared = world.end_shared_merge(node, &pool_id);
                 world.report.sharing.cancellation_count += u64::from(is_shared);
                 let result = Err(MergeFailure::Cancelled);
