@@ -132,6 +132,17 @@ impl PinElement {
             .filter(|_| self.team_pins.len() <= MAX_OBSERVED_TEAM_COUNT)
     }
 
+    /// Returns the record of the team's pin, unless an unpin has removed it.
+    pub fn get_team_record(&self, team: &str) -> Option<&Record> {
+        let (revision, record) = self.team_pins.get(team)?.as_ref()?;
+        self.is_team_pin_live(team, *revision).then_some(record)
+    }
+
+    fn is_team_pin_live(&self, team: &str, revision: u32) -> bool {
+        let unpinned = [None, Some(team.to_owned())].map(|it| self.unpinned_revisions.get(&it));
+        unpinned.into_iter().flatten().all(|unpinned| *unpinned < revision)
+    }
+
     pub(crate) fn apply_pin(&mut self, record: &Record, pin: Pin) {
         record.replace_if_prevailing(pin.revision, self.team_pins.entry(pin.team).or_default());
         self.select_pin();
@@ -151,9 +162,7 @@ impl PinElement {
     fn select_pin(&mut self) {
         let candidates = self.team_pins.iter().filter_map(|(team, pin)| {
             let (revision, record) = pin.as_ref()?;
-            let unpinned = [None, Some(team.clone())].map(|it| self.unpinned_revisions.get(&it));
-            let is_live = unpinned.into_iter().flatten().all(|unpinned| unpinned < revision);
-            Some((is_live, *revision, record))
+            Some((self.is_team_pin_live(team, *revision), *revision, record))
         });
         let selected = candidates.max_by_key(|(is_live, revision, it)| {
             (*is_live, *revision, Reverse(it.get_sort_key()))

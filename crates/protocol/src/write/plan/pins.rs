@@ -42,6 +42,15 @@ impl Planner<'_> {
                     manifest.map(|it| (it, BlobOwner::Pin(name))).into_iter(),
                 )?;
                 plan.records.push(record.clone());
+                // Only a record of its own protects a team's pin from an unpin that has not observed
+                // it. The later timestamp leaves the first team in the listing.
+                let own = element.and_then(|it| it.get_team_record(&pin.team)).cloned();
+                let own = own.unwrap_or_else(|| {
+                    let unix_ms = self.unix_ms.max(record.get_timestamp_ms().saturating_add(1));
+                    let pin = Pin { team: pin.team.clone(), ..other.clone() };
+                    Record::new(unix_ms, &Operation::Pin(pin))
+                });
+                plan.records.extend((own != *record).then_some(own));
                 return Ok(Plan { is_duplicate: true, revision: other.revision, ..plan });
             }
             (_, Some(other)) => PinError::NameConflict { name, set_digest: other.set_digest },

@@ -283,6 +283,15 @@ fn an_unpin_spares_the_concurrent_pin_of_another_team() {
     let retry = right.plan_write(&create_pin("vision")).unwrap().records;
     assert_eq!(get_live_revision(&merge_records(&[&shared, &removed.concat(), &retry])), None);
 
+    let mut pinned = merge_records(&[&shared, &removed[0]]);
+    let (_, duplicate) = commit_write(&mut pinned, create_pin("speech"));
+    assert_eq!(get_pool(&pinned, &pool_id).pins.iter_live().next().unwrap().team, "vision");
+    assert_eq!(pinned.plan_write(&create_pin("speech")).unwrap().records, duplicate);
+    let healed = merge_records(&[&shared, &removed.concat(), &duplicate]);
+    assert_eq!(get_live_revision(&healed), Some(1));
+    commit_write(&mut pinned, create_unpin(0));
+    assert_eq!(get_live_revision(&pinned), None);
+
     let (_, other) = commit_write(&mut right, create_pin("speech"));
     let mut node = merge_records(&[&shared, &removed.concat(), &retry, &other]);
     assert_eq!((get_live_revision(&node), get_blob_use(&node, 8)), (Some(1), BlobUse::Required));
