@@ -192,23 +192,17 @@ impl Client {
         }
     }
 
-    /// If the contribution is retracted already, it removes the pushes that were spared then.
+    /// With the `conflict_id` of an earlier response, it also removes the pushes that were spared.
     pub async fn retract_contribution(
         &self,
         pool: &PoolAddress,
         contribution_id: &Hash,
+        conflict_id: Option<Hash>,
     ) -> Result<RetractResponse, ClientError> {
         let (pool, contribution_id) = (pool.to_string(), contribution_id.to_string());
         let segments = ["pools", &pool, "contributions", &contribution_id];
-        let send_retraction = async |conflict_id| -> Result<RetractResponse, ClientError> {
-            let query = RetractParameters { conflict_id };
-            self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, &query, None)
-                .await
-        };
-        match send_retraction(None).await? {
-            RetractResponse { conflict_id: id @ Some(_), .. } => send_retraction(id).await,
-            response => Ok(response),
-        }
+        let query = RetractParameters { conflict_id };
+        self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, &query, None).await
     }
 
     pub async fn get_contribution(

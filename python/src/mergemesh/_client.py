@@ -275,6 +275,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        conflict_id: str | None = None,
     ) -> Retraction:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
         result = self._run_command(
@@ -284,6 +285,7 @@ class Client:
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
+            conflict_id=conflict_id,
         )
         return Retraction.from_json(result)
 

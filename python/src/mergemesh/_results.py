@@ -116,6 +116,8 @@ class Retraction(_Result):
     """The other pools, such as forks, in which the payload stays live."""
     replicas: list[str]
     replica_regions: list[str]
+    conflict_id: str | None = None
+    """Names the concurrent pushes that keep the payload, until `retract` is given this id."""
 
 
 @dataclass(frozen=True)

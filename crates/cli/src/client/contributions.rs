@@ -13,7 +13,7 @@ use mergemesh_api::{
 };
 use mergemesh_client::Client;
 use mergemesh_codec::Codec;
-use mergemesh_types::{Norm, Weight};
+use mergemesh_types::{Hash, Norm, Weight};
 use serde_json::json;
 use strum::VariantNames;
 
@@ -164,13 +164,18 @@ pub async fn retract_contribution(
     client: &Client,
     pool: &str,
     id: &str,
+    conflict_id: Option<Hash>,
     wait: WaitArguments,
     output: Output,
 ) -> Result<()> {
     let pool = resolve_generation(client, pool).await?;
     let contribution_id = resolve_contribution(client, &pool, id).await?;
-    let retracted = client.retract_contribution(&pool, &contribution_id).await?;
+    let retracted = client.retract_contribution(&pool, &contribution_id, conflict_id).await?;
     let mut rows = format_fields!("retracted" => retracted.contribution_id);
+    if let Some(id) = retracted.conflict_id {
+        let text = format!("a concurrent push keeps the payload; --conflict-id {id} deletes it");
+        rows.extend(format_fields!("conflict" => text));
+    }
     rows.extend(format_other_pools(&retracted.live_in));
     rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " "), "regions" => join_values(&retracted.replica_regions, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };

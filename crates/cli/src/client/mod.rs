@@ -69,6 +69,9 @@ pub enum ClientCommand {
         pool: String,
         #[command(flatten)]
         target: teams::TargetArguments,
+        /// Also delete the payload of the concurrent pushes for which an earlier `retract` printed this id
+        #[arg(long, value_name = "ID", conflicts_with = "team")]
+        conflict_id: Option<mergemesh_types::Hash>,
         #[command(flatten)]
         wait: wait::WaitArguments,
     },
@@ -118,9 +121,10 @@ pub async fn run_command(
         ClientCommand::FetchStart(arguments) => {
             start_model::fetch_start(client, arguments, output).await
         }
-        ClientCommand::Retract { pool, target, wait } => match target.into() {
+        ClientCommand::Retract { pool, target, conflict_id, wait } => match target.into() {
             Target::Contribution(id) => {
-                contributions::retract_contribution(client, &pool, &id, wait, output).await
+                contributions::retract_contribution(client, &pool, &id, conflict_id, wait, output)
+                    .await
             }
             Target::Team(team) => {
                 teams::write_team(client, &pool, &team, TeamAction::Retract, wait, output).await

@@ -162,7 +162,7 @@ impl Demo<'_> {
             format!("Retracting contribution {contribution_id:.12} through node-{node_index}");
         self.output.print_progress(&line)?;
         let client = self.cluster.create_client(node_index, "admin", Role::Admin)?;
-        client.retract_contribution(&self.pool, contribution_id).await?;
+        client.retract_contribution(&self.pool, contribution_id, None).await?;
         Ok(())
     }
 
