@@ -448,7 +448,7 @@ impl OrSet {
         });
         let batches: BTreeSet<_> = batches.flatten().collect();
         let records = batches.into_iter().flat_map(|batch| self.iter_batch_records(batch));
-        records.chain(&history.keep_records).collect()
+        records.chain(history.iter_deciding_keeps()).collect()
     }
 
     /// Iterates over one record of each write that has brought the contribution to its status.

@@ -10,6 +10,9 @@ use mergemesh_types::{Hash, Weight};
 use super::{AppliedWrite, BatchKey, SlotAction, SlotKey, SlotOrder, batches::decode_position};
 use crate::{Operation, Record};
 
+/// Bounds the records of a write, however often clients have repeated a deactivation or a staging.
+const RECENT_KEEP_COUNT: usize = 64;
+
 /// Every list is sorted.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct History {
@@ -120,6 +123,14 @@ impl History {
             Some(Operation::Keep(keep)) => keep.heads,
             _ => Vec::new(),
         })
+    }
+
+    /// Omits the older `Keep` records without heads, which only name their requests.
+    pub fn iter_deciding_keeps(&self) -> impl Iterator<Item = &Record> {
+        let older_count = self.keep_records.len().saturating_sub(RECENT_KEEP_COUNT);
+        let (older, recent) = self.keep_records.split_at(older_count);
+        let has_heads = |record: &&Record| matches!(record.decode_operation(), Some(Operation::Keep(keep)) if !keep.heads.is_empty());
+        older.iter().filter(has_heads).chain(recent)
     }
 
     pub fn is_kept(&self, head: &Hash) -> bool {

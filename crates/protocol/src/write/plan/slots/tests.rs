@@ -818,3 +818,15 @@ fn a_rollback_whose_record_arrives_late_undoes_no_push() {
     node.store_records(&rollback.records);
     assert_eq!(node.list_statuses([1, 3]), [Status::Inactive { is_conflict: true }, Status::Live]);
 }
+
+#[test]
+fn repeated_deactivations_do_not_enlarge_later_plans() {
+    let mut node = Node::new();
+    [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+    let plans = Vec::from_iter((0..200).map(|_| node.deactivate(1, "admin").unwrap().records));
+    assert_eq!(plans[199].len(), plans[99].len());
+    let mut survivor = Node::new();
+    survivor.store_records(&plans[199]);
+    assert_eq!(survivor.list_statuses([1]), [INACTIVE]);
+    assert!(survivor.get_set().is_activation_restricted(&create_blob(1).hash));
+}
