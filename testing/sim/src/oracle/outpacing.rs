@@ -19,6 +19,9 @@ pub(super) struct Outpacing {
     job_start: Duration,
     /// Whether the set of the last job has a contribution whose retraction the node has received.
     is_job_invalidated: bool,
+    /// Whether that retraction was stored by then. Only a stored one cancels a job, so any other cancellation
+    /// may be a preemption, which withdraws no version.
+    is_retraction_stored: bool,
     /// The duration of the last job that succeeded. A shared one counts as at most a local merge.
     merge_time: Duration,
     /// When the first retraction of a contribution of the last version was stored.
@@ -46,7 +49,8 @@ impl World {
     pub(super) fn observe_job_start(&mut self, node: usize, pool_id: Hash) {
         let now = self.now;
         if let Some(state) = self.get_outpacing(node, pool_id) {
-            (state.job_start, state.is_job_invalidated) = (now, false);
+            (state.job_start, state.is_job_invalidated, state.is_retraction_stored) =
+                (now, false, false);
         }
     }
 
@@ -54,11 +58,12 @@ impl World {
     pub fn observe_job_end(&mut self, node: usize, pool_id: Hash, set: &[Contribution]) {
         let Some(process) = &self.hosts[node].process else { return };
         let mut queued_ids = process.observation.iter_queued_retractions(pool_id);
-        let is_invalidated = self.iter_removed(process, pool_id, set).next().is_some()
-            || queued_ids.any(|id| contains_id(set, &id));
+        let is_stored = self.iter_removed(process, pool_id, set).next().is_some();
+        let is_invalidated = is_stored || queued_ids.any(|id| contains_id(set, &id));
         drop(queued_ids);
         if let Some(state) = self.get_outpacing(node, pool_id) {
             state.is_job_invalidated |= is_invalidated;
+            state.is_retraction_stored |= is_stored;
         }
     }
 
@@ -97,7 +102,8 @@ impl World {
                 }
                 let timeout = MIN_OUTPACED_TIME + 2 * state.merge_time;
                 if state.retraction_time.is_some_and(|time| now > time + timeout) {
-                    (state.outpaced_time, state.is_check_due) = (Some(now), true);
+                    state.outpaced_time = Some(now);
+                    state.is_check_due = result.is_ok() || state.is_retraction_stored;
                 }
                 self.discount_job(node, *pool_id, job_start);
             }
