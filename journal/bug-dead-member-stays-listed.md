@@ -6,4 +6,4 @@
 - **Cause.** Only the nodes that dial a member mark it down. They all delayed their marks, since it had refuted earlier ones.
 - **Fix.** A node dials a peer whose accepted link ends after at least 10 s. The member is now marked down after 4 s.
 - **Test.** `a_member_that_only_its_own_dials_have_linked_is_marked_down_after_its_crash`.
-- **Cost.** One more temporary link after a change of the overlay. A member that runs but cannot be dialed is still marked down at the delayed rate, and refutes that.
+- **Cost.** One more temporary link after a change of the overlay. A partition of 1,000 nodes and its heal cause no more dials in all. A member that runs but cannot be dialed is still marked down at the delayed rate, and refutes that.
