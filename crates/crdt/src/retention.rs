@@ -2,7 +2,7 @@
 
 use mergemesh_types::{BlobRef, Hash, derive_contribution_id};
 
-use crate::{Deletion, Membership, Pool, Pools, Record, Selection, Status};
+use crate::{Deletion, Membership, Pool, Pools, Record, Status};
 
 /// The variants are in ascending order of need, and a blob with several uses has the highest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,22 +116,23 @@ impl Pool {
         self.contributions.list_memberships(&derive_contribution_id(payload_hash, revision))
     }
 
-    /// Lists the slots in which the payload was replaced, and whose winner is not `is_held`.
+    /// Lists the slots in which the payload was replaced, and whose winner is not `is_held`. A
+    /// deactivated or cancelled winner counts too, since it may be the only later checkpoint.
     pub fn list_waiting_slots(
         &self,
         payload_hash: &Hash,
         is_held: impl Fn(&Hash) -> bool,
     ) -> Vec<Membership> {
         let set = &self.contributions;
-        let is_missing = |winner: Selection| {
-            set.get_tag(&winner.contribution_id).is_none_or(|tag| {
+        let is_missing = |(winner_id, _)| {
+            set.get_tag(&winner_id).is_none_or(|tag| {
                 !set.is_removed(&tag.payload_hash, tag.revision) && !is_held(&tag.payload_hash)
             })
         };
         let mut memberships = self.list_memberships(payload_hash);
         memberships.retain(|membership| {
             matches!(membership.status, Status::Replaced { .. })
-                && set.get_selection(&membership.slot).is_some_and(is_missing)
+                && set.get_head_contribution(&membership.slot).is_some_and(is_missing)
         });
         memberships
     }

@@ -315,6 +315,27 @@ fn a_replaced_payload_expires_only_once_its_successor_is_held_and_no_version_has
 }
 
 #[test]
+fn a_replaced_payload_also_waits_for_a_successor_whose_activation_is_cancelled() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[1]);
+    let (pool_id, payload_hash) = (fixture.pool_id, get_id(2).0);
+    let selection = [("run", create_payload(2))];
+    let mut records = create_slot_records(fixture.records.get_pools(), pool_id, &selection);
+    // A team's write states the restriction sequence that it has observed.
+    records[1] = Record::with_details(5, &records[1].decode_operation().unwrap(), 0u32);
+    fixture.store_records(&records);
+    let restriction = Operation::RestrictActivation { pool_id, payload_hash, sequence: 1 };
+    fixture.store_records(&[Record::new(5, &restriction)]);
+    let pool = fixture.records.get_pools().get_pool(&pool_id).unwrap();
+    assert_eq!(pool.contributions.iter_live_ids().count(), 0);
+    for delay in [RECHECK_INTERVAL, PERIOD] {
+        assert_eq!(fixture.collect_after(delay), NOTHING);
+    }
+    fixture.blobs.restore_file(create_file(2, 1));
+    assert_eq!(fixture.collect_after(Duration::ZERO), [1]);
+}
+
+#[test]
 fn a_missing_winner_may_take_the_space_of_all_its_predecessors_but_the_newest() {
     let mut fixture = Fixture::new(u64::MAX);
     fixture.push_payloads(&[3, 2, 1]);

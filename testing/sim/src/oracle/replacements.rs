@@ -12,12 +12,15 @@ use crate::{driver::Process, world::World};
 const OLD_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(120);
 
 impl World {
-    /// Iterates over the payloads that the slots of a replaced contribution select now.
+    /// Iterates over the payloads that the slots of a replaced contribution have now, live or inactive.
     pub(super) fn iter_successors(&self, ledger: &Ledger, tag: Tag) -> impl Iterator<Item = Tag> {
         ledger.get_slots(&tag.pool_id).into_iter().flat_map(move |slots| {
             (slots.list_replacements(tag.get_contribution_id()).into_iter())
-                .filter_map(|write| slots.get_winner_id(slots.get_head(&write.content.slot)?))
-                .filter_map(move |id| self.oracle.get_tag(tag.pool_id, &id))
+                .filter_map(|write| slots.get_head(&write.content.slot))
+                .filter(|head| head.content.action != mergemesh_crdt::SlotAction::Vacate)
+                .filter_map(move |head| {
+                    self.oracle.get_tag(tag.pool_id, &head.content.contribution_id)
+                })
                 .filter(|successor| !ledger.is_removed(successor))
         })
     }
