@@ -5,6 +5,8 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{Resource, getrlimit};
+
 use crate::{config::NodeConfig, threads::run_and_wait, transport::Transport};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);
@@ -12,16 +14,26 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_QUIET_SIZE: u64 = 64 * 1024;
 /// Less traffic than this since the last release leaves too little garbage for another one.
 const MIN_BURST_SIZE: u64 = 4 << 20;
+/// The address space that glibc maps for an arena, however little of it is used.
+const ARENA_SIZE: u64 = 64 << 20;
+/// The budgets of merges, models and downloads assume that the rest of the address space is usable.
+const ARENA_ADDRESS_SPACE_DIVISOR: u64 = 8;
+
+fn compute_arena_count(thread_count: usize, address_space_limit: Option<u64>) -> i32 {
+    let max_size = address_space_limit.unwrap_or(u64::MAX) / ARENA_ADDRESS_SPACE_DIVISOR;
+    // A count of 0 would select glibc's default.
+    (max_size / ARENA_SIZE).min(thread_count as u64).max(1).try_into().unwrap_or(i32::MAX)
+}
 
 /// Limits glibc to one arena for each thread that can be busy, instead of eight for each core. Every
 /// short-lived thread of a burst would otherwise leave its own partly used pages behind. Call it
 /// before any thread starts.
 pub fn limit_allocator_arenas(config: &NodeConfig) {
-    // An arena maps 64 MiB, so a limit on address space may need fewer.
     if std::env::var_os("MALLOC_ARENA_MAX").is_some() {
         return;
     }
-    let _arena_count = config.io_threads.max(config.merge_threads).try_into().unwrap_or(i32::MAX);
+    let thread_count = config.io_threads.max(config.merge_threads);
+    let _arena_count = compute_arena_count(thread_count, getrlimit(Resource::As).current);
     #[cfg(target_env = "gnu")]
     // SAFETY: the function has no precondition.
     unsafe {
@@ -49,5 +61,16 @@ pub(crate) async fn release_memory_after_bursts(transport: Arc<Transport>) {
             run_and_wait(release_free_memory).await;
         }
         previous_total = total;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arenas_map_at_most_an_eighth_of_a_limited_address_space() {
+        let limits = [None, Some(64 << 30), Some(2 << 30), Some(256 << 20)];
+        assert_eq!(limits.map(|limit| compute_arena_count(32, limit)), [32, 32, 4, 1]);
     }
 }
