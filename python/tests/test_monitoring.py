@@ -98,6 +98,18 @@ def test_log_names_the_team_and_the_outcome_of_each_write(monitored_cluster):
     assert monitored_cluster.admin_token not in log
 
 
+def test_log_names_the_token_of_each_push(monitored_cluster):
+    log = (monitored_cluster.cluster_key_file.parent / "node-0.log").read_text()
+    entries = {entry["message"]: entry for entry in map(json.loads, reversed(log.splitlines()))}
+    contribution = monitored_cluster.nodes[0].http.get(PUSH_PATH).json()["contributions"][0]
+    for message, field in [
+        ("pushed a contribution", "contribution_id"),
+        ("started to replicate a push", "payload_hash"),
+    ]:
+        assert entries[message]["token_id"] == entries["started a write"]["token_id"]
+        assert entries[message][field] == contribution[field]
+
+
 def test_openapi_document_is_valid_and_lists_the_documented_requests(monitored_cluster):
     document = monitored_cluster.nodes[0].http.get("/openapi.json").json()
     validate(document)

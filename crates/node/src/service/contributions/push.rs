@@ -117,6 +117,10 @@ impl Node {
                 })
             }
         };
+        let token_id = self.2.as_deref().map(|request| &request.claims.token_id);
+        let (payload_hash, team, size) = (payload.hash, &principal.team, payload.size);
+        // A push can take effect without an acknowledgement, as after its client has disconnected.
+        tracing::info!(pool = %address, %payload_hash, team, token_id, "started to replicate a push");
         let ack = match upload {
             Some(upload) => self.write_upload(upload, request).await?,
             None => match self.write_duplicate(payload, request).await {
@@ -134,11 +138,11 @@ impl Node {
             },
         };
         let ack = self.narrow_write_id(&pool_id, ack);
-        let (contribution_id, team, size) = (ack.subject_id, &principal.team, payload.size);
-        tracing::info!(pool = %address, %contribution_id, team, size, "pushed a contribution");
+        let contribution_id = ack.subject_id;
+        tracing::info!(pool = %address, %contribution_id, team, token_id, size, "pushed a contribution");
         Ok(PushResponse {
             contribution_id,
-            payload_hash: payload.hash,
+            payload_hash,
             revision: ack.revision,
             outcome: create_outcome(&ack.slots),
             duplicate: ack.is_duplicate,
