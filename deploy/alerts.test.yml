@@ -211,6 +211,32 @@ tests:
             exp_annotations:
               summary: A stored file failed verification.
       - {eval_time: 70m, alertname: MergemeshCorruptFiles, exp_alerts: []}
+  - name: counts from before a first scrape fire, although the previous process had the same ones
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_corrupt_files_total{instance="a"}', values: 1x75}
+      - {series: 'mergemesh_divergence_alarms_total{instance="a"}', values: 1x75}
+      - {series: 'mergemesh_first_scrape_age_seconds{instance="a"}', values: 9000+60x4 0+60x70}
+      - {series: 'mergemesh_corrupt_files_total{instance="b"}', values: 0x75}
+      - {series: 'mergemesh_divergence_alarms_total{instance="b"}', values: 0x75}
+      - {series: 'mergemesh_first_scrape_age_seconds{instance="b"}', values: 0+60x75}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MergemeshCorruptFiles, exp_alerts: []}
+      - {eval_time: 4m, alertname: MergemeshDivergence, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshCorruptFiles
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: A stored file failed verification.
+      - eval_time: 5m
+        alertname: MergemeshDivergence
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: A peer reported another model hash for the same set digest.
+      - {eval_time: 25m, alertname: MergemeshDivergence, exp_alerts: []}
+      - {eval_time: 70m, alertname: MergemeshCorruptFiles, exp_alerts: []}
   - name: a channel's rollback is lost only once every node lacks a payload
     interval: 1m
     input_series:

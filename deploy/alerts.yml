@@ -15,8 +15,11 @@ groups:
         expr: |
           mergemesh_channel_missing_payloads * on (job, instance) group_left (fleet) mergemesh_fleet_info
           or on (job, instance) mergemesh_channel_missing_payloads
+      # `increase` misses what a process has counted before its first scrape.
       - alert: MergemeshDivergence
-        expr: increase(mergemesh_divergence_alarms_total[15m]) > 0
+        expr: |
+          increase(mergemesh_divergence_alarms_total[15m]) > 0
+          or (mergemesh_divergence_alarms_total > 0 and mergemesh_first_scrape_age_seconds < 15 * 60)
         labels: {severity: critical}
         annotations:
           summary: A peer reported another model hash for the same set digest.
@@ -94,7 +97,9 @@ groups:
         annotations:
           summary: Under 15% of the data directory's disk is free.
       - alert: MergemeshCorruptFiles
-        expr: increase(mergemesh_corrupt_files_total[1h]) > 0
+        expr: |
+          increase(mergemesh_corrupt_files_total[1h]) > 0
+          or (mergemesh_corrupt_files_total > 0 and mergemesh_first_scrape_age_seconds < 60 * 60)
         labels: {severity: warning}
         annotations:
           summary: A stored file failed verification.

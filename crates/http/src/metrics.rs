@@ -1,6 +1,10 @@
 //! Prometheus metrics.
 
-use std::{fmt, sync::atomic::AtomicU64, time::Duration};
+use std::{
+    fmt,
+    sync::{OnceLock, atomic::AtomicU64},
+    time::{Duration, Instant},
+};
 
 use axum::{
     http::{Method, StatusCode, header::CONTENT_TYPE},
@@ -31,6 +35,7 @@ struct RequestLabels {
 
 pub(crate) struct Metrics {
     fleet_id: String,
+    first_scrape_time: OnceLock<Instant>,
     request_durations: Family<RequestLabels, Histogram>,
     writes: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -128,7 +133,12 @@ impl Metrics {
         // A series that starts at 1 has no increase, so its first event would raise no alert.
         let writes = Family::default();
         WRITE_OUTCOMES.iter().for_each(|name| drop(writes.get_or_create(&[("outcome", *name)])));
-        Self { fleet_id, request_durations: Family::new_with_constructor(create_histogram), writes }
+        Self {
+            fleet_id,
+            first_scrape_time: OnceLock::new(),
+            request_durations: Family::new_with_constructor(create_histogram),
+            writes,
+        }
     }
 
     pub fn record_write(&self, error_code: Option<ErrorCode>) {
@@ -163,6 +173,10 @@ impl Metrics {
         let mut registry = create_registry(status.ready);
         let fleet_info = Info::new([("fleet", self.fleet_id.clone())]);
         registry.register("fleet", "An id that the nodes with one cluster key share", fleet_info);
+        // `increase` misses what a counter has counted before that scrape, so the alerts need its age.
+        let age = self.first_scrape_time.get_or_init(Instant::now).elapsed().as_secs_f64();
+        let help = "Time since this process first exported its counters";
+        registry.register_with_unit("first_scrape_age", help, Unit::Seconds, ConstGauge::new(age));
         registry.register_with_unit(
             "http_request_duration",
             "Time until the response's headers",
