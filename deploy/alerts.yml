@@ -55,6 +55,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Nodes disagree on writes that are several minutes old.
+      # A node of an earlier release has no fleet id, so the previous rule does not compare it.
+      - alert: MergemeshNodeNotUpgraded
+        expr: |
+          (mergemesh_members unless on (job, instance) mergemesh_fleet_info)
+          < scalar(max(mergemesh_members and on (job, instance) mergemesh_fleet_info))
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: This node runs an earlier release than the majority, and misses its writes.
       - alert: MergemeshPayloadUnavailable
         expr: count by (pool, payload_hash) (mergemesh_unavailable_payload) > 0
         for: 1m
