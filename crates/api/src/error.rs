@@ -64,6 +64,9 @@ impl ErrorCode {
 pub const PLAIN_UPLOAD_HINT: &str =
     "send the delta as a safetensors file, which the node can validate before it evicts";
 
+/// The message of an `unauthenticated` that a node of another cluster gives, in every release.
+pub const FOREIGN_TOKEN_MESSAGE: &str = "the token was not signed with this cluster key";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct ApiError {

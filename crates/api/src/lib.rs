@@ -35,7 +35,7 @@ pub use contribution::{
     DuplicateParameters, DuplicateResponse, MAX_PAGE_LIMIT, PageParameters, PushParameters,
     PushResponse, RetractParameters, RetractResponse, Revision,
 };
-pub use error::{ApiError, ErrorCode, ErrorResponse, PLAIN_UPLOAD_HINT};
+pub use error::{ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, PLAIN_UPLOAD_HINT};
 pub use fleet::{
     FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState, RecentPush,
     TeamContributions,

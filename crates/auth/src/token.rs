@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use mergemesh_api::{
-    ApiError, ErrorCode, Principal, Role, TokenClaims, format_time, get_unix_time_ms,
-    validate_team_name,
+    ApiError, ErrorCode, FOREIGN_TOKEN_MESSAGE, Principal, Role, TokenClaims, format_time,
+    get_unix_time_ms, validate_team_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ fn create_authentication_error(message: impl ToString) -> ApiError {
 
 fn convert_decoding_error(error: jsonwebtoken::errors::Error) -> ApiError {
     create_authentication_error(match error.kind() {
-        ErrorKind::InvalidSignature => "the token was not signed with this cluster key",
+        ErrorKind::InvalidSignature => FOREIGN_TOKEN_MESSAGE,
         _ => "the token is malformed; create one with `mergemesh token create`",
     })
 }

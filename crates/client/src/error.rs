@@ -1,6 +1,6 @@
 use std::{io, path::PathBuf};
 
-use mergemesh_api::{ApiError, ErrorCode};
+use mergemesh_api::{ApiError, ErrorCode, FOREIGN_TOKEN_MESSAGE};
 use mergemesh_types::Hash;
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +34,11 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Returns whether the node has another cluster key than the token, which other nodes may accept.
+    pub fn is_foreign_token(&self) -> bool {
+        matches!(self, Self::Api(error) if error.message == FOREIGN_TOKEN_MESSAGE)
+    }
+
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api(error) => Some(error.code),

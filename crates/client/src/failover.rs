@@ -69,15 +69,22 @@ impl Client {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut first_failure_time = None;
         let mut unknown_outcome_cause = None;
-        let mut reported_error = None;
+        let (mut reported_error, mut foreign_node) = (None, None);
         let mut backoff = MIN_BACKOFF;
         'rounds: loop {
+            let mut foreign_count = 0;
             for offset in 0..endpoints.len() {
                 let index = (first_index + offset) % endpoints.len();
                 let error = match attempt(&endpoints[index]).await {
                     Ok(value) => {
                         self.preferred_index.store(index, Ordering::Relaxed);
                         return Ok(value);
+                    }
+                    // The URL may lead to another cluster, so this is final only if all of them agree.
+                    Err(error) if error.is_foreign_token() => {
+                        foreign_node = Some((&endpoints[index].url, error));
+                        foreign_count += 1;
+                        continue;
                     }
                     Err(error) => error,
                 };
@@ -96,6 +103,10 @@ impl Client {
                     break 'rounds;
                 }
             }
+            if foreign_count == endpoints.len() {
+                reported_error = foreign_node.take().map(|(_, error)| error);
+                break;
+            }
             // If no node ever accepted a connection, the URLs are probably wrong. An upgrade
             // takes longer than the retry timeout.
             if matches!(
@@ -108,7 +119,12 @@ impl Client {
             tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
-        let error = reported_error.expect("a client has at least one endpoint");
+        let mut error = reported_error.expect("a client has at least one endpoint");
+        if let (ClientError::Connect { cause, .. }, Some((url, refusal))) =
+            (&mut error, foreign_node)
+        {
+            *cause += &format!("; {url} answered {refusal}");
+        }
         let Some(cause) = unknown_outcome_cause else { return Err(error) };
         let mut message = format!("the write may or may not take effect: {cause}");
         if !is_outcome_unknown(&error) {

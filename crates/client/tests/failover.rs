@@ -14,8 +14,8 @@ use axum::{
 };
 use futures::TryStreamExt;
 use mergemesh_api::{
-    ApiError, ErrorCode, ErrorResponse, Manifest, PoolAddress, PushParameters, PushResponse,
-    Revision, VersionEvent,
+    ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, Manifest, PoolAddress,
+    PushParameters, PushResponse, Revision, VersionEvent,
 };
 use mergemesh_client::{Client, ClientConfig, ClientError, ModelRequest, Upload};
 use mergemesh_codec::{Container, Decoder};
@@ -346,4 +346,29 @@ async fn a_write_outlasts_the_idle_timeout_while_the_node_reports_a_running_writ
             push_delta(&create_client(&[&url], Duration::ZERO), Some(Revision::Next)).await;
         assert_eq!(result.is_ok(), running_write_count > 0, "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn another_cluster_key_is_final_only_if_every_url_has_one() {
+    let create_refusal = || {
+        let error = ApiError::new(ErrorCode::Unauthenticated, FOREIGN_TOKEN_MESSAGE);
+        (StatusCode::UNAUTHORIZED, Json(ErrorResponse { error })).into_response()
+    };
+    let foreign = start_server(std::iter::repeat_with(create_refusal).take(6)).await;
+    let responses = [create_error_response(ErrorCode::Refused), create_push_response()];
+    let revocation = create_error_response(ErrorCode::Unauthenticated);
+    let server = start_server(responses.into_iter().chain([revocation])).await;
+    let (closed_url, _socket) = reserve_closed_port();
+    let push_to = async |urls: [&String; 2]| {
+        push_delta(&create_client(&urls, Duration::from_secs(30)), None).await
+    };
+
+    push_to([&foreign.url, &server.url]).await.unwrap();
+    assert!(push_to([&foreign.url, &foreign.url]).await.unwrap_err().is_foreign_token());
+    let error = push_to([&foreign.url, &closed_url]).await.unwrap_err();
+    assert!(matches!(error, ClientError::Connect { .. }), "{error}");
+    assert!(error.to_string().ends_with(FOREIGN_TOKEN_MESSAGE), "{error}");
+    let error = push_to([&server.url, &foreign.url]).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Unauthenticated));
+    assert_eq!(foreign.requests.lock().unwrap().len(), 5);
 }

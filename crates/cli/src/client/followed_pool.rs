@@ -97,13 +97,20 @@ impl<'a> FollowedPool<'a> {
             {
                 print_warning(&format!("{error:#}, but no deletion is known; retrying"));
                 self.client.prefer_next_node();
-            } else if cause.is_some_and(&is_retryable) {
+            } else if cause.is_some_and(&is_retryable)
+                || cause.is_some_and(ClientError::is_foreign_token) && self.may_accept_token().await
+            {
                 print_warning(&format!("{error:#}; retrying"));
             } else {
                 return Err(error);
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Returns whether some URL may accept the token. A failed request may have gone to only one.
+    async fn may_accept_token(&self) -> bool {
+        self.client.list_deleted_pools().await.err().is_none_or(|error| is_transient(&error))
     }
 
     /// A node also gives `pool_not_found` for a pool whose creation or restore has not reached it.
