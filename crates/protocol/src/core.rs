@@ -143,7 +143,10 @@ impl Core {
                 self.open_link(link, peer, dialed_address)
             }
             Event::DialFailed { address } => self.peers.handle_dial_failed(context, &address),
-            Event::PeerOutdated { address } => self.peers.handle_peer_outdated(context, &address),
+            Event::PeerOutdated { address } => {
+                self.peers.handle_peer_outdated(context, &address);
+                self.catch_up.handle_peer_outdated(&address);
+            }
             Event::ShutdownStarted => self.peers.announce_shutdown(context),
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {

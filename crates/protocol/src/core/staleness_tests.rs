@@ -8,7 +8,7 @@ use mergemesh_types::Hash;
 use super::Core;
 use crate::{
     Config, Effect, Event, Identity, LinkId, Member, MergeOutput, Message, NotReady, Now,
-    RestoredState, Summary, WriteError, WriteRequest,
+    RestoredState, StartReport, Summary, WriteError, WriteRequest,
     test_support::{
         create_add_record, create_file, create_identity, create_payload, create_pool_record,
         create_retraction_record, create_slot_records,
@@ -25,6 +25,15 @@ struct Fixture {
 impl Fixture {
     /// Starts node 0, and lets it catch up with the nodes `peers`, which have the links of those numbers.
     fn new(restored: RestoredState, peers: &[u64]) -> Self {
+        let mut fixture = Self::start_node(restored, peers);
+        while !fixture.core.is_caught_up() {
+            assert!(fixture.now.elapsed < Duration::from_secs(10));
+            fixture.run_for(Duration::from_millis(50));
+        }
+        fixture
+    }
+
+    fn start_node(restored: RestoredState, peers: &[u64]) -> Self {
         let (seeds, retention, now) = Default::default();
         let (identity, scrub_interval) = (create_identity(0), Duration::from_secs(3600));
         let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
@@ -32,11 +41,26 @@ impl Fixture {
         for &index in peers {
             fixture.open_link(index, create_identity(index));
         }
-        while !fixture.core.is_caught_up() {
-            assert!(fixture.now.elapsed < Duration::from_secs(10));
-            fixture.run_for(Duration::from_millis(50));
-        }
         fixture
+    }
+
+    /// Runs for 20 s beside peers that have not caught up and send `report`. Returns the last own report.
+    fn run_cold_start(&mut self, report: StartReport) -> Option<StartReport> {
+        let start_report = Some(Box::new(report));
+        let summary = Summary { probe_number: 1, start_report, ..Summary::default() };
+        let end = self.now.elapsed + Duration::from_secs(20);
+        while self.core.poll_timeout() <= end {
+            self.now.elapsed = self.core.poll_timeout();
+            for index in self.peers.clone() {
+                self.receive_message(index, Message::Summary(summary.clone()));
+            }
+            self.core.handle_event(self.now, Event::Timeout);
+        }
+        let reports = std::iter::from_fn(|| self.core.poll_effect()).filter_map(|it| match it {
+            Effect::Send { message: Message::Summary(summary), .. } => summary.start_report,
+            _ => None,
+        });
+        reports.last().map(|report| *report)
     }
 
     fn open_link(&mut self, index: u64, peer: Identity) {
@@ -141,6 +165,42 @@ fn a_node_that_is_outnumbered_by_outdated_peers_takes_no_part_in_writes() {
         matches!(effect, Effect::WriteFinished { result: Err(WriteError::CatchingUp), .. })
     };
     assert!(effects.iter().any(is_refusal), "{effects:?}");
+}
+
+#[test]
+fn new_nodes_start_no_fleet_beside_an_outdated_peer() {
+    let mut fixture = Fixture::start_node(RestoredState::default(), &[1, 2]);
+    let address = create_identity(3).address;
+    fixture.core.handle_event(fixture.now, Event::PeerOutdated { address });
+    let report = fixture.run_cold_start(StartReport::default()).unwrap();
+    let expected = NotReady::PeersOutdated { outdated_count: 1, current_count: 2 };
+    assert_eq!(
+        (fixture.core.is_caught_up(), fixture.core.check_readiness()),
+        (false, Err(expected))
+    );
+
+    // A node whose seeds are all new gets the report of the first.
+    let mut other = Fixture::start_node(RestoredState::default(), &[1, 2]);
+    other.run_cold_start(report);
+    assert_eq!(other.core.check_readiness(), Err(NotReady::NewInStoppedFleet));
+
+    // The outdated peer is replaced by a new node.
+    fixture.open_link(3, create_identity(3));
+    fixture.peers.push(3);
+    fixture.run_cold_start(StartReport::default());
+    assert!(fixture.core.is_caught_up());
+}
+
+#[test]
+fn an_outdated_minority_does_not_stop_the_cold_start_of_an_upgraded_majority() {
+    let members = (0..4).map(|index| Arc::new(Member::new(create_identity(index), 0))).collect();
+    let mut fixture =
+        Fixture::start_node(RestoredState { members, ..RestoredState::default() }, &[1, 2]);
+    let address = create_identity(3).address;
+    let outdated_keys = vec![crate::wire::hash_address(&address)];
+    fixture.core.handle_event(fixture.now, Event::PeerOutdated { address });
+    fixture.run_cold_start(StartReport { outdated_keys, ..StartReport::default() });
+    assert!(fixture.core.is_caught_up());
 }
 
 #[test]

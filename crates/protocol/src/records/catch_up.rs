@@ -209,6 +209,12 @@ impl CatchUp {
         !had_report && !self.caught_up_report_expiry.is_zero()
     }
 
+    pub fn handle_peer_outdated(&mut self, address: &str) {
+        if !self.is_complete {
+            self.cold_start.add_outdated_peer(address);
+        }
+    }
+
     pub fn merge_start_report(&mut self, report: &StartReport, now: Duration) {
         if !self.is_complete {
             self.cold_start.merge_report(report, now);

@@ -12,6 +12,7 @@ use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL}
 use crate::{
     NotReady, REPLICA_COUNT, StartReport,
     peers::{Membership, Peers},
+    wire::hash_address,
 };
 
 /// Fails unless more than half of `members` are `running`. Both are address keys with node ids. A member
@@ -40,6 +41,8 @@ pub(super) struct ColdStart {
     remembered_ids: BTreeMap<u64, Hash>,
     /// Those of `heard_ids` that are not new.
     remembering_ids: BTreeSet<u64>,
+    /// The address keys at which a new node has heard an earlier release, which cannot report its members.
+    outdated_keys: BTreeSet<u64>,
     /// Prefixes of the node ids that this process has heard from, directly or not.
     heard_ids: BTreeSet<u64>,
     /// The highest record count that a peer has reported, and until when that report is valid.
@@ -67,6 +70,13 @@ impl ColdStart {
         self.has_changed |= self.heard_ids.insert(node_id.get_prefix());
     }
 
+    /// A node that remembers members counts the outdated ones in its directory instead.
+    pub fn add_outdated_peer(&mut self, address: &str) {
+        if self.remembered_ids.is_empty() {
+            self.has_changed |= self.outdated_keys.insert(hash_address(address));
+        }
+    }
+
     pub fn has_heard_node(&self, node_id: Hash) -> bool {
         self.heard_ids.contains(&node_id.get_prefix())
     }
@@ -74,6 +84,9 @@ impl ColdStart {
     pub fn merge_report(&mut self, report: &StartReport, now: Duration) {
         for prefix in &report.remembering_ids {
             self.has_changed |= self.remembering_ids.insert(*prefix);
+        }
+        for key in &report.outdated_keys {
+            self.has_changed |= self.outdated_keys.insert(*key);
         }
         for prefix in &report.running_ids {
             self.has_changed |= self.heard_ids.insert(*prefix);
@@ -104,6 +117,7 @@ impl ColdStart {
             max_record_count,
             count_age_ms: age.as_millis() as u32,
             remembering_ids: self.remembering_ids.iter().copied().collect(),
+            outdated_keys: self.outdated_keys.iter().copied().collect(),
         }
     }
 
@@ -149,11 +163,10 @@ impl ColdStart {
         if self.remembered_ids.is_empty() {
             // One that is down may have handed over stale records. One that was wiped is not listed.
             let is_new = |node_id: &Hash| !self.remembering_ids.contains(&node_id.get_prefix());
-            let mut members = membership.iter_members();
-            return members
-                .all(|(_, identity, _)| is_new(&identity.node_id))
-                .then_some(())
-                .ok_or(NotReady::NewInStoppedFleet);
+            let are_all_new = membership.iter_members().all(|(_, identity, _)| is_new(&identity.node_id))
+                // An outdated peer may belong to a fleet of any size, until this release runs at its address.
+                && self.outdated_keys.iter().all(|key| running.contains_key(key));
+            return are_all_new.then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
         check_running_count(self.remembered_ids.clone().into_iter(), &running)
     }

@@ -43,6 +43,8 @@ pub struct StartReport {
     pub count_age_ms: u32,
     /// Those of `running_ids` whose disks list other members.
     pub remembering_ids: Vec<u64>,
+    /// The keys of the addresses that have answered a new node with an outdated wire version.
+    pub outdated_keys: Vec<u64>,
 }
 
 /// A version that a node has merged, by the prefixes of its hashes.
