@@ -64,6 +64,14 @@ impl Pool {
         self.pins.is_referenced(blob_hash)
             || self.iter_channel_versions().any(|(.., version)| version.has_blob(blob_hash))
     }
+
+    /// Like [`Self::is_pinned`], but without the channels' previous versions, which no command unpins.
+    pub fn is_pinned_as_current(&self, blob_hash: &Hash) -> bool {
+        let mut promotions = (self.channels.iter_channels())
+            .flat_map(|(_, channel)| channel.iter_conflicts().chain([channel.get_head()]));
+        self.pins.is_referenced(blob_hash)
+            || promotions.any(|(_, promotion)| promotion.current.version.has_blob(blob_hash))
+    }
 }
 
 /// Keeps the bytes of one version on every node, under a name.

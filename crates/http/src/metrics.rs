@@ -84,7 +84,8 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
     for pool in node.get_pool_metrics() {
         let labels = [("pool", pool.address.clone())];
         let mut is_stopped = false;
-        for problem in pool.problems.iter().take(MAX_PROBLEM_SERIES_COUNT) {
+        let alarms = pool.problems.iter().filter(|problem| problem.raises_alarm());
+        for problem in alarms.take(MAX_PROBLEM_SERIES_COUNT) {
             is_stopped |= problem.stops_publication();
             if let Some(hash) = problem.get_unavailable_id() {
                 let labels = [("pool", pool.address.clone()), ("payload_hash", hash.to_string())];

@@ -82,6 +82,10 @@ pub enum PoolProblem {
     )]
     PinnedFileUnavailable(PayloadId),
     #[error(
+        "no reachable node supplies file {0} of a channel's previous version, which affects only a move back to it; this notice ends within two promotions"
+    )]
+    PreviousFileUnavailable(PayloadId),
+    #[error(
         "no reachable node supplies replaced payload {0} of a pin or a channel, so a rollback to it fails; push it again with --stage, or unpin the version"
     )]
     PinnedPayloadUnavailable(PayloadId),
@@ -98,10 +102,16 @@ impl PoolProblem {
             Self::BaseUnavailable(id)
             | Self::PayloadUnavailable(id)
             | Self::PinnedFileUnavailable(id)
+            | Self::PreviousFileUnavailable(id)
             | Self::PinnedPayloadUnavailable(id)
             | Self::BundleUnavailable(id) => Some(id),
             _ => None,
         }
+    }
+
+    /// A channel's previous version is not served, and no command unpins it, so its loss is only listed.
+    pub fn raises_alarm(self) -> bool {
+        !matches!(self, Self::PreviousFileUnavailable(_))
     }
 
     pub fn stops_publication(self) -> bool {

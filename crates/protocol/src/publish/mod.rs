@@ -69,8 +69,10 @@ pub(crate) enum PublishOutput {
 fn classify_unavailable_blob(pool: &Pool, payload_id: PayloadId) -> Option<PoolProblem> {
     if pool.contributions.is_required(&payload_id) {
         Some(PoolProblem::PayloadUnavailable(payload_id))
-    } else if pool.is_pinned(&payload_id) {
+    } else if pool.is_pinned_as_current(&payload_id) {
         Some(PoolProblem::PinnedFileUnavailable(payload_id))
+    } else if pool.is_pinned(&payload_id) {
+        Some(PoolProblem::PreviousFileUnavailable(payload_id))
     } else {
         let mut bundles = pool.iter_files().map(|(_, files)| files.bundle.get_payload_id());
         bundles.find(|bundle_id| *bundle_id == payload_id).map(PoolProblem::BundleUnavailable)

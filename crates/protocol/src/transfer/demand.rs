@@ -46,10 +46,15 @@ impl Transfers {
 
     pub fn count_missing_files(&self, pool: &Pool) -> usize {
         let base = pool.get_definition().map(|definition| definition.base.get_payload_id());
+        let is_listed_as_unavailable = |payload_id: &PayloadId| {
+            !self.is_disk_the_cause(payload_id)
+                && self.iter_unavailable().any(|id| id == *payload_id)
+        };
         let is_pool_file = |payload_id: &PayloadId| {
             base == Some(*payload_id)
                 || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
-                || pool.is_pinned(payload_id)
+                || pool.is_pinned_as_current(payload_id)
+                || pool.is_pinned(payload_id) && !is_listed_as_unavailable(payload_id)
                 || matches!(
                     pool.contributions.get_payload_status(payload_id),
                     Some(Status::Inactive { .. })

@@ -1,6 +1,7 @@
 //! What a node still has after a restart, and what it reports as missing.
 
-use mergemesh_types::Hash;
+use mergemesh_protocol::PoolProblem;
+use mergemesh_types::{Hash, PayloadId};
 
 use crate::{Check, disk::Disk, driver::Process, world::World};
 
@@ -50,7 +51,12 @@ impl World {
             let count = core.count_missing_payloads(&pool_id) + core.count_missing_files(&pool_id);
             let mut hashes =
                 ledger.iter_blobs(pool_id).filter(|_| core.is_caught_up() && count == 0);
-            hashes.find(|hash| !self.is_blob_present(node, *hash))
+            // The status names a lost file of a channel's previous version, in place of counting it.
+            let is_named = |hash: Hash| {
+                let problem = PoolProblem::PreviousFileUnavailable(PayloadId(hash));
+                core.list_pool_problems(&pool_id).contains(&problem)
+            };
+            hashes.find(|hash| !self.is_blob_present(node, *hash) && !is_named(*hash))
         });
         if let Some(hash) = absent {
             let message = format!("node{node} reports nothing pending, but lacks blob {hash:?}");
