@@ -5,4 +5,4 @@
 - **Cause:** Both rules compared all scraped nodes.
 - **Fix:** Nodes export an id that is derived from the cluster key, and the rules group by it. It is a series of its own, so the others keep their labels.
 - **Test:** The last two cases of `deploy/alerts.test.yml`.
-- **Cost:** Three recording rules. Two fleets with one key need a `fleet` label on their targets.
+- **Cost:** Three recording rules.
