@@ -133,12 +133,31 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         }
         (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
         (WriteRequest::Revoke(revocation), Operation::Revoke(stored)) => revocation == stored,
-        (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) => pin == stored,
+        (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) => {
+            (pin.pool_id, &pin.name, pin.set_digest, &pin.team)
+                == (stored.pool_id, &stored.name, stored.set_digest, &stored.team)
+                && pin.revision <= stored.revision
+        }
         (_, Operation::Unpin { pool_id, name, set_digest, revision }) => {
             is_selected(request, PinTag::new(*pool_id, name, *set_digest, *revision))
         }
         _ => false,
     }
+}
+
+/// A pin's record differs from its request only for a duplicate, which copies the live pin.
+fn check_pin(
+    ledger: &Ledger,
+    request: &WriteRequest,
+    operation: &Operation,
+) -> Result<(), (Check, &'static str)> {
+    let (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) = (request, operation) else {
+        return Ok(());
+    };
+    let copied = (PinTag::from_pin(stored), [stored.manifest.hash, stored.model.hash]);
+    (pin == stored || ledger.pins.iter_live(pin.pool_id).any(|live| live == copied))
+        .then_some(())
+        .ok_or((Check::RefusedWriteInvisible, "it is neither the requested pin nor a live one"))
 }
 
 /// A request that selects a contribution writes a `Keep` only to end the weight conflicts of a live one.
@@ -298,6 +317,7 @@ impl World {
             let request = &oracle.writes.pending[request_id].attempt.request.clone();
             check_policy(ledger, request, operation)?;
             check_keep(ledger, request, operation)?;
+            check_pin(ledger, request, operation)?;
             if oracle.ignores_restriction(ledger, request, operation) {
                 return Err((Check::TeamRights, "an admin has deactivated these bytes"));
             }
