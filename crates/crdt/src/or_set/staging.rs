@@ -6,7 +6,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::OrSet;
-use crate::{AddDetails, Membership, Operation, Record, SlotKey};
+use crate::{AddDetails, Membership, Operation, Record, SlotKey, Status};
 
 /// Follows the [`AddDetails`] of a `Stage` record whose push named a slot or a predecessor.
 #[derive(Serialize, Deserialize)]
@@ -82,19 +82,30 @@ impl OrSet {
         self.list_last_stagings(contribution_id).into_values().flatten().collect()
     }
 
+    /// Lists the team's slots in which a replacement may follow the contribution. Those in which it
+    /// is inactive count only if it has no others, since it has moved on from them.
+    pub fn list_replaceable_slots(&self, contribution_id: &Hash, team: &str) -> Vec<SlotKey> {
+        let (inactive, selected): (Vec<_>, Vec<_>) = (self.list_memberships(contribution_id))
+            .into_iter()
+            .filter(|membership| membership.slot.team == team)
+            .partition(|membership| matches!(membership.status, Status::Inactive { .. }));
+        let memberships = if selected.is_empty() { inactive } else { selected };
+        memberships.into_iter().map(|membership| membership.slot).collect()
+    }
+
     /// Lists the team's slots that have the predecessor now, or else the one that had it last.
     pub(super) fn list_staged_slots(&self, Staging { slot, replaced_id }: Staging) -> Vec<SlotKey> {
         let Some(replaced_id) = replaced_id else { return vec![slot] };
-        let mut memberships = self.list_memberships(&replaced_id);
-        memberships.retain(|membership| membership.slot.team == slot.team);
-        let slots = || memberships.iter().map(|membership| &membership.slot);
-        let has_predecessor = |slot: &&SlotKey| {
+        let mut current_slots = self.list_replaceable_slots(&replaced_id, &slot.team);
+        current_slots.retain(|slot| {
             self.get_head_contribution(slot).is_some_and(|(id, _)| id == replaced_id)
-        };
-        let current_slots = Vec::from_iter(slots().filter(has_predecessor).cloned());
+        });
         if !current_slots.is_empty() {
             return current_slots;
-        } else if slots().any(|other| *other == slot) {
+        }
+        let mut memberships = self.list_memberships(&replaced_id);
+        memberships.retain(|membership| membership.slot.team == slot.team);
+        if memberships.iter().any(|membership| membership.slot == slot) {
             return vec![slot];
         }
         vec![self.select_membership(&replaced_id, memberships).map_or(slot, |last| last.slot)]

@@ -65,7 +65,7 @@ impl SlotPlanner<'_> {
         }
         let current_head = match *target {
             SlotTarget::Replaces(replaced_id) => {
-                slots = self.select_replaced_slots(replaced_id, id, slots)?;
+                slots = self.select_replaced_slots(replaced_id, id, &slots[0].team)?;
                 self.set.get_contribution_head(&replaced_id)
             }
             _ => self.set.get_slot_head(&slots[0]),
@@ -195,13 +195,14 @@ impl SlotPlanner<'_> {
         })
     }
 
-    /// Returns those of `slots` in which nothing else has replaced `replaced_id`.
+    /// Returns the slots of `team` in which nothing else has replaced `replaced_id`.
     fn select_replaced_slots(
         &self,
         replaced_id: Hash,
         new_id: Hash,
-        slots: Vec<SlotKey>,
+        team: &str,
     ) -> Result<Vec<SlotKey>, SlotError> {
+        let slots = self.set.list_replaceable_slots(&replaced_id, team);
         let get_head_id = |slot: &SlotKey| self.set.get_head_contribution(slot).map(|(id, _)| id);
         let has_either_head =
             |slot: &&SlotKey| get_head_id(slot).is_some_and(|id| id == replaced_id || id == new_id);

@@ -192,6 +192,30 @@ fn a_replacement_inherits_the_weight_and_succeeds_once() {
 }
 
 #[test]
+fn a_replacement_leaves_out_the_slot_in_which_its_live_target_was_deactivated() {
+    for is_staged in [false, true] {
+        let mut node = Node::new();
+        let draft = create_push(1, "a", SlotTarget::Named("draft".into()));
+        node.push(SlotPush { weight: create_weight(4.0), ..draft }).unwrap();
+        node.deactivate(1, "a").unwrap();
+        node.push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }).unwrap();
+        let create_replacement = |node: &Node, payload, request_number| {
+            let head = Some(node.get_set().get_contribution_head(&get_id(1)));
+            let guard = SlotGuard { head, request_id: Some(Hash([request_number; 32])) };
+            SlotPush { guard, ..create_push(payload, "a", SlotTarget::Replaces(get_id(1))) }
+        };
+        node.push(SlotPush { is_staged, ..create_replacement(&node, 2, 1) }).unwrap();
+        node.activate(2, "a", None).unwrap();
+        assert_eq!(node.get_weight(2), create_weight(2.0));
+        assert!(node.push(create_replacement(&node, 2, 2)).unwrap().is_duplicate);
+        let result = node.push(create_replacement(&node, 3, 3));
+        assert!(matches!(result, Err(WriteError::Slot(SlotError::Replaced { .. }))));
+        node.push(create_run_push(3)).unwrap();
+        assert_eq!(node.list_statuses([2, 3]), [REPLACED, Status::Live]);
+    }
+}
+
+#[test]
 fn a_contribution_leaves_its_implicit_slot_for_a_named_one() {
     let mut node = Node::new();
     node.push_plain(1, "a");
