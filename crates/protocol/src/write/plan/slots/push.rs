@@ -65,7 +65,10 @@ impl SlotPlanner<'_> {
         }
         let current_head = match *target {
             SlotTarget::Replaces(replaced_id) => {
-                slots = self.select_replaced_slots(replaced_id, id, &slots[0].team)?;
+                let team = &slots[0].team;
+                let predecessor_id = self.find_staged_predecessor(push, replaced_id, team);
+                slots =
+                    self.select_replaced_slots(predecessor_id.unwrap_or(replaced_id), id, team)?;
                 self.set.get_contribution_head(&replaced_id)
             }
             _ => self.set.get_slot_head(&slots[0]),
@@ -193,6 +196,21 @@ impl SlotPlanner<'_> {
                 memberships.into_iter().map(|membership| membership.slot).collect()
             }
         })
+    }
+
+    /// If `push` resubmits the staged replacement `replaced_id`, returns the target of that staging.
+    /// The staging has taken no slot, so the resubmission takes those of its target.
+    fn find_staged_predecessor(
+        &self,
+        push: &SlotPush,
+        replaced_id: Hash,
+        team: &str,
+    ) -> Option<Hash> {
+        let is_resubmission = self.set.get_tag(&replaced_id)?.payload_hash == push.payload.hash;
+        let is_live = (self.set.list_memberships(&replaced_id).iter())
+            .any(|membership| membership.slot.team == team && membership.is_live());
+        let staging = self.set.find_pending_staging(&replaced_id, team)?;
+        staging.replaced_id.filter(|_| is_resubmission && !is_live && !push.is_staged)
     }
 
     /// Returns the slots of `team` in which nothing else has replaced `replaced_id`.

@@ -371,6 +371,33 @@ fn an_admins_resubmission_stays_with_the_team_and_its_slot() {
 }
 
 #[test]
+fn the_resubmission_of_a_staged_replacement_replaces_its_target() {
+    for has_moved in [false, true] {
+        let mut node = Node::new();
+        node.push_plain(1, "a");
+        let create_replacement =
+            |payload, target| create_push(payload, "a", SlotTarget::Replaces(get_id(target)));
+        node.push(SlotPush { is_staged: true, ..create_replacement(2, 1) }).unwrap();
+        node.store_retraction(2);
+        if has_moved {
+            node.push(create_run_push(1)).unwrap();
+        }
+        let head = Some(node.get_set().get_contribution_head(&get_id(2)));
+        let guard = SlotGuard { head, request_id: Some(Hash([1; 32])) };
+        let resubmission = SlotPush { revision: Some(1), guard, ..create_replacement(2, 2) };
+
+        let mut later_node = node.clone();
+        later_node.push(create_replacement(3, 1)).unwrap();
+        let result = later_node.push(resubmission.clone());
+        assert!(matches!(result, Err(WriteError::Slot(SlotError::Replaced { .. }))));
+
+        node.push(resubmission.clone()).unwrap();
+        assert_eq!([node.get_weight(1), node.get_weight(2)], [None, Some(Weight::ONE)]);
+        assert!(node.push(resubmission).unwrap().is_duplicate);
+    }
+}
+
+#[test]
 fn a_rollback_without_changes_awaits_no_retracted_contribution() {
     let mut node = Node::new();
     let version = node.get_live_set();
