@@ -35,6 +35,8 @@ pub struct SlotGuard {
 pub struct SlotAck {
     /// The id of the batch that has the write's effect.
     pub write_id: Option<Hash>,
+    /// Whether another request has written that batch, which has the head of `membership`'s slot.
+    pub is_foreign_batch: bool,
     /// The slot that decides the contribution's status. `None` for a rollback.
     pub membership: Option<Membership>,
     pub replaced_id: Option<Hash>,

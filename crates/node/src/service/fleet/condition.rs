@@ -7,7 +7,7 @@ use mergemesh_crdt::{AppliedWrite, OrSet, RecordSet, SlotAction, Status};
 use mergemesh_types::{ContributionSet, Hash, PayloadId, Weight};
 use serde::{Deserialize, Serialize};
 
-use super::{WaitTarget, encode_value};
+use super::{WaitTarget, encode_value, wait_target::compute_slot_prefix};
 use crate::service::{contributions::slots::convert_status, unserved_writes::get_served_weight};
 
 /// The fields are those of [`WaitParameters`](mergemesh_api::WaitParameters).
@@ -130,10 +130,11 @@ impl ServedPool<'_> {
 impl Condition {
     /// Iterates over the slot writes of `write`, if its batch is stored.
     fn iter_writes(&self, set: &OrSet) -> impl Iterator<Item = Arc<AppliedWrite>> {
-        let WaitTarget { batch_id, contribution_prefix, .. } = self.write;
+        let WaitTarget { batch_id, contribution_prefix, slot_prefix, .. } = self.write;
         let batch = batch_id.and_then(|id| set.find_batch(id));
         batch.into_iter().flat_map(|batch| set.iter_batch_writes(batch)).filter(move |applied| {
             contribution_prefix.is_none_or(|it| it == applied.write.contribution_id.get_prefix())
+                && slot_prefix.is_none_or(|it| it == compute_slot_prefix(&applied.write.slot))
         })
     }
 

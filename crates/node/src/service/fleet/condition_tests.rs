@@ -3,7 +3,7 @@ use mergemesh_crdt::{
     Add, AppliedWrite, Keep, Operation, OrSet, Pools, Record, RecordSet, SlotAction, SlotKey,
     SlotName, SlotWrite, Stage, split_batch,
 };
-use mergemesh_protocol::{PoolProblem, compute_team_id};
+use mergemesh_protocol::{PoolProblem, SlotAck, compute_team_id};
 use mergemesh_types::{
     BlobRef, Contribution, ContributionSet, Hash, PayloadId, Weight, derive_contribution_id,
 };
@@ -155,6 +155,42 @@ fn a_deactivation_is_not_served_while_a_concurrent_push_selects_it_in_another_sl
     assert!(near.is_contradicted(deactivation));
     near.push_to_slot("math", 1, 1);
     assert_eq!(near.check_version(deactivation, &[(1, 1)]), Ok(()));
+}
+
+#[test]
+fn a_request_that_changes_nothing_awaits_no_write_that_has_lost_in_another_slot() {
+    let mut near = Replica::default();
+    near.push_to_slot("last", 1, 1);
+    near.push_to_slot("best", 1, 1);
+    let mut far = near.copy_replica();
+    let writes = ["last", "best"].map(|name| {
+        near.get_set().create_major_write(create_slot(name), get_id(1), parse_weight(2))
+    });
+    let write_id = near.store_batch(writes.into()).write.batch_id;
+    let mut other_side = far.copy_replica();
+    far.push_to_slot("last", 3, 1);
+    far.push_to_slot("last", 4, 1);
+    near.receive_records(&far);
+
+    let membership = near.get_set().get_deciding_membership(&get_id(1));
+    let [retry, repetition] = [false, true].map(|is_foreign_batch| {
+        let ack = SlotAck {
+            write_id,
+            is_foreign_batch,
+            membership: membership.clone(),
+            ..SlotAck::default()
+        };
+        let write = WaitTarget::from_ack(near.get_set(), get_id(1), &ack).unwrap();
+        Condition { write, ..Condition::default() }
+    });
+    assert_eq!([retry, repetition].map(|it| near.is_contradicted(it)), [true, false]);
+    assert_eq!(near.check_version(repetition, &[(1, 1), (4, 1)]), LAG);
+    assert_eq!(near.check_version(repetition, &[(1, 2), (4, 1)]), Ok(()));
+
+    other_side.push_to_slot("best", 1, 3);
+    other_side.push_to_slot("best", 1, 5);
+    near.receive_records(&other_side);
+    assert!(near.is_contradicted(repetition));
 }
 
 #[test]

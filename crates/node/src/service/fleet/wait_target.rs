@@ -4,12 +4,17 @@
 //! request also rely on records of other requests, or on only a part of a batch. Their ids encode
 //! that, so that every node can check them without a stored record of the request.
 
-use mergemesh_crdt::{OrSet, Record};
-use mergemesh_protocol::{Core, WriteAck, compute_team_id};
+use std::num::NonZeroU64;
+
+use mergemesh_crdt::{OrSet, Record, SlotKey};
+use mergemesh_protocol::{Core, SlotAck, WriteAck, compute_team_id};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::cutoff::{Cutoff, iter_pool_records};
+use super::{
+    Condition,
+    cutoff::{Cutoff, iter_pool_records},
+};
 use crate::Node;
 
 // The last 8 bytes of an id that is not that of a batch.
@@ -25,18 +30,50 @@ pub(crate) struct WaitTarget {
     pub(super) batch_id: Option<Hash>,
     /// Restricts the batch to the writes of the contribution whose id has this prefix.
     pub(super) contribution_prefix: Option<u64>,
+    /// Restricts those further, to the slot with this result of [`compute_slot_prefix`].
+    pub(super) slot_prefix: Option<NonZeroU64>,
     pub(super) cutoff: Option<Cutoff>,
     /// Whether the batch has left its deselected contributions live in no other slot. An id with a
     /// team implies it. A rollback may keep them in slots that it does not write.
     pub(super) is_removal: bool,
 }
 
+/// Returns 63 bits, so that one word of an id has them and [`WaitTarget::is_removal`].
+pub(super) fn compute_slot_prefix(slot: &SlotKey) -> NonZeroU64 {
+    NonZeroU64::MIN | (u64::from_le_bytes(slot.compute_prefix()) >> 1)
+}
+
 impl WaitTarget {
+    /// Returns the writes that the acknowledged request to `contribution_id` relies on.
+    pub(super) fn from_ack(set: &OrSet, contribution_id: Hash, ack: &SlotAck) -> Option<Self> {
+        let (batch_id, membership) = (ack.write_id?, ack.membership.as_ref());
+        let is_removal = membership.is_some_and(|own| !own.is_live());
+        let write = Self {
+            batch_id: Some(batch_id),
+            contribution_prefix: Some(contribution_id.get_prefix()),
+            is_removal,
+            ..Self::default()
+        };
+        // Another request's write may have lost in a slot that does not decide this request's result.
+        let has_lost_write = ack.is_foreign_batch
+            && Condition { write, ..Condition::default() }.find_contradiction(set).is_some();
+        let slot_prefix =
+            membership.filter(|_| has_lost_write).map(|own| compute_slot_prefix(&own.slot));
+        let is_partial =
+            is_removal || has_lost_write || has_other_contribution(set, batch_id, contribution_id);
+        let contribution_prefix = write.contribution_prefix.filter(|_| is_partial);
+        Some(Self { contribution_prefix, slot_prefix, ..write })
+    }
+
     /// Without a batch, `record_id` names a record that a node must have to answer.
     fn encode_id(&self, record_id: Option<Hash>) -> Hash {
         let batch_prefix = self.batch_id.or(record_id).map_or(NO_BATCH, |id| id.get_prefix());
         let words = match (self.contribution_prefix, self.cutoff) {
-            (Some(prefix), _) => [batch_prefix, prefix, self.is_removal.into(), CONTRIBUTION_TAG],
+            (Some(prefix), _) => {
+                let detail =
+                    (self.slot_prefix.map_or(0, NonZeroU64::get) << 1) | u64::from(self.is_removal);
+                [batch_prefix, prefix, detail, CONTRIBUTION_TAG]
+            }
             (_, Some(Cutoff { time_ms, team_id: None })) => [batch_prefix, time_ms, 0, POOL_TAG],
             (_, Some(Cutoff { time_ms, team_id: Some(id) })) => {
                 [batch_prefix, time_ms, id, TEAM_TAG]
@@ -57,8 +94,9 @@ impl WaitTarget {
             _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
         };
         let batch_id = if batch_prefix == NO_BATCH { None } else { find_batch_id(batch_prefix)? };
-        let is_removal = tag == TEAM_TAG || detail == 1;
-        Some(Self { batch_id, contribution_prefix, cutoff, is_removal })
+        let is_removal = tag == TEAM_TAG || detail & 1 == 1;
+        let slot_prefix = contribution_prefix.and(NonZeroU64::new(detail >> 1));
+        Some(Self { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal })
     }
 
     /// Returns `None` until the batch of an encoded `write_id` is stored.
@@ -107,7 +145,7 @@ impl Node {
         });
         let record = retractions.max_by_key(|record| record.get_sort_key()).or(latest);
         let cutoff = Some(Cutoff { time_ms, team_id: team.map(compute_team_id) });
-        WaitTarget { batch_id, contribution_prefix: None, cutoff, is_removal: team.is_some() }
+        WaitTarget { batch_id, cutoff, is_removal: team.is_some(), ..WaitTarget::default() }
             .encode_id(record.map(|it| *it.get_id()))
     }
 
@@ -115,18 +153,10 @@ impl Node {
     /// other contributions too, the request's `write_id` must not depend on them. The id also says
     /// whether the request has left its contribution out of the live set.
     pub(crate) fn narrow_write_id(&self, pool_id: &Hash, mut ack: WriteAck) -> WriteAck {
-        let is_removal = ack.slots.membership.as_ref().is_some_and(|own| !own.is_live());
-        if let Some(batch_id) = ack.slots.write_id
-            && let Some(pool) = self.read_state().core.get_pools().get_pool(pool_id)
-            && (is_removal || has_other_contribution(&pool.contributions, batch_id, ack.subject_id))
+        if let Some(pool) = self.read_state().core.get_pools().get_pool(pool_id)
+            && let Some(target) =
+                WaitTarget::from_ack(&pool.contributions, ack.subject_id, &ack.slots)
         {
-            let contribution_prefix = Some(ack.subject_id.get_prefix());
-            let target = WaitTarget {
-                batch_id: Some(batch_id),
-                contribution_prefix,
-                cutoff: None,
-                is_removal,
-            };
             ack.slots.write_id = Some(target.encode_id(None));
         }
         ack
@@ -141,14 +171,18 @@ mod tests {
     fn decodes_each_kind_of_id_once_its_batch_is_known() {
         let id = Hash::hash_bytes(b"batch");
         let create_cutoff = |team_id| Some(Cutoff { time_ms: 5, team_id });
-        for (batch_id, contribution_prefix, cutoff, is_removal, needs_batch) in [
-            (Some(id), None, None, false, false),
-            (Some(id), Some(7), None, false, true),
-            (Some(id), Some(7), None, true, true),
-            (Some(id), None, create_cutoff(None), false, true),
-            (None, None, create_cutoff(Some(9)), true, false),
+        let last_prefix = NonZeroU64::new(u64::MAX >> 1);
+        for (batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, needs_batch) in [
+            (Some(id), None, None, None, false, false),
+            (Some(id), Some(7), None, None, false, true),
+            (Some(id), Some(7), None, None, true, true),
+            (Some(id), Some(7), last_prefix, None, false, true),
+            (Some(id), Some(7), last_prefix, None, true, true),
+            (Some(id), None, None, create_cutoff(None), false, true),
+            (None, None, None, create_cutoff(Some(9)), true, false),
         ] {
-            let target = WaitTarget { batch_id, contribution_prefix, cutoff, is_removal };
+            let target =
+                WaitTarget { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal };
             let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(Some(id));
             assert_eq!(WaitTarget::decode_id(target.encode_id(None), find_batch_id), Some(target));
             assert_eq!(

@@ -278,8 +278,14 @@ impl SlotPlanner<'_> {
         let new_records = records.filter(|it| ids.insert(*it.get_id()));
         self.plan.records.extend(new_records.cloned());
         self.plan.records.extend(self.list_add_records(&contribution_id));
+        // No version reflects another request's selection that is cancelled, or whose weight has lost.
+        let live_weight = membership.as_ref().filter(|own| own.is_live()).map(|own| own.weight);
+        let awaited = write.as_ref().filter(|write| {
+            batch.is_some() || write.get_selection().map(|it| it.weight) == live_weight
+        });
         let slots = SlotAck {
-            write_id: write.as_ref().map(|write| write.batch.write_id),
+            write_id: awaited.map(|write| write.batch.write_id),
+            is_foreign_batch: batch.is_none(),
             replaced_id: write.and_then(|write| write.write.previous_id),
             membership,
             ..SlotAck::default()

@@ -626,6 +626,21 @@ fn an_admins_deactivation_cancels_every_concurrent_selection_by_a_team() {
 }
 
 #[test]
+fn only_the_retry_of_a_cancelled_selection_awaits_it() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let deactivation = node.clone().deactivate(1, "admin").unwrap();
+    let push = node.guard_push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }, 1);
+    let write_id = node.push(push.clone()).unwrap().slots.write_id;
+    let repetition = node.activate(1, "a", None).unwrap().slots;
+    assert_eq!((repetition.write_id, repetition.is_foreign_batch), (write_id, true));
+    node.store_records(&deactivation.records);
+    assert_eq!(node.deactivate(1, "admin").unwrap().slots.write_id, None);
+    let retry = node.push(push).unwrap().slots;
+    assert_eq!((retry.write_id, retry.is_foreign_batch), (write_id, false));
+}
+
+#[test]
 fn a_push_of_another_payload_beats_an_admins_concurrent_deactivation() {
     let mut node = Node::new();
     node.push(create_run_push(1)).unwrap();
