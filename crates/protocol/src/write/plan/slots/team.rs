@@ -98,14 +98,11 @@ impl SlotPlanner<'_> {
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
         let ids = self.select_team_ids(request)?;
-        let TeamRequest { team, contribution_ids, heads, .. } = request;
-        let write_id = compute_write_id(&("deactivate team", team, contribution_ids, heads));
-        self.add_deselections(
-            write_id,
-            &ids,
-            |head| heads.contains(head),
-            request.requester.is_admin,
-        );
+        let TeamRequest { team, contribution_ids, heads, requester, .. } = request;
+        // Only an admin's request restricts, so it is no retry of the team's request with an equal plan.
+        let kind = if requester.is_admin { "restrict team" } else { "deactivate team" };
+        let write_id = compute_write_id(&(kind, team, contribution_ids, heads));
+        self.add_deselections(write_id, &ids, |head| heads.contains(head), requester.is_admin);
         let is_duplicate = self.plan.slots.changed_count == 0;
         let has_new_restriction = self.plan.records.iter().any(|record| {
             matches!(record.decode_operation(), Some(Operation::RestrictActivation { payload_hash, .. })

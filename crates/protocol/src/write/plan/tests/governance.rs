@@ -80,6 +80,28 @@ fn a_delayed_activation_fails_after_the_deactivation_of_a_staged_or_replaced_con
 }
 
 #[test]
+fn an_admins_deactivation_of_a_team_restricts_after_the_teams_equal_request() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let id = commit_slot_push(&mut node, pool_id, 2, false);
+    let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+    let head = set.get_contribution_head(&id);
+    let is_restricted = ["vision", "admin"].map(|team| {
+        let request = TeamRequest {
+            pool_id,
+            team: "vision".into(),
+            contribution_ids: [id].into(),
+            heads: [head].into(),
+            requester: create_requester(team),
+        };
+        commit_write(&mut node, WriteRequest::DeactivateTeam(request));
+        let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+        set.is_activation_restricted(&Hash([2; 32]))
+    });
+    assert_eq!(is_restricted, [false, true]);
+}
+
+#[test]
 fn a_frozen_pool_confirms_a_repeated_deactivation_without_a_new_record() {
     let mut node = create_node(&[]);
     let (pool_id, _) = create_pool(&mut node, 0);
