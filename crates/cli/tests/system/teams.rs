@@ -46,6 +46,19 @@ fn retracts_a_team_in_one_version_and_keeps_shared_contributions() {
 }
 
 #[test]
+fn an_admins_deactivation_lists_a_shared_contribution_that_is_not_live_as_kept() {
+    let cluster = TestCluster::start_with_pool();
+    let [shared_id, live_id] =
+        [2.0, 3.0].map(|value| cluster.push_as_team("a", value, "--slot run"));
+    cluster.push_as_team("b", 2.0, "--stage");
+    let response = cluster.run_json("deactivate chat --team a");
+    assert_eq!(
+        (&response["contribution_ids"], &response["kept_ids"]),
+        (&json!([live_id]), &json!([shared_id]))
+    );
+}
+
+#[test]
 fn a_delayed_request_affects_no_later_write_of_the_team() {
     let cluster = TestCluster::start_with_pool();
     let send_plan = |action: &str, plan: &Value| {

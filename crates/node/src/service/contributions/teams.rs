@@ -75,8 +75,7 @@ impl Node {
         let is_removable =
             |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
         let describe = |_: &Core, set: &OrSet, id: &Hash| {
-            describe_contribution(set, team, *id)
-                .filter(|it| is_removable(it) || !it.is_shared && !it.is_restricted)
+            describe_contribution(set, team, *id).filter(|it| is_removable(it) || !it.is_restricted)
         };
         let (shared, mut owned): (Vec<_>, Vec<_>) = self
             .map_in_batches(pool_id, &ids, describe)
