@@ -128,14 +128,14 @@ fn pull_writes_the_target_of_a_symlinked_lockfile() {
     let cluster = TestCluster::start_with_pool();
     let link_path = cluster.get_path("project/chat.lock");
     fs::create_dir(cluster.get_path("project")).unwrap();
-    std::os::unix::fs::symlink("../shared.lock", &link_path).unwrap();
+    std::os::unix::fs::symlink("../common.lock", &link_path).unwrap();
     // The first pull creates the target, and the second replaces it.
     for (value, flags) in [(0.25, "--output pulled"), (0.5, "--output pulled --version latest")] {
         cluster.write_checkpoint("update.safetensors", value);
         cluster.run_json("push chat update.safetensors --force --wait fleet");
         let pulled = cluster.run_json(&format!("pull chat --lockfile project/chat.lock {flags}"));
         let lockfile: Value =
-            serde_json::from_slice(&fs::read(cluster.get_path("shared.lock")).unwrap()).unwrap();
+            serde_json::from_slice(&fs::read(cluster.get_path("common.lock")).unwrap()).unwrap();
         assert_eq!(lockfile["set_digest"], pulled["set_digest"]);
         assert!(link_path.is_symlink());
     }
