@@ -3,7 +3,7 @@
 //! A rename replaces only one file, and the directory itself may be a mount point or have other
 //! files. So for the duration of an update, each affected name is a symbolic link through one link:
 //!
-//! 1. The switch directory gets hard links of the old files in `old`, and of the new ones in
+//! 1. The switch directory gets hard links or copies of the old files in `old`, and of the new ones in
 //!    `next`. Its link `current` points to `old`.
 //! 2. Each name becomes a link to its file in `current`. The link of an added name dangles.
 //! 3. One rename points `current` to `next`. Only this step changes what a reader finds.
@@ -13,9 +13,9 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File, TryLockError},
+    fs::{self, File, Permissions, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::{MetadataExt, symlink},
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -72,9 +72,17 @@ fn get_link_target(name: &Path) -> PathBuf {
     root.join(SWITCH_NAME).join(CURRENT_NAME).join(name)
 }
 
-fn create_hard_link(source: &Path, path: &Path) -> io::Result<()> {
+/// Copies `source` if a hard link is refused, as `fs.protected_hardlinks` does for another user's file.
+fn link_or_copy_file(source: &Path, path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    fs::hard_link(fs::canonicalize(source)?, path)
+    if fs::hard_link(fs::canonicalize(source)?, path).is_ok() {
+        return Ok(());
+    }
+    let (mut reader, mut writer) = (File::open(source)?, File::create_new(path)?);
+    // Some file systems have no modes.
+    let _ = writer.set_permissions(Permissions::from_mode(reader.metadata()?.mode() & 0o777));
+    io::copy(&mut reader, &mut writer)?;
+    writer.sync_all()
 }
 
 impl LockedDirectory {
@@ -101,7 +109,12 @@ impl LockedDirectory {
         let model_path = self.path.join(model_name);
         if changes.len() <= 1 || !model_path.exists() {
             return self.apply_in_order(changes);
-        } else if self.prepare_switch(&changes).is_err() {
+        }
+        let has_switch = self.prepare_switch(&changes).inspect_err(|_| {
+            // The next update deletes a switch directory that remains.
+            let _ = self.resolve_links();
+        })?;
+        if !has_switch {
             // Some network file systems have no links. An incomplete directory is then better than
             // one that mixes two versions.
             self.resolve_links()?;
@@ -148,26 +161,34 @@ impl LockedDirectory {
         self.path.join(SWITCH_NAME).join(name)
     }
 
-    fn prepare_switch(&self, changes: &[FileChange]) -> io::Result<()> {
+    /// Returns false if the file system has no symbolic links.
+    fn prepare_switch(&self, changes: &[FileChange]) -> io::Result<bool> {
+        use ErrorKind::{PermissionDenied, Unsupported};
+        fs::create_dir(self.path.join(SWITCH_NAME))?;
+        match symlink(OLD_NAME, self.get_switch_path(CURRENT_NAME)) {
+            Err(error) if matches!(error.kind(), PermissionDenied | Unsupported) => {
+                return Ok(false);
+            }
+            result => result?,
+        }
         for (name, file) in changes {
             if self.path.join(name).exists() {
-                create_hard_link(
+                link_or_copy_file(
                     &self.path.join(name),
                     &self.get_switch_path(OLD_NAME).join(name),
                 )?;
             }
             if let Some(file) = file {
-                create_hard_link(file.get_path(), &self.get_switch_path(NEXT_NAME).join(name))?;
+                link_or_copy_file(file.get_path(), &self.get_switch_path(NEXT_NAME).join(name))?;
             }
         }
-        symlink(OLD_NAME, self.get_switch_path(CURRENT_NAME))?;
         for entry in WalkDir::new(self.path.join(SWITCH_NAME)) {
             let entry = entry?;
             if entry.file_type().is_dir() {
                 sync_directory(entry.path())?;
             }
         }
-        sync_directory(&self.path)
+        sync_directory(&self.path).map(|()| true)
     }
 
     fn switch_links(&self, names: &[PathBuf]) -> io::Result<()> {
@@ -194,7 +215,7 @@ impl LockedDirectory {
             if fs::read_link(&path).ok() != Some(get_link_target(name)) {
                 continue;
             } else if fs::exists(&path)? {
-                self.replace_entry(&path, |link_path| create_hard_link(&path, link_path))?;
+                self.replace_entry(&path, |link_path| link_or_copy_file(&path, link_path))?;
             } else {
                 self.remove_file(name)?;
             }

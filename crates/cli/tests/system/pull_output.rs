@@ -196,6 +196,31 @@ fn pull_works_on_a_file_system_without_links() {
 }
 
 #[test]
+fn a_pull_whose_links_fail_leaves_one_whole_version() {
+    let (cluster, [first, second]) = start_cluster();
+    let run_pull = |injections: &str| {
+        let mut command = cluster.build_traced_command(injections, "pull second --output first");
+        let is_complete = command.output().unwrap().status.success();
+        let files = read_visible_files(&cluster.get_path("first"));
+        assert!(
+            files == second || !is_complete && files == first,
+            "{injections}: {:?}",
+            files.keys()
+        );
+        cluster.run_json("pull first --output first");
+        is_complete
+    };
+    assert!(!run_pull("-e inject=/^symlink(at)?$:error=ENOSPC"));
+    // `fs.protected_hardlinks` gives this error for the files of another user.
+    let has_completed = (1..100).any(|call_number| {
+        run_pull(&format!(
+            "-e inject=/^link(at)?$:error=EPERM -e inject=/^rename:signal=KILL:when={call_number}"
+        ))
+    });
+    assert!(has_completed);
+}
+
+#[test]
 fn concurrent_pulls_into_one_directory_leave_one_whole_version() {
     let (cluster, versions) = start_cluster();
     let start_pull = |index: usize| {
