@@ -6,10 +6,10 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mergemesh_api::ErrorCode;
 use mergemesh_checkpoint::CheckpointError;
-use mergemesh_client::{ClientError, replace_file};
+use mergemesh_client::{ClientError, StagedFile, replace_file};
 use serde::Serialize;
 use serde_json::json;
 use tabwriter::TabWriter;
@@ -120,14 +120,27 @@ pub fn join_values(values: &[impl ToString], separator: &str) -> String {
     values.iter().map(ToString::to_string).collect::<Vec<_>>().join(separator)
 }
 
-/// Replaces the file at `path` atomically with `value` as indented JSON.
 fn encode_json_file(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok((serde_json::to_string_pretty(value)? + "\n").into_bytes())
 }
 
+/// Replaces the file at `path` atomically with `value` as indented JSON.
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     replace_file(&resolve_symlinks(path), &encode_json_file(value)?, 0o666)
         .with_context(|| format!("cannot write {path:?}"))
+}
+
+/// Does what [`write_json_file`] does, but leaves the rename to the returned function.
+pub fn stage_json_file<'a>(
+    path: &'a Path,
+    value: &impl Serialize,
+) -> Result<Box<dyn FnOnce() -> Result<()> + 'a>> {
+    let (target, describe_failure) =
+        (resolve_symlinks(path), move || format!("cannot write {path:?}"));
+    ensure!(!target.is_dir(), "cannot write {path:?}, which is a directory");
+    let file =
+        StagedFile::write(&target, &encode_json_file(value)?).with_context(describe_failure)?;
+    Ok(Box::new(move || file.persist(&target).with_context(describe_failure)))
 }
 
 /// Does what [`write_json_file`] does unless `path` exists, and returns whether it did.

@@ -160,6 +160,17 @@ fn a_failed_pull_changes_nothing() {
 }
 
 #[test]
+fn a_pull_that_cannot_write_its_lockfile_keeps_the_output() {
+    let (cluster, [first, _]) = start_cluster();
+    for lockfile in ["first/config.json/lock.json", "second"] {
+        let arguments =
+            format!("pull second --version latest --output first --lockfile {lockfile}");
+        assert_command_fails(&mut cluster.build_command(&arguments), "cannot write");
+        assert!(read_visible_files(&cluster.get_path("first")) == first, "{lockfile}");
+    }
+}
+
+#[test]
 fn a_pull_that_is_killed_at_any_system_call_leaves_one_whole_version() {
     let (cluster, [first, second]) = start_cluster();
     let (output, mut seen_versions) = (cluster.get_path("first"), [false; 2]);

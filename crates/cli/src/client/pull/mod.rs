@@ -27,7 +27,7 @@ use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_version},
 };
 use crate::{
-    output::{Output, create_json_file, format_fields, write_json_file},
+    output::{Output, create_json_file, format_fields, stage_json_file},
     process::run_until_terminated,
     recipe::RecipeArguments,
 };
@@ -199,26 +199,32 @@ impl<'a> Pull<'a> {
     ) -> Result<(DownloadedModel, T)> {
         let needs_manifest = self.lockfile.is_some();
         let request = ModelRequest { pool: &self.pool, parameters, needs_manifest, known_file };
+        let mut staged_lockfile = None;
         let prepare_lockfile = async |model: &DownloadedModel, manifest, files| {
             if let Some((path, locked_files)) = &self.locked_files {
                 check_locked_files(path, locked_files, &files)?;
             }
             let value = check(model).await?;
             let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) else {
-                return Ok((value, None));
+                return Ok(value);
             };
             let lockfile =
                 create_lockfile(self.client, &self.pool, manifest, parameters, files).await;
-            ensure!(
-                !self.must_keep_lockfile || create_json_file(path, &lockfile)?,
-                LockfileCreated
-            );
-            Ok((value, Some((path, lockfile)).filter(|_| !self.must_keep_lockfile)))
+            if self.must_keep_lockfile {
+                ensure!(create_json_file(path, &lockfile)?, LockfileCreated);
+            } else {
+                staged_lockfile = Some((model.set_digest, stage_json_file(path, &lockfile)?));
+            }
+            Ok(value)
         };
-        let (model, (value, lockfile)) =
-            self.target.update(self.client, request, prepare_lockfile).await?;
-        lockfile.map_or(Ok(()), |(path, lockfile)| write_json_file(path, &lockfile))?;
-        Ok((model, value))
+        let result = self.target.update(self.client, request, prepare_lockfile).await;
+        // An update can also fail after it has replaced the output.
+        if let Some((set_digest, persist_lockfile)) = staged_lockfile
+            && (result.is_ok() || self.target.read_set_digest() == Some(set_digest))
+        {
+            persist_lockfile()?;
+        }
+        result
     }
 
     /// Returns the result as JSON, and as the rows of a table.

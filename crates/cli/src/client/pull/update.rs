@@ -80,6 +80,10 @@ impl PullOutput {
         }
     }
 
+    pub fn read_set_digest(&self) -> Option<Hash> {
+        read_set_digest(&self.find_model_path())
+    }
+
     /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. It
     /// does not yield after `check`, so a cancellation cannot separate the change from the caller's next step.
     pub async fn update<T>(
