@@ -48,10 +48,12 @@ fn get_sidecar_path(model_path: &Path, suffix: &str) -> PathBuf {
 
 /// Returns the history of the model with `set_digest`, or `None` if it lacks a possible parent.
 fn read_history(model_path: &Path, set_digest: Hash) -> Option<History> {
-    let mut history = match fs::read(get_sidecar_path(model_path, HISTORY_SUFFIX)) {
+    let mut history: History = match fs::read(get_sidecar_path(model_path, HISTORY_SUFFIX)) {
         Err(error) if error.kind() == ErrorKind::NotFound => History::default(),
         result => postcard::from_bytes::<Option<_>>(&result.ok()?).ok()??,
     };
+    // A pull that has failed or was killed has not replaced the version that it added.
+    history.versions.pop_if(|version| version.set_digest == set_digest);
     let bytes = fs::read(get_sidecar_path(model_path, PUSH_SUFFIX)).unwrap_or_default();
     if let Ok((parent, delta)) = postcard::from_bytes::<(Hash, Sample)>(&bytes)
         && parent == set_digest
@@ -84,8 +86,10 @@ pub fn record_replacement(model_path: &Path, next_digest: Hash) -> Result<()> {
     let history =
         sample.and_then(|sample| history.add_version(ReplacedVersion { set_digest, sample }));
     let path = get_sidecar_path(model_path, HISTORY_SUFFIX);
-    StagedFile::write(&path, &postcard::to_stdvec(&history)?)
-        .and_then(|file| file.persist(&path))
+    let write_file = |bytes: &[u8]| StagedFile::write(&path, bytes)?.persist(&path);
+    // An empty file fits on a full disk, and counts as an incomplete history.
+    write_file(&postcard::to_stdvec(&history)?)
+        .or_else(|_| write_file(&[]))
         .with_context(|| format!("cannot write {path:?}"))?;
     let push_path = get_sidecar_path(model_path, PUSH_SUFFIX);
     if push_path.exists() {

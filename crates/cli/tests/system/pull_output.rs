@@ -245,6 +245,17 @@ fn concurrent_pulls_into_one_directory_leave_one_whole_version() {
 }
 
 #[test]
+fn a_history_that_cannot_be_written_does_not_fail_a_pull() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.run_json("pull chat --output out.safetensors");
+    cluster.push_as_team("red", 2.0, "");
+    // The history's rename is the first one.
+    let injection = "-e inject=/^rename:error=ENOSPC:when=1";
+    run_command(&mut cluster.build_traced_command(injection, "pull chat --output out.safetensors"));
+    assert_eq!(fs::read(cluster.get_path(".mergemesh-out.safetensors.history")).unwrap(), b"");
+}
+
+#[test]
 fn pull_overwrites_no_file_that_it_did_not_write() {
     let (cluster, [first, _]) = start_cluster();
     let output = cluster.get_path("first");
