@@ -13,22 +13,17 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File, Permissions, TryLockError},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use walkdir::WalkDir;
 
-use crate::{
-    StagedFile,
-    output::{create_directory, sync_directory},
-};
+use crate::{FileLock, StagedFile, output::sync_directory};
 
 const LOCK_NAME: &str = ".mergemesh-lock";
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const SWITCH_NAME: &str = ".mergemesh-switch";
 const OLD_NAME: &str = "old";
 const NEXT_NAME: &str = "next";
@@ -39,32 +34,11 @@ pub struct LockedDirectory {
     path: PathBuf,
     /// Whether the lock created the directory, which is then removed if it stays empty.
     is_new: bool,
-    _lock_file: File,
+    lock: Option<FileLock>,
 }
 
 /// The new content of a file, or `None` to delete it. The name is relative to the directory.
 pub type FileChange = (PathBuf, Option<StagedFile>);
-
-/// Returns `None` while another process holds the lock.
-fn try_lock_directory(directory: &Path) -> io::Result<Option<File>> {
-    create_directory(directory)?;
-    // NFS shares a lock between machines only for a regular file that is open for writing.
-    let path = directory.join(LOCK_NAME);
-    let file = match File::options().append(true).create(true).open(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound && !directory.exists() => {
-            return Ok(None);
-        }
-        // The file may belong to another user.
-        result => result.or_else(|error| File::open(&path).map_err(|_| error))?,
-    };
-    // Any other error means that the file system has no locks.
-    if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
-        return Ok(None);
-    }
-    // The previous holder deletes the file before it unlocks.
-    let inode = file.metadata()?.ino();
-    Ok(fs::metadata(path).is_ok_and(|metadata| metadata.ino() == inode).then_some(file))
-}
 
 /// Returns a relative target, so that it also holds where the directory is mounted at another path.
 fn get_link_target(name: &Path) -> PathBuf {
@@ -89,13 +63,8 @@ impl LockedDirectory {
     /// Creates the directory, waits for its lock, and completes an update that a crash interrupted.
     pub async fn lock(path: &Path) -> io::Result<Self> {
         let (path, is_new) = (std::path::absolute(path)?, !path.exists());
-        let _lock_file = loop {
-            match try_lock_directory(&path)? {
-                Some(file) => break file,
-                None => tokio::time::sleep(LOCK_RETRY_INTERVAL).await,
-            }
-        };
-        let directory = Self { path, is_new, _lock_file };
+        let lock = Some(FileLock::lock_file(path.join(LOCK_NAME)).await?);
+        let directory = Self { path, is_new, lock };
         directory.resolve_links()?;
         Ok(directory)
     }
@@ -254,8 +223,7 @@ impl LockedDirectory {
 
 impl Drop for LockedDirectory {
     fn drop(&mut self) {
-        // The next update reuses a lock file that remains.
-        let _ = fs::remove_file(self.path.join(LOCK_NAME));
+        drop(self.lock.take());
         if self.is_new {
             let _ = fs::remove_dir(&self.path);
         }

@@ -41,7 +41,7 @@ struct History {
     last_push: Option<(usize, Sample)>,
 }
 
-fn get_sidecar_path(model_path: &Path, suffix: &str) -> PathBuf {
+pub fn get_sidecar_path(model_path: &Path, suffix: &str) -> PathBuf {
     let name = model_path.file_name().unwrap_or_default().to_string_lossy();
     model_path.with_file_name(format!(".mergemesh-{name}.{suffix}"))
 }

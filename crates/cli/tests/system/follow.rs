@@ -691,3 +691,60 @@ fn starts_during_an_outage() {
     let mut follower = Follower::start(cluster.build_command(&arguments).stderr(log_file));
     assert!(follower.read_update().unwrap()["set_digest"].is_string());
 }
+
+#[test]
+fn keeps_a_removal_that_a_plain_pull_has_applied() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+    first.run_json("pin chat earlier");
+    let earlier = first.run_json("pull chat --output served");
+    first.run_json(&format!("retract chat {id} --wait fleet"));
+    first.run_json("pull chat --output served");
+    let expected = read_visible_files(&first.get_path("served"));
+    let mut follower = start_logged_follower(&first, [second.get_url(0), second.get_url(1)]);
+    wait_for_refusal(&first, &expected);
+    follower.process.stop(Signal::TERM);
+    let result = first.run_json("pull chat --version earlier --output served");
+    assert_eq!(result["model_hash"], earlier["model_hash"]);
+}
+
+/// The other follower writes after this one has selected its version.
+#[test]
+fn keeps_a_write_that_another_follower_has_applied_during_its_download() {
+    for version in ["latest", "live"] {
+        let [first, second] = start_two_sides();
+        let [id, _] = [&first, &second].map(|side| {
+            let id = side.push_as_team("red", 2.0, "");
+            side.run_json("promote chat live");
+            id
+        });
+        let arguments = format!("pull chat --follow --version {version} --output out.safetensors");
+        let mut other_follower = Follower::start(&mut first.build_command(&arguments));
+        other_follower.read_update().unwrap();
+        if version == "latest" {
+            second.push_as_team("blue", 4.0, "");
+        } else {
+            fs::remove_file(first.get_path("out.safetensors")).unwrap();
+        }
+        let (url, requests) = start_delaying_proxy(&second, "/model");
+        let mut command = first.build_command(&format!("{arguments} --url {url}"));
+        let _follower =
+            Follower::start(command.stderr(fs::File::create(first.get_path("warnings")).unwrap()));
+        let release = requests.recv().unwrap();
+        if version == "latest" {
+            first.run_json(&format!("retract chat {id} --wait fleet"));
+        } else {
+            first.push_as_team("blue", 4.0, "");
+            first.run_json("promote chat live");
+        }
+        other_follower.read_update().unwrap();
+        let read_output = || fs::read(first.get_path("out.safetensors")).unwrap();
+        let expected = read_output();
+        drop((requests, release));
+        let is_refused = || {
+            assert!(read_output() == expected, "{version}");
+            fs::read_to_string(first.get_path("warnings")).unwrap().contains("so its node lags")
+        };
+        wait_until_equal(is_refused, true);
+    }
+}

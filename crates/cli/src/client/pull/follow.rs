@@ -16,16 +16,10 @@ use tokio::{
 };
 
 use super::{
-    Pull, PullArguments,
-    progress_log::ProgressLog,
-    removals::{NextVersion, Removals},
-    update::PullOutput,
+    Pull, PullArguments, progress_log::ProgressLog, removals::Removals, update::PullOutput,
 };
 use crate::{
-    client::{
-        followed_pool::{FollowedPool, RETRY_DELAY},
-        parent::read_set_digest,
-    },
+    client::followed_pool::{FollowedPool, RETRY_DELAY},
     output::{Output, print_warning},
     process::{listen_for_termination, wait_until_stdout_closes},
 };
@@ -125,7 +119,6 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     log.raise_sequences(Vec::from_iter(deletion_count.map(|count| (key.clone(), count))))?;
     let removals = Removals::default();
     let mut follower = Follower { pull, channel, current: None, log, removals };
-    pool.repeat_request(is_transient, async || follower.load_output_set().await).await?;
     let mut model = match follower.channel {
         // An error such as an unknown channel is final until the first pull has succeeded.
         Some(_) => {
@@ -186,6 +179,21 @@ fn format_channel_key(channel: &str) -> String {
     format!("channel:{channel}")
 }
 
+/// Logs move `sequence` of `channel`, under the output's lock. Fails if another follower has logged a later one.
+fn record_move(log: &mut ProgressLog, channel: &str, sequence: u64) -> Result<()> {
+    let key = format_channel_key(channel);
+    log.reload_entries()?;
+    if log.get_sequence(&key) > Some(sequence) {
+        let message = describe_late_move(log, sequence);
+        return Err(ClientError::from(ApiError::new(ErrorCode::CatchingUp, message)).into());
+    }
+    log.raise_sequences(vec![(key, sequence)])
+}
+
+fn describe_late_move(log: &ProgressLog, sequence: u64) -> String {
+    format!("{:?} has a later move of the channel than move {sequence}, so its node lags", log.path)
+}
+
 impl Follower<'_> {
     /// Returns the next version that differs from the output's. A new stream starts with the served
     /// version, so the versions that were superseded during the last update are skipped.
@@ -199,10 +207,7 @@ impl Follower<'_> {
                 // A channel's sequence is the same on every node, so a lagging one is recognized.
                 let key = self.channel.as_deref().map(format_channel_key);
                 if key.as_ref().and_then(|key| self.log.get_sequence(key)) > Some(event.sequence) {
-                    print_warning(&format!(
-                        "{:?} has a later move of the channel than move {}, so its node lags",
-                        self.log.path, event.sequence
-                    ));
+                    print_warning(&describe_late_move(&self.log, event.sequence));
                     continue;
                 } else if Some(event.set_digest) != current_digest {
                     return Ok(event);
@@ -214,27 +219,13 @@ impl Follower<'_> {
         }
     }
 
-    /// Finds the set that an earlier command has left in the output, so that the first update notes
-    /// its removals too.
-    async fn load_output_set(&mut self) -> Result<()> {
-        let set_digest = read_set_digest(&self.pull.target.find_model_path());
-        let Some(set_digest) = set_digest.filter(|_| self.channel.is_none()) else { return Ok(()) };
-        let version = VersionParameters::for_digest(set_digest);
-        match self.pull.client.get_manifest(&self.pull.pool, &version).await {
-            // The output may have a model of another pool.
-            Err(error) if error.get_code() == Some(ErrorCode::VersionNotFound) => {}
-            result => self.removals.set_output(&result?),
-        }
-        Ok(())
-    }
-
     async fn pull_latest(&mut self, known_file: Option<BlobRef>) -> Result<DownloadedModel> {
-        let NextVersion { manifest, log_entries } =
-            self.removals.select_next_version(self.pull.client, &self.pull.pool, &self.log).await?;
-        let version = VersionParameters::for_digest(manifest.set_digest);
-        let record_removals = async |_: &_| self.log.raise_sequences(log_entries);
-        let (model, ()) = self.pull.update_output(&version, known_file, record_removals).await?;
-        self.removals.set_output(&manifest);
+        let Self { pull, removals, log, .. } = self;
+        let next = removals.select_next_version(pull, log).await?;
+        let version = VersionParameters::for_digest(next.manifest.set_digest);
+        let record_removals = async |_: &_| removals.record_version(pull, &next, log).await;
+        let (model, ()) = pull.update_output(&version, known_file, record_removals).await?;
+        removals.set_output(&next.manifest);
         Ok(model)
     }
 
@@ -256,19 +247,18 @@ impl Follower<'_> {
                 },
                 None => self.wait_for_version().await?,
             };
-            let known_file = self
-                .current
-                .as_ref()
-                .map(|model| BlobRef { hash: model.model_hash, size: model.size });
+            // Another process may have replaced the output.
+            let set_digest = self.pull.target.read_set_digest();
+            let known_model = self.current.as_ref().filter(|it| Some(it.set_digest) == set_digest);
+            let known_file = known_model.map(|it| BlobRef { hash: it.model_hash, size: it.size });
             let model = if let Some(channel) = &self.channel {
                 let version = VersionParameters::for_digest(event.set_digest);
-                let entries = vec![(format_channel_key(channel), event.sequence)];
-                let record_move = async |_: &_| self.log.raise_sequences(entries);
+                let record_move = async |_: &_| record_move(&mut self.log, channel, event.sequence);
                 self.pull.update_output(&version, known_file, record_move).await?.0
             } else {
                 self.pull_latest(known_file).await?
             };
-            if known_file.is_none_or(|file| file.hash != model.model_hash) {
+            if self.current.as_ref().is_none_or(|current| current.model_hash != model.model_hash) {
                 self.current = Some(model.clone());
                 return Ok(Some(model));
             }

@@ -1,4 +1,4 @@
-//! What a follower must not go back past, in a file beside its output, so that a restart keeps it.
+//! What a follower must not go back past, in a file beside its output, which all writers of that share.
 //!
 //! The first line names the pool. Each other one has a key and a sequence, of which the highest counts.
 
@@ -11,6 +11,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use mergemesh_client::replace_file;
+
+use crate::client::pull_history::get_sidecar_path;
 
 pub struct ProgressLog {
     pub path: PathBuf,
@@ -38,8 +40,10 @@ impl ProgressLog {
 
     /// Reads the log of the output at `model_path`, of whatever pool. A missing one is empty.
     pub fn read_file(model_path: &Path) -> Result<Self> {
-        let name = model_path.file_name().unwrap_or_default().to_string_lossy();
-        let path = model_path.with_file_name(format!(".mergemesh-{name}.follow"));
+        Self::read_path(get_sidecar_path(model_path, "follow"))
+    }
+
+    fn read_path(path: PathBuf) -> Result<Self> {
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             result => result.with_context(|| format!("cannot read {path:?}"))?,
@@ -53,6 +57,16 @@ impl ProgressLog {
             *entry = sequence.max(*entry);
         }
         Ok(log)
+    }
+
+    /// Adds the entries that other processes have appended, and returns whether there were any.
+    pub fn reload_entries(&mut self) -> Result<bool> {
+        let Self { pool, mut sequences, .. } = Self::read_path(self.path.clone())?;
+        sequences
+            .retain(|key, sequence| pool == self.pool && self.get_sequence(key) < Some(*sequence));
+        let is_changed = !sequences.is_empty();
+        self.sequences.extend(sequences);
+        Ok(is_changed)
     }
 
     pub fn get_sequence(&self, key: &str) -> Option<u64> {

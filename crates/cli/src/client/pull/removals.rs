@@ -2,9 +2,15 @@
 //!
 //! One node supplies the next version and the entries of the contributions in which that differs from
 //! the output. It has every write that the version reflects, which no other node need have.
+//!
+//! Other processes may write the same output. Each adds its removals to the log under the output's lock.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+};
 
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionState, ErrorCode, Manifest, PoolAddress,
@@ -13,7 +19,7 @@ use mergemesh_api::{
 use mergemesh_client::{Client, ClientError};
 use mergemesh_types::Hash;
 
-use super::progress_log::ProgressLog;
+use super::{Pull, progress_log::ProgressLog};
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// No write follows a retraction.
@@ -23,14 +29,24 @@ const RETRACTION_SEQUENCE: u64 = u64::MAX;
 /// a node that had this write.
 #[derive(Default)]
 pub struct Removals {
+    output_digest: Option<Hash>,
+    /// The ids of the output's last version whose manifest is known.
     output_ids: HashSet<Hash>,
+    /// Whether `output_ids` are those of `output_digest`.
+    is_output_known: bool,
 }
 
 /// A version that the output may change to.
 pub struct NextVersion {
     pub manifest: Manifest,
-    /// The log's entries for the contributions that it removes from the output.
-    pub log_entries: Vec<(String, u64)>,
+    /// The node that has published it.
+    node: Client,
+    /// The sequences of the contributions that it removes from the output.
+    removals: HashMap<Hash, u64>,
+}
+
+fn format_entries(removals: HashMap<Hash, u64>) -> Vec<(String, u64)> {
+    removals.into_iter().map(|(id, sequence)| (id.to_string(), sequence)).collect()
 }
 
 fn list_ids(manifest: &Manifest) -> HashSet<Hash> {
@@ -74,37 +90,107 @@ fn get_return_sequence(entry: &ContributionEntry, removes_retracted: bool) -> Op
     }
 }
 
+/// Logs the removals of a plain pull that is about to write the version `set_digest`, for a follower of
+/// the same output. It checks none, since such a pull may ask for any version.
+pub(super) async fn record_pull(pull: &Pull<'_>, set_digest: Hash) -> Result<()> {
+    let Some(old_digest) = pull.target.read_set_digest().filter(|it| *it != set_digest) else {
+        return Ok(());
+    };
+    let (node, pool) = (&pull.client.restrict_to_preferred_node(), &pull.pool);
+    let Some(old_ids) = &fetch_ids(node, pool, old_digest).await? else { return Ok(()) };
+    let Some(new_ids) = &fetch_ids(node, pool, set_digest).await? else { return Ok(()) };
+    let removals = SetChange { old_ids, new_ids }.fetch_removals(node, pool).await?;
+    if removals.is_empty() {
+        return Ok(());
+    }
+    ProgressLog::open(&pull.target.model_path, true, pool.to_string())?
+        .raise_sequences(format_entries(removals))
+}
+
+/// Returns `None` for an unknown version, such as that of another pool or recipe.
+async fn fetch_ids(
+    client: &Client,
+    pool: &PoolAddress,
+    set_digest: Hash,
+) -> Result<Option<HashSet<Hash>>, ClientError> {
+    match client.get_manifest(pool, &VersionParameters::for_digest(set_digest)).await {
+        Err(error) if error.get_code() == Some(ErrorCode::VersionNotFound) => Ok(None),
+        result => Ok(Some(list_ids(&result?))),
+    }
+}
+
 impl Removals {
     pub fn set_output(&mut self, manifest: &Manifest) {
-        self.output_ids = list_ids(manifest);
+        let (output_digest, output_ids) = (Some(manifest.set_digest), list_ids(manifest));
+        *self = Self { output_digest, output_ids, is_output_known: true };
+    }
+
+    /// Reads what other processes have left in the output and in `log`, and returns whether either
+    /// has changed.
+    async fn reload_output(&mut self, pull: &Pull<'_>, log: &mut ProgressLog) -> Result<bool> {
+        let set_digest = pull.target.read_set_digest();
+        let is_replaced = set_digest != self.output_digest;
+        if is_replaced {
+            let ids = match set_digest {
+                Some(set_digest) => fetch_ids(pull.client, &pull.pool, set_digest).await?,
+                None => None,
+            };
+            (self.output_digest, self.is_output_known) = (set_digest, ids.is_some());
+            self.output_ids = ids.unwrap_or_else(|| mem::take(&mut self.output_ids));
+        }
+        Ok(log.reload_entries()? || is_replaced)
     }
 
     /// Returns `latest` of the node that answered last. It fails with `catching_up` if that version
-    /// has a removed contribution which no later write has brought back. After any error, `client`
-    /// prefers another node.
-    pub async fn select_next_version(
-        &self,
-        client: &Client,
-        pool: &PoolAddress,
-        log: &ProgressLog,
-    ) -> Result<NextVersion, ClientError> {
-        let result = self.check_latest(&client.restrict_to_preferred_node(), pool, log).await;
-        result.inspect_err(|_| client.prefer_next_node())
+    /// has a removed contribution which no later write has brought back. After a node's error, the
+    /// client prefers another one.
+    pub(super) async fn select_next_version(
+        &mut self,
+        pull: &Pull<'_>,
+        log: &mut ProgressLog,
+    ) -> Result<NextVersion> {
+        self.reload_output(pull, log).await?;
+        let node = pull.client.restrict_to_preferred_node();
+        let result = node.get_manifest(&pull.pool, &VersionParameters::default()).await;
+        let manifest = result.inspect_err(|_| pull.client.prefer_next_node())?;
+        let removals = self.check_version(pull, &node, &manifest, log).await?;
+        Ok(NextVersion { manifest, node, removals })
     }
 
-    async fn check_latest(
+    /// Logs the removals of `version`, under the output's lock. If another process has written since
+    /// its selection, it is checked again.
+    pub(super) async fn record_version(
+        &mut self,
+        pull: &Pull<'_>,
+        version: &NextVersion,
+        log: &mut ProgressLog,
+    ) -> Result<()> {
+        let removals = match self.reload_output(pull, log).await? {
+            true => self.check_version(pull, &version.node, &version.manifest, log).await?,
+            false => version.removals.clone(),
+        };
+        log.raise_sequences(format_entries(removals))
+    }
+
+    async fn check_version(
         &self,
+        pull: &Pull<'_>,
         node: &Client,
-        pool: &PoolAddress,
+        manifest: &Manifest,
         log: &ProgressLog,
-    ) -> Result<NextVersion, ClientError> {
-        let manifest = node.get_manifest(pool, &VersionParameters::default()).await?;
+    ) -> Result<HashMap<Hash, u64>, ClientError> {
         let get_sequence = |id: &Hash| log.get_sequence(&id.to_string());
-        let source = format!("{:?}", log.path);
-        let change = SetChange { old_ids: &self.output_ids, new_ids: &list_ids(&manifest) };
-        let removals = change.check_removals(node, pool, get_sequence, &source).await?;
-        let log_entries = removals.into_iter().map(|(id, sequence)| (id.to_string(), sequence));
-        Ok(NextVersion { manifest, log_entries: log_entries.collect() })
+        let (mut old_ids, new_ids) = (self.output_ids.clone(), &list_ids(manifest));
+        if !self.is_output_known {
+            // Each of `new_ids` may then be a return, and a logged retraction has left the output.
+            old_ids.retain(|id| {
+                !new_ids.contains(id) && get_sequence(id) != Some(RETRACTION_SEQUENCE)
+            });
+        }
+        let (change, source) =
+            (SetChange { old_ids: &old_ids, new_ids }, format!("{:?}", log.path));
+        let result = change.check_removals(node, &pull.pool, get_sequence, &source).await;
+        result.inspect_err(|_| pull.client.prefer_next_node())
     }
 }
 
@@ -115,6 +201,21 @@ pub struct SetChange<'a> {
 }
 
 impl SetChange<'_> {
+    async fn fetch_removals(
+        &self,
+        node: &Client,
+        pool: &PoolAddress,
+    ) -> Result<HashMap<Hash, u64>, ClientError> {
+        let fetch_removal = async |id: Hash| {
+            let sequence = fetch_removal_sequence(node, pool, id).await?;
+            Ok::<_, ClientError>(sequence.map(|sequence| (id, sequence)))
+        };
+        let requests = stream::iter(self.old_ids - self.new_ids).map(fetch_removal);
+        let removals: Vec<_> =
+            requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        Ok(removals.into_iter().flatten().collect())
+    }
+
     /// Returns the sequence of each removal in this change. It fails with `catching_up` if the change
     /// undoes an earlier removal, whose sequence `get_sequence` reads from `source`. `node` must have
     /// published the new version.
@@ -125,14 +226,7 @@ impl SetChange<'_> {
         get_sequence: impl Fn(&Hash) -> Option<u64>,
         source: &str,
     ) -> Result<HashMap<Hash, u64>, ClientError> {
-        let fetch_removal = async |id: Hash| {
-            let sequence = fetch_removal_sequence(node, pool, id).await?;
-            Ok::<_, ClientError>(sequence.map(|sequence| (id, sequence)))
-        };
-        let requests = stream::iter(self.old_ids - self.new_ids).map(fetch_removal);
-        let removals: Vec<_> =
-            requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
-        let removals: HashMap<_, _> = removals.into_iter().flatten().collect();
+        let removals = self.fetch_removals(node, pool).await?;
         let removes_retracted = removals.values().any(|it| *it == RETRACTION_SEQUENCE);
         for id in self.new_ids.difference(self.old_ids) {
             let Some(removal_sequence) = get_sequence(id) else { continue };

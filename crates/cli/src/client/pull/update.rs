@@ -1,7 +1,7 @@
 //! Changes the output of `pull` from one whole version to another.
 
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use mergemesh_api::{DIFFUSERS_FILE_NAME, FileEntry, MODEL_FILE_NAME, Manifest, PoolAddress};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
-    Client, DownloadedModel, FileChange, LockedDirectory, ModelRequest, StagedFile, StagedModel,
-    hash_file,
+    Client, DownloadedModel, FileChange, FileLock, LockedDirectory, ModelRequest, StagedFile,
+    StagedModel, hash_file,
 };
 use mergemesh_types::{BlobRef, Hash};
 
@@ -22,7 +22,7 @@ use crate::{
     client::{
         lockfile::FileHashes,
         parent::read_set_digest,
-        pull_history::record_replacement,
+        pull_history::{get_sidecar_path, record_replacement},
         version_mark::{PREVIOUS_VERSION_NAME, add_mark, create_updated_config, remove_mark},
     },
     module_files::read_module_files,
@@ -84,8 +84,13 @@ impl PullOutput {
         read_set_digest(&self.find_model_path())
     }
 
-    /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. It
-    /// does not yield after `check`, so a cancellation cannot separate the change from the caller's next step.
+    async fn lock_file(&self) -> io::Result<FileLock> {
+        FileLock::lock_file(get_sidecar_path(&self.model_path, "lock")).await
+    }
+
+    /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. No other
+    /// pull changes the output between those two steps. It does not yield after `check`, so a cancellation
+    /// cannot separate the change from the caller's next step.
     pub async fn update<T>(
         &self,
         client: &Client,
@@ -100,6 +105,11 @@ impl PullOutput {
         else {
             let StagedModel { model, manifest, file } =
                 client.stage_model(request, &self.model_path).await?;
+            // An output that stays as it is may be in a read-only directory.
+            let _lock = match file {
+                Some(_) => Some(self.lock_file().await.with_context(describe_failure)?),
+                None => None,
+            };
             let value = check(&model, manifest, FileHashes::new()).await?;
             record_replacement(&self.model_path, model.set_digest)?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))

@@ -1,0 +1,9 @@
+# A follower undid the retraction that a plain pull had applied
+
+- **Found by:** an independent model-run test of the clients.
+- **Symptom:** After `pull` and then `pull --follow` at a node that lagged, the output had a retracted delta again.
+- **Cause:** Only a follower wrote the `.follow` file.
+- **Fix:** A plain pull adds its removals to that file under the output's lock. It checks none, so it still gives any version.
+- **Test:** `keeps_a_removal_that_a_plain_pull_has_applied` in the system tests.
+- **Cost:** A pull that replaces a version requests two manifests, and the entry of each contribution that leaves. If its node does not know both
+  versions or fails, or the file cannot be written, it records nothing and continues, since a refusal would keep the retracted delta in the output.
