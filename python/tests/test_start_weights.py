@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import peft
 import pytest
 import torch
 
@@ -142,3 +143,23 @@ def test_finds_a_hub_revision_without_a_cached_main(client, pool, monkeypatch):
     model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
     Path("hub/models--mergemesh--chat/refs/main").unlink()
     assert train_for_parent(client, pool, perturb_parameters(model), parent="start") == digest
+
+
+@pytest.mark.parametrize("options", [{"modules_to_save": ["lm_head"]}, {"use_dora": True}])
+def test_a_loaded_adapter_needs_the_digest_of_its_first_training(options, client, pool):
+    digest = move_parents(client, pool)
+    model = create_adapter(load_model("start"), **options)
+    for _ in range(2):
+        assert train_for_parent(client, pool, model, parent="start") == digest
+    model.save_pretrained("adapter")
+    push_other_delta(client, pool)
+    model = peft.PeftModel.from_pretrained(load_model("start"), "adapter", is_trainable=True)
+    assert train_for_parent(client, pool, model, parent=digest) == digest
+    with pytest.raises(mergemesh.InvalidInputError, match="already trained"):
+        train_for_parent(client, pool, model, parent="start")
+
+
+def test_loaded_lora_factors_need_no_digest(client, pool):
+    digest = push_other_delta(client, pool)
+    model = perturb_parameters(create_adapter(load_model("start")))
+    assert train_for_parent(client, pool, model, parent="start") == digest

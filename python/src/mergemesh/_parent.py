@@ -31,6 +31,18 @@ def get_version_mark(model: Any) -> str | None:
     return next((getattr(config, VERSION_KEY) for config in _list_marked_configs(model)), None)
 
 
+def require_digest(parent: StrPath) -> str:
+    """Return the `parent` of an adapter that is already trained, if it is a whole digest."""
+    if not DIGEST_PATTERN.fullmatch(str(parent)):
+        message = (
+            "the adapter is already trained and has tensors besides its LoRA factors, and parent "
+            f"{parent} may have a later version than those. Pass as parent the whole digest of the "
+            f"version that its first training loaded, as in {PARENT_FILE_NAME} of a checkpoint"
+        )
+        raise InvalidInputError("invalid_parameter", message)
+    return str(parent)
+
+
 def select_parent(
     parent: StrPath, model: Any, *, is_resumed: bool, resumed_digest: str | None
 ) -> Path | str:

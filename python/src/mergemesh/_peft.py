@@ -35,6 +35,27 @@ def get_base_model(model: Any) -> Any:
     return model.get_base_model() if is_peft_model(model) else model
 
 
+def has_trained_absolute_values(model: Any) -> bool:
+    """Return whether an earlier training has set adapter tensors besides the LoRA factors."""
+    for adapter in model.active_adapters if is_peft_model(model) else model.active_adapters():
+        config = model.peft_config[adapter]
+        entries = [
+            (name, it) for name, it in model.named_parameters() if adapter in name.split(".")
+        ]
+        has_absolute_values = getattr(config, "bias", "none") != "none" or any(
+            ".lora_" not in name or ".lora_magnitude" in name for name, _ in entries
+        )
+        # These initializations set one factor to zero.
+        factors = (it for name, it in entries if re.search(r"\.lora_(B|embedding_A)\.", name))
+        if (
+            has_absolute_values
+            and getattr(config, "init_lora_weights", None) in (True, "gaussian")
+            and any(not it.is_meta and get_local_value(it).any() for it in factors)
+        ):
+            return True
+    return False
+
+
 def is_sharded(value: Any) -> bool:
     """Return whether other ranks hold parts of the tensor `value`."""
     if hasattr(value, "to_local"):

@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from weakref import WeakSet
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
@@ -20,12 +21,14 @@ from mergemesh._parent import (
     confirm_parent,
     get_version_mark,
     replace_version_mark,
+    require_digest,
     select_parent,
 )
 from mergemesh._peft import (
     check_model_class,
     find_adapted_model,
     get_active_adapter,
+    has_trained_absolute_values,
     is_peft_model,
     iterate_base_tensors,
 )
@@ -49,6 +52,9 @@ _PARENT_STATE_KEY = "mergemesh_parent"
 # That entry has this value if the weights have shown that the run starts from the pool's base.
 _BASE_RECORD = ""
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
+
+# The adapted models whose parent an earlier `train()` call has verified.
+_verified_models: WeakSet[Any] = WeakSet()
 
 
 def _link_or_copy(source: str, destination: str) -> None:
@@ -251,11 +257,20 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if digest == _BASE_RECORD or (parent := self._parent or digest) is None:
             return
         loaded_model, version = find_loaded_model(model), None
+        if (
+            not is_resumed
+            and adapted_model is not None
+            and adapted_model not in _verified_models
+            and has_trained_absolute_values(adapted_model)
+        ):
+            # As after a resumption, the weights outside the adapter may be of another version.
+            is_resumed, digest = True, require_digest(parent)
         parent = select_parent(parent, loaded_model, is_resumed=is_resumed, resumed_digest=digest)
         if not is_resumed:
             target = PushTarget(self._client, self._pool, self._parent, self._options["base"])
             parent = confirm_parent(parent, loaded_model, target)
             parent, version = verify_parent(parent, loaded_model, target)
+            _verified_models.add(loaded_model)
         if parent is None:
             _logger.warning(
                 "parent %s is ignored, since the model is the pool's base", self._parent
