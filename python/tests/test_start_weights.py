@@ -11,6 +11,7 @@ import mergemesh
 import test_training
 from mergemesh import trainer
 from mergemesh.trainer import PushCallback
+from product import run_command
 from small_models import perturb_parameters
 from test_training import (
     assert_pool_has,
@@ -163,3 +164,23 @@ def test_loaded_lora_factors_need_no_digest(client, pool):
     digest = push_other_delta(client, pool)
     model = perturb_parameters(create_adapter(load_model("start")))
     assert train_for_parent(client, pool, model, parent="start") == digest
+
+
+@pytest.mark.parametrize("is_gone", [False, True])
+def test_refuses_a_wrapped_version_without_a_parent(is_gone, cluster, client, pool):
+    digest = push_other_delta(client, pool)
+    if is_gone:
+        client.retract(pool, client.list_contributions(pool)[0].contribution_id, wait="fleet")
+    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=math", "--role=write")
+    team_client = mergemesh.Client(
+        cluster.nodes[0].url, run_command("token", "create", *flags)["token"]
+    )
+    with pytest.raises(mergemesh.InvalidInputError, match=f"was trained from version {digest}"):
+        train_for_parent(team_client, pool, Wrapper(load_model("start")))
+
+
+def test_accepts_a_base_that_wraps_a_version_of_another_pool(client, pool):
+    push_other_delta(client, pool)
+    model = Wrapper(load_model("start"))
+    pool = client.create_pool(f"{pool}-wrapper", model.state_dict(), strategy="average").pool
+    assert train_for_parent(client, pool, model) is None

@@ -6,7 +6,7 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from mergemesh._changed_tensors import PushTarget, compare_weights, provide_config_directory
-from mergemesh._errors import InvalidInputError, MergemeshError
+from mergemesh._errors import InvalidInputError, MergemeshError, NotFoundError, VersionGoneError
 from mergemesh._parent import (
     DIGEST_PATTERN,
     PARENT_FILE_NAME,
@@ -18,6 +18,7 @@ from mergemesh._peft import find_adapted_model, get_base_model
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
     find_source_directory,
+    format_config,
     is_hub_snapshot,
     is_pool_snapshot,
     list_source_directories,
@@ -41,6 +42,21 @@ def find_loaded_model(model: Any) -> Any:
     ]
     trained = (it for it in modules if any(value.requires_grad for value in it.parameters()))
     return next(trained, modules[0] if modules else model)
+
+
+def format_wrapped_config(model: Any, target: PushTarget) -> str | None:
+    """Return the config of a pulled version inside `model`, which its checkpoints would lack."""
+    loaded_model = find_loaded_model(model)
+    if loaded_model is model or (mark := get_version_mark(loaded_model)) is None:
+        return None
+    with suppress(MergemeshError):
+        try:
+            target.client.diff(target.pool, mark, mark)
+        except NotFoundError as error:
+            # The pool's base may be a wrapper of another pool's version.
+            if not isinstance(error, VersionGoneError):
+                return None
+    return format_config(loaded_model)
 
 
 def _list_pool_snapshots(model: Any) -> list[Path]:

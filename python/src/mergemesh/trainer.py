@@ -37,7 +37,7 @@ from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
-from mergemesh._start_weights import find_loaded_model, verify_parent
+from mergemesh._start_weights import find_loaded_model, format_wrapped_config, verify_parent
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
 __all__ = ["PushCallback"]
@@ -159,6 +159,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._recorded_digests: dict[str, str] = {}
         """The entry `_PARENT_STATE_KEY`, which all callbacks of a run share."""
         self._detector: ChangeDetector | None = None
+        self._wrapped_config: str | None = None
+        """The config whose version mark tells `push` that a run without a parent needs one."""
         self._has_other_base_version = False
         """Whether a resumed adapter may be on another version than its parent."""
         self._initial_save_times: dict[int, int] = {}
@@ -244,7 +246,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
     def _prepare_run(self, args: TrainingArguments, state: TrainerState, model: Any) -> None:
         """Record what the model has loaded, since a later `pull` may replace those files."""
         self._options["parent"], self._parent_digest, self._detector = None, None, None
-        self._has_other_base_version = False
+        self._has_other_base_version, self._wrapped_config = False, None
         check_model_class(model)
         if (adapted_model := find_adapted_model(model)) is not None:
             self._detector = self._create_detector(adapted_model)
@@ -255,6 +257,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         pool_name = self._pool.partition("@")[0]
         digest = self._recorded_digests.get(pool_name) if is_resumed else None
         if digest == _BASE_RECORD or (parent := self._parent or digest) is None:
+            if adapted_model is None:
+                target = PushTarget(self._client, self._pool)
+                self._wrapped_config = format_wrapped_config(model, target)
             return
         loaded_model, version = find_loaded_model(model), None
         if (
@@ -361,6 +366,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 check_saved_scales(model, is_adapter=is_adapter)
                 if is_adapter:
                     self._complete_adapter(adapted_model, path, is_current)
+                elif self._wrapped_config is not None and not (path / "config.json").exists():
+                    (path / "config.json").write_text(self._wrapped_config, encoding="utf-8")
         except Exception as error:
             if snapshot is not None:
                 shutil.rmtree(snapshot, ignore_errors=True)
