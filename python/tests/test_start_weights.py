@@ -184,3 +184,21 @@ def test_accepts_a_base_that_wraps_a_version_of_another_pool(client, pool):
     model = Wrapper(load_model("start"))
     pool = client.create_pool(f"{pool}-wrapper", model.state_dict(), strategy="average").pool
     assert train_for_parent(client, pool, model) is None
+
+
+@pytest.mark.parametrize("directory", ["base", "start"])
+def test_a_second_run_refuses_the_digest_that_the_first_has_refuted(directory, client, pool):
+    push_other_delta(client, pool)
+    client.push(pool, {"lm_head.weight": torch.full((64, 16), 0.0625)}, wait="fleet")
+    digest, model = client.get_version(pool).set_digest, load_model(directory)
+    assert train_for_parent(client, pool, model, parent=digest) != digest
+    with pytest.raises(mergemesh.InvalidInputError, match="weights do not confirm"):
+        train_for_parent(client, pool, model, parent=digest)
+
+
+def test_a_mark_does_not_outweigh_the_weights_of_the_base(client, pool):
+    push_other_delta(client, pool)
+    model = load_model("start")
+    model.load_state_dict(load_model().state_dict())
+    target = trainer.PushTarget(client, pool, "start")
+    assert trainer.verify_parent(Path("start"), model, target) == (None, None)

@@ -31,6 +31,8 @@ _COMMIT_PREFIX_LENGTH = 16
 
 # A later `train()` call finds other weights, and not every model has a version mark.
 _verified_versions: WeakKeyDictionary[Any, str] = WeakKeyDictionary()
+# The parent that an earlier `train()` call has replaced, since the weights were another model's.
+_refuted_digests: WeakKeyDictionary[Any, str | None] = WeakKeyDictionary()
 
 
 def find_loaded_model(model: Any) -> Any:
@@ -127,26 +129,29 @@ def verify_parent(
         # Each push names what is wrong with this path.
         return parent, None
     other_sources = {key: it for key, it in sources.items() if not (digest or "").startswith(key)}
-    is_recorded = digest is not None and _is_recorded(digest, model, sources)
-    is_equal = None
-    if digest is not None and (other_sources or not is_recorded):
+    base_model, is_equal = get_base_model(model), None
+    if digest is not None:
         copies = (path for key, path in sources.items() if key not in other_sources)
         path = parent_path or next(copies, None) or _fetch_model(digest, model, target)
         if path is not None and (is_equal := compare_weights(model, path)):
+            _refuted_digests.pop(base_model, None)
             return _accept_version(digest, parent_path, model)
     for version, path in other_sources.items():
         if compare_weights(model, path):
+            _refuted_digests[base_model] = digest
             return _accept_version(version, path if read_set_digest(path) else None, model)
     if digest is None:
         return parent, None
-    if is_recorded:
-        return _accept_version(digest, parent_path, model)
     if is_equal is False:
         base_path = Path(target.base) if target.base else _fetch_model(None, model, target)
         if base_path is not None and compare_weights(model, base_path):
+            _refuted_digests[base_model] = digest
             return None, None
+    is_refuted = _refuted_digests.get(base_model) == digest
+    if not is_refuted and _is_recorded(digest, model, sources):
+        return _accept_version(digest, parent_path, model)
     is_contradicted = is_equal is False or (bool(sources) and sources == other_sources)
-    if is_contradicted and not DIGEST_PATTERN.fullmatch(str(target.parent)):
+    if is_refuted or (is_contradicted and not DIGEST_PATTERN.fullmatch(str(target.parent))):
         mark = get_version_mark(model)
         message = (
             f"parent {target.parent} is version {digest}, but the model's weights do not confirm "
