@@ -202,3 +202,11 @@ def test_a_mark_does_not_outweigh_the_weights_of_the_base(client, pool):
     model.load_state_dict(load_model().state_dict())
     target = trainer.PushTarget(client, pool, "start")
     assert trainer.verify_parent(Path("start"), model, target) == (None, None)
+
+
+def test_accepts_saved_modules_on_the_loaded_state_dict_of_the_parent(client, pool):
+    client.push(pool, perturb_parameters(load_model()).state_dict(), checkpoint=True, wait="fleet")
+    digest = client.pull(pool, "start").set_digest
+    model = create_adapter(load_pulled_weights(), modules_to_save=["lm_head"])
+    assert train_for_parent(client, pool, model, parent="start") == digest
+    assert_pool_has(client, pool, client.push(pool, model, parent=digest, slot="run"), model)

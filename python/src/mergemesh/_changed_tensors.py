@@ -187,6 +187,8 @@ class ChangeDetector:
         self._checksums: dict[tuple[str, bool], int] = {}
         """By name and by whether the tensor is sharded, which FSDP changes at a forward pass."""
         self._comparisons: list[_Comparison] = []
+        self._start: _Comparison | None = None
+        """The comparison that the last call of `list_changed_tensors` has used."""
         frozen_names = _list_frozen_parameters(self._list_readable_tensors())
         for path, is_loaded_model in self._list_local_models():
             comparison = self._compare_files(path, is_loaded_model)
@@ -237,6 +239,20 @@ class ChangeDetector:
             comparison = self._find_start(tensors, directory)
             if comparison is not None and comparison not in self._comparisons:
                 self._comparisons.insert(0, comparison)
+
+    def has_replaced_weights(self) -> bool:
+        """Return whether the frozen tensors are a version's, and not those of the loaded files."""
+        return (
+            self._target is not None
+            and self._target.parent is not None
+            and self._start is not None
+            and self._start.set_digest is not None
+            and not self._start.changed_names
+            and any(
+                it.is_loaded_model and it.set_digest is None and it.changed_names
+                for it in self._comparisons
+            )
+        )
 
     def find_loaded_digest(self) -> str | None:
         """Return the version that the model has loaded, if that is known."""
@@ -338,7 +354,8 @@ class ChangeDetector:
             and _compute_checksum(value) != checksum
         }
         other_tensors = {name: it for name, it in tensors.items() if name not in changed_names}
-        if (start := self._find_start(other_tensors, adapter_directory)) is None:
+        self._start = start = self._find_start(other_tensors, adapter_directory)
+        if start is None:
             changed_names |= {name for name, it in other_tensors.items() if it.requires_grad}
         else:
             changed_names |= start.changed_names

@@ -1,5 +1,6 @@
 """Saves a state dict or a PEFT model. It imports torch and numpy only to use their values."""
 
+import json
 import os
 import sys
 import tempfile
@@ -46,6 +47,12 @@ def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> l
     path = directory / "adapter_model.safetensors"
     with safe_open(path, "pt") as file:
         tensors = detector.list_changed_tensors(set(file.keys()), directory)
+    if detector.has_replaced_weights():
+        # `push` would compare the parent with files whose weights the model no longer has.
+        config_path = directory / "adapter_config.json"
+        values = json.loads(config_path.read_bytes()) | {"base_model_name_or_path": None}
+        config_path.unlink()
+        config_path.write_text(json.dumps(values), encoding="utf-8")
     names = list(tensors)
     if tensors:
         tensors |= load(path.read_bytes())
