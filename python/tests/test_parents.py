@@ -203,6 +203,15 @@ def test_refuses_an_adapter_of_a_model_with_one_trained_tensor(name, admin, pool
     assert name in run_command("merge", *flags, "adapter", expected_status=1)["error"]["message"]
 
 
+@pytest.mark.parametrize("deviation", [0, 1e-4])
+def test_accepts_an_adapter_of_a_base_whose_head_was_replaced(deviation, admin, pool):
+    model = load_model("base")
+    model.lm_head.weight.data.normal_(0, deviation)
+    model.save_pretrained("new-head")
+    pool = admin.create_pool(f"{pool}-head", "new-head", strategy="average").pool
+    admin.push(pool, save_adapter("base"))
+
+
 def test_accepts_lora_that_names_the_base_with_any_parent(admin, client, pool):
     admin.push(pool, save_checkpoint("base"), checkpoint=True, wait="fleet")
     digest = admin.pull(pool, "start").set_digest

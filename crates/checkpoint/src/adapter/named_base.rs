@@ -104,7 +104,8 @@ fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Re
             (is_in_layer && is_matrix && is_informative(&sample.values)).then_some(is_unrelated)
         );
     }
-    // A head or an embedding may have been replaced before the pool was created.
+    // A head or an embedding may have been replaced before the pool was created, even with zeros.
+    let is_unrelated = is_unrelated || is_closer_to_zero(&sample.values, &values);
     Ok((is_in_layer || !is_unrelated).then(|| !has_same_values(&values, &sample.values)))
 }
 
