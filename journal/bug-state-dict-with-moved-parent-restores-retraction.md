@@ -12,4 +12,4 @@
 - **Test.** `test_refuses_a_state_dict_of_a_replaced_version` and the three tests after it in `python/tests/test_parents.py`.
 - **Cost.** Up to 4.5 MiB in two hidden files beside an output. An undecided push needs the digest, as does every checkpoint without a mark whose parent is a `local_dir`.
 - **Open.** A directory that was deleted and pulled again has no record, and looks like a first pull; `state_dict_with_recreated_parent_restores_retraction` is
-  expected to fail. Under `average`, a second run from one pull can pass after the first run's push and another pull, and then cancels the contributions that were added.
+  expected to fail. [A second run from one pull](bug-second-run-of-one-pull-cancels-contribution.md) can pass too.
