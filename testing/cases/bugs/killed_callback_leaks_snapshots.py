@@ -43,7 +43,7 @@ def check_promise(fleet):
         command = [sys.executable, "-c", JOB, str(kill_step)]
         job = subprocess.run(command, env=os.environ | variables, capture_output=True, start_new_session=True)
         assert job.returncode == (-9 if kill_step else 0), job.stderr[-2000:]
-    paths = glob.glob("run/.mergemesh-*/**/*.safetensors", recursive=True)
+    paths = glob.glob("run/.mergemesh-*")
     print("remaining files:", paths)
     return not paths
 

@@ -25,7 +25,11 @@ def run_test(is_control):
             result = subprocess.run([*command[:-1], advice[1]], **options)
         result.check_returncode()
         path = Path(result.stdout.strip(), "model.safetensors")
-        return [] if path.exists() else [f"{path} does not exist"]
+        if not path.exists():
+            return [f"{path} does not exist"]
+        pinned_path = cluster.directory / "pinned.safetensors"
+        run_successfully(cluster, [0], "pull", "sum", "--version", name, "--output", pinned_path)
+        return [] if path.read_bytes() == pinned_path.read_bytes() else [f"{path} is not the pinned model"]
 
 
 run_script(run_test)
