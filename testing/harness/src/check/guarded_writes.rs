@@ -139,9 +139,6 @@ impl Checker<'_> {
                 GuardedAction::Promote { channel, .. },
                 GuardedAction::Promote { channel: name, .. },
             ) => channel == name,
-            (GuardedAction::Rollback(version), GuardedAction::Deactivate(delta)) => {
-                version.members.contains(&delta.get_contribution_id().into())
-            }
             (action, other) => {
                 action.get_delta().is_some_and(|d| self.slots.get_effect(other, d.slot).is_some())
             }

@@ -117,7 +117,8 @@ impl ServedPool<'_> {
         let mut is_served = outcome != Outcome::Lost && (self.is_write_published)(applied);
         // Another slot can serve a contribution, and decide its weight, as a predecessor.
         if write.action == SlotAction::Deselect {
-            is_served &= !self.is_removal_pending(&id);
+            is_served &=
+                !write.previous_id.iter().chain([&id]).any(|id| self.is_removal_pending(id));
         } else if write.action == SlotAction::Select && outcome != Outcome::Superseded {
             get_unretracted_status(self.set, id)?;
             is_served &= get_served_weight(self.served, &id) == Some(write.weight)

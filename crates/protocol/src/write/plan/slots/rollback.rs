@@ -36,8 +36,9 @@ impl SlotPlanner<'_> {
         };
         let difference_count = writes.len();
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
+        let deselected_count = self.keep_unobserved_deactivations(&mut writes, heads);
         self.plan.subject_id = self.pool_id;
-        self.plan.slots.concurrent_count = difference_count - writes.len();
+        self.plan.slots.concurrent_count = difference_count - writes.len() + deselected_count;
         if Defect::RollbackBeatsPush.is_active() {
             writes.iter_mut().for_each(|write| write.major += 2);
         } else if Defect::PartialRollback.is_active() {
@@ -54,18 +55,36 @@ impl SlotPlanner<'_> {
         }
         (self.plan.slots.write_id, self.plan.slots.changed_count) = (Some(write_id), change_count);
         let selected = writes.iter().filter(|write| write.action == SlotAction::Select);
-        let is_unobserved =
-            |id: &Hash| self.set.hash_deactivations(id).is_some_and(|it| !heads.contains(&it));
-        let mut selected_ids = selected.clone().map(|write| write.contribution_id);
-        if let Some(contribution_id) = selected_ids.find(is_unobserved) {
-            return Err(SlotError::UnobservedDeactivation { contribution_id }.into());
-        }
         let entries = selected.filter_map(|write| target.find_contribution(&write.contribution_id));
         for payload_hash in BTreeSet::from_iter(entries.map(|entry| entry.payload_hash)) {
             self.lift_restrictions(payload_hash);
         }
         self.add_rollback_records(records, writes.iter())?;
         Ok(self.plan)
+    }
+
+    /// Orders each deactivation that `heads` lacks after the rollback: the slot's contribution is
+    /// replaced, and the deactivated one stays out of the model. Returns the count of such writes.
+    fn keep_unobserved_deactivations(
+        &self,
+        writes: &mut Vec<SlotWrite>,
+        heads: &BTreeSet<Hash>,
+    ) -> usize {
+        let mut deselected_count = 0;
+        writes.retain_mut(|write| {
+            let deactivations = self.set.hash_deactivations(&write.contribution_id);
+            if write.action != SlotAction::Select
+                || deactivations.is_none_or(|hash| heads.contains(&hash))
+            {
+                return true;
+            }
+            // Without another contribution in the slot, the rollback has nothing to remove.
+            let is_replacement = write.previous_id.is_some();
+            write.action = SlotAction::Deselect;
+            deselected_count += usize::from(is_replacement);
+            is_replacement
+        });
+        deselected_count
     }
 
     /// Without the `batch` of an earlier attempt, it confirms the newest one that has a head, since
@@ -98,13 +117,14 @@ impl SlotPlanner<'_> {
         Ok(self.plan)
     }
 
-    /// Leases the payloads that `writes` select. A replica keeps one only if it has its add.
+    /// Leases the payloads that `writes` put in a slot. A replica keeps one only if it has its add.
     fn add_rollback_records<'a>(
         &mut self,
         batch_records: Vec<Record>,
         writes: impl Iterator<Item = &'a SlotWrite>,
     ) -> Result<(), WriteError> {
-        let selecting = writes.filter(|write| write.action == SlotAction::Select);
+        let selecting = writes
+            .filter(|write| write.action == SlotAction::Select || write.previous_id.is_some());
         let ids: BTreeSet<_> = selecting.map(|write| write.contribution_id).collect();
         let contributions: Vec<_> =
             ids.iter().filter_map(|id| self.set.get_saved_by_id(id)).collect();

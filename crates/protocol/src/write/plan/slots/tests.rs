@@ -811,15 +811,20 @@ fn write_rollback(
 }
 
 #[test]
-fn a_delayed_rollback_fails_after_the_deactivation_of_a_replaced_contribution() {
+fn a_delayed_rollback_keeps_the_deactivation_of_a_replaced_contribution() {
     let mut node = Node::new();
     node.push(create_run_push(1)).unwrap();
     let version = node.get_live_set();
     node.push(create_run_push(2)).unwrap();
     let heads = list_rollback_heads(&node, &version);
     node.deactivate(1, "admin").unwrap();
-    let error = SlotError::UnobservedDeactivation { contribution_id: get_id(1) };
-    assert_eq!(write_rollback(&mut node, &version, &heads).err(), Some(error.into()));
+    let request_id = Hash([1; 32]);
+    let plan = node.write(|it| it.plan_rollback(&version, &Default::default(), &heads, request_id));
+    let slots = plan.unwrap().slots;
+    assert_eq!((slots.changed_count, slots.concurrent_count), (1, 1));
+    let statuses = node.list_statuses([1, 2]);
+    assert!(matches!(statuses, [Status::Inactive { is_conflict: false }, Status::Replaced { .. }]));
+    assert!(node.get_set().is_activation_restricted(&create_run_push(1).payload.hash));
 
     let heads = list_rollback_heads(&node, &version);
     write_rollback(&mut node, &version, &heads).unwrap();
