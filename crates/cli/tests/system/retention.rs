@@ -138,3 +138,42 @@ fn an_unpin_and_a_deactivation_succeed_without_a_lost_base() {
     cluster.run_json("unpin chat paper");
     cluster.run_json(&format!("deactivate chat {}", get_text(&pushed["contribution_id"])));
 }
+
+#[test]
+fn the_retry_of_a_saved_write_whose_payload_is_lost_has_an_unknown_outcome() {
+    let cluster = start_cluster();
+    let pushed = push_delta(&cluster, 2.0, "--slot run");
+    cluster.run_json("pin chat paper");
+    push_delta(&cluster, 3.0, "--slot run");
+    let send_writes = |cluster: &TestCluster, suffixes: &[String]| {
+        let get_code = |suffix: &String| {
+            let request_line = format!("POST /v1/pools/chat/{suffix}");
+            send_request(cluster.build_request(0, &request_line)).1["error"]["code"].clone()
+        };
+        std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(suffixes.iter().map(|it| scope.spawn(move || get_code(it))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        })
+    };
+    let activation = format!("contributions/{}/activate", get_text(&pushed["contribution_id"]));
+    let mut suffixes = vec![
+        format!("{activation}?request_id=saved"),
+        "rollback?version=paper&request_id=saved".to_owned(),
+        "fork?version=paper&name=saved".to_owned(),
+    ];
+    assert_eq!(send_writes(&cluster, &suffixes[..1]), [Value::Null]);
+    push_delta(&cluster, 4.0, "--slot run");
+    assert_eq!(send_writes(&cluster, &suffixes[1..]), [Value::Null, Value::Null]);
+    wait_until_equal(|| count_holders(&cluster, &pushed), NODE_COUNT);
+
+    let payload_hash = get_text(&pushed["payload_hash"]);
+    let cluster = restart_with_damage(cluster, |directory| {
+        let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.to_string_lossy().contains(payload_hash));
+        fs::remove_file(path.unwrap()).unwrap()
+    });
+    suffixes.extend(suffixes.clone().iter().map(|suffix| suffix.replace("saved", "new")));
+    let expected = [["outcome_unknown"; 3], ["version_gone"; 3]].concat();
+    assert_eq!(send_writes(&cluster, &suffixes), expected);
+}

@@ -171,8 +171,10 @@ impl Write {
         let is_refused = result.is_err() && self.phase != Phase::Committing;
         let result = result.map_err(|error| match error {
             _ if !self.plan.is_duplicate => error,
-            // The contribution is inactive, with or without its payload.
-            WriteError::PayloadsGone(_) if self.request.is_deactivation() => {
+            // The write has taken effect, with or without its payload.
+            WriteError::PayloadsGone(_)
+                if self.plan.has_earlier_attempt || self.request.is_deactivation() =>
+            {
                 WriteError::UnconfirmedDuplicate(Box::new(error))
             }
             _ => error.into_duplicate_error(),

@@ -103,6 +103,7 @@ impl Planner<'_> {
         if batch.is_none() && !(request.contributions.is_empty() && set.count_tags() == 0) {
             return Err(PoolError::ForkConflict { name: request.definition.name.clone() }.into());
         }
+        plan.has_earlier_attempt = true;
         plan.blobs.push(LeasedBlob {
             blob: request.definition.base,
             must_reverify: false,

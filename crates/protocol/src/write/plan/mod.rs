@@ -47,6 +47,8 @@ pub(super) struct Plan {
     pub subject_id: Hash,
     pub revision: u32,
     pub is_duplicate: bool,
+    /// Whether the duplicate is of this activation, rollback or fork, and not of another request.
+    pub has_earlier_attempt: bool,
     pub slots: SlotAck,
     /// The slots by which a push or an activation raises its team's count of live ones.
     pub filled_slots: Vec<SlotKey>,

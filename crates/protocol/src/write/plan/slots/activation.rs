@@ -32,6 +32,7 @@ impl SlotPlanner<'_> {
             if self.set.is_required(&saved.contribution.payload_hash) {
                 self.recall_payloads(&[saved])?;
             }
+            self.plan.has_earlier_attempt = true;
             return Ok(self.confirm_contribution(id, Some(batch)));
         }
         guard.check_head(head)?;

@@ -93,7 +93,7 @@ impl SlotPlanner<'_> {
         let set = self.set;
         let get_time_ms =
             |key: &BatchKey| set.iter_batch_records(*key).next().map(Record::get_timestamp_ms);
-        self.plan.is_duplicate = true;
+        (self.plan.is_duplicate, self.plan.has_earlier_attempt) = (true, batch.is_some());
         let Some(confirmed) = batch.or_else(|| {
             set.list_head_batches().into_iter().min_by_key(|key| Reverse(get_time_ms(key)))
         }) else {
