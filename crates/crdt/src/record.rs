@@ -222,6 +222,12 @@ impl Record {
         postcard::from_bytes::<(u64, Operation)>(self.as_bytes()).ok().map(|decoded| decoded.1)
     }
 
+    /// Returns whether any bytes follow the operation.
+    pub(crate) fn has_details(&self) -> bool {
+        postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes())
+            .is_ok_and(|(_, details)| !details.is_empty())
+    }
+
     pub fn decode_details(&self) -> AddDetails {
         let decoded = postcard::from_bytes::<(u64, Operation, AddDetails)>(self.as_bytes());
         decoded.map_or_else(|_| AddDetails::default(), |(.., details)| details)

@@ -56,7 +56,9 @@ impl OrSet {
         let last = operations.next_back().map(|last| {
             Record::with_details(timestamp_ms, &last, self.select_rollback_prerequisites())
         });
-        operations.map(|operation| Record::new(timestamp_ms, &operation)).chain(last).collect()
+        // An empty list distinguishes the other parts from those of an earlier release.
+        let empty: &[RollbackPrerequisite] = &[];
+        operations.map(|it| Record::with_details(timestamp_ms, &it, empty)).chain(last).collect()
     }
 
     /// Prefers the latest writes, since a node that lags lacks those.

@@ -133,7 +133,9 @@ impl OrSet {
             let Some(write) = last_write else { continue };
             let status = match write.action {
                 SlotAction::Select => Status::Live,
-                SlotAction::Deselect => INACTIVE,
+                SlotAction::Deselect => history
+                    .and_then(|history| history.find_concurrent_replacement_time_ms(write))
+                    .map_or(INACTIVE, |replaced_at_ms| Status::Replaced { replaced_at_ms }),
                 SlotAction::Vacate => continue,
             };
             let (slot, weight, order) = (SlotKey::clone(slot), write.weight, Some(write.order));
@@ -281,6 +283,15 @@ impl OrSet {
         let write = self.slots.get_history(&contribution_id)?.get_last_write(slot)?;
         let selection = Selection { contribution_id, weight: write.weight, order: write.order };
         (write.action == SlotAction::Select).then(|| (selection, write.get_batch()))
+    }
+
+    /// Lists the ids of the rollbacks' writes that have deselected the contribution. A concurrent
+    /// replacement overrides each, until a `Keep` names it.
+    pub fn list_unkept_rollback_writes(&self, contribution_id: &Hash) -> Vec<Hash> {
+        let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };
+        let writes = history.slots.iter().filter_map(|(_, last_write)| last_write.as_ref());
+        let removals = writes.filter(|write| history.find_rolled_back_head(write).is_some());
+        removals.map(|write| write.order.id).filter(|id| !history.is_kept(id)).collect()
     }
 
     /// Returns whether the contribution was made inactive after it had left `slot`.

@@ -7,7 +7,10 @@ use std::{cmp::Ordering, sync::Arc};
 
 use mergemesh_types::{Hash, Weight};
 
-use super::{AppliedWrite, BatchKey, SlotAction, SlotKey, SlotOrder, batches::decode_position};
+use super::{
+    AppliedWrite, BatchKey, SlotAction, SlotKey, SlotOrder, batches::decode_position,
+    derive_rollback_id,
+};
 use crate::{Operation, Record};
 
 /// Bounds the records of a write, however often clients have repeated a deactivation or a staging.
@@ -20,8 +23,14 @@ pub(crate) struct History {
     pub slots: Box<[(Arc<SlotKey>, Option<LastWrite>)]>,
     /// The heads that another contribution has replaced, each with the time of that write.
     replaced_heads: Box<[(Hash, u64)]>,
+    /// Few histories have any, so the others store only a null pointer.
+    deselected_heads: Option<Box<DeselectedHeads>>,
     pub keep_records: Box<[Record]>,
 }
+
+/// The head that each `Deselect` has observed, after the write's id if it is a rollback's.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct DeselectedHeads(Box<[(Option<Hash>, Hash)]>);
 
 /// The part of a write that decides its contribution's status in the slot.
 #[derive(Clone, Debug, PartialEq)]
@@ -77,6 +86,12 @@ impl History {
     ) {
         let (action, weight) = (applied.write.action, applied.write.weight);
         let write = LastWrite { order: applied.order, action, weight, record: record.clone() };
+        if action == SlotAction::Deselect {
+            let is_rollback = derive_rollback_id(applied.batch.write_id) == applied.batch.write_id;
+            let entry = (is_rollback.then_some(applied.order.id), applied.write.observed_head);
+            let heads = &mut self.deselected_heads.get_or_insert_default().0;
+            get_or_insert(heads, |other| other.cmp(&entry), || entry);
+        }
         let last_write = self.insert_slot(slot);
         if last_write.as_ref().is_none_or(|other| write.is_higher_than(other)) {
             *last_write = Some(write);
@@ -116,6 +131,24 @@ impl History {
     pub fn get_replacement_time_ms(&self, head: &Hash) -> Option<u64> {
         let index = self.replaced_heads.binary_search_by(|entry| entry.0.cmp(head)).ok()?;
         Some(self.replaced_heads[index].1)
+    }
+
+    /// Returns the head that `write` has observed, if it is a rollback's `Deselect`, and no
+    /// deactivation has observed that head too.
+    pub fn find_rolled_back_head(&self, write: &LastWrite) -> Option<Hash> {
+        let heads = &self.deselected_heads.as_ref()?.0;
+        let index = heads.binary_search_by(|entry| entry.0.cmp(&Some(write.order.id))).ok()?;
+        Some(heads[index].1).filter(|head| heads.binary_search(&(None, *head)).is_err())
+    }
+
+    /// Returns the time of a write that has replaced the contribution concurrently with the rollback
+    /// of `write`. A rollback leases no payload that it removes, and that write permits an eviction.
+    pub fn find_concurrent_replacement_time_ms(&self, write: &LastWrite) -> Option<u64> {
+        let head = self.find_rolled_back_head(write)?;
+        let time_ms = self.get_replacement_time_ms(&head)?;
+        // An earlier release's rollback has no details, and what it has removed stays inactive.
+        (!self.is_kept(&head) && !self.is_kept(&write.order.id) && write.record.has_details())
+            .then_some(time_ms)
     }
 
     pub fn iter_kept_heads(&self) -> impl Iterator<Item = Hash> {

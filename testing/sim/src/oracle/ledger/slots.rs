@@ -380,8 +380,21 @@ impl SlotLedger {
             let selection = selections.entry(&push.slot).or_insert(None);
             *selection = selection.or((!push.is_staged).then(|| push.slot.compute_initial_head()));
         }
-        for write in own_writes {
+        let is_deactivated = |head: Hash| {
+            own_writes.iter().any(|write| {
+                (write.content.action, write.content.observed_head) == (SlotAction::Deselect, head)
+                    && !write.is_rollback()
+            })
+        };
+        for write in &own_writes {
             match write.content.action {
+                // A rollback's removal yields to a concurrent replacement of the same head.
+                SlotAction::Deselect
+                    if !is_deactivated(write.content.observed_head)
+                        && !self.kept_heads.contains(&(id, write.id)) =>
+                {
+                    selections.insert(&write.content.slot, Some(write.content.observed_head))
+                }
                 SlotAction::Select => selections.insert(&write.content.slot, Some(write.id)),
                 SlotAction::Deselect => selections.insert(&write.content.slot, None),
                 SlotAction::Vacate => selections.remove(&write.content.slot),

@@ -145,7 +145,8 @@ impl SlotPlanner<'_> {
         Record::with_details(self.unix_ms, &Operation::Keep(keep), details)
     }
 
-    /// Ends the retention period of a replaced contribution, and the report of a lost conflict.
+    /// Ends the retention period of a replaced contribution, and the report of a lost conflict. It
+    /// also keeps one that a rollback has removed, which a concurrent write may have replaced.
     pub(super) fn plan_keeping(
         self,
         contribution_id: Hash,
@@ -155,7 +156,12 @@ impl SlotPlanner<'_> {
         let changed_count = memberships.iter().filter(|own| own.status != INACTIVE).count();
         let records = self.create_keep_records(contribution_id, memberships, details);
         let is_duplicate = records.is_empty();
+        let rollback_ids = self.set.list_unkept_rollback_writes(&contribution_id);
+        let rollback_keep = (rollback_ids.chunks(Keep::MAX_HEAD_COUNT).next())
+            .filter(|_| is_duplicate)
+            .map(|heads| self.create_keep(contribution_id, heads, AddDetails::default()));
         let mut plan = self.confirm_contribution(contribution_id, None);
+        plan.records.extend(rollback_keep);
         if !is_duplicate {
             plan.records.extend(records);
             plan.slots.changed_count = changed_count;

@@ -901,3 +901,52 @@ fn repeated_deactivations_do_not_enlarge_later_plans() {
     assert_eq!(survivor.list_statuses([1]), [INACTIVE]);
     assert!(survivor.get_set().is_activation_restricted(&create_blob(1).hash));
 }
+
+/// Returns a node with contribution 1 in slot `run`, and the records of a rollback that removes it.
+fn plan_removing_rollback() -> (Node, Vec<Record>) {
+    let mut node = Node::new();
+    let version = node.get_live_set();
+    node.push(create_run_push(1)).unwrap();
+    let heads = list_rollback_heads(&node, &version);
+    let records = write_rollback(&mut node.clone(), &version, &heads).unwrap().records;
+    (node, records)
+}
+
+#[test]
+fn a_concurrent_replacement_overrides_a_removal_by_a_rollback() {
+    let (mut node, rollback) = plan_removing_rollback();
+    let mut other_side = node.clone();
+    node.store_records(&rollback);
+    assert_eq!(node.list_statuses([1]), [INACTIVE]);
+    node.store_records(&other_side.push(create_run_push(2)).unwrap().records);
+
+    // The data of an earlier release keeps its meaning.
+    let mut upgraded = other_side.clone();
+    upgraded.store_records(&[Record::new(0, &rollback[0].decode_operation().unwrap())]);
+    assert_eq!(upgraded.list_statuses([1]), [INACTIVE]);
+
+    other_side.store_records(&rollback);
+    assert_eq!(node.get_set(), other_side.get_set());
+    assert!(matches!(node.list_statuses([1, 2]), [Status::Replaced { .. }, Status::Live]));
+    node.deactivate(1, "a").unwrap();
+    assert_eq!(node.list_statuses([1]), [INACTIVE]);
+}
+
+#[test]
+fn a_deactivation_or_a_staging_keeps_what_a_rollback_removes_and_a_push_replaces() {
+    let (node, rollback) = plan_removing_rollback();
+    let replacement = node.clone().push(create_run_push(2)).unwrap().records;
+    for observed in [&[][..], &rollback, &replacement] {
+        for is_staging in [false, true].into_iter().filter(|it| !it || !observed.is_empty()) {
+            let mut node = node.clone();
+            node.store_records(observed);
+            match is_staging {
+                true => node.push(SlotPush { is_staged: true, ..create_run_push(1) }).unwrap(),
+                false => node.deactivate(1, "a").unwrap(),
+            };
+            node.store_records(&rollback);
+            node.store_records(&replacement);
+            assert_eq!(node.list_statuses([1]), [INACTIVE]);
+        }
+    }
+}
