@@ -26,6 +26,7 @@ use crate::{
 
 use super::select_intended_replicas;
 
+mod exemptions;
 mod guards;
 mod regions;
 

@@ -33,7 +33,7 @@ impl Write {
             if !matches!(replica.status, ReplicaStatus::Prepared | ReplicaStatus::Failed) {
                 let release = Message::Release { write_id: self.id };
                 view.links.send_message(context, replica.link, release);
-                send_prepare(context, view, self.id, &self.plan, replica.link);
+                send_prepare(context, view, self.id, &self.plan, replica);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod deadline;
 mod defects;
+mod exemptions;
 mod lost_base;
 mod phases;
 mod progress;
@@ -103,6 +104,8 @@ struct Replica {
     is_remote_region: bool,
     status: ReplicaStatus,
     has_commit: bool,
+    /// Whether its lease waits for no blob.
+    is_exempt: bool,
     selected_at: Duration,
     last_poll: Duration,
     last_progress: Duration,

@@ -73,6 +73,7 @@ impl Write {
     ) -> Option<Result<WriteAck, WriteError>> {
         self.deadline.record_check(context.now);
         self.omit_lost_base(context, view);
+        self.exempt_waiting_replicas(context, view);
         let (mut node_ids, spans_regions) = self.list_finished_nodes();
         super::defects::add_unconfirmed_replica(&mut node_ids, || {
             view.peers.get_membership().iter_members().map(|(_, identity, _)| identity.node_id)
@@ -143,13 +144,15 @@ impl Write {
         })
     }
 
-    /// A write that cannot succeed ends at once, since other writes may be waiting for its space.
+    /// A write that cannot succeed ends at once, since other writes may be waiting for its space. An
+    /// unpin or a deactivation can still succeed with exempt replicas.
     fn are_too_many_disks_full(&self, now: Duration, view: WriteView) -> bool {
         let is_candidate = |(_, identity, is_live): &(u64, &Identity, bool)| {
             *is_live && !self.full_node_ids.contains(&identity.node_id)
         };
         let members = view.peers.get_membership().iter_members();
         self.phase == Phase::Preparing
+            && !self.request.allows_lost_base()
             && !self.full_node_ids.is_empty()
             && self.is_space_the_cause(now)
             && members.filter(is_candidate).nth(REPLICA_COUNT - 1).is_none()
@@ -192,7 +195,7 @@ impl Write {
                 let message = Message::Commit { write_id: self.id, poll_ms, records };
                 view.links.send_message(context, replica.link, message);
             } else {
-                send_prepare(context, view, self.id, &self.plan, replica.link);
+                send_prepare(context, view, self.id, &self.plan, replica);
             }
         }
     }
@@ -228,16 +231,21 @@ impl Write {
             && answering_ids.len() < REPLICA_COUNT
     }
 
-    /// Returns the distinct nodes that have finished the phase, and whether they span regions.
+    /// Returns the distinct nodes that have finished the phase, and whether they span regions. The first
+    /// holds the blobs, and without such a node they are no quorum.
     fn list_finished_nodes(&self) -> (Vec<Hash>, bool) {
         let finished = || self.replicas.iter().filter(|replica| self.has_finished_phase(replica));
-        let first_region = finished().next().map(|replica| &replica.region);
+        let holder = finished().find(|replica| replica.holds_blobs());
+        let first_region = holder.map(|replica| &replica.region);
         let remote = finished().find(|replica| Some(&replica.region) != first_region);
         let mut node_ids = Vec::new();
-        for replica in finished().take(1).chain(remote).chain(finished()) {
+        for replica in holder.into_iter().chain(remote).chain(finished()) {
             if !node_ids.contains(&replica.node_id) {
                 node_ids.push(replica.node_id);
             }
+        }
+        if holder.is_none() {
+            node_ids.truncate(REPLICA_COUNT - 1);
         }
         (node_ids, remote.is_some())
     }
@@ -275,11 +283,13 @@ pub(super) fn send_prepare(
     view: WriteView,
     write_id: RequestId,
     plan: &Plan,
-    link: LinkId,
+    replica: &Replica,
 ) {
+    let link = replica.link;
     context.retain_link(link);
     let poll_ms = context.now.as_millis() as u64;
-    let (blobs, guard) = (plan.blobs.clone(), plan.guard.clone());
+    let (mut blobs, guard) = (plan.blobs.clone(), plan.guard.clone());
+    blobs.iter_mut().for_each(|leased| leased.is_awaited &= !replica.is_exempt);
     let message = Message::Prepare { write_id, poll_ms, blobs, guard };
     view.links.send_message(context, link, message);
     // Answering the replica's `Want` in advance saves a round trip.

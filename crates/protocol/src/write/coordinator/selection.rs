@@ -68,7 +68,7 @@ impl Write {
         is_working || may_answer
     }
 
-    fn is_replica_on_schedule(
+    pub(super) fn is_replica_on_schedule(
         &self,
         context: &Context,
         view: WriteView,
@@ -112,7 +112,8 @@ impl Write {
             let first_region = on_schedule().next().map(|replica| replica.region.clone());
             let lacks_region =
                 on_schedule().all(|replica| Some(&replica.region) == first_region.as_ref());
-            let lacks_nodes = node_count < REPLICA_COUNT;
+            let lacks_nodes =
+                node_count < REPLICA_COUNT || on_schedule().all(|replica| replica.is_exempt);
             // Three replicas in this region commit without a round trip to another. They also keep
             // the quorum while a partition makes one remote replica after another silent.
             let is_local = |replica: &&Replica| !replica.is_remote_region;
@@ -152,13 +153,14 @@ impl Write {
             context.counters.hedged_replicas += u64::from(is_hedge);
             let state = view.links.get_link(link);
             let identity = state.map_or(view.peers.get_identity(), Link::get_peer);
-            self.replicas.push(Replica {
+            let replica = Replica {
                 link,
                 node_id: identity.node_id,
                 region: identity.region.clone(),
                 is_remote_region: state.is_some_and(Link::is_remote_region),
                 status: ReplicaStatus::Preparing { progress: 0 },
                 has_commit: false,
+                is_exempt: false,
                 selected_at: now,
                 last_poll: now,
                 last_progress: now,
@@ -166,8 +168,9 @@ impl Write {
                 last_answer: None,
                 last_acceptance: Duration::ZERO,
                 answered_poll: None,
-            });
-            send_prepare(context, view, self.id, &self.plan, link);
+            };
+            send_prepare(context, view, self.id, &self.plan, &replica);
+            self.replicas.push(replica);
         }
     }
 
