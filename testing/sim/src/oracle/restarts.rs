@@ -54,7 +54,8 @@ impl World {
             // The status names a lost file of a channel's previous version, in place of counting it.
             let is_named = |hash: Hash| {
                 let problem = PoolProblem::PreviousFileUnavailable(PayloadId(hash));
-                core.list_pool_problems(&pool_id).contains(&problem)
+                ledger.is_only_previous_file(pool_id, hash)
+                    && core.list_pool_problems(&pool_id).contains(&problem)
             };
             hashes.find(|hash| !self.is_blob_present(node, *hash) && !is_named(*hash))
         });

@@ -539,18 +539,15 @@ impl World {
     }
 
     /// Returns whether the write leases a base that no disk has, or only nodes that its entry node has
-    /// not reached since its start. A retraction needs no base.
+    /// not reached since its start. A retraction, an unpin and a deactivation go on without that base.
     fn needs_lost_base(&self, write: &PendingWrite) -> bool {
         let pool_id = match &write.attempt.request {
             WriteRequest::Push { pool_id, .. }
             | WriteRequest::SlotPush(SlotPush { pool_id, .. })
             | WriteRequest::Activate { pool_id, .. }
-            | WriteRequest::Deactivate { pool_id, .. }
-            | WriteRequest::Unpin { pool_id, .. }
             | WriteRequest::Rollback { pool_id, .. } => pool_id,
             WriteRequest::Pin { pin, .. } => &pin.pool_id,
             WriteRequest::Promote(request) => &request.pool_id,
-            WriteRequest::DeactivateTeam(request) => &request.pool_id,
             WriteRequest::SetFiles(files) => &files.pool_id,
             _ => return false,
         };

@@ -351,6 +351,15 @@ impl Ledger {
             .chain(self.iter_required(pool_id).map(|tag| tag.payload_hash))
     }
 
+    /// Returns whether the pool needs the blob only as a file of its channels' previous versions.
+    pub fn is_only_previous_file(&self, pool_id: Hash, hash: Hash) -> bool {
+        let versions = self.iter_channels(&pool_id).flat_map(|(_, channel)| channel.iter_pinned());
+        let previous = versions.filter(|(_, index, _)| *index > 0);
+        let blobs = previous.flat_map(|(.., version)| version.get_blobs());
+        blobs.filter(|blob| blob.hash == hash).count()
+            == self.iter_blobs(pool_id).filter(|other| *other == hash).count()
+    }
+
     pub fn is_retracted(&self, tag: &Tag) -> bool {
         self.get_element(tag)
             .is_some_and(|element| element.retracted_revision >= Some(tag.revision))
