@@ -58,6 +58,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    mergemesh_node::limit_arenas_by_address_space();
     let Arguments { command, json, client_options } = Arguments::parse();
     let output = Output { is_json: json };
     let result = match command {

@@ -29,10 +29,20 @@ fn compute_arena_count(thread_count: usize, address_space_limit: Option<u64>) ->
 /// short-lived thread of a burst would otherwise leave its own partly used pages behind. Call it
 /// before any thread starts.
 pub fn limit_allocator_arenas(config: &NodeConfig) {
+    set_arena_limit(config.io_threads.max(config.merge_threads));
+}
+
+/// Keeps the arenas of any command from filling a limited address space. Call it before any thread starts.
+pub fn limit_arenas_by_address_space() {
+    if getrlimit(Resource::As).current.is_some() {
+        set_arena_limit(usize::MAX);
+    }
+}
+
+fn set_arena_limit(thread_count: usize) {
     if std::env::var_os("MALLOC_ARENA_MAX").is_some() {
         return;
     }
-    let thread_count = config.io_threads.max(config.merge_threads);
     let _arena_count = compute_arena_count(thread_count, getrlimit(Resource::As).current);
     #[cfg(target_env = "gnu")]
     // SAFETY: the function has no precondition.
