@@ -1,6 +1,6 @@
 //! The fleet's status: the nodes' reports grouped by version, and each pool's contributions.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use mergemesh_api::{
     ApiError, ChannelWarning, FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus,
@@ -8,10 +8,14 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::OrSet;
 use mergemesh_types::Hash;
+use tokio::time::{Instant, sleep};
 
 use super::{FleetAnswers, NodeReport, PoolReport, ServedReport, wait::convert_identity};
 use crate::{Node, service::list_pool_addresses, threads::run_and_wait};
 
+/// A node that has lost its links in a pause has dialed a peer within this time.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECENT_PUSH_COUNT: usize = 10;
 
 fn find_pool_report<'a>(report: &'a NodeReport, pool_id: &Hash) -> Option<&'a PoolReport> {
@@ -118,11 +122,23 @@ impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
         let (mut fleet, node) = (self.query_fleet_status().await?, self.clone());
         // A pause of this node ends its links, which says nothing about the others.
-        if fleet.answers.len() < 2 && self.synchronize_records().await.is_ok() {
+        if fleet.answers.len() < 2 && !fleet.silent.is_empty() && self.wait_for_peer().await {
             fleet = self.query_fleet_status().await?;
         }
         let channel_warnings = self.list_channel_warnings().await;
         Ok(run_and_wait(move || node.summarize_fleet(fleet, channel_warnings)).await)
+    }
+
+    /// Returns whether a peer answers. A refresh alone fails at once while the node has no link.
+    async fn wait_for_peer(&self) -> bool {
+        let deadline = Instant::now() + RECONNECTION_TIMEOUT;
+        while self.synchronize_records().await.is_err() {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            sleep(RECONNECTION_POLL_INTERVAL).await;
+        }
+        true
     }
 
     fn summarize_fleet(
