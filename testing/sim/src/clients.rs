@@ -165,6 +165,7 @@ impl World {
                 | WriteError::ForeignTeam { .. }
                 | WriteError::Slot(
                     SlotError::Replaced { .. }
+                    | SlotError::AmbiguousReplacement { .. }
                     | SlotError::ReplacesItself { .. }
                     | SlotError::RetractedSinceAttempt { .. }
                     | SlotError::DeactivatedByAdmin { .. },

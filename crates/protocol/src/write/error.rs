@@ -138,6 +138,7 @@ impl WriteError {
                     SlotError::HeadMismatch { .. }
                         | SlotError::UnobservedDeactivation { .. }
                         | SlotError::Replaced { .. }
+                        | SlotError::AmbiguousReplacement { .. }
                         | SlotError::SlotNotObserved { .. }
                         | SlotError::DeactivatedByAdmin { .. }
                         | SlotError::ImplicitSlotTaken { .. }
@@ -270,6 +271,10 @@ pub enum SlotError {
         "contribution {contribution_id} has been in several slots, and no reachable node has recorded which one it had in the version; make it live in the right slot with `push --slot` or `activate`, and repeat the command"
     )]
     AmbiguousSlot { contribution_id: Hash },
+    #[error(
+        "contribution {contribution_id} was deactivated in several slots with different weights; push with --slot instead of --replaces, or add --weight to take all those slots; nothing was changed"
+    )]
+    AmbiguousReplacement { contribution_id: Hash },
     #[error("the delta is contribution {contribution_id} itself, so nothing was replaced")]
     ReplacesItself { contribution_id: Hash },
     #[error(

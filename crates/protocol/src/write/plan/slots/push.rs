@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
-    Add, AddDetails, BatchKey, Membership, Operation, Record, SlotKey, SlotName, Stage, Staging,
-    Status,
+    Add, AddDetails, BatchKey, Membership, Operation, Record, SlotAction, SlotKey, SlotName, Stage,
+    Staging, Status,
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 use serde::Serialize;
@@ -69,6 +69,9 @@ impl SlotPlanner<'_> {
                 let predecessor_id = self.find_staged_predecessor(push, replaced_id, team);
                 slots =
                     self.select_replaced_slots(predecessor_id.unwrap_or(replaced_id), id, team)?;
+                if push.weight.is_none() {
+                    self.check_inherited_weight(predecessor_id.unwrap_or(replaced_id), &slots)?;
+                }
                 self.set.get_contribution_head(&replaced_id)
             }
             _ => self.set.get_slot_head(&slots[0]),
@@ -239,6 +242,24 @@ impl SlotPlanner<'_> {
         let head_contribution_id = slots.iter().find_map(get_head_id);
         let error = SlotError::Replaced { contribution_id: replaced_id, head_contribution_id };
         if selected.is_empty() { Err(error) } else { Ok(selected) }
+    }
+
+    /// Fails if `replaced_id` was deactivated with different weights in `slots`. Only clocks order
+    /// the writes of different slots, so none of those weights is known to be its last.
+    fn check_inherited_weight(
+        &self,
+        replaced_id: Hash,
+        slots: &[SlotKey],
+    ) -> Result<(), SlotError> {
+        let mut weights = (slots.iter())
+            .filter_map(|slot| Some(&self.set.get_head_write(slot)?.write))
+            .filter(|it| it.action == SlotAction::Deselect && it.contribution_id == replaced_id)
+            .map(|write| write.weight);
+        let first_weight = weights.next();
+        if weights.any(|weight| Some(weight) != first_weight) {
+            return Err(SlotError::AmbiguousReplacement { contribution_id: replaced_id });
+        }
+        Ok(())
     }
 
     /// Makes the contribution inactive, unless it is live.

@@ -216,6 +216,26 @@ fn a_replacement_leaves_out_the_slot_in_which_its_live_target_was_deactivated() 
 }
 
 #[test]
+fn a_replacement_inherits_no_weight_from_deactivated_slots_that_differ() {
+    for is_staged in [false, true] {
+        let mut node = Node::new();
+        let draft = create_push(1, "a", SlotTarget::Named("draft".into()));
+        for (push, weight) in [(draft, 4.0), (create_run_push(1), 1.0)] {
+            node.push(SlotPush { weight: create_weight(weight), ..push }).unwrap();
+            node.deactivate(1, "a").unwrap();
+        }
+        let create_replacement = |weight| SlotPush {
+            is_staged,
+            weight,
+            ..create_push(2, "a", SlotTarget::Replaces(get_id(1)))
+        };
+        let error = SlotError::AmbiguousReplacement { contribution_id: get_id(1) };
+        assert_eq!(node.push(create_replacement(None)).err(), Some(error.into()));
+        node.push(create_replacement(create_weight(2.0))).unwrap();
+    }
+}
+
+#[test]
 fn a_contribution_leaves_its_implicit_slot_for_a_named_one() {
     let mut node = Node::new();
     node.push_plain(1, "a");
