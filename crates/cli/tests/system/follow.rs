@@ -708,6 +708,41 @@ fn keeps_a_removal_that_a_plain_pull_has_applied() {
     assert_eq!(result["model_hash"], earlier["model_hash"]);
 }
 
+/// Runs `pull` with `flags` until it has written the output.
+fn update_output(cluster: &TestCluster, flags: &str) {
+    let mut command = cluster.build_command(&format!("pull chat --output served {flags}"));
+    let mut follower = Follower::start(&mut command);
+    assert!(follower.read_update().unwrap()["set_digest"].is_string());
+}
+
+#[test]
+fn keeps_a_removal_that_a_follower_of_a_channel_has_applied() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+    first.run_json("pull chat --output served");
+    first.run_json(&format!("retract chat {id} --wait fleet"));
+    first.run_json("promote chat live");
+    update_output(&first, "--follow --version live");
+    let expected = read_visible_files(&first.get_path("served"));
+    let _follower = start_logged_follower(&first, [second.get_url(0), second.get_url(1)]);
+    wait_for_refusal(&first, &expected);
+}
+
+#[test]
+fn keeps_a_retraction_from_a_version_that_its_node_lacks() {
+    for flags in ["", "--follow"] {
+        let [first, second] = start_two_sides();
+        let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+        second.push_as_team("blue", 4.0, "");
+        first.run_json(&format!("pull chat --output served --url {}", second.get_url(0)));
+        first.run_json(&format!("retract chat {id} --wait fleet"));
+        update_output(&first, flags);
+        let expected = read_visible_files(&first.get_path("served"));
+        let _follower = start_logged_follower(&first, [second.get_url(0), second.get_url(1)]);
+        wait_for_refusal(&first, &expected);
+    }
+}
+
 /// The other follower writes after this one has selected its version.
 #[test]
 fn keeps_a_write_that_another_follower_has_applied_during_its_download() {

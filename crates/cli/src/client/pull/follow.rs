@@ -16,7 +16,10 @@ use tokio::{
 };
 
 use super::{
-    Pull, PullArguments, progress_log::ProgressLog, removals::Removals, update::PullOutput,
+    Pull, PullArguments,
+    progress_log::ProgressLog,
+    removals::{Removals, record_pull},
+    update::PullOutput,
 };
 use crate::{
     client::followed_pool::{FollowedPool, RETRY_DELAY},
@@ -253,8 +256,12 @@ impl Follower<'_> {
             let known_file = known_model.map(|it| BlobRef { hash: it.model_hash, size: it.size });
             let model = if let Some(channel) = &self.channel {
                 let version = VersionParameters::for_digest(event.set_digest);
-                let record_move = async |_: &_| record_move(&mut self.log, channel, event.sequence);
-                self.pull.update_output(&version, known_file, record_move).await?.0
+                let record_update = async |_: &_| {
+                    record_move(&mut self.log, channel, event.sequence)?;
+                    record_pull(&self.pull, event.set_digest).await;
+                    Ok(())
+                };
+                self.pull.update_output(&version, known_file, record_update).await?.0
             } else {
                 self.pull_latest(known_file).await?
             };

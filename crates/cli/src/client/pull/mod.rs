@@ -27,7 +27,7 @@ use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_version},
 };
 use crate::{
-    output::{Output, create_json_file, format_fields, print_warning, stage_json_file},
+    output::{Output, create_json_file, format_fields, stage_json_file},
     process::run_until_terminated,
     recipe::RecipeArguments,
 };
@@ -131,12 +131,7 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
                 if let Some((path, digest)) = locked {
                     check_derived_digest(path, digest, model.set_digest)?;
                 }
-                // A refusal would keep the removed contributions in the output.
-                if let Err(error) = removals::record_pull(&pull, model.set_digest).await {
-                    print_warning(&format!(
-                        "cannot record the removed contributions for `pull --follow`: {error:#}"
-                    ));
-                }
+                removals::record_pull(&pull, model.set_digest).await;
                 Ok(())
             };
             match pull.update_output(&version, None, check_model).await {

@@ -20,6 +20,7 @@ use mergemesh_client::{Client, ClientError};
 use mergemesh_types::Hash;
 
 use super::{Pull, progress_log::ProgressLog};
+use crate::output::print_warning;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// No write follows a retraction.
@@ -90,16 +91,40 @@ fn get_return_sequence(entry: &ContributionEntry, removes_retracted: bool) -> Op
     }
 }
 
-/// Logs the removals of a plain pull that is about to write the version `set_digest`, for a follower of
-/// the same output. It checks none, since such a pull may ask for any version.
-pub(super) async fn record_pull(pull: &Pull<'_>, set_digest: Hash) -> Result<()> {
+/// Returns the retractions that `node` has, except those of `new_ids`. They stand in for the removals
+/// from an output whose version is unknown.
+async fn fetch_retractions(
+    node: &Client,
+    pool: &PoolAddress,
+    new_ids: &HashSet<Hash>,
+) -> Result<HashMap<Hash, u64>, ClientError> {
+    let entries = node.list_contributions(pool).await?.into_iter();
+    let retracted = entries.filter(|entry| entry.state == ContributionState::Retracted);
+    let ids = retracted.map(|entry| entry.contribution_id).filter(|id| !new_ids.contains(id));
+    Ok(ids.map(|id| (id, RETRACTION_SEQUENCE)).collect())
+}
+
+/// Logs the removals of a plain pull or a channel's follower that is about to write the version
+/// `set_digest`, for a follower of `latest`. It checks none, since those may select any version.
+pub(super) async fn record_pull(pull: &Pull<'_>, set_digest: Hash) {
+    // A refusal would keep the removed contributions in the output.
+    if let Err(error) = log_removals(pull, set_digest).await {
+        print_warning(&format!(
+            "cannot record the removed contributions for `pull --follow`: {error:#}"
+        ));
+    }
+}
+
+async fn log_removals(pull: &Pull<'_>, set_digest: Hash) -> Result<()> {
     let Some(old_digest) = pull.target.read_set_digest().filter(|it| *it != set_digest) else {
         return Ok(());
     };
     let (node, pool) = (&pull.client.restrict_to_preferred_node(), &pull.pool);
-    let Some(old_ids) = &fetch_ids(node, pool, old_digest).await? else { return Ok(()) };
     let Some(new_ids) = &fetch_ids(node, pool, set_digest).await? else { return Ok(()) };
-    let removals = SetChange { old_ids, new_ids }.fetch_removals(node, pool).await?;
+    let removals = match &fetch_ids(node, pool, old_digest).await? {
+        Some(old_ids) => SetChange { old_ids, new_ids }.fetch_removals(node, pool).await?,
+        None => fetch_retractions(node, pool, new_ids).await?,
+    };
     if removals.is_empty() {
         return Ok(());
     }
@@ -189,8 +214,15 @@ impl Removals {
         }
         let (change, source) =
             (SetChange { old_ids: &old_ids, new_ids }, format!("{:?}", log.path));
-        let result = change.check_removals(node, &pull.pool, get_sequence, &source).await;
-        result.inspect_err(|_| pull.client.prefer_next_node())
+        let check_change = async {
+            let mut removals =
+                change.check_removals(node, &pull.pool, get_sequence, &source).await?;
+            if self.output_digest.is_some() && !self.is_output_known {
+                removals.extend(fetch_retractions(node, &pull.pool, new_ids).await?);
+            }
+            Ok(removals)
+        };
+        check_change.await.inspect_err(|_| pull.client.prefer_next_node())
     }
 }
 
