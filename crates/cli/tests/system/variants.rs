@@ -152,6 +152,18 @@ fn displaces_the_contribution_that_the_origin_has_in_the_slot() {
 }
 
 #[test]
+fn displaces_a_retracted_contribution_that_has_had_two_slots() {
+    let cluster = TestCluster::start_with_pool();
+    push_delta(&cluster, 2.0, "--wait fleet");
+    let retracted_id = push_delta(&cluster, 2.0, "--slot run --wait fleet");
+    cluster.run_json("pin chat release");
+    let successor_id = push_delta(&cluster, 4.0, "--slot run --wait fleet");
+    cluster.run_json(&format!("retract chat {retracted_id} --wait fleet"));
+    let variant = pull_model(&cluster, &format!("--version release --with {successor_id}"));
+    assert_eq!(variant.0, pull_model(&cluster, "").0);
+}
+
+#[test]
 fn refuses_a_variant_whose_weight_overflows() {
     let cluster = TestCluster::start_with_pool();
     let id = push_delta(&cluster, 1e13, "--force --wait fleet");

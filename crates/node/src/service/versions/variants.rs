@@ -123,9 +123,10 @@ impl Node {
     ) -> Result<Assignment, ApiError> {
         let entries = if additions.is_empty() { Vec::new() } else { origin.contributions.to_vec() };
         let select_affected = |_: &_, set: &OrSet, entry: &Contribution| {
-            needs_origin_slots(set, additions, &entry.contribution_id).then_some(())
+            Some(entry.contribution_id).filter(|id| needs_origin_slots(set, additions, id))
         };
-        if self.map_in_batches(origin.pool_id, &entries, select_affected).await.is_empty() {
+        let affected_ids = self.map_in_batches(origin.pool_id, &entries, select_affected).await;
+        if affected_ids.is_empty() {
             return Ok(Assignment::new());
         }
         let manifest_hash = self.find_named_manifest(origin, origin_selector);
@@ -134,7 +135,17 @@ impl Node {
             let core = &self.read_state().core;
             let pool =
                 core.get_pools().get_pool(&origin.pool_id).ok_or(WriteError::PoolNotFound)?;
-            Ok(pool.contributions.assign_slots(&origin.contributions, &slots)?)
+            let set = &pool.contributions;
+            let mut assignment = set.assign_slots(&origin.contributions, &slots)?;
+            // A rollback assigns no slot to a retracted contribution, which a pin may still have.
+            for id in affected_ids.iter().filter(|id| set.is_retracted(id)) {
+                let (prefixes, mut own_slots) = (slots.list_slots(id), set.list_slots(id));
+                own_slots.retain(|slot| prefixes.contains(&slot.compute_prefix()));
+                if !prefixes.is_empty() && own_slots.len() == prefixes.len() {
+                    assignment.insert(*id, own_slots);
+                }
+            }
+            Ok(assignment)
         };
         self.run_bulk_read(assign_slots).await.map_err(convert_write_error)
     }
