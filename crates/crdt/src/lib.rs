@@ -24,7 +24,7 @@ pub use lifecycle::{Deletion, Lifecycle, Purge};
 pub use or_set::{
     Assignment, AssignmentError, ContributionChange, ContributionCounts, LiveContribution,
     Membership, OrSet, RestrictionId, RollbackPrerequisite, SlotChange, Staging, Status, Tag,
-    TeamSummary, is_same_head,
+    TeamSummary, clear_deactivation_digest, is_same_head,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};

@@ -27,9 +27,15 @@ impl Deactivations {
     }
 }
 
+/// Returns `head` without the digest of the pool's deactivations.
+pub fn clear_deactivation_digest(mut head: Hash) -> Hash {
+    head.0[DIGEST_OFFSET..].fill(0);
+    head
+}
+
 /// Returns whether two heads differ at most in the pool's deactivations.
 pub fn is_same_head(left: &Hash, right: &Hash) -> bool {
-    left.0[..DIGEST_OFFSET] == right.0[..DIGEST_OFFSET]
+    clear_deactivation_digest(*left) == clear_deactivation_digest(*right)
 }
 
 impl OrSet {
@@ -63,12 +69,21 @@ impl OrSet {
                 }))
     }
 
+    /// Lists hashes of the contribution's deactivations, also those in slots that a rollback leaves empty.
+    pub fn list_deactivation_hashes(&self, id: &Hash) -> Vec<Hash> {
+        let written = self.slots.get_history(id).into_iter().flat_map(|it| &it.slots);
+        let deselections = (written.filter_map(|(_, last_write)| last_write.as_ref()))
+            .filter(|write| write.action == SlotAction::Deselect)
+            .map(|write| Hash::hash_parts(&[&id.0, &write.order.id.0]));
+        deselections.chain(self.hash_deactivations(id)).collect()
+    }
+
     /// Lists what a rollback's client names: the heads that `writes` follow, and the deactivations
     /// that they undo.
     pub fn list_rollback_heads(&self, writes: &[SlotWrite]) -> Vec<Hash> {
         let selections = writes.iter().filter(|write| write.action == SlotAction::Select);
         let deactivations =
-            selections.filter_map(|it| self.hash_deactivations(&it.contribution_id));
+            selections.flat_map(|it| self.list_deactivation_hashes(&it.contribution_id));
         writes.iter().map(|write| write.observed_head).chain(deactivations).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
     Add, AddDetails, BatchKey, Membership, Operation, Record, SlotAction, SlotKey, SlotName, Stage,
-    Staging, Status,
+    Staging, Status, clear_deactivation_digest,
 };
 use mergemesh_types::{Hash, Weight, defects::Defect, derive_contribution_id};
 use serde::Serialize;
@@ -31,7 +31,11 @@ impl SlotPlanner<'_> {
         };
         let id = derive_contribution_id(&payload.hash, revision);
         let request = ("push", &requester.team, id, target, push.weight);
-        let write_id = compute_write_id(&(request, guard.request_id.or(guard.head)));
+        // Equal pushes are one write, whichever deactivations have preceded their reads of the head.
+        // An earlier release has derived the id of its attempt from the whole head.
+        let [earlier_id, write_id] = [guard.head, guard.head.map(clear_deactivation_digest)]
+            .map(|head| compute_write_id(&(request, guard.request_id.or(head))));
+        let write_id = self.set.find_batch(earlier_id).map_or(write_id, |_| earlier_id);
         // Without a guard, a later request has the same write id.
         if guard.request_id.or(guard.head).is_some() && !push.is_staged {
             self.check_earlier_attempt(write_id, id)?;

@@ -72,9 +72,9 @@ impl SlotPlanner<'_> {
     ) -> usize {
         let mut deselected_count = 0;
         writes.retain_mut(|write| {
-            let deactivations = self.set.hash_deactivations(&write.contribution_id);
+            let deactivations = self.set.list_deactivation_hashes(&write.contribution_id);
             if write.action != SlotAction::Select
-                || deactivations.is_none_or(|hash| heads.contains(&hash))
+                || deactivations.iter().all(|hash| heads.contains(hash))
             {
                 return true;
             }

@@ -816,6 +816,23 @@ fn a_delayed_push_fails_only_after_a_deactivation_of_its_own_tensors() {
     }
 }
 
+#[test]
+fn equal_pushes_are_one_write_despite_a_deactivation_between_their_head_reads() {
+    let mut node = Node::new();
+    node.push_plain(3, "b");
+    let create_rank_push = |node: &Node| {
+        let mut push = node.guard_push(create_run_push(1), 0);
+        push.guard.request_id = None;
+        push
+    };
+    let first = create_rank_push(&node);
+    node.deactivate(3, "b").unwrap();
+    let second = create_rank_push(&node);
+    node.push(first).unwrap();
+    node.push(create_run_push(2)).unwrap();
+    assert!(node.push(second).unwrap().is_duplicate);
+}
+
 fn list_rollback_heads(node: &Node, version: &ContributionSet) -> BTreeSet<Hash> {
     let set = node.get_set();
     let assignment = set.assign_slots(version, &Default::default()).unwrap();
@@ -850,6 +867,30 @@ fn a_delayed_rollback_keeps_the_deactivation_of_a_replaced_contribution() {
     write_rollback(&mut node, &version, &heads).unwrap();
     assert_eq!(node.get_live_set(), version);
     assert!(write_rollback(&mut node, &version, &heads).unwrap().is_duplicate);
+}
+
+#[test]
+fn a_delayed_rollback_keeps_a_deactivation_in_another_slot() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let (version, mut slots) = (node.get_live_set(), mergemesh_types::VersionSlots::default());
+    let run_slots = node.get_set().list_slots(&get_id(1));
+    slots.set_slots(&get_id(1), run_slots.iter().map(SlotKey::compute_prefix));
+    node.push(create_run_push(2)).unwrap();
+    node.push(create_push(1, "a", SlotTarget::Named("other".into()))).unwrap();
+    let list_heads = |set: &OrSet| {
+        let writes = set.plan_rollback(&version, &set.assign_slots(&version, &slots).unwrap());
+        BTreeSet::from_iter(set.list_rollback_heads(&writes))
+    };
+    let heads = list_heads(node.get_set());
+    node.deactivate(1, "a").unwrap();
+    let plan = node.write(|it| it.plan_rollback(&version, &slots, &heads, Hash([1; 32])));
+    assert_eq!(plan.unwrap().slots.concurrent_count, 1);
+    assert_eq!(node.list_statuses([1]), [INACTIVE]);
+
+    let heads = list_heads(node.get_set());
+    node.write(|it| it.plan_rollback(&version, &slots, &heads, Hash::default())).unwrap();
+    assert_eq!(node.get_live_set(), version);
 }
 
 #[test]
