@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Purge, Record, Stage};
+use mergemesh_crdt::{Operation, Purge, Record, SlotAction, Stage};
 use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{Hash, derive_contribution_id};
 
@@ -176,7 +176,8 @@ fn check_keep(
     let is_own_write = |head: &Hash| {
         slots.iter_writes(&id).any(|it| {
             (it.id, it.content.contribution_id) == (*head, id)
-                && (it.get_selected_id().is_some() || !slots.is_head(it))
+                && (it.get_selected_id().is_some()
+                    || it.content.action == SlotAction::Deselect && !slots.is_head(it))
         })
     };
     if slots.get_weight(id).is_none() {
