@@ -6,4 +6,3 @@
 - **Fix:** Each team's pin has a record of its own. The listing still names the first team.
 - **Test:** `an_unpin_spares_the_concurrent_pin_of_another_team`, and the script of this name.
 - **Cost:** One record for each further team.
-- **Limit:** An unpin also covers the teams of earlier revisions, so that a survivor which lacks an earlier unpin does not revive their pins.

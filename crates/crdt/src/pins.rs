@@ -1,7 +1,4 @@
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use mergemesh_types::{BlobRef, Hash};
 use serde::{Deserialize, Serialize};
@@ -10,6 +7,8 @@ use crate::{Operation, Pool, Record};
 
 /// Keeps an unpin within one record.
 const MAX_OBSERVED_TEAM_COUNT: usize = 512;
+
+type ObservedTeams = (Vec<String>, Vec<(String, u32)>);
 
 /// The files that keep a version available without its payloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,10 +133,23 @@ impl PinElement {
         self.pin.as_ref().map(|(_, pin)| pin.revision).max(after_unpin).unwrap_or(0)
     }
 
-    /// Returns the teams that an unpin names after its operation, unless there are too many.
-    pub fn list_observed_teams(&self) -> Option<BTreeSet<&String>> {
-        Some(self.team_pins.keys().collect())
-            .filter(|_| self.team_pins.len() <= MAX_OBSERVED_TEAM_COUNT)
+    /// Returns the teams that an unpin of `revision` names after its operation, unless there are too
+    /// many. The second list has those that an earlier unpin has removed, with its revision.
+    pub fn list_observed_teams(&self, revision: u32) -> Option<ObservedTeams> {
+        let (mut teams, mut earlier_teams) = (Vec::new(), Vec::new());
+        for team in self.team_pins.keys().cloned() {
+            match self.get_removal_revision(&team).filter(|earlier| *earlier < revision) {
+                Some(earlier) => earlier_teams.push((team, earlier)),
+                None => teams.push(team),
+            }
+        }
+        (self.team_pins.len() <= MAX_OBSERVED_TEAM_COUNT).then_some((teams, earlier_teams))
+    }
+
+    /// Returns the revision of the unpin that has removed the team's last pin.
+    pub fn get_removal_revision(&self, team: &str) -> Option<u32> {
+        let (revision, _) = self.team_pins.get(team)?.as_ref()?;
+        self.get_unpinned_revision(team).filter(|unpinned| unpinned >= revision)
     }
 
     /// Returns the record of the team's pin, unless an unpin has removed it.
@@ -146,9 +158,13 @@ impl PinElement {
         self.is_team_pin_live(team, *revision).then_some(record)
     }
 
-    fn is_team_pin_live(&self, team: &str, revision: u32) -> bool {
+    fn get_unpinned_revision(&self, team: &str) -> Option<u32> {
         let unpinned = [None, Some(team.to_owned())].map(|it| self.unpinned_revisions.get(&it));
-        unpinned.into_iter().flatten().all(|unpinned| *unpinned < revision)
+        unpinned.into_iter().flatten().max().copied()
+    }
+
+    fn is_team_pin_live(&self, team: &str, revision: u32) -> bool {
+        self.get_unpinned_revision(team) < Some(revision)
     }
 
     pub(crate) fn apply_pin(&mut self, record: &Record, pin: Pin) {
@@ -160,7 +176,10 @@ impl PinElement {
         record.replace_if_prevailing(revision, &mut self.unpin);
         let teams = (record.decode_unpinned_teams())
             .map_or(vec![None], |teams| teams.into_iter().map(Some).collect());
-        for team in teams {
+        let earlier_teams = record.decode_earlier_unpinned_teams().into_iter();
+        let teams = (teams.into_iter().map(|team| (team, revision)))
+            .chain(earlier_teams.map(|(team, earlier)| (Some(team), earlier.min(revision))));
+        for (team, revision) in teams {
             let unpinned_revision = self.unpinned_revisions.entry(team).or_default();
             *unpinned_revision = revision.max(*unpinned_revision);
         }

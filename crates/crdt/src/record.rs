@@ -288,6 +288,12 @@ impl Record {
         decoded.ok().map(|(.., teams)| teams)
     }
 
+    /// Lists the teams whose pins this `Unpin` removes only up to an earlier revision, with that one.
+    pub fn decode_earlier_unpinned_teams(&self) -> Vec<(String, u32)> {
+        let decoded = postcard::from_bytes::<(u64, Operation, Vec<String>, _)>(self.as_bytes());
+        decoded.map_or_else(|_| Vec::new(), |(.., teams)| teams)
+    }
+
     /// Lists the batches without which this record would give a set that its writer never had.
     pub fn decode_prerequisites(&self) -> Vec<BatchPrefix> {
         let prerequisites = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {

@@ -258,7 +258,9 @@ impl World {
             }
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
                 let tag = PinTag::new(pool_id, &name, set_digest, revision);
-                record.decode_unpinned_teams() == Some(ledger.pins.list_teams(tag))
+                let earlier_teams = Some(record.decode_earlier_unpinned_teams());
+                record.decode_unpinned_teams().zip(earlier_teams)
+                    == Some(ledger.pins.list_teams(tag))
             }
             _ => true,
         };

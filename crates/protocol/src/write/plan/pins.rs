@@ -50,7 +50,10 @@ impl Planner<'_> {
                     let pin = Pin { team: pin.team.clone(), ..other.clone() };
                     Record::new(unix_ms, &Operation::Pin(pin))
                 });
-                plan.records.extend((own != *record).then_some(own));
+                // A request for a removed revision may be a delayed retry, which no unpin may spare.
+                let removal_revision = element.and_then(|it| it.get_removal_revision(&pin.team));
+                let is_new = own != *record && removal_revision < Some(pin.revision);
+                plan.records.extend(is_new.then_some(own));
                 return Ok(Plan { is_duplicate: true, revision: other.revision, ..plan });
             }
             (_, Some(other)) => PinError::NameConflict { name, set_digest: other.set_digest },
@@ -93,7 +96,10 @@ impl Planner<'_> {
             plan.records.push(existing.map(|(_, record)| record.clone()).unwrap_or_else(|| {
                 let name = name.to_owned();
                 let unpin = Operation::Unpin { pool_id, name, set_digest, revision };
-                match element.list_observed_teams() {
+                match element.list_observed_teams(revision) {
+                    Some((teams, earlier_teams)) if earlier_teams.is_empty() => {
+                        Record::with_details(self.unix_ms, &unpin, teams)
+                    }
                     Some(teams) => Record::with_details(self.unix_ms, &unpin, teams),
                     None => self.create_record(&unpin),
                 }

@@ -189,6 +189,10 @@ impl Ledger {
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
                 let teams = record.decode_unpinned_teams().unwrap_or_default();
                 self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision), teams);
+                for (team, earlier) in record.decode_earlier_unpinned_teams() {
+                    let tag = PinTag::new(pool_id, &name, set_digest, earlier.min(revision));
+                    self.pins.apply_unpin(tag, vec![team]);
+                }
             }
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.

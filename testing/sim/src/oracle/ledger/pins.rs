@@ -92,13 +92,24 @@ impl PinLedger {
             || self.pinned.range(tag.get_revision_range()).any(|(other, _)| *other != tag)
     }
 
-    /// Lists in order the teams that have pinned any revision of the tag.
-    pub fn list_teams(&self, tag: PinTag) -> Vec<String> {
-        let pins = self
-            .team_pins
-            .keys()
-            .filter(|(other, _)| PinTag { revision: tag.revision, ..*other } == tag);
-        Vec::from_iter(BTreeSet::from_iter(pins.map(|(_, team)| team.clone())))
+    /// Lists in order the teams that have pinned any revision of the tag. The second list has those
+    /// whose pins an unpin before the tag's revision has removed, with the revision of that unpin.
+    pub fn list_teams(&self, tag: PinTag) -> (Vec<String>, Vec<(String, u32)>) {
+        let get_revision = |(other, team): &(PinTag, String)| {
+            (PinTag { revision: tag.revision, ..*other } == tag)
+                .then(|| (team.clone(), other.revision))
+        };
+        // The keys ascend, so each team keeps its highest revision.
+        let pinned = BTreeMap::from_iter(self.team_pins.keys().filter_map(get_revision));
+        let unpinned = BTreeMap::from_iter(self.observed.iter().filter_map(get_revision));
+        let (mut teams, mut earlier_teams) = (Vec::new(), Vec::new());
+        for (team, revision) in pinned {
+            match unpinned.get(&team).filter(|it| (revision..tag.revision).contains(it)) {
+                Some(earlier) => earlier_teams.push((team, *earlier)),
+                None => teams.push(team),
+            }
+        }
+        (teams, earlier_teams)
     }
 
     /// Returns `None` unless the pin is live.

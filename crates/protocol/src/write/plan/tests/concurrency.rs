@@ -300,6 +300,22 @@ fn an_unpin_spares_the_concurrent_pin_of_another_team() {
     commit_write(&mut node, create_unpin(1));
     assert_eq!((get_live_revision(&node), get_blob_use(&node, 8)), (None, BlobUse::Unused));
     assert!(node.plan_write(&create_unpin(1)).is_ok_and(|plan| plan.is_duplicate));
+
+    // The second unpin spares the repin of the team that the first has removed, but not its retry.
+    let mut node = merge_records(&[&shared, &removed.concat(), &other]);
+    let mut repin = create_pin("vision");
+    if let WriteRequest::Pin { pin, .. } = &mut repin {
+        pin.revision = 1;
+    }
+    let concurrent = [create_pin("vision"), repin].map(|it| node.plan_write(&it).unwrap().records);
+    let (_, unpin) = commit_write(&mut node, create_unpin(1));
+    let live_revisions = concurrent.map(|records| {
+        get_live_revision(&merge_records(&[&shared, &removed.concat(), &other, &unpin, &records]))
+    });
+    assert_eq!(live_revisions, [None, Some(2)]);
+    let second_unpin = &unpin[unpin.len() - 3..unpin.len() - 2];
+    assert_eq!(second_unpin[0].decode_earlier_unpinned_teams(), [("vision".to_owned(), 0)]);
+    assert_eq!(get_live_revision(&merge_records(&[&shared, &removed[0], second_unpin])), None);
 }
 
 #[test]
