@@ -210,3 +210,12 @@ def test_accepts_saved_modules_on_the_loaded_state_dict_of_the_parent(client, po
     model = create_adapter(load_pulled_weights(), modules_to_save=["lm_head"])
     assert train_for_parent(client, pool, model, parent="start") == digest
     assert_pool_has(client, pool, client.push(pool, model, parent=digest, slot="run"), model)
+
+
+def test_refuses_saved_modules_on_the_loaded_backbone_of_the_parent(client, pool):
+    client.push(pool, perturb_parameters(load_model()).state_dict(), checkpoint=True, wait="fleet")
+    digest, model = client.pull(pool, "start").set_digest, load_model()
+    model.model.load_state_dict(load_model("start").model.state_dict())
+    model = create_adapter(model, modules_to_save=["lm_head"])
+    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+        client.push(pool, model, parent=digest, slot="run")

@@ -84,6 +84,8 @@ class _Comparison:
     changed_names: set[str]
     is_served_version: bool = False
     """Whether the files are a version that neither the config nor `parent` names."""
+    has_other_originals: bool = False
+    """Whether the originals of `modules_to_save` differ from the files, if those are a version."""
 
 
 def _list_frozen_parameters(tensors: Mapping[str, Any]) -> set[str]:
@@ -223,7 +225,14 @@ class ChangeDetector:
         return {name: it for name, it in iterate_base_tensors(self._model) if _is_readable(it)}
 
     def _compare_files(self, path: Path, is_loaded_model: bool) -> _Comparison:
-        return _compare_tensors(self._model, self._list_readable_tensors(), path, is_loaded_model)
+        tensors = self._list_readable_tensors()
+        comparison = _compare_tensors(self._model, tensors, path, is_loaded_model)
+        entries = iterate_base_tensors(self._model, includes_originals=True)
+        originals = {name: it for name, it in entries if name not in tensors and _is_readable(it)}
+        if comparison.set_digest is None or not originals:
+            return comparison
+        changed_names = _compare_tensors(self._model, originals, path, False).changed_names
+        return replace(comparison, has_other_originals=bool(changed_names))
 
     def has_stored_weights(self, path: Path) -> bool:
         return bool(compare_weights(self._model, path))
@@ -248,6 +257,7 @@ class ChangeDetector:
             and self._start is not None
             and self._start.set_digest is not None
             and not self._start.changed_names
+            and not self._start.has_other_originals
             and any(
                 it.is_loaded_model and it.set_digest is None and it.changed_names
                 for it in self._comparisons
