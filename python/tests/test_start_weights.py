@@ -219,3 +219,16 @@ def test_refuses_saved_modules_on_the_loaded_backbone_of_the_parent(client, pool
     model = create_adapter(model, modules_to_save=["lm_head"])
     with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
         client.push(pool, model, parent=digest, slot="run")
+
+
+@pytest.mark.parametrize("adapter", ["default", "continued"])
+def test_an_adapter_that_is_loaded_after_a_run_needs_a_digest(adapter, client, pool):
+    digest = push_other_delta(client, pool)
+    model = create_adapter(load_model("start"), modules_to_save=["lm_head"])
+    perturb_parameters(model).save_pretrained("adapter")
+    model = create_adapter(load_model("start"), modules_to_save=["lm_head"])
+    assert train_for_parent(client, pool, model, parent="start") == digest
+    model.load_adapter("adapter", adapter, is_trainable=True)
+    model.set_adapter(adapter)
+    with pytest.raises(mergemesh.InvalidInputError, match="already trained"):
+        train_for_parent(client, pool, model, parent="start")

@@ -22,6 +22,7 @@ from mergemesh._peft import (
     get_local_value,
     is_sharded,
     iterate_base_tensors,
+    list_active_adapters,
 )
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
@@ -132,6 +133,16 @@ def _create_shard_error(name: str, cause: str) -> InvalidInputError:
 
 def _compute_checksum(value: Any) -> int:
     return zlib.crc32(get_local_value(value).cpu().float().contiguous().numpy())
+
+
+def compute_adapter_checksums(model: Any) -> tuple[int, ...]:
+    """Return a checksum of each readable parameter of the active adapters."""
+    adapters = set(list_active_adapters(model))
+    return tuple(
+        _compute_checksum(value)
+        for name, value in model.named_parameters()
+        if not adapters.isdisjoint(name.split(".")) and _is_readable(value)
+    )
 
 
 def _compare_tensors(

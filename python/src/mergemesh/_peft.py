@@ -35,9 +35,13 @@ def get_base_model(model: Any) -> Any:
     return model.get_base_model() if is_peft_model(model) else model
 
 
+def list_active_adapters(model: Any) -> list[str]:
+    return list(model.active_adapters if is_peft_model(model) else model.active_adapters())
+
+
 def has_trained_absolute_values(model: Any) -> bool:
     """Return whether an earlier training has set adapter tensors besides the LoRA factors."""
-    for adapter in model.active_adapters if is_peft_model(model) else model.active_adapters():
+    for adapter in list_active_adapters(model):
         config = model.peft_config[adapter]
         entries = [
             (name, it) for name, it in model.named_parameters() if adapter in name.split(".")

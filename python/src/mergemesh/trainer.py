@@ -8,11 +8,16 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
-from mergemesh._changed_tensors import ChangeDetector, PushTarget, provide_config_directory
+from mergemesh._changed_tensors import (
+    ChangeDetector,
+    PushTarget,
+    compute_adapter_checksums,
+    provide_config_directory,
+)
 from mergemesh._client import Client
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, UnavailableError
 from mergemesh._parent import (
@@ -53,8 +58,8 @@ _PARENT_STATE_KEY = "mergemesh_parent"
 _BASE_RECORD = ""
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
 
-# The adapted models whose parent an earlier `train()` call has verified.
-_verified_models: WeakSet[Any] = WeakSet()
+# By adapted model, the adapter's checksums at the end of each `train()` with a verified parent.
+_verified_adapters: WeakKeyDictionary[Any, set[tuple[int, ...]]] = WeakKeyDictionary()
 
 
 def _link_or_copy(source: str, destination: str) -> None:
@@ -163,6 +168,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         """The config whose version mark tells `push` that a run without a parent needs one."""
         self._has_other_base_version = False
         """Whether a resumed adapter may be on another version than its parent."""
+        self._is_parent_verified = False
         self._initial_save_times: dict[int, int] = {}
         self._last_step: int | None = None
         self._run_id: RunId | None = None
@@ -247,6 +253,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         """Record what the model has loaded, since a later `pull` may replace those files."""
         self._options["parent"], self._parent_digest, self._detector = None, None, None
         self._has_other_base_version, self._wrapped_config = False, None
+        self._is_parent_verified = False
         check_model_class(model)
         if (adapted_model := find_adapted_model(model)) is not None:
             self._detector = self._create_detector(adapted_model)
@@ -265,8 +272,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if (
             not is_resumed
             and adapted_model is not None
-            and adapted_model not in _verified_models
             and has_trained_absolute_values(adapted_model)
+            and compute_adapter_checksums(adapted_model)
+            not in _verified_adapters.get(adapted_model, ())
         ):
             # As after a resumption, the weights outside the adapter may be of another version.
             is_resumed, digest = True, require_digest(parent)
@@ -275,7 +283,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             target = PushTarget(self._client, self._pool, self._parent, self._options["base"])
             parent = confirm_parent(parent, loaded_model, target)
             parent, version = verify_parent(parent, loaded_model, target)
-            _verified_models.add(loaded_model)
+            self._is_parent_verified = True
         if parent is None:
             _logger.warning(
                 "parent %s is ignored, since the model is the pool's base", self._parent
@@ -429,6 +437,10 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         # The push process of a killed run may have held its lock at the start of this one.
         delete_unused_directories(Path(args.output_dir))
         self._detector = None
+        adapted_model = find_adapted_model(kwargs["model"]) if self._is_parent_verified else None
+        if adapted_model is not None:
+            checksums = compute_adapter_checksums(adapted_model)
+            _verified_adapters.setdefault(adapted_model, set()).add(checksums)
         if self._last_step is not None and (error := self.failures.get(self._last_step)):
             if not isinstance(error, MergemeshError):
                 raise ClientError("client_error", f"step {self._last_step}: {error!r}") from error
