@@ -232,3 +232,18 @@ def test_an_adapter_that_is_loaded_after_a_run_needs_a_digest(adapter, client, p
     model.set_adapter(adapter)
     with pytest.raises(mergemesh.InvalidInputError, match="already trained"):
         train_for_parent(client, pool, model, parent="start")
+
+
+def test_accepts_a_wrapped_base_after_an_outage_at_the_start(client, pool, monkeypatch):
+    push_other_delta(client, pool)
+    model = Wrapper(load_model("start"))
+    pool = client.create_pool(f"{pool}-wrapper", model.state_dict(), strategy="average").pool
+    errors, diff = [mergemesh.UnavailableError("unavailable", "no node answers")], client.diff
+
+    def fail_first_diff(*arguments):
+        if errors:
+            raise errors.pop()
+        return diff(*arguments)
+
+    monkeypatch.setattr(client, "diff", fail_first_diff)
+    assert train_for_parent(client, pool, model) is None

@@ -1,6 +1,7 @@
 """Verifies the parent of a new training run against the weights that the run starts from."""
 
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -46,19 +47,42 @@ def find_loaded_model(model: Any) -> Any:
     return next(trained, modules[0] if modules else model)
 
 
-def format_wrapped_config(model: Any, target: PushTarget) -> str | None:
-    """Return the config of a pulled version inside `model`, which its checkpoints would lack."""
+@dataclass
+class WrappedVersion:
+    """A pulled version inside a module, whose checkpoints lack that version's config."""
+
+    target: PushTarget
+    mark: str
+    config: str
+    is_in_pool: bool | None = None
+    """Whether the pool knows `mark`, or `None` until a node has answered."""
+
+    def query_pool(self) -> None:
+        if self.is_in_pool is None:
+            with suppress(MergemeshError):
+                try:
+                    self.target.client.diff(self.target.pool, self.mark, self.mark)
+                    self.is_in_pool = True
+                except NotFoundError as error:
+                    # The pool's base may be a wrapper of another pool's version.
+                    self.is_in_pool = isinstance(error, VersionGoneError)
+
+    def write_config(self, directory: Path) -> None:
+        """Add the config, whose version mark tells `push` that the checkpoint needs a parent."""
+        self.query_pool()
+        if self.is_in_pool is not False and not (directory / "config.json").exists():
+            (directory / "config.json").write_text(self.config, encoding="utf-8")
+
+
+def find_wrapped_version(model: Any, target: PushTarget) -> WrappedVersion | None:
     loaded_model = find_loaded_model(model)
     if loaded_model is model or (mark := get_version_mark(loaded_model)) is None:
         return None
-    with suppress(MergemeshError):
-        try:
-            target.client.diff(target.pool, mark, mark)
-        except NotFoundError as error:
-            # The pool's base may be a wrapper of another pool's version.
-            if not isinstance(error, VersionGoneError):
-                return None
-    return format_config(loaded_model)
+    if (config := format_config(loaded_model)) is None:
+        return None
+    version = WrappedVersion(target, mark, config)
+    version.query_pool()
+    return version
 
 
 def _list_pool_snapshots(model: Any) -> list[Path]:

@@ -42,7 +42,12 @@ from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
-from mergemesh._start_weights import find_loaded_model, format_wrapped_config, verify_parent
+from mergemesh._start_weights import (
+    WrappedVersion,
+    find_loaded_model,
+    find_wrapped_version,
+    verify_parent,
+)
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 
 __all__ = ["PushCallback"]
@@ -164,8 +169,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._recorded_digests: dict[str, str] = {}
         """The entry `_PARENT_STATE_KEY`, which all callbacks of a run share."""
         self._detector: ChangeDetector | None = None
-        self._wrapped_config: str | None = None
-        """The config whose version mark tells `push` that a run without a parent needs one."""
+        self._wrapped_version: WrappedVersion | None = None
         self._has_other_base_version = False
         """Whether a resumed adapter may be on another version than its parent."""
         self._is_parent_verified = False
@@ -191,6 +195,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
     ) -> None:
         label = f"step {step}" if self._label is None else f"{self._label}, step {step}"
         try:
+            if self._wrapped_version is not None and not is_adapter:
+                with convert_save_errors():
+                    self._wrapped_version.write_config(path)
             with run_directory.share_lock():
                 self.results[step] = self._client.push(
                     self._pool, path, checkpoint=not is_adapter, label=label, **self._options
@@ -252,7 +259,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
     def _prepare_run(self, args: TrainingArguments, state: TrainerState, model: Any) -> None:
         """Record what the model has loaded, since a later `pull` may replace those files."""
         self._options["parent"], self._parent_digest, self._detector = None, None, None
-        self._has_other_base_version, self._wrapped_config = False, None
+        self._has_other_base_version, self._wrapped_version = False, None
         self._is_parent_verified = False
         check_model_class(model)
         if (adapted_model := find_adapted_model(model)) is not None:
@@ -266,7 +273,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if digest == _BASE_RECORD or (parent := self._parent or digest) is None:
             if adapted_model is None:
                 target = PushTarget(self._client, self._pool)
-                self._wrapped_config = format_wrapped_config(model, target)
+                self._wrapped_version = find_wrapped_version(model, target)
             return
         loaded_model, version = find_loaded_model(model), None
         if (
@@ -374,8 +381,6 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 check_saved_scales(model, is_adapter=is_adapter)
                 if is_adapter:
                     self._complete_adapter(adapted_model, path, is_current)
-                elif self._wrapped_config is not None and not (path / "config.json").exists():
-                    (path / "config.json").write_text(self._wrapped_config, encoding="utf-8")
         except Exception as error:
             if snapshot is not None:
                 shutil.rmtree(snapshot, ignore_errors=True)
