@@ -42,8 +42,13 @@ struct History {
 }
 
 pub fn get_sidecar_path(model_path: &Path, suffix: &str) -> PathBuf {
+    const MAX_FILE_NAME_SIZE: usize = 255;
     let name = model_path.file_name().unwrap_or_default().to_string_lossy();
-    model_path.with_file_name(format!(".mergemesh-{name}.{suffix}"))
+    let mut sidecar_name = format!(".mergemesh-{name}.{suffix}");
+    if sidecar_name.len() > MAX_FILE_NAME_SIZE {
+        sidecar_name = format!(".mergemesh-{}.{suffix}", Hash::hash_bytes(name.as_bytes()));
+    }
+    model_path.with_file_name(sidecar_name)
 }
 
 /// Returns the history of the model with `set_digest`, or `None` if it lacks a possible parent.

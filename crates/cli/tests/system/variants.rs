@@ -91,6 +91,17 @@ fn refuses_a_lockfile_whose_content_was_edited() {
 }
 
 #[test]
+fn updates_an_output_whose_name_is_too_long_for_a_sidecar_suffix() {
+    let cluster = TestCluster::start_with_pool();
+    let name = format!("{}.safetensors", "m".repeat(230));
+    for value in [2.0, 4.0] {
+        push_delta(&cluster, value, "--slot math --wait fleet");
+        cluster.run_json(&format!("pull chat --output {name}"));
+        assert!(fs::read(cluster.get_path(&name)).unwrap() == pull_model(&cluster, "").1);
+    }
+}
+
+#[test]
 fn transfers_a_model_only_if_the_output_has_other_bytes() {
     let cluster = TestCluster::start_with_pool();
     let path = cluster.get_path("pulled.safetensors");

@@ -90,7 +90,15 @@ impl ProgressLog {
         }
         // The line break comes first, and so ends a truncated line.
         let lines = entries.iter().map(|(key, sequence)| format!("\n{key} {sequence}"));
-        let mut file = File::options().append(true).open(&self.path)?;
+        let open_file = || File::options().append(true).open(&self.path);
+        let mut file = match open_file() {
+            // Another user has created the log. A copy needs only the right to write the directory.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                replace_file(&self.path, &fs::read(&self.path)?, 0o666)?;
+                open_file()?
+            }
+            result => result?,
+        };
         file.write_all(lines.collect::<String>().as_bytes())?;
         file.sync_data()
     }
