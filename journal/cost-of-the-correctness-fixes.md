@@ -1,40 +1,30 @@
 # Cost of the correctness fixes
 
-`1060378` (before) against `b57ff09e` (after). The measurement is incomplete: **the heal time of `b57ff09e` at 1,000 nodes
-was not measured**. The last section has one run of a later commit.
-
-## Method
-
-Release builds, each with its own harness, alternated three times without a warm-up on an otherwise idle 32-core AMD EPYC
-virtual machine on a shared host. Each run executed both commands, with a timeout of 125 s for the first and 295 s for both.
-Pairs 1 to 3 gave the first command the seeds 9074301 to 9074303. The second chooses a random seed.
-
-    mergemesh-harness run --nodes 24 --regions 4 --delta-size 50MB --live-count 12 --writes-per-minute 30 \
-        --duration 60s --seed SEED --json report.json
-    mergemesh-bench fleet-local --nodes 1000 --history-records 50000 \
-        --idle-duration 10s --load-duration 30s --partition-duration 6s
+Each commit ran its own release build and harness, three times alternately, without a warm-up, on an idle 32-core AMD EPYC virtual machine.
+No run had a violation. Times are in seconds.
 
 ## `mixed-local`
 
-Times to fleet in seconds. Each completed run had 16 pushes and 14 retractions, so the p99 is the maximum. CPU time is the
-sum over the nodes during the load. The synced write rate is the harness's probe of the disk.
+`1060378` against `cee5befa`. Pairs 1 to 3 had the seeds 9184401 to 9184403.
 
-| Pair | Commit | Push p50 | Maximum | Retraction p50 | Maximum | CPU s | Synced write GB/s | Result |
-|---|---|---|---|---|---|---|---|---|
-| 1 | `1060378` | 0.861 | 2.680 | 0.300 | 0.889 | 300 | 2.53 | 0 violations |
-| 1 | `b57ff09e` | 1.307 | 2.099 | 0.247 | 1.511 | 280 | 1.65 | 0 violations |
-| 2 | `1060378` | 0.604 | 5.342 | 0.247 | 1.370 | 322 | 2.43 | 0 violations |
-| 2 | `b57ff09e` | 1.309 | 8.748 | 0.256 | 2.473 | 296 | 1.47 | 0 violations |
-| 3 | `1060378` | | | | | | | Timeout, no verdict |
-| 3 | `b57ff09e` | | | | | | | `No space left on device`, no verdict |
+    mergemesh-harness run --nodes 24 --regions 4 --delta-size 50MB --live-count 12 --writes-per-minute 30 --duration 60s --seed SEED
 
-In both completed pairs, `b57ff09e` had a higher push p50 and retraction maximum, and 7 to 8% less CPU time. Its disk probe
-was also 35 to 40% slower, so these pairs do not attribute the latency to the fixes.
+The times run until 99% of the nodes, here all 24, serve a write. A run has 30 writes. The synced write rate is the harness's probe of the disk.
+
+| Pair | Commit | Push p50 / maximum | Retraction p50 / maximum | CPU for each write and node, median | Synced write GB/s |
+|---|---|---|---|---|---|
+| 1 | `1060378` | 0.79 / 4.43 | 0.31 / 1.00 | 0.53 | 2.02 |
+| 1 | `cee5befa` | 1.52 / 6.62 | 0.58 / 2.95 | 0.45 | 1.58 |
+| 2 | `1060378` | 1.08 / 8.73 | 0.32 / 1.17 | 0.44 | 1.72 |
+| 2 | `cee5befa` | 1.46 / 4.75 | 0.59 / 2.40 | 0.47 | 1.65 |
+| 3 | `1060378` | 0.72 / 1.82 | 0.27 / 1.83 | 0.42 | 1.70 |
+| 3 | `cee5befa` | 0.84 / 1.47 | 0.25 / 0.64 | 0.43 | 1.81 |
+
+The median push took 17 to 94% longer, and the median retraction from 8% less to 89% longer. The maxima and the CPU time show no consistent change.
 
 ## `fleet-local`
 
-`1060378` against `83ade6d6`, with 1,000 nodes and 50,000 records. Each commit ran its own release build of this command, three times
-alternately, on an idle 32-core AMD EPYC virtual machine. No run had a violation. Times are in seconds.
+`1060378` against `83ade6d6`, with 1,000 nodes and 50,000 records.
 
     mergemesh-bench fleet-local --idle-duration 10s --load-duration 30s --partition-duration 6s
 
