@@ -1,15 +1,18 @@
 //! The deactivations that a slot's head does not cover: those of a contribution that was not live
 //! there. A delayed push or rollback must not undo one that its client has not observed.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use mergemesh_types::Hash;
 
-use super::OrSet;
+use super::{OrSet, Status};
 use crate::{SlotAction, SlotKey, SlotWrite};
 
 /// A client's head has [`Deactivations::digest`] from this byte on.
 const DIGEST_OFFSET: usize = 24;
+
+/// Marks a rollback plan that lists deactivations. The plan of an earlier release lists none.
+pub const DEACTIVATION_LIST_MARKER: Hash = Hash([0xff; 32]);
 
 /// The requests that have deactivated any contribution of the pool.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -69,21 +72,40 @@ impl OrSet {
                 }))
     }
 
-    /// Lists hashes of the contribution's deactivations, also those in slots that a rollback leaves empty.
-    pub fn list_deactivation_hashes(&self, id: &Hash) -> Vec<Hash> {
+    /// Lists hashes of the contribution's deactivations, also those in slots that a rollback leaves
+    /// empty. It omits a rollback's `Deselect` and, with `team`, one in another team's slot.
+    fn list_deactivation_hashes(&self, id: &Hash, team: Option<&str>) -> Vec<Hash> {
         let written = self.slots.get_history(id).into_iter().flat_map(|it| &it.slots);
+        let written = written.filter(|(slot, _)| team.is_none_or(|team| slot.team == team));
         let deselections = (written.filter_map(|(_, last_write)| last_write.as_ref()))
-            .filter(|write| write.action == SlotAction::Deselect)
+            .filter(|it| it.action == SlotAction::Deselect && !self.is_rollback(it.get_batch()))
             .map(|write| Hash::hash_parts(&[&id.0, &write.order.id.0]));
         deselections.chain(self.hash_deactivations(id)).collect()
+    }
+
+    /// Returns whether a rollback's `write` would undo a deactivation that `heads` lacks.
+    pub fn has_unobserved_deactivation(&self, write: &SlotWrite, heads: &BTreeSet<Hash>) -> bool {
+        let id = &write.contribution_id;
+        let has_unobserved =
+            |team| self.list_deactivation_hashes(id, team).iter().any(|it| !heads.contains(it));
+        // A deactivation with authority over `write.slot` would have ended the status `Replaced`.
+        let is_replaced = || {
+            (self.list_memberships(id).iter())
+                .any(|it| it.slot == write.slot && matches!(it.status, Status::Replaced { .. }))
+        };
+        write.action == SlotAction::Select
+            && has_unobserved(None)
+            && (has_unobserved(Some(&write.slot.team)) || !is_replaced())
     }
 
     /// Lists what a rollback's client names: the heads that `writes` follow, and the deactivations
     /// that they undo.
     pub fn list_rollback_heads(&self, writes: &[SlotWrite]) -> Vec<Hash> {
         let selections = writes.iter().filter(|write| write.action == SlotAction::Select);
-        let deactivations =
-            selections.flat_map(|it| self.list_deactivation_hashes(&it.contribution_id));
+        let marker = selections.clone().next().map(|_| DEACTIVATION_LIST_MARKER);
+        let deactivations = selections
+            .flat_map(|it| self.list_deactivation_hashes(&it.contribution_id, None))
+            .chain(marker);
         writes.iter().map(|write| write.observed_head).chain(deactivations).collect()
     }
 }

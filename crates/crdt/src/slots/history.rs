@@ -146,9 +146,11 @@ impl History {
     pub fn find_concurrent_replacement_time_ms(&self, write: &LastWrite) -> Option<u64> {
         let head = self.find_rolled_back_head(write)?;
         let time_ms = self.get_replacement_time_ms(&head)?;
+        // A `Keep` names only the rollback that it has observed, so it counts for all of that head.
+        let is_rollback_kept = (self.deselected_heads.as_ref()?.0.iter())
+            .any(|(id, other)| *other == head && id.is_some_and(|id| self.is_kept(&id)));
         // An earlier release's rollback has no details, and what it has removed stays inactive.
-        (!self.is_kept(&head) && !self.is_kept(&write.order.id) && write.record.has_details())
-            .then_some(time_ms)
+        (!self.is_kept(&head) && !is_rollback_kept && write.record.has_details()).then_some(time_ms)
     }
 
     pub fn iter_kept_heads(&self) -> impl Iterator<Item = Hash> {

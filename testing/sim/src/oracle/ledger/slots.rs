@@ -383,16 +383,13 @@ impl SlotLedger {
         let is_deactivated = |head: Hash| {
             own_writes.iter().any(|write| {
                 (write.content.action, write.content.observed_head) == (SlotAction::Deselect, head)
-                    && !write.is_rollback()
+                    && (!write.is_rollback() || self.kept_heads.contains(&(id, write.id)))
             })
         };
         for write in &own_writes {
             match write.content.action {
                 // A rollback's removal yields to a concurrent replacement of the same head.
-                SlotAction::Deselect
-                    if !is_deactivated(write.content.observed_head)
-                        && !self.kept_heads.contains(&(id, write.id)) =>
-                {
+                SlotAction::Deselect if !is_deactivated(write.content.observed_head) => {
                     selections.insert(&write.content.slot, Some(write.content.observed_head))
                 }
                 SlotAction::Select => selections.insert(&write.content.slot, Some(write.id)),

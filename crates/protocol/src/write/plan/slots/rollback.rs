@@ -2,7 +2,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use mergemesh_crdt::{BatchKey, Record, SlotAction, SlotWrite, derive_rollback_id};
+use mergemesh_crdt::{
+    BatchKey, DEACTIVATION_LIST_MARKER, Record, SlotAction, SlotWrite, derive_rollback_id,
+};
 use mergemesh_types::{ContributionSet, Hash, VersionSlots, defects::Defect};
 
 use super::{SlotPlanner, compute_write_id};
@@ -36,6 +38,14 @@ impl SlotPlanner<'_> {
         };
         let difference_count = writes.len();
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
+        // A plan without the marker does not show whether a deactivation has preceded it.
+        if !heads.contains(&DEACTIVATION_LIST_MARKER)
+            && let Some(write) =
+                writes.iter().find(|it| self.set.has_unobserved_deactivation(it, heads))
+        {
+            let contribution_id = write.contribution_id;
+            return Err(SlotError::UnobservedDeactivation { contribution_id }.into());
+        }
         let deselected_count = self.keep_unobserved_deactivations(&mut writes, heads);
         self.plan.subject_id = self.pool_id;
         self.plan.slots.concurrent_count = difference_count - writes.len() + deselected_count;
@@ -72,10 +82,7 @@ impl SlotPlanner<'_> {
     ) -> usize {
         let mut deselected_count = 0;
         writes.retain_mut(|write| {
-            let deactivations = self.set.list_deactivation_hashes(&write.contribution_id);
-            if write.action != SlotAction::Select
-                || deactivations.iter().all(|hash| heads.contains(hash))
-            {
+            if !self.set.has_unobserved_deactivation(write, heads) {
                 return true;
             }
             // Without another contribution in the slot, the rollback has nothing to remove.
