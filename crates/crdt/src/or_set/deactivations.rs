@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use mergemesh_types::Hash;
 
-use super::{OrSet, Status};
+use super::OrSet;
 use crate::{SlotAction, SlotKey, SlotWrite};
 
 /// A client's head has [`Deactivations::digest`] from this byte on.
@@ -72,30 +72,19 @@ impl OrSet {
                 }))
     }
 
-    /// Lists hashes of the contribution's deactivations, also those in slots that a rollback leaves
-    /// empty. It omits a rollback's `Deselect` and, with `team`, one in another team's slot.
-    fn list_deactivation_hashes(&self, id: &Hash, team: Option<&str>) -> Vec<Hash> {
+    /// Lists hashes of the contribution's deactivations, also those in slots that a rollback leaves empty.
+    fn list_deactivation_hashes(&self, id: &Hash) -> Vec<Hash> {
         let written = self.slots.get_history(id).into_iter().flat_map(|it| &it.slots);
-        let written = written.filter(|(slot, _)| team.is_none_or(|team| slot.team == team));
         let deselections = (written.filter_map(|(_, last_write)| last_write.as_ref()))
-            .filter(|it| it.action == SlotAction::Deselect && !self.is_rollback(it.get_batch()))
+            .filter(|write| write.action == SlotAction::Deselect)
             .map(|write| Hash::hash_parts(&[&id.0, &write.order.id.0]));
         deselections.chain(self.hash_deactivations(id)).collect()
     }
 
     /// Returns whether a rollback's `write` would undo a deactivation that `heads` lacks.
     pub fn has_unobserved_deactivation(&self, write: &SlotWrite, heads: &BTreeSet<Hash>) -> bool {
-        let id = &write.contribution_id;
-        let has_unobserved =
-            |team| self.list_deactivation_hashes(id, team).iter().any(|it| !heads.contains(it));
-        // A deactivation with authority over `write.slot` would have ended the status `Replaced`.
-        let is_replaced = || {
-            (self.list_memberships(id).iter())
-                .any(|it| it.slot == write.slot && matches!(it.status, Status::Replaced { .. }))
-        };
-        write.action == SlotAction::Select
-            && has_unobserved(None)
-            && (has_unobserved(Some(&write.slot.team)) || !is_replaced())
+        let hashes = || self.list_deactivation_hashes(&write.contribution_id);
+        write.action == SlotAction::Select && hashes().iter().any(|hash| !heads.contains(hash))
     }
 
     /// Lists what a rollback's client names: the heads that `writes` follow, and the deactivations
@@ -104,7 +93,7 @@ impl OrSet {
         let selections = writes.iter().filter(|write| write.action == SlotAction::Select);
         let marker = selections.clone().next().map(|_| DEACTIVATION_LIST_MARKER);
         let deactivations = selections
-            .flat_map(|it| self.list_deactivation_hashes(&it.contribution_id, None))
+            .flat_map(|it| self.list_deactivation_hashes(&it.contribution_id))
             .chain(marker);
         writes.iter().map(|write| write.observed_head).chain(deactivations).collect()
     }

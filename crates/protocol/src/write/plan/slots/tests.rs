@@ -1045,33 +1045,3 @@ fn a_rollback_plan_of_an_earlier_release_fails_only_for_a_deactivated_contributi
     let error = SlotError::UnobservedDeactivation { contribution_id: get_id(1) };
     assert_eq!(write_rollback(&mut node, &version, &heads).err(), Some(error.into()));
 }
-
-#[test]
-fn a_delayed_rollback_ignores_a_removal_by_another_team_or_rollback() {
-    for team in ["a", "b"] {
-        let mut node = Node::new();
-        node.push(create_run_push(1)).unwrap();
-        let (version, mut slots) = (node.get_live_set(), mergemesh_types::VersionSlots::default());
-        let run_slots = node.get_set().list_slots(&get_id(1));
-        slots.set_slots(&get_id(1), run_slots.iter().map(SlotKey::compute_prefix));
-        node.push(create_run_push(2)).unwrap();
-        let second_version = node.get_live_set();
-        node.push(create_push(1, team, SlotTarget::Named("other".into()))).unwrap();
-        let set = node.get_set();
-        let writes = set.plan_rollback(&version, &set.assign_slots(&version, &slots).unwrap());
-        let heads = BTreeSet::from_iter(set.list_rollback_heads(&writes));
-        if team == "a" {
-            let second_heads = list_rollback_heads(&node, &second_version);
-            write_rollback(&mut node, &second_version, &second_heads).unwrap();
-        } else {
-            // The first pusher's deactivation counts, although it writes only to the slot of `team`.
-            let mut other = node.clone();
-            other.deactivate(1, "a").unwrap();
-            other.write(|it| it.plan_rollback(&version, &slots, &heads, Hash([1; 32]))).unwrap();
-            assert_eq!(other.list_statuses([1]), [INACTIVE]);
-            node.deactivate(1, team).unwrap();
-        }
-        node.write(|it| it.plan_rollback(&version, &slots, &heads, Hash([1; 32]))).unwrap();
-        assert_eq!(node.get_live_set(), version);
-    }
-}
