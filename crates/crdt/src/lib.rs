@@ -6,6 +6,7 @@
 
 mod channels;
 mod files;
+mod fleet;
 mod lifecycle;
 mod or_set;
 mod pins;
@@ -20,6 +21,7 @@ mod slots;
 
 pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
+pub use fleet::{FleetFact, FleetFacts};
 pub use lifecycle::{Deletion, Lifecycle, Purge};
 pub use or_set::{
     Assignment, AssignmentError, ContributionChange, ContributionCounts, DEACTIVATION_LIST_MARKER,

@@ -142,7 +142,7 @@ impl Pool {
                     self.contributions.apply_activation_restriction(record, payload_hash, sequence);
                 return Some(Change::Contributions(pool_id, change));
             }
-            Operation::Revoke(_) => {}
+            Operation::Revoke(_) | Operation::Fleet { .. } => {}
             Operation::SetPolicy(write) => self.policy.apply_write(record, write),
             Operation::Promote(promotion) => {
                 let pool_id = promotion.pool_id;

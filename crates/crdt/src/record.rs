@@ -5,8 +5,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
 use crate::{
-    BatchPrefix, Deletion, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
-    RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
+    BatchPrefix, Deletion, FleetFact, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion,
+    Purge, RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
 };
 
 /// The largest encoded record that the wire and disk formats carry.
@@ -76,6 +76,11 @@ pub enum Operation {
         payload_hash: Hash,
         sequence: u32,
     },
+    /// `pool_id` is zero.
+    Fleet {
+        pool_id: Hash,
+        fact: FleetFact,
+    },
 }
 
 impl Operation {
@@ -90,7 +95,7 @@ impl Operation {
     pub fn get_pool_id(&self) -> Option<Hash> {
         match self {
             Self::CreatePool(definition) => Some(definition.compute_pool_id()),
-            Self::Revoke(_) => None,
+            Self::Revoke(_) | Self::Fleet { .. } => None,
             Self::PurgePool { pool_id }
             | Self::Add(Add { pool_id, .. })
             | Self::Stage(Stage { add: Add { pool_id, .. }, .. })

@@ -19,7 +19,7 @@ mod tuning;
 
 use std::{collections::VecDeque, time::Duration};
 
-use mergemesh_crdt::{Change, Pools, Record, RecordRoot, RecordSet, Revocations};
+use mergemesh_crdt::{Change, FleetFacts, Pools, Record, RecordRoot, RecordSet, Revocations};
 
 pub use self::refresh::RefreshOutcome;
 pub(crate) use self::{
@@ -37,6 +37,7 @@ use crate::{LinkId, Message, context::Context, peers::Links};
 pub(crate) struct Records {
     stored: RecordSet,
     pools: Pools,
+    fleet_facts: FleetFacts,
     revocations: Revocations,
     /// Also has those that are not stored yet, so that a disk that fails or hangs keeps no token valid.
     received_revocations: Revocations,
@@ -55,6 +56,10 @@ impl Records {
 
     pub fn get_pools(&self) -> &Pools {
         &self.pools
+    }
+
+    pub fn get_fleet_facts(&self) -> &FleetFacts {
+        &self.fleet_facts
     }
 
     pub fn get_revocations(&self) -> &Revocations {
@@ -91,6 +96,7 @@ impl Records {
             if self.stored.insert(record) {
                 self.pools.apply(record);
                 self.revocations.apply(record);
+                self.fleet_facts.apply(record);
             }
         }
         self.received_revocations = self.revocations.clone();
@@ -168,6 +174,7 @@ impl Records {
         }
         self.record_own_root();
         self.revocations.apply(record);
+        self.fleet_facts.apply(record);
         self.pools.apply(record)
     }
 

@@ -84,6 +84,7 @@ pub enum WriteRequest {
     },
     SetFiles(PoolFiles),
     Revoke(mergemesh_crdt::Revocation),
+    AddFleetFacts(Vec<mergemesh_crdt::FleetFact>),
     /// `revision` is the pool's revision that the client observed. A restore raises it.
     SoftDeletePool {
         pool_id: Hash,
@@ -236,7 +237,7 @@ impl WriteRequest {
     /// Returns the id of the pool that the request reads. A creation and a revocation have none.
     pub fn get_pool_id(&self) -> Option<Hash> {
         match self {
-            Self::CreatePool { .. } | Self::Revoke(_) => None,
+            Self::CreatePool { .. } | Self::Revoke(_) | Self::AddFleetFacts(_) => None,
             Self::Promote(request) => Some(request.pool_id),
             Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::SoftDeletePool { pool_id, .. }
@@ -275,6 +276,7 @@ impl WriteRequest {
             Self::Promote(request) if request.is_uploaded => request.version.get_blobs().to_vec(),
             Self::SetFiles(files) => vec![files.bundle],
             Self::Revoke(_)
+            | Self::AddFleetFacts(_)
             | Self::Promote(_)
             | Self::SoftDeletePool { .. }
             | Self::PurgePool { .. }

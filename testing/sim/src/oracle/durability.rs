@@ -62,6 +62,7 @@ pub(super) enum Subject {
     Pin(PinTag),
     Unpin(PinTag),
     Revocation(Hash),
+    FleetFact(Hash),
 }
 
 #[derive(Default)]
@@ -112,7 +113,7 @@ impl Subject {
 
     pub fn get_pool_id(&self) -> Option<Hash> {
         match *self {
-            Self::Revocation(_) => None,
+            Self::Revocation(_) | Self::FleetFact(_) => None,
             Self::Pool(pool_id)
             | Self::Definition(pool_id)
             | Self::Deletion { pool_id, .. }
@@ -137,8 +138,8 @@ impl Subject {
     /// or the name of the record that is missing.
     pub fn list_blobs(&self, ledger: &Ledger) -> Result<[Option<Hash>; 3], &'static str> {
         let Some(pool_id) = self.get_pool_id() else {
-            let is_known =
-                matches!(self, Self::Revocation(hash) if ledger.revocations.contains(hash));
+            let is_known = matches!(self, Self::Revocation(hash) if ledger.revocations.contains(hash))
+                || matches!(self, Self::FleetFact(hash) if ledger.fleet_facts.contains(hash));
             return is_known.then_some([None; 3]).ok_or("the record");
         };
         let lifecycle = ledger.get_lifecycle(&pool_id);

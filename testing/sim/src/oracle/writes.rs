@@ -14,7 +14,7 @@ use super::{
     durability::Subject,
     governance::{check_policy, get_limited_requester, is_governance_origin},
     guards::ReplicaRecords,
-    ledger::{Ledger, PinTag, Tag, hash_tokens},
+    ledger::{Ledger, PinTag, Tag, hash_fleet_fact, hash_tokens},
     slot_writes::is_batch_origin,
 };
 use crate::{Check, clients::Attempt, world::World};
@@ -133,6 +133,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         }
         (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
         (WriteRequest::Revoke(revocation), Operation::Revoke(stored)) => revocation == stored,
+        (WriteRequest::AddFleetFacts(facts), Operation::Fleet { fact, .. }) => facts.contains(fact),
         (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) => {
             (pin.pool_id, &pin.name, pin.set_digest, &pin.team)
                 == (stored.pool_id, &stored.name, stored.set_digest, &stored.team)
@@ -445,6 +446,10 @@ impl World {
             }
             WriteRequest::RestorePool { pool_id, revision, .. } => {
                 Some(Subject::Restore { pool_id, revision })
+            }
+            WriteRequest::AddFleetFacts(ref facts) => {
+                other_subjects.extend(facts.iter().map(hash_fleet_fact).map(Subject::FleetFact));
+                other_subjects.pop_front()
             }
             WriteRequest::Revoke(ref revocation) => {
                 Some(Subject::Revocation(hash_tokens(&revocation.tokens)))

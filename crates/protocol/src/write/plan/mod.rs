@@ -5,6 +5,7 @@
 mod channels;
 mod contributions;
 mod files;
+mod fleet;
 mod fork;
 mod inactive_payloads;
 mod pinned_payloads;
@@ -90,6 +91,7 @@ impl<'a> Planner<'a> {
                 let records = vec![existing.cloned().unwrap_or_else(create_record)];
                 Plan { records, is_duplicate: existing.is_some(), ..Plan::default() }
             }
+            WriteRequest::AddFleetFacts(facts) => self.plan_fleet_facts(facts),
             WriteRequest::SoftDeletePool { pool_id, revision } => {
                 self.plan_deletion(*pool_id, *revision)?
             }

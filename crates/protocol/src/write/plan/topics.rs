@@ -80,6 +80,7 @@ fn list_request_topics(set: &OrSet, request: &WriteRequest, subject_id: &Hash) -
         WriteRequest::SetPolicy { .. } => vec![Topic::Policy],
         WriteRequest::CreatePool { name, .. } => vec![Topic::PoolName(name.clone())],
         WriteRequest::Revoke(_)
+        | WriteRequest::AddFleetFacts(_)
         | WriteRequest::SoftDeletePool { .. }
         | WriteRequest::PurgePool { .. }
         | WriteRequest::RestorePool { .. } => Vec::new(),

@@ -16,8 +16,8 @@ use std::{
 
 use self::policies::PolicyLedger;
 use mergemesh_crdt::{
-    Add, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Purge, Record, RevokedTokens,
-    SlotBatchPart, SlotName, Stage,
+    Add, FleetFact, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Purge, Record,
+    RevokedTokens, SlotBatchPart, SlotName, Stage,
 };
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 
@@ -36,6 +36,8 @@ pub(crate) struct Ledger {
     pub pins: PinLedger,
     /// The results of [`hash_tokens`].
     pub revocations: BTreeSet<Hash>,
+    /// The results of [`hash_fleet_fact`].
+    pub fleet_facts: BTreeSet<Hash>,
 }
 
 #[derive(Clone, Default)]
@@ -95,6 +97,10 @@ impl Tag {
 
 pub(super) fn hash_name(name: &str) -> Hash {
     Hash::hash_bytes(name.as_bytes())
+}
+
+pub(super) fn hash_fleet_fact(fact: &FleetFact) -> Hash {
+    Hash::hash_bytes(format!("{fact:?}").as_bytes())
 }
 
 pub(super) fn hash_tokens(tokens: &RevokedTokens) -> Hash {
@@ -176,6 +182,9 @@ impl Ledger {
             Some(Operation::SetFiles(files)) => {
                 let bundles = &mut self.pools.entry(files.pool_id).or_default().bundles;
                 bundles.insert(record.get_sort_key(), files.bundle.hash);
+            }
+            Some(Operation::Fleet { fact, .. }) => {
+                self.fleet_facts.insert(hash_fleet_fact(&fact));
             }
             Some(Operation::Revoke(revocation)) => {
                 self.revocations.insert(hash_tokens(&revocation.tokens));

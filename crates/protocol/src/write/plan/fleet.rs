@@ -1,0 +1,20 @@
+//! Plans the writes that concern the whole fleet.
+
+use mergemesh_crdt::FleetFact;
+
+use super::{Plan, Planner};
+
+impl Planner<'_> {
+    pub(super) fn plan_fleet_facts(&self, facts: &[FleetFact]) -> Plan {
+        let stored_facts = self.records.get_fleet_facts();
+        let get_or_create_record = |fact: &FleetFact| match stored_facts.get_record(fact) {
+            Some(record) => record.clone(),
+            None => self.create_record(&fact.clone().into_operation()),
+        };
+        Plan {
+            records: facts.iter().map(get_or_create_record).collect(),
+            is_duplicate: facts.iter().all(|fact| stored_facts.get_record(fact).is_some()),
+            ..Plan::default()
+        }
+    }
+}
