@@ -32,7 +32,7 @@ pub use conversion::{Conversion, ConversionReport};
 pub use delta::Delta;
 pub use directory::FilePaths;
 pub use error::CheckpointError;
-pub use lineage::{Comparison, ParentEvidence, Sample, SampledCheckpoint, SampledUpdate};
+pub use lineage::{Comparison, Sample, SampledCheckpoint};
 pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{
     check_delta, check_delta_values, decode_sample, list_sampled_ranges, sample_all_tensors,

@@ -3,19 +3,14 @@
 //! Such a checkpoint's delta contains the merged delta once. A delta from the base resembles the
 //! merged one too, since runs learn similar things. `journal/lineage.md` compares the tests.
 
-mod earlier_version;
 mod regression;
 
 use std::{collections::BTreeMap, io};
 
 use mergemesh_api::TensorSample;
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
-use serde::{Deserialize, Serialize};
 
-pub use self::{
-    earlier_version::{ParentEvidence, SampledUpdate},
-    regression::Comparison,
-};
+pub use self::regression::Comparison;
 use crate::names::is_buffer;
 
 const MAX_TENSOR_COUNT: usize = 256;
@@ -26,7 +21,7 @@ const MIN_ELEMENT_COUNT: u64 = 4096;
 
 /// Consecutive values of some tensors, by tensor name. A run's start depends only on its tensor's
 /// size, so the runs of a model and of a delta that has fewer tensors share a prefix.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Sample(BTreeMap<String, TensorSample>);
 
 /// A model has the tensors of its base after a longer header, so it can be read with that `layout`.
@@ -53,14 +48,6 @@ impl Sample {
         tensors.retain(|it| it.count_elements() >= MIN_ELEMENT_COUNT && !is_buffer(&it.name));
         tensors.sort_by_key(|tensor| &tensor.name);
         tensors.truncate(MAX_TENSOR_COUNT);
-        Self::read_tensors(source, layout, tensors)
-    }
-
-    fn read_tensors(
-        source: &dyn ChunkSource,
-        layout: &Layout,
-        tensors: Vec<&Tensor>,
-    ) -> io::Result<Self> {
         let run_length = (VALUE_COUNT / tensors.len().max(1) as u64).max(1);
         let runs = tensors.into_iter().map(|tensor| {
             let max_length = tensor.count_elements().min(MAX_RUN_LENGTH);

@@ -21,7 +21,7 @@ use mergemesh_types::Hash;
 
 use super::{
     prefix::{MIN_PREFIX_LENGTH, resolve_version},
-    version_mark::{VERSION_KEY, find_mark, has_previous_version, read_mark},
+    version_mark::{VERSION_KEY, find_mark, read_mark},
 };
 use crate::prepare::create_cache_directory;
 
@@ -36,8 +36,6 @@ pub struct Parent {
     pub set_digest: Hash,
     pub model: Arc<CheckpointReader>,
     pub path: PathBuf,
-    /// Whether it is the output of a `pull`, and nothing shows that the input has loaded this version.
-    pub is_unconfirmed: bool,
 }
 
 /// The version that the Hub commit or the config of a local model names.
@@ -119,31 +117,17 @@ fn find_adapted_directory(path: &Path) -> Option<PathBuf> {
     config["base_model_name_or_path"].as_str().map(PathBuf::from)
 }
 
-/// Fails if the delta of the unmarked input at `input_path` depends on which of several versions it
-/// has loaded from `pulled_path`. A checkpoint is instead compared with the versions that `pull` records.
+/// Fails if the delta of the unmarked input at `input_path` depends on which version it has loaded
+/// from `pulled_path`.
 fn check_single_version(pulled_path: &Path, input_path: &Path) -> Result<()> {
-    let model = find_pulled_model(pulled_path);
-    // `huggingface_hub` keeps no record of the versions that it has replaced in a `local_dir`.
-    let is_download =
-        model.as_ref().is_some_and(|(_, path)| find_download_metadata(path).is_some());
-    if !is_download && !has_previous_version(pulled_path) {
-        return Ok(());
+    let Some((set_digest, _)) = find_pulled_model(pulled_path) else { return Ok(()) };
+    if Source::open(input_path).is_ok_and(|it| !it.is_adapter() || has_absolute_values(&it)) {
+        let message = format!(
+            "the input has no record of the version that its training started from, and {pulled_path:?} may have had several; give --parent that version's digest. If it is the current one, pass --parent {set_digest}"
+        );
+        bail!(ApiError::new(ErrorCode::InvalidParameter, message));
     }
-    let subject = match Source::open(input_path) {
-        Ok(source) if !source.is_adapter() && is_download => "the checkpoint has",
-        Ok(source) if source.is_adapter() && has_absolute_values(&source) => {
-            "the adapter has tensors besides its LoRA factors and"
-        }
-        _ => return Ok(()),
-    };
-    let verb = if is_download { "may have" } else { "has" };
-    let suffix = model
-        .map(|(set_digest, _)| format!(". If it is the current one, pass --parent {set_digest}"))
-        .unwrap_or_default();
-    let message = format!(
-        "{subject} no record of the version that its training started from, and {pulled_path:?} {verb} had several; give --parent that version's digest{suffix}"
-    );
-    bail!(ApiError::new(ErrorCode::InvalidParameter, message))
+    Ok(())
 }
 
 /// Returns whether the delta of an adapter depends on the model that it was trained from. The
@@ -177,8 +161,7 @@ async fn open_pulled_parent(
     needs_evidence: bool,
 ) -> Result<Parent> {
     let create_error = |cause: String| CheckpointError::InvalidFile { path: path.into(), cause };
-    let mut parent = Parent::open_pulled(path)?;
-    parent.is_unconfirmed = needs_evidence && !is_in_snapshot(&parent.path);
+    let parent = Parent::open_pulled(path)?;
     let set_digest = parent.set_digest;
     let model_hash = match find_model_hash(client, pool, set_digest).await? {
         Ok(model_hash) => model_hash,
@@ -273,7 +256,6 @@ impl Parent {
             set_digest,
             model: Arc::new(CheckpointReader::open(&[path])?),
             path: path.into(),
-            is_unconfirmed: false,
         })
     }
 

@@ -17,7 +17,6 @@ use super::{
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
     parent::{Parent, has_absolute_values, push_unless_inherited},
-    pull_history::{check_replaced_versions, record_push},
 };
 use crate::{
     output::format_fields,
@@ -196,14 +195,6 @@ impl Pusher<'_> {
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
             parameters.revision = Some(Revision::Number(revision));
         }
-        let unconfirmed_parent =
-            self.input.parent.as_ref().filter(|it| it.is_unconfirmed && !self.source.is_adapter());
-        let mut push_record = None;
-        if let Some((parent, report)) = unconfirmed_parent.zip(report.as_ref()) {
-            let (delta, names) = (&**upload.get_source(), &report.missing_tensors);
-            push_record =
-                Some((parent, check_replaced_versions(client, pool, parent, delta, names).await?));
-        }
         if let Some(limit) = self.input.max_norm {
             parameters.norm = compute_suspect_norm(&**upload.get_source(), limit)
                 .map_err(CheckpointError::from)?;
@@ -219,9 +210,6 @@ impl Pusher<'_> {
             }
             false => client.push_upload(pool, parameters, &upload).await?,
         };
-        if let Some((parent, delta)) = push_record {
-            record_push(parent, &delta);
-        }
         Ok(PushedInput { response, uploaded_size, report })
     }
 }

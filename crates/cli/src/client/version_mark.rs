@@ -3,23 +3,13 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use mergemesh_api::{DIFFUSERS_FILE_NAME, MODEL_FILE_NAME};
+use mergemesh_api::DIFFUSERS_FILE_NAME;
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_types::Hash;
 use serde_json::{Value, value::RawValue};
 
 /// The comparison of configs ignores a key that starts with `_`.
 pub const VERSION_KEY: &str = "_mergemesh_version";
-/// The file in which `pull` records the set digest that it has last replaced in a model directory.
-pub const PREVIOUS_VERSION_NAME: &str = ".mergemesh-previous-version";
-
-/// Returns whether `pull` has replaced a version at `path`, which is a directory or its weights.
-pub fn has_previous_version(path: &Path) -> bool {
-    match [MODEL_FILE_NAME, DIFFUSERS_FILE_NAME].iter().any(|name| path.ends_with(name)) {
-        true => path.with_file_name(PREVIOUS_VERSION_NAME).exists(),
-        false => path.join(PREVIOUS_VERSION_NAME).exists(),
-    }
-}
 
 /// Replaces what Python writes and JSON lacks, and keeps every offset.
 fn normalize_json(config: &[u8]) -> Option<String> {

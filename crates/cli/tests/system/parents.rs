@@ -94,12 +94,13 @@ fn subtracts_the_parent_and_keeps_the_runs_that_it_contains() {
     let (digest, merged) = pull_weights(&cluster, "merged");
     write_weights(&cluster, "step.safetensors", &train_weights(&merged, 3));
     for (flags, expected_text) in [
-        ("--checkpoint --parent merged --slot run", "push to a new slot"),
-        ("--checkpoint --parent merged --slot run --stage", "push to a new slot"),
+        (&*format!("--checkpoint --parent {digest} --slot run"), "push to a new slot"),
+        (&format!("--checkpoint --parent {digest} --slot run --stage"), "push to a new slot"),
+        ("--checkpoint --parent merged", &digest),
         ("--checkpoint --parent latest", "give its digest"),
         ("--checkpoint --parent base.safetensors", "that `pull` wrote"),
         ("--checkpoint --parent ./absent", "does not exist"),
-        ("--parent merged", "needs --checkpoint"),
+        (&format!("--parent {digest}"), "needs --checkpoint"),
     ] {
         assert_push_fails(&cluster, &format!("step.safetensors {flags}"), expected_text);
     }
@@ -124,7 +125,7 @@ fn subtracts_the_parent_and_keeps_the_runs_that_it_contains() {
     cluster.run_json("retract chat --team b --wait fleet");
     write_weights(&cluster, "step.safetensors", &train_weights(&merged, 4));
     assert_eq!(
-        push_checkpoint(&cluster, "a", "--parent merged --slot next")["replaced"],
+        push_checkpoint(&cluster, "a", "--parent merged --slot next --force")["replaced"],
         pushed["contribution_id"]
     );
 
@@ -134,7 +135,7 @@ fn subtracts_the_parent_and_keeps_the_runs_that_it_contains() {
     fs::write(&path, bytes).unwrap();
     assert_push_fails(
         &cluster,
-        "step.safetensors --checkpoint --parent merged",
+        "step.safetensors --checkpoint --parent merged --force",
         "has changed since",
     );
 }

@@ -26,8 +26,7 @@ pub fn list_temporary_files(directory: &Path) -> Vec<String> {
         let name = entry.file_name().to_str().unwrap().to_owned();
         (name.starts_with('.') || entry.path_is_symlink()).then_some(name)
     });
-    let records = [".mergemesh-files.json", ".mergemesh-model.safetensors.history"];
-    names.filter(|name| !records.contains(&&**name) && !name.ends_with(".follow")).collect()
+    names.filter(|name| name != ".mergemesh-files.json" && !name.ends_with(".follow")).collect()
 }
 
 /// Starts a cluster with the pools `first` and `second`, and returns the files of each.
@@ -242,17 +241,6 @@ fn concurrent_pulls_into_one_directory_leave_one_whole_version() {
         assert!(pull.wait().unwrap().success());
     }
     assert!(versions.contains(&read_visible_files(&cluster.get_path("shared"))));
-}
-
-#[test]
-fn a_history_that_cannot_be_written_does_not_fail_a_pull() {
-    let cluster = TestCluster::start_with_pool();
-    cluster.run_json("pull chat --output out.safetensors");
-    cluster.push_as_team("red", 2.0, "");
-    // The history's rename is the first one.
-    let injection = "-e inject=/^rename:error=ENOSPC:when=1";
-    run_command(&mut cluster.build_traced_command(injection, "pull chat --output out.safetensors"));
-    assert_eq!(fs::read(cluster.get_path(".mergemesh-out.safetensors.history")).unwrap(), b"");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use mergemesh_client::replace_file;
 
-use crate::client::pull_history::get_sidecar_path;
+use super::update::get_sidecar_path;
 
 pub struct ProgressLog {
     pub path: PathBuf,

@@ -22,8 +22,7 @@ use crate::{
     client::{
         lockfile::FileHashes,
         parent::read_set_digest,
-        pull_history::{get_sidecar_path, record_replacement},
-        version_mark::{PREVIOUS_VERSION_NAME, add_mark, create_updated_config, remove_mark},
+        version_mark::{add_mark, create_updated_config, remove_mark},
     },
     module_files::read_module_files,
 };
@@ -33,6 +32,16 @@ pub struct PullOutput {
     /// Whether the output is a model directory, which also gets the pool's config files.
     pub is_directory: bool,
     weights: PulledWeights,
+}
+
+pub(super) fn get_sidecar_path(model_path: &Path, suffix: &str) -> PathBuf {
+    const MAX_FILE_NAME_SIZE: usize = 255;
+    let name = model_path.file_name().unwrap_or_default().to_string_lossy();
+    let mut sidecar_name = format!(".mergemesh-{name}.{suffix}");
+    if sidecar_name.len() > MAX_FILE_NAME_SIZE {
+        sidecar_name = format!(".mergemesh-{}.{suffix}", Hash::hash_bytes(name.as_bytes()));
+    }
+    model_path.with_file_name(sidecar_name)
 }
 
 /// Returns the config among the pool's `files`, and replaces nothing in `directory`. If the config
@@ -111,7 +120,6 @@ impl PullOutput {
                 None => None,
             };
             let value = check(&model, manifest, FileHashes::new()).await?;
-            record_replacement(&self.model_path, model.set_digest)?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))
                 .with_context(describe_failure)?;
             return Ok((model, value));
@@ -145,17 +153,6 @@ impl PullOutput {
             true => config.and_then(|config| add_mark(&config, model.set_digest)),
             false => create_updated_config(&model_path, model.set_digest),
         };
-        // An adapter can name only a directory with a config of `transformers` or diffusers.
-        let has_config = marked_config.is_some()
-            || fs::read(directory.join(CONFIG_NAME))
-                .is_ok_and(|it| add_mark(&it, model.set_digest).is_some());
-        let previous_digest = has_config.then(|| read_set_digest(&model_path)).flatten();
-        if let Some(set_digest) = previous_digest.filter(|it| *it != model.set_digest) {
-            let path = directory.join(PREVIOUS_VERSION_NAME);
-            let file = StagedFile::write(&path, set_digest.to_string().as_bytes());
-            changes
-                .push((PREVIOUS_VERSION_NAME.into(), Some(file.with_context(describe_failure)?)));
-        }
         pool_files.retain(|entry| marked_config.is_none() || entry.name != CONFIG_NAME);
         for entry in &pool_files {
             let file = client.stage_pool_file(request.pool, entry, directory).await?;
@@ -185,7 +182,6 @@ impl PullOutput {
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
         let value = check(&model, manifest, file_hashes).await?;
-        record_replacement(&model_path, model.set_digest)?;
         // After a crash, the files of either version must count as pulled.
         write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
         lock.apply_changes(changes, model_name).with_context(describe_failure)?;
