@@ -4,6 +4,7 @@ mod base;
 mod channel;
 mod contribution;
 mod error;
+mod finalization;
 mod fleet;
 mod fork;
 mod history;
@@ -36,6 +37,7 @@ pub use contribution::{
     PushResponse, RetractParameters, RetractResponse, Revision,
 };
 pub use error::{ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, PLAIN_UPLOAD_HINT};
+pub use finalization::{FinalizeRequest, FinalizeResponse};
 pub use fleet::{
     FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState, RecentPush,
     TeamContributions,

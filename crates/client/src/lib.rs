@@ -12,6 +12,7 @@ mod error;
 mod failover;
 mod file_lock;
 mod file_watch;
+mod finalization;
 mod freshness;
 mod governance;
 mod health;

@@ -113,10 +113,11 @@ impl TransportHost for RecordingHost {
         &self,
         handle: LinkHandle,
         peer: Identity,
+        release: mergemesh_protocol::Release,
         dialed_address: Option<Arc<str>>,
     ) -> Option<LinkId> {
         *self.link_handle.lock().unwrap() = Some(handle);
-        self.send_event(Event::LinkOpened { link: LinkId(1), peer, dialed_address });
+        self.send_event(Event::LinkOpened { link: LinkId(1), peer, release, dialed_address });
         Some(LinkId(1))
     }
     fn close_link(&self, link: LinkId) {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use crate::{Counters, Effect, LinkId, Message};
+use crate::{Counters, Effect, LinkId, Message, wire::PreviousWireLinks};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -20,6 +20,7 @@ pub(crate) struct Context {
     pub unix_ms: u64,
     pub rng: Xoshiro256PlusPlus,
     pub counters: Counters,
+    pub previous_wire_links: PreviousWireLinks,
     effects: VecDeque<Effect>,
     /// Messages between this node's own coordinator and replica.
     local_messages: VecDeque<Message>,
@@ -33,6 +34,7 @@ impl Context {
             unix_ms: now.unix_ms,
             rng: Xoshiro256PlusPlus::seed_from_u64(random_seed),
             counters: Counters::default(),
+            previous_wire_links: PreviousWireLinks::default(),
             effects: VecDeque::new(),
             local_messages: VecDeque::new(),
             retained_links: Vec::new(),
@@ -48,12 +50,18 @@ impl Context {
         self.unix_ms = now.unix_ms;
     }
 
+    /// Drops a message that the link's peer cannot decode.
     pub fn emit_effect(&mut self, effect: Effect) {
+        if let Effect::Send { link, message } = &effect
+            && !self.previous_wire_links.allows_message(*link, message)
+        {
+            return;
+        }
         self.effects.push_back(effect);
     }
 
     pub fn emit_effects(&mut self, effects: impl IntoIterator<Item = Effect>) {
-        self.effects.extend(effects);
+        effects.into_iter().for_each(|effect| self.emit_effect(effect));
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {

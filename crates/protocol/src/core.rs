@@ -17,6 +17,7 @@ mod staleness_tests;
 mod status;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod writes;
 
 use std::time::Duration;
@@ -139,8 +140,8 @@ impl Core {
         match event {
             Event::Timeout => self.handle_tick(),
 
-            Event::LinkOpened { link, peer, dialed_address } => {
-                self.open_link(link, peer, dialed_address)
+            Event::LinkOpened { link, peer, release, dialed_address } => {
+                self.open_link(link, peer, release, dialed_address)
             }
             Event::DialFailed { address } => self.peers.handle_dial_failed(context, &address),
             Event::PeerOutdated { address } => {

@@ -3,7 +3,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, UploadKey};
 
-use crate::{ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, RequestId, WriteRequest};
+use crate::{
+    ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, Release, RequestId, WriteRequest,
+};
 
 /// An input to [`Core::handle_event`](crate::Core::handle_event).
 #[derive(Debug)]
@@ -15,6 +17,7 @@ pub enum Event {
     LinkOpened {
         link: LinkId,
         peer: Identity,
+        release: Release,
         dialed_address: Option<Arc<str>>,
     },
     DialFailed {

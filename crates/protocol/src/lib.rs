@@ -12,6 +12,7 @@
 //! | `peers` | The members, the overlay and the open links | |
 //! | `query` | Questions to the whole fleet | `peers` |
 //! | `records` | Gossip, anti-entropy and the catch-up; the pools that follow from the records | `peers` |
+//! | `upgrade` | When the fleet may use this release's formats | `peers`, `records` |
 //! | `blobs` | Verified files: fsync, scrubbing, retention and deletion | |
 //! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
 //! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
@@ -42,6 +43,7 @@ mod readiness;
 mod records;
 mod share;
 mod transfer;
+mod upgrade;
 mod wire;
 mod write;
 
@@ -64,10 +66,11 @@ pub use self::{
         StripeRequest, StripeTask,
     },
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
+    upgrade::{BlockingMembers, FinalizationError, ReleaseReport},
     wire::{
         Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
-        ReplicaStatus, StartReport, Summary, VersionReport, compute_team_id,
+        Release, ReplicaStatus, StartReport, Summary, VersionReport, compute_team_id,
     },
     write::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,

@@ -99,6 +99,9 @@ pub enum ClientCommand {
     },
     #[command(flatten)]
     Version(versions::VersionCommand),
+    /// Manage the fleet
+    #[command(subcommand)]
+    Fleet(fleet::FleetCommand),
     /// Show a node's status
     Status {
         /// Show every region, the served versions and the nodes that are behind
@@ -143,6 +146,7 @@ pub async fn run_command(
             contributions::list_contributions(client, &pool, sort, output).await
         }
         ClientCommand::Version(command) => versions::run_command(client, command, output).await,
+        ClientCommand::Fleet(command) => fleet::run_command(client, command, output).await,
         ClientCommand::Status { fleet: true } => fleet::show_fleet_status(client, output).await,
         ClientCommand::Status { fleet: false } => show_status(client, output).await,
     }

@@ -5,6 +5,7 @@ mod base;
 mod channels;
 mod contributions;
 mod events;
+mod finalization;
 mod fleet;
 mod history;
 mod hub;
@@ -89,6 +90,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(events::stream_events))
         .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
         .routes(routes!(fleet::get_fleet_status))
+        .routes(routes!(finalization::finalize_fleet))
         .routes(routes!(page::get_fleet_page))
         .routes(routes!(page::get_page_file))
         .routes(routes!(status::get_status))

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Cell, Core, Event, EvictionScope, Identity, LinkId, NotReady};
+use mergemesh_protocol::{Cell, Core, Event, EvictionScope, Identity, LinkId, NotReady, Release};
 use mergemesh_store::{EntrySlots, get_file_size};
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
@@ -53,13 +53,14 @@ impl TransportHost for DriverHandle {
         &self,
         handle: LinkHandle,
         peer: Identity,
+        release: Release,
         dialed_address: Option<Arc<str>>,
     ) -> Option<LinkId> {
         self.call_driver(|driver| {
             let mut state = driver.lock_state();
             let link = LinkId(state.allocate_id());
             state.links.insert(link, handle);
-            state.handle_event(Event::LinkOpened { link, peer, dialed_address });
+            state.handle_event(Event::LinkOpened { link, peer, release, dialed_address });
             Some(link)
         })
     }

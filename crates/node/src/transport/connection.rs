@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::select_ok;
 use mergemesh_auth::is_cluster_key_mismatch;
-use mergemesh_protocol::{Identity, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use mergemesh_protocol::{Identity, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, Release};
 use mergemesh_types::defects::Defect;
 use rustls::{client::UnbufferedClientConnection, server::UnbufferedServerConnection};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Transport,
-    greeting::{Greeting, encode_greeting, take_greeting},
+    greeting::{Greeting, GreetingTail, encode_greeting, take_greeting},
     tcp::{enlarge_receive_buffer, enlarge_send_buffer},
     tls::{Session, TlsStream},
 };
@@ -43,6 +43,7 @@ pub(super) enum Lane {
 pub(super) struct Connection {
     pub stream: Box<TlsStream>,
     pub peer: Identity,
+    pub release: Release,
     pub lane: Lane,
     pub nonce: u64,
 }
@@ -160,7 +161,8 @@ async fn exchange_greetings(
     mut stream: Box<TlsStream>,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
-    let greeting = Greeting { identity: transport.identity.clone(), lane };
+    let tail = Some(GreetingTail { release_name: Release::get_current().name });
+    let greeting = Greeting { identity: transport.identity.clone(), lane, tail };
     let own_versions = if Defect::OtherProtocolVersion.is_active() {
         PROTOCOL_VERSION + 1..=PROTOCOL_VERSION + 1
     } else {
@@ -186,7 +188,11 @@ async fn exchange_greetings(
             if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };
         stream.traffic = traffic.clone();
     }
-    Ok(Connection { stream, peer: answer.identity, lane, nonce })
+    let release = match answer.tail {
+        Some(tail) => Release { name: tail.release_name, wire_version: version },
+        None => Release::get_previous(),
+    };
+    Ok(Connection { stream, peer: answer.identity, release, lane, nonce })
 }
 
 #[cfg(test)]

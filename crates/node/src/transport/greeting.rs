@@ -1,10 +1,11 @@
 //! The first bytes on a connection, by which two nodes agree on a wire version.
 //!
 //! A greeting is `MMSH`, the sender's highest version and the length of the body, each 4 bytes. The
-//! body is a [`Greeting`] and then, from version 2 on, the sender's lowest version, in postcard.
+//! body is a [`Greeting`], from version 2 on the sender's lowest version, and from version 6 on a
+//! [`GreetingTail`], in postcard.
 //! Later versions may only append to the body, so that any two releases can name each other's range.
 
-use std::{io, ops::RangeInclusive};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 use mergemesh_protocol::Identity;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use super::connection::Lane;
 const MAGIC: [u8; 4] = *b"MMSH";
 const HEADER_SIZE: usize = 12;
 const MAX_BODY_SIZE: usize = 1024;
+const FIRST_VERSION_WITH_TAIL: u32 = 6;
 
 pub(super) type WireVersions = RangeInclusive<u32>;
 
@@ -22,6 +24,14 @@ pub(super) struct Greeting {
     pub identity: Identity,
     /// The dialer's lane, and the nonce that pairs its two connections.
     pub lane: Option<(Lane, u64)>,
+    /// `None` from a peer of the previous release.
+    #[serde(skip)]
+    pub tail: Option<GreetingTail>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct GreetingTail {
+    pub release_name: Arc<str>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -42,7 +52,10 @@ pub(super) fn find_outdated_peer(error: &io::Error) -> Option<&Identity> {
 }
 
 pub(super) fn encode_greeting(greeting: &Greeting, versions: &WireVersions) -> io::Result<Vec<u8>> {
-    let body = postcard::to_stdvec(&(greeting, versions.start())).map_err(io::Error::other)?;
+    let mut body = postcard::to_stdvec(&(greeting, versions.start())).map_err(io::Error::other)?;
+    if let Some(tail) = &greeting.tail {
+        postcard::to_io(tail, &mut body).map_err(io::Error::other)?;
+    }
     let (version, size) = (versions.end().to_le_bytes(), (body.len() as u32).to_le_bytes());
     Ok([&MAGIC[..], &version, &size, &body].concat())
 }
@@ -59,15 +72,19 @@ pub(super) fn take_greeting(
     }
     let end = HEADER_SIZE + MAX_BODY_SIZE.min(u32::from_le_bytes(size) as usize);
     let Some(body) = received.get(HEADER_SIZE..end) else { return Ok(None) };
-    let (greeting, rest): (Greeting, _) =
+    let (mut greeting, rest): (Greeting, _) =
         postcard::take_from_bytes(body).map_err(io::Error::other)?;
     let highest_version = u32::from_le_bytes(version);
-    let peer_versions = postcard::from_bytes(rest).unwrap_or(highest_version)..=highest_version;
+    let (lowest_version, rest) = postcard::take_from_bytes(rest).unwrap_or((highest_version, rest));
+    let peer_versions = lowest_version..=highest_version;
     let version = highest_version.min(*own_versions.end());
     if !peer_versions.contains(&version) || !own_versions.contains(&version) {
         let (peer, own_versions) = (greeting.identity, own_versions.clone());
         let mismatch = VersionMismatch { peer, peer_versions, own_versions };
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, mismatch));
+    }
+    if highest_version >= FIRST_VERSION_WITH_TAIL {
+        greeting.tail = Some(postcard::from_bytes(rest).map_err(io::Error::other)?);
     }
     received.drain(..end);
     Ok(Some((greeting, version)))
@@ -82,7 +99,7 @@ mod tests {
     fn create_greeting() -> Greeting {
         let identity =
             Identity { node_id: Hash([1; 32]), address: "a:1".into(), region: "r".into() };
-        Greeting { identity, lane: Some((Lane::Bulk, 7)) }
+        Greeting { identity, lane: Some((Lane::Bulk, 7)), tail: None }
     }
 
     fn negotiate_version(own: &WireVersions, peer: &WireVersions) -> io::Result<u32> {
@@ -92,10 +109,21 @@ mod tests {
 
     #[test]
     fn both_sides_select_the_highest_common_version() {
-        for (left, right, expected) in [(2..=2, 2..=2, 2), (2..=2, 2..=5, 2), (2..=4, 3..=9, 4)] {
+        for (left, right, expected) in [(2..=2, 2..=2, 2), (2..=2, 2..=5, 2), (2..=4, 3..=5, 4)] {
             assert_eq!(negotiate_version(&left, &right).unwrap(), expected);
             assert_eq!(negotiate_version(&right, &left).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn version_6_only_appends_a_tail_to_the_body_of_version_5() {
+        let tail = Some(GreetingTail { release_name: "1.2.3".into() });
+        let greeting = Greeting { tail, ..create_greeting() };
+        let mut previous = encode_greeting(&create_greeting(), &(5..=5)).unwrap();
+        let mut current = encode_greeting(&greeting, &(5..=6)).unwrap();
+        assert!(current[HEADER_SIZE..].starts_with(&previous[HEADER_SIZE..]));
+        assert_eq!(take_greeting(&mut previous, &(5..=6)).unwrap(), Some((create_greeting(), 5)));
+        assert_eq!(take_greeting(&mut current, &(5..=6)).unwrap(), Some((greeting, 6)));
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub(crate) use bulk::OutgoingChunk;
 pub use connection::bind_listener;
 pub(crate) use connection::bind_peer_listener;
 use mergemesh_auth::{PeerTls, create_peer_tls};
-use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message};
+use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message, Release};
 use mergemesh_types::{BlobFile, BlobName};
 use parking_lot::Mutex;
 pub(crate) use stripes::{ReplyHandler, StripeSession};
@@ -73,6 +73,7 @@ pub(crate) trait TransportHost: EventSink {
         &self,
         handle: LinkHandle,
         peer: Identity,
+        release: Release,
         dialed_address: Option<Arc<str>>,
     ) -> Option<LinkId>;
     fn close_link(&self, link: LinkId);
@@ -295,10 +296,12 @@ async fn run_link(
     let messages = Arc::new(Outbox::new(MESSAGE_QUEUE_SIZE));
     let chunks = Arc::new(Outbox::new(CHUNK_QUEUE_SIZE));
     let abort = CancellationToken::new();
-    let peer: Identity = control.peer.clone();
+    let (peer, release) = (control.peer.clone(), control.release);
     let handle =
         LinkHandle { messages: messages.clone(), chunks: chunks.clone(), abort: abort.clone() };
-    let Some(link) = transport.host.open_link(handle, peer, dialed_address) else { return };
+    let Some(link) = transport.host.open_link(handle, peer, release, dialed_address) else {
+        return;
+    };
     let bulk_lane = bulk::run_lane(transport.clone(), link, bulk.stream, chunks);
     let bulk_abort = abort.clone();
     transport.tasks.spawn_on(transport.get_bulk_runtime(), async move {

@@ -3,17 +3,21 @@
 use std::{sync::Arc, time::Duration};
 
 use super::Core;
-use crate::{Effect, Identity, LinkId, Message, Summary, peers::LinkHealth};
+use crate::{Effect, Identity, LinkId, Message, Release, Summary, peers::LinkHealth};
 
 impl Core {
     pub(super) fn open_link(
         &mut self,
         link: LinkId,
         peer: Identity,
+        release: Release,
         dialed_address: Option<Arc<str>>,
     ) {
+        self.context.previous_wire_links.add_link(link, release.wire_version);
         if self.peers.open_link(&mut self.context, link, peer, dialed_address) {
             self.transfers.send_wants(&mut self.context, transfer_view!(self), link);
+        } else {
+            self.context.previous_wire_links.remove_link(link);
         }
     }
 
@@ -23,6 +27,7 @@ impl Core {
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.context.previous_wire_links.remove_link(link);
         if self.peers.remove_link(&mut self.context, link) {
             self.anti_entropy.remove_link(link);
             self.transfers.remove_link(link, self.context.now);

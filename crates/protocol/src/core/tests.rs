@@ -29,7 +29,15 @@ fn run_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<(Core, Now
     let mut core = Core::new(config, RestoredState::default(), now);
     for (index, (id_byte, _)) in (1..).zip(peers) {
         let (link, peer) = (LinkId(index), create_identity(*id_byte, index));
-        core.handle_event(now, Event::LinkOpened { link, peer, dialed_address: None });
+        core.handle_event(
+            now,
+            Event::LinkOpened {
+                link,
+                peer,
+                release: crate::Release::get_current(),
+                dialed_address: None,
+            },
+        );
     }
     while now.elapsed < Duration::from_secs(60) {
         for (index, &(_, is_caught_up)) in (1..).zip(peers) {

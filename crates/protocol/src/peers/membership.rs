@@ -402,6 +402,11 @@ impl Membership {
         entry.is_some_and(|entry| entry.member.has_stopped)
     }
 
+    /// Iterates over the latest entry of every member, this node included.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &Member> {
+        self.directory.iter_entries().map(|(_, entry)| &*entry.member)
+    }
+
     /// Iterates over (key, identity, whether live), this node included.
     pub fn iter_members(&self) -> impl Iterator<Item = (u64, &Identity, bool)> {
         self.directory

@@ -1,5 +1,5 @@
-//! The messages of a link's control connection. The encoding (postcard) is positional, so any
-//! change other than an appended variant needs a new [`PROTOCOL_VERSION`](super::PROTOCOL_VERSION).
+//! The messages of a link's control connection. The encoding (postcard) is positional, and the previous
+//! release reads it: append variants, and change none. A link with that release drops the appended ones.
 
 use std::sync::Arc;
 

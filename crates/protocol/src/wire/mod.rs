@@ -4,22 +4,26 @@ mod blob;
 mod guard;
 mod member;
 mod message;
+mod previous;
 mod query;
+mod release;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::previous::PreviousWireLinks;
 pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
     guard::{Guard, Topic},
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
+    release::Release,
 };
 
 /// The highest wire version that this release speaks.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 
-/// The lowest wire version that this release speaks. Earlier versions have other messages.
+/// The lowest wire version that this release speaks, which is that of the previous release.
 pub const MIN_PROTOCOL_VERSION: u32 = 5;
 
 /// The largest encoded message that a node accepts. It bounds the buffer of each link.

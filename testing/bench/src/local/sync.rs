@@ -113,6 +113,7 @@ fn reconcile_sets(stale_records: Vec<Record>, records: Vec<Record>) -> Result<Ex
     let create_event = |peer: &Core| Event::LinkOpened {
         link: LINK,
         peer: peer.get_identity().clone(),
+        release: mergemesh_protocol::Release::get_current(),
         dialed_address: None,
     };
     let mut exchange = Exchange::default();

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message};
+use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message, Release};
 
 use super::bulk::BulkLane;
 use crate::{Check, world::World};
@@ -99,7 +99,15 @@ impl World {
         };
         self.get_process(node).map(|process| process.links.insert(link, end));
         self.observe_link(node, peer);
-        self.deliver_event(node, Event::LinkOpened { link, peer: identity, dialed_address });
+        self.deliver_event(
+            node,
+            Event::LinkOpened {
+                link,
+                peer: identity,
+                release: Release::get_current(),
+                dialed_address,
+            },
+        );
     }
 
     pub(super) fn close_link_gracefully(&mut self, node: usize, link: LinkId) {

@@ -214,6 +214,17 @@ impl World {
     /// Finds the writes behind a record that `node` is the first to send or store.
     pub(super) fn attribute_record(&mut self, node: usize, record: &Record) {
         let operation = record.decode_operation();
+        if matches!(operation, Some(Operation::Fleet { .. }))
+            && self.get_process(node).is_some_and(|it| it.core.get_records().get_count() == 0)
+        {
+            // Whichever write is a fleet's first carries its founding facts.
+            let pending = self.oracle.writes.pending.iter();
+            let origins = pending.filter(|(_, write)| write.attempt.node == node).map(|it| *it.0);
+            let origins = BTreeSet::from_iter(origins);
+            if !origins.is_empty() {
+                return self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+            }
+        }
         let restricting = self.oracle.writes.pending.iter().filter(|(_, write)| {
             (operation.iter())
                 .any(|it| self.oracle.is_restriction_origin(&write.attempt.request, it))

@@ -5,6 +5,7 @@ mod condition;
 mod condition_tests;
 mod cutoff;
 mod digest_search;
+mod finalization;
 mod history_copy;
 mod manifest;
 mod members;
@@ -64,6 +65,8 @@ enum Question {
     History(history_copy::HistoryQuestion),
     Model(model_confirmation::ModelQuestion),
     Slots(slot_search::SlotQuestion),
+    /// This and the following questions get no answer from the previous release.
+    Release,
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -108,6 +111,7 @@ impl Node {
             Question::MayServe { pool_id, condition } => {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
+            Question::Release => encode_value(&self.read_state().core.create_release_report()),
             Question::Model(question) => self.answer_model_question(question).await?,
             Question::Slots(question) => self.answer_slot_question(question).await?,
             Question::History(question) => self.answer_history_question(question).await?,

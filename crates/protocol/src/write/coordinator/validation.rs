@@ -10,6 +10,7 @@ use super::Write;
 use crate::{
     REPLICA_COUNT,
     context::Context,
+    upgrade::list_founding_facts,
     wire::Guard,
     write::{
         WriteView,
@@ -111,6 +112,10 @@ impl Write {
         if self.plan.base.is_none() && self.request.allows_lost_base() {
             plan.omit_base();
         }
+        // The facts come first, so that a log that is cut off after the write's own records has them.
+        let facts = list_founding_facts(context, view.peers, view.records).into_iter();
+        plan.records
+            .splice(..0, facts.map(|it| Record::new(context.unix_ms, &it.into_operation())));
         self.plan = plan;
         self.plan.guard = Guard::default();
         Ok(true)

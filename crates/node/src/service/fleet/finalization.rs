@@ -1,0 +1,54 @@
+//! Asks the nodes for their releases, and ends an upgrade.
+
+use std::time::Duration;
+
+use mergemesh_api::{ApiError, ErrorCode, FinalizeRequest, FinalizeResponse};
+use mergemesh_crdt::FleetFact;
+use mergemesh_protocol::{
+    FinalizationError, PROTOCOL_VERSION, QueryScope, ReleaseReport, WriteRequest,
+};
+
+use super::{Question, decode_rows};
+use crate::{Node, service::check_caught_up};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn convert_finalization_error(error: FinalizationError) -> ApiError {
+    let code = match error {
+        FinalizationError::UnmatchedNodeId { .. } => ErrorCode::InvalidParameter,
+        FinalizationError::MemberRunning(_) | FinalizationError::Blocked(_) => ErrorCode::Conflict,
+    };
+    ApiError::new(code, error)
+}
+
+impl Node {
+    /// A node of the previous release forwards the question, and gives no answer of its own.
+    pub(super) async fn query_releases(&self) -> Vec<ReleaseReport> {
+        let result =
+            self.query_fleet(QueryScope::EveryNode, &Question::Release, QUERY_TIMEOUT).await;
+        decode_rows(&result).map(|(_, report)| report).collect()
+    }
+
+    pub async fn finalize_fleet(
+        &self,
+        request: FinalizeRequest,
+    ) -> Result<FinalizeResponse, ApiError> {
+        check_caught_up(&self.read_state().core)?;
+        let reports = self.query_releases().await;
+        let plan = self.read_state().core.plan_finalization(&reports, &request.remove);
+        let facts = plan.map_err(convert_finalization_error)?;
+        let removed = Vec::from_iter(facts.iter().filter_map(|fact| match fact {
+            FleetFact::MemberRemoved { node_id, .. } => Some(*node_id),
+            _ => None,
+        }));
+        let ack = self.write(WriteRequest::AddFleetFacts(facts)).await?;
+        self.wait_for_local_copy(&ack).await?;
+        Ok(FinalizeResponse {
+            wire_version: PROTOCOL_VERSION,
+            removed,
+            duplicate: ack.is_duplicate,
+            replicas: ack.replicas.to_vec(),
+            replica_regions: ack.replica_regions,
+        })
+    }
+}
