@@ -80,6 +80,8 @@ struct UnsettledSlot {
     /// Whether the winner's payload has been missing since a rollback arrived. A rollback has no
     /// write for a slot that already selects its target's contribution, and must wait for that too.
     precedes_rollback: bool,
+    /// Whether `next` depends on [`Slots::is_served_by`], which any publication can change.
+    has_deactivated_value: bool,
     /// The contributions that the node fetches for the slot, even if they have been replaced.
     missing: Vec<MissingContribution>,
     /// `None` until the slot may have to go back past its recent writes.
@@ -312,6 +314,8 @@ impl Slots {
         // A blocker that only a first version has ends here.
         let keys = job_values.into_keys().chain(self.blockers.keys().cloned());
         let keys = keys.chain(omissions.into_iter().map(|(key, _)| key));
+        let dependent = self.unsettled.iter().filter(|(_, slot)| slot.has_deactivated_value);
+        let keys = keys.chain(dependent.map(|(key, _)| key.clone()));
         self.update_slots(view, keys.collect());
     }
 }
@@ -376,6 +380,21 @@ impl Slots {
         self.required.contains_id(id) || self.awaited_ids.contains(id)
     }
 
+    /// Returns whether the last version has the contribution through the slot `key`, or only through
+    /// an implicit slot out of which the unpublished write with `order` has moved it.
+    fn is_served_by(&self, set: &OrSet, key: &SlotKey, id: Hash, order: SlotOrder) -> bool {
+        let has_published = |key: &SlotKey| {
+            let slot = self.unsettled.get(key);
+            let selection =
+                slot.map_or_else(|| set.get_selection(key), |it| it.published.selection);
+            selection.is_some_and(|selection| selection.contribution_id == id)
+        };
+        has_published(key)
+            || self.unsettled[key].published.order < order
+                && self.last_version.as_ref().is_some_and(|version| version.contains_id(&id))
+                && !set.list_memberships(&id).iter().any(|other| has_published(&other.slot))
+    }
+
     fn get_last_version(&self, slot: &UnsettledSlot) -> LastVersion {
         if self.is_serving {
             LastVersion::Served
@@ -434,12 +453,15 @@ impl Slots {
         });
         let slot = &self.unsettled[key];
         // A deactivation after a replacement keeps a payload, so it ends no wait for the successor.
-        let get_state = |id, start_time| {
-            if slot.published.get_id() == Some(id) && !is_winner_unavailable {
-                view.get_state(&id, start_time)
-            } else {
-                view.get_state_in_slot(key, &id, start_time)
+        let mut has_deactivated_value = false;
+        let mut get_state = |id, order, start_time| {
+            let is_served = || self.is_served_by(view.set, key, id, order);
+            let is_deactivated = view.is_deactivated_in_slot(key, &id);
+            has_deactivated_value |= is_deactivated;
+            if is_deactivated && (is_winner_unavailable || !is_served()) {
+                return ContributionState::Retracted;
             }
+            view.get_state(&id, start_time)
         };
         let values =
             Vec::from_iter(history.iter().enumerate().map(|(index, (value, is_rollback))| {
@@ -447,7 +469,7 @@ impl Slots {
                 let is_initial = !self.is_serving && slot.initial_order == Some(value.order);
                 SlotValue {
                     order: value.order,
-                    state: value.get_id().map(|id| get_state(id, start_time)),
+                    state: value.get_id().map(|id| get_state(id, value.order, start_time)),
                     is_required: value.get_id().map_or(is_initial, |id| self.is_required(&id))
                         && !Defect::DropBeforeFetch.is_active(),
                     is_pending_rollback: *is_rollback
@@ -516,6 +538,7 @@ impl Slots {
         self.affected_ids.extend(slot.next.get_id().into_iter().chain(next.get_id()));
         let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
         (slot.next, slot.missing, slot.precedes_rollback) = (next, missing, precedes_rollback);
+        slot.has_deactivated_value = has_deactivated_value;
     }
 }
 

@@ -543,6 +543,54 @@ fn a_plain_push_that_is_replaced_and_deactivated_during_its_merge_stays_until_it
 }
 
 #[test]
+fn a_plain_push_that_is_moved_replaced_and_deactivated_at_once_stays_until_its_successor_is_held() {
+    // The slot `a` has contribution 1, and the slot `c` is new.
+    for (name, other_numbers) in [("a", &[2][..]), ("c", &[1, 2])] {
+        for is_merging in [false, true] {
+            let mut node = Node::new();
+            node.model.states.insert(3, Held);
+            node.apply_record(&create_add_record(node.pool_id, create_payload(3)));
+            if is_merging {
+                node.start_job();
+            } else {
+                node.publish_version();
+            }
+            let records =
+                create_slot_records(&node.pools, node.pool_id, &[(name, create_payload(3))]);
+            records.iter().for_each(|record| node.apply_record(record));
+            let key = SlotKey { team: "t".into(), name: SlotName::Named(name.into()) };
+            replace_and_deactivate(&mut node, key, 3);
+            if is_merging {
+                node.slots.record_publication(get_view!(node), &node.ready);
+            }
+            let version = node.publish_version().map(Vec::from_iter);
+            assert_eq!(version, Some([other_numbers, &[3]].concat()), "{name}, {is_merging}");
+
+            node.model.states.insert(9, Held);
+            node.slots.update_contribution(get_view!(node), &get_id(9));
+            let version = node.publish_version().map(Vec::from_iter);
+            assert_eq!(version, Some([other_numbers, &[9]].concat()));
+        }
+    }
+}
+
+#[test]
+fn a_deactivated_contribution_that_another_slot_has_served_does_not_enter_a_slot() {
+    let mut node = Node::new();
+    node.model.states.insert(9, Pending);
+    for number in [1, 9] {
+        let records =
+            create_slot_records(&node.pools, node.pool_id, &[("c", create_payload(number))]);
+        records.iter().for_each(|record| node.apply_record(record));
+    }
+    node.write_slots(&[(0, None)], false);
+    let heads = vec![get_view!(node).set.list_memberships(&get_id(1))[1].compute_own_head()];
+    let keep = Keep { pool_id: node.pool_id, contribution_id: get_id(1), heads };
+    node.apply_record(&Record::new(1, &Operation::Keep(keep)));
+    assert_eq!(node.publish_version(), Some([2].into()));
+}
+
+#[test]
 fn the_cost_of_a_record_does_not_grow_with_the_history_of_its_slot() {
     for events in [&[PUSH][..], &[PUSH, set_state(0, Held)]] {
         let mut node = Node::new();
@@ -717,4 +765,17 @@ fn a_restriction_that_precedes_the_replacement_empties_the_slot_only_through_a_j
         }
         assert_eq!(node.publish_version().map(Vec::from_iter), Some(expected));
     }
+}
+
+#[test]
+fn a_cancelled_winner_does_not_stay_for_a_later_push() {
+    let mut node = Node::new();
+    node.model.states.extend([(3, Held), (4, Pending)]);
+    create_team_push(&node, 3).iter().for_each(|record| node.apply_record(record));
+    assert_eq!(node.publish_version(), Some([2, 3].into()));
+    let (pool_id, payload_hash) = (node.pool_id, create_payload(3).hash);
+    let restriction = Operation::RestrictActivation { pool_id, payload_hash, sequence: 1 };
+    node.apply_record(&Record::new(6, &restriction));
+    create_team_push(&node, 4).iter().for_each(|record| node.apply_record(record));
+    assert_eq!(node.publish_version(), Some([2].into()));
 }

@@ -91,6 +91,11 @@ impl<P: Payloads> PoolView<'_, P> {
         self.set.get_saved(payload_id).is_some_and(|saved| saved.payload_size > MAX_BLOB_SIZE)
     }
 
+    /// Returns whether a deactivation that is no write to the slot `key` has ended its selection of `id`.
+    pub(super) fn is_deactivated_in_slot(&self, key: &SlotKey, id: &Hash) -> bool {
+        self.set.is_kept_in_slot(id, key) || self.set.is_cancelled(id, key)
+    }
+
     /// Returns the state of a contribution that a write to the slot `key` has selected. One that was
     /// deactivated after its replacement does not enter the slot.
     pub(super) fn get_state_in_slot(
@@ -99,7 +104,7 @@ impl<P: Payloads> PoolView<'_, P> {
         id: &Hash,
         start_time: Option<Duration>,
     ) -> ContributionState {
-        if self.set.is_kept_in_slot(id, key) || self.set.is_cancelled(id, key) {
+        if self.is_deactivated_in_slot(key, id) {
             return ContributionState::Retracted;
         }
         self.get_state(id, start_time)
