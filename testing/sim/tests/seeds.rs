@@ -293,25 +293,17 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
     assert_eq!(Vec::from_iter(cases.into_iter().filter(is_unreported)), []);
 }
 
-/// These are expected failures, which the README's known issues describe. Any change of the protocol
-/// may alter a seed's schedule, so a seed that passes is no evidence of a fix.
+/// `journal/bug-failing-seeds-of-cee5befa.md` has the causes. Any change of the protocol may alter a
+/// seed's schedule, so a seed that passes is no evidence of a fix.
 #[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [
-        (184_005_272, false, Check::Convergence),
-        (184_005_438, false, Check::NoSlotGap),
-        (184_005_931, false, Check::BoundedIdleTraffic),
-        (184_006_729, false, Check::Convergence),
-        (184_006_787, false, Check::SafeEviction),
-        (185_008_411, true, Check::BoundedIdleTraffic),
-        (185_009_895, true, Check::SlotOrder),
-    ];
-    cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
+fn the_seeds_of_fixed_bugs_keep_every_promise() {
+    let cases =
+        [(184_005_438, false), (184_006_787, false), (185_009_895, true), (908_277_212, false)];
+    cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let mut scenario = Scenario::generate_from_seed(seed);
         if is_sharing {
             scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
         }
-        let violation = run_scenario(scenario, None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }

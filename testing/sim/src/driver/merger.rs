@@ -111,6 +111,14 @@ impl World {
         self.observe_pool_removal(node, pool_id);
     }
 
+    /// A pool that was deleted before the catch-up has no `RemovePool` effect.
+    pub fn delete_orphan_snapshots(&mut self, node: usize) {
+        let host = &mut self.hosts[node];
+        let Some(process) = &host.process else { return };
+        let pools = process.core.get_pools();
+        host.disk.snapshots.retain(|pool_id, _| pools.iter_existing().any(|it| it.0 == pool_id));
+    }
+
     pub(super) fn start_merge(&mut self, node: usize, mut job: MergeJob) {
         self.corrupt_job(node, &mut job);
         self.observe_merge(node, &job);

@@ -432,7 +432,14 @@ impl<'a> JobCheck<'a> {
             for slot in slots.iter_heads().map(|head| &head.content.slot) {
                 let values = slots.list_values(slot);
                 if let Some(winner) = values.last().filter(|it| it.selected_id == Some(id)) {
-                    let history = self.extend_history(slot, std::slice::from_ref(winner));
+                    // If the slot still shows a predecessor, `id` was served through another slot.
+                    let min_order = self.histories.get(slot).map(|it| it.order).unwrap_or_default();
+                    let shown = values.iter().filter(|value| {
+                        value.order >= min_order
+                            && kept.iter().any(|it| value.selected_id == Some(it.contribution_id))
+                    });
+                    let possible = Vec::from_iter(shown.chain([winner]).copied());
+                    let history = self.extend_history(slot, &possible);
                     histories.extend(history.map(|history| (slot.clone(), history)));
                 } else if values.iter().any(|value| value.selected_id == Some(id)) {
                     self.values.insert(slot, self.list_permitted_values(slot));

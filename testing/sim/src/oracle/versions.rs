@@ -82,6 +82,7 @@ impl World {
         for (pool_id, _) in observation.ledger.iter_pools().collect::<Vec<_>>() {
             self.observe_pool_start(node, pool_id);
         }
+        self.delete_orphan_snapshots(node);
         if let Some(message) = self.find_dropped_channel_version(node) {
             self.report_violation(Check::ChannelResolves, message);
         }
