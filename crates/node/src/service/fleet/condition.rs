@@ -105,9 +105,32 @@ fn has_lost_weight(set: &OrSet, id: &Hash, weight: Weight) -> bool {
         && set.list_memberships(id).iter().all(|own| own.is_plain() || !own.is_live())
 }
 
+/// Lists the last write to the contribution in each of its slots. Its retraction may arrive before them.
+fn list_last_write_ids(set: &OrSet, id: &Hash) -> Vec<Hash> {
+    set.list_memberships(id).iter().filter_map(|own| Some(own.order?.id)).collect()
+}
+
 impl ServedPool<'_> {
     fn is_removal_pending(&self, id: &Hash) -> bool {
         self.served.contains_id(id) && self.set.get_live_weight(id).is_none()
+    }
+
+    /// Returns whether the version has the removed contribution, or a predecessor of it in a slot that is
+    /// empty now. A node that has never published the contribution still serves that predecessor.
+    fn precedes_removal(&self, id: &Hash) -> bool {
+        let set = self.set;
+        let mut emptied_slots = set.list_slots(id);
+        emptied_slots.retain(|slot| {
+            set.get_selection(slot).is_none_or(|it| set.is_retracted(&it.contribution_id))
+                && set.get_head_write(slot).is_some_and(|head| !(self.is_write_published)(head))
+        });
+        let is_predecessor = |other_id: &Hash| {
+            self.is_removal_pending(other_id)
+                && !set.list_slots(other_id).is_disjoint(&emptied_slots)
+        };
+        self.served.contains_id(id)
+            || !emptied_slots.is_empty()
+                && set.list_differing_ids(self.served).iter().any(is_predecessor)
     }
 
     /// Fails with `retracted` if no version can have the write.
@@ -193,7 +216,9 @@ impl Condition {
     /// write, or one that the write has observed.
     pub(super) fn needs_evidence(&self, set: &OrSet) -> bool {
         self.write.cutoff.is_some()
-            || self.excludes.is_some_and(|id| !set.is_retracted(&id))
+            || self.excludes.is_some_and(|id| {
+                !set.is_retracted(&id) || list_last_write_ids(set, &id).is_empty()
+            })
             || self.iter_writes(set).any(|applied| {
                 let write = &applied.write;
                 let removed_id = match write.action {
@@ -206,11 +231,13 @@ impl Condition {
 
     /// Hashes what the records say about the contributions of the condition. A node checks its version
     /// against its own records, so a wait for the fleet also requires the same hash on every node.
+    /// Until the fleet `is_finalized`, the hash equals that of a node with wire version 5.
     pub(super) fn compute_state_hash(
         &self,
         records: &RecordSet,
         pool_id: &Hash,
         set: &OrSet,
+        is_finalized: bool,
     ) -> Hash {
         // A slot that is written continuously would never have the same state on all nodes.
         let writes =
@@ -224,7 +251,11 @@ impl Condition {
             (status.map(|it| convert_status(it) as u8), is_conflict, set.get_live_weight(&id))
         }));
         let record_root = self.write.cutoff.map(|it| it.compute_record_root(records, pool_id));
-        Hash::hash_bytes(&encode_value(&(states, record_root)))
+        let mut bytes = encode_value(&(states, record_root));
+        if let Some(id) = self.excludes.filter(|_| is_finalized) {
+            bytes.extend(encode_value(&list_last_write_ids(set, &id)));
+        }
+        Hash::hash_bytes(&bytes)
     }
 
     /// Fails with `retracted` if the condition can never hold.
@@ -240,7 +271,7 @@ impl Condition {
             }
         }
         if let Some(id) = self.excludes
-            && (get_status(set, id)? == Status::Live || served.contains_id(&id))
+            && (get_status(set, id)? == Status::Live || pool.precedes_removal(&id))
         {
             return Err(describe_lag(&format!("the removal of contribution {id}")));
         }

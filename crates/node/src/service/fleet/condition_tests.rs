@@ -121,7 +121,7 @@ impl Replica {
     }
 
     fn compute_state_hash(&self, condition: Condition) -> Hash {
-        condition.compute_state_hash(&self.records, &POOL_ID, self.get_set())
+        condition.compute_state_hash(&self.records, &POOL_ID, self.get_set(), true)
     }
 }
 
@@ -339,4 +339,35 @@ fn an_unavailable_payload_excuses_only_itself_and_its_predecessor() {
     assert!(!are_served(&[(1, 1)]), "a push is missing");
     assert!(!are_served(&[(1, 1), (3, 1)]), "a weight is outdated");
     assert!(!are_served(&[(1, 1), (3, 2), (4, 1)]), "a deactivation is missing");
+}
+
+#[test]
+fn a_retraction_is_not_served_while_its_emptied_slot_has_a_predecessor() {
+    let mut replica = Replica::default();
+    replica.push_to_slot("math", 1, 1);
+    let replacement = replica.push_to_slot("math", 2, 1);
+    replica.unpublished_ids.extend(replacement.write.batch_id);
+    replica.retract_payload(2);
+    let retraction = Condition { excludes: Some(get_id(2)), ..Condition::default() };
+    assert_eq!(replica.check_version(retraction, &[(1, 1)]), LAG);
+    assert_eq!(replica.check_version(retraction, &[]), Ok(()));
+    // The predecessor stays until a later push arrives, for which the retraction does not wait.
+    let later_push = replica.push_to_slot("math", 3, 1);
+    replica.unpublished_ids.extend(later_push.write.batch_id);
+    assert_eq!(replica.check_version(retraction, &[(1, 1)]), Ok(()));
+}
+
+#[test]
+fn a_node_with_a_retraction_and_without_its_push_confirms_no_wait() {
+    let mut near = Replica::default();
+    near.push_to_slot("math", 1, 1);
+    let mut far = near.copy_replica();
+    near.push_to_slot("math", 2, 1);
+    near.retract_payload(2);
+    far.retract_payload(2);
+    let retraction = Condition { excludes: Some(get_id(2)), ..Condition::default() };
+    assert_ne!(near.compute_state_hash(retraction), far.compute_state_hash(retraction));
+    assert_eq!([&near, &far].map(|it| retraction.needs_evidence(it.get_set())), [false, true]);
+    far.receive_records(&near);
+    assert_eq!(near.compute_state_hash(retraction), far.compute_state_hash(retraction));
 }

@@ -142,8 +142,10 @@ impl Node {
         let (records, pool) = (state.core.get_records(), state.core.get_pools().get_pool(&pool_id));
         cache.take_if(|(record_count, _)| *record_count != records.get_count());
         let compute_entry = || {
-            let hash =
-                pool.map(|it| condition.compute_state_hash(records, &pool_id, &it.contributions));
+            let is_finalized = state.core.is_finalized();
+            let hash = pool.map(|it| {
+                condition.compute_state_hash(records, &pool_id, &it.contributions, is_finalized)
+            });
             (records.get_count(), hash.unwrap_or_default())
         };
         cache.get_or_insert_with(compute_entry).1
