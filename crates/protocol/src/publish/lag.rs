@@ -1,7 +1,8 @@
 //! How long stored pushes and retractions wait for a published version that reflects them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use mergemesh_crdt::AppliedWrite;
 use mergemesh_types::Hash;
 
 use crate::{LATENCY_BOUNDS, LatencyHistogram};
@@ -11,6 +12,8 @@ use crate::{LATENCY_BOUNDS, LatencyHistogram};
 pub(super) struct UnpublishedWrites {
     /// By contribution id: whether it is live, and when this node stored that.
     writes: BTreeMap<Hash, (bool, Duration)>,
+    /// In the order in which this node stored them. A replaced push and a new weight are only here.
+    slot_writes: Vec<(Arc<AppliedWrite>, Duration)>,
 }
 
 impl UnpublishedWrites {
@@ -20,6 +23,14 @@ impl UnpublishedWrites {
         } else {
             self.writes.entry(id).or_insert((is_live, now));
         }
+    }
+
+    pub fn record_slot_write(&mut self, write: Arc<AppliedWrite>, now: Duration) {
+        self.slot_writes.push((write, now));
+    }
+
+    pub fn remove_slot_writes(&mut self, is_published: impl Fn(&AppliedWrite) -> bool) {
+        self.slot_writes.retain(|(write, _)| !is_published(write));
     }
 
     /// Moves the writes that the new version reflects into `histogram`.
@@ -46,7 +57,9 @@ impl UnpublishedWrites {
     }
 
     pub fn get_lag(&self, now: Duration) -> Duration {
-        self.writes.values().map(|(_, time)| now - *time).max().unwrap_or_default()
+        let slot_write_time = self.slot_writes.first().map(|(_, time)| time);
+        let times = self.writes.values().map(|(_, time)| time).chain(slot_write_time);
+        times.min().map_or(Duration::ZERO, |time| now - *time)
     }
 }
 

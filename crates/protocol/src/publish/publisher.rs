@@ -142,6 +142,9 @@ impl Publisher {
         if change.slots.iter().any(|slot| view.set.is_rollback(slot.head.batch)) {
             self.rollback_time = view.now;
         }
+        for slot in &change.slots {
+            self.unpublished.record_slot_write(slot.head.clone(), view.now);
+        }
         self.slots.apply_change(view, change.slots, &change.contribution_ids);
         self.update_ready_set(view);
         for id in change.contribution_ids {
@@ -395,6 +398,7 @@ impl Publisher {
     fn record_publication(&mut self, view: PoolView) {
         self.slots.record_publication(view, self.ready.get_merged());
         self.assignments.record_publication();
+        self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
         self.update_ready_set(view);
     }
 
@@ -528,6 +532,7 @@ impl Publisher {
             self.slots.check_timeouts(view);
             self.update_ready_set(view);
             self.update_pause_cause(view);
+            self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
         }
         let is_stopped = self.get_stop_cause(view.node).is_some();
         self.delays_readiness &= !is_stopped;

@@ -38,6 +38,7 @@ macro_rules! get_view {
     };
 }
 
+mod lag;
 mod partial_writes;
 mod retraction_jobs;
 
