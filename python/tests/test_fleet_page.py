@@ -516,3 +516,37 @@ def test_raises_an_alarm_for_a_node_that_computes_wrong_models(tmp_path, open_pa
         expect(page.locator("#alarms p")).to_contain_text(alarms)
         expect(page.locator("#regions button")).to_have_text(list("AAA!"))
         page.close()
+
+
+def test_finds_a_version_that_only_other_nodes_have_published(tmp_path, open_page):
+    with create_relayed_cluster(tmp_path, 4) as cluster:
+        node = start_pool(cluster)
+        cluster.set_partition([3])
+        url, delta = "/v1/pools/chat/contributions", create_checkpoint(2)
+        wait_until(lambda: node.http.post(url, content=delta), lambda push: push.is_success)
+        contribution_id = push_delta(node, "chat", delta)["contribution_id"]
+        digest = get_digest(node, "chat")
+        for command, target in [("pin", "lost"), ("unpin", "lost"), ("retract", contribution_id)]:
+            node.run_command(command, "chat", target)
+        cluster.set_partition([])
+        page = open_page(cluster.nodes[3], "#chat/pins")
+        expect(get_cells(page, "pins", "Model")).to_have_text(["gone"])
+        page.get_by_role("link", name="History").click()
+        for query, expected_text in [
+            (digest, "The search of the fleet gives: gone"),
+            (digest[:12], "Enter all 64 digits"),
+            ("0" * 64, "no reachable node has its manifest"),
+        ]:
+            page.get_by_role("searchbox").fill(query)
+            expect(page.locator("#history")).to_contain_text(expected_text)
+        page.close()
+
+
+def test_history_pairs_a_slot_with_its_own_team(cluster, open_page):
+    node = cluster.nodes[0]
+    create_pool(node, "page-owners")
+    for team, value, slot in [("vision", 2, "day"), ("vision", 3, "day"), ("speech", 2, "night")]:
+        token = create_token(cluster, team, "write")
+        push_delta(node, "page-owners", create_checkpoint(value), token, slot=slot)
+    page = open_page(node, "#page-owners/history")
+    expect(get_cells(page, "history", "Changes").first).to_contain_text("speech/night")

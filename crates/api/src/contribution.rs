@@ -202,6 +202,9 @@ pub struct ContributionEntry {
     pub pushed_at_ms: u64,
     /// Null for an implicit slot. Of several slots, one that selects it.
     pub slot: Option<String>,
+    /// The team that has `slot`. Omitted if that is `team`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot_team: Option<String>,
     /// The names of its other slots in which it has the same state. Omitted if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_slots: Vec<String>,

@@ -69,6 +69,21 @@ pub enum VersionAvailability {
     Gone,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AvailabilityParameters {
+    /// A version that any reachable node has published.
+    #[param(value_type = String)]
+    pub set_digest: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AvailabilityResponse {
+    /// Null if no reachable node has the version's manifest.
+    pub availability: Option<VersionAvailability>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

@@ -44,8 +44,8 @@ pub use fleet::{
 };
 pub use fork::{ForkParameters, ForkPlan, ForkResponse};
 pub use history::{
-    DiffParameters, LogParameters, VersionAvailability, VersionDetails, VersionDiff, VersionEntry,
-    VersionPage,
+    AvailabilityParameters, AvailabilityResponse, DiffParameters, LogParameters,
+    VersionAvailability, VersionDetails, VersionDiff, VersionEntry, VersionPage,
 };
 pub use lineage::{ParentQuery, ParentResponse};
 pub use name::{
@@ -70,7 +70,7 @@ pub use slot::{
 };
 pub use status::{ByteCounts, NodeStatus};
 pub use striping::{STRIPED_BODY_COUNT, locate_stripe};
-pub use team::{MAX_TEAM_PLAN_LENGTH, TeamAction, TeamPlan, TeamResponse};
+pub use team::{MAX_TEAM_PLAN_LENGTH, TeamAction, TeamPlan, TeamPlanParameters, TeamResponse};
 pub use token::{
     RevocationEntry, RevocationList, RevocationParameters, RevocationResponse, TokenClaims,
     format_time, get_unix_time_ms, parse_time,

@@ -2,15 +2,24 @@
 
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// The records of a write to this many contributions fit in one message, with the longest names.
 pub const MAX_TEAM_PLAN_LENGTH: usize = 5000;
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TeamPlanParameters {
+    /// Adds `next_plans`.
+    #[serde(default)]
+    pub all: bool,
+}
+
 /// What a team-wide write affects. As its body, it keeps a retry from affecting a later push.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TeamPlan {
-    /// At most 5,000, the live ones first.
+    /// At most 5,000, the live ones first, and then those whose payloads the node holds.
     #[schema(value_type = Vec<String>)]
     pub contribution_ids: Vec<Hash>,
     /// The heads of their live slots. A deactivation leaves out a slot whose head has changed.
@@ -33,6 +42,10 @@ pub struct TeamPlan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub request_id: Option<Hash>,
+    /// The bodies of the further writes that cover the omitted contributions. A write ignores them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub next_plans: Vec<TeamPlan>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +74,19 @@ pub struct TeamResponse {
     /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
     #[serde(default)]
     pub replica_regions: Vec<String>,
+}
+
+impl TeamResponse {
+    /// Adds the result of the next plan.
+    pub fn append_response(&mut self, next: Self) {
+        self.contribution_ids.extend(next.contribution_ids);
+        self.kept_ids.extend(next.kept_ids);
+        self.live_in.extend(next.live_in);
+        self.live_in.sort();
+        self.live_in.dedup();
+        self.duplicate &= next.duplicate;
+        (self.omitted_count, self.live_count) = (next.omitted_count, next.live_count);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

@@ -1,9 +1,9 @@
 //! Policies, team-wide writes and forks. Each write fixes what it changes before its first attempt.
 
 use mergemesh_api::{
-    ForkParameters, ForkPlan, ForkResponse, ParentQuery, ParentResponse, PolicyEntry,
-    PolicyParameters, PolicyResponse, PoolAddress, TeamAction, TeamPlan, TeamResponse,
-    validate_policy, validate_team_name,
+    ApiError, ErrorCode, ForkParameters, ForkPlan, ForkResponse, ParentQuery, ParentResponse,
+    PolicyEntry, PolicyParameters, PolicyResponse, PoolAddress, TeamAction, TeamPlan,
+    TeamPlanParameters, TeamResponse, validate_policy, validate_team_name,
 };
 use mergemesh_types::{Hash, Policy};
 use reqwest::Method;
@@ -30,7 +30,7 @@ impl Client {
         self.send_json(Operation::IdempotentWrite, Method::PUT, &segments, &query, policy).await
     }
 
-    /// Retracts or deactivates the contributions that `team` has now.
+    /// Retracts or deactivates the contributions that `team` has now, in as many writes as they need.
     pub async fn write_team(
         &self,
         pool: &PoolAddress,
@@ -39,8 +39,31 @@ impl Client {
     ) -> Result<TeamResponse, ClientError> {
         validate_team_name(team)?;
         let segments = ["pools", &pool.to_string(), "teams", team, &action.to_string()];
-        let plan: TeamPlan = self.get_json(&segments).await?;
-        self.send_json(Operation::IdempotentWrite, Method::POST, &segments, NO_QUERY, &plan).await
+        let mut plan: TeamPlan = self.get_json(&segments).await?;
+        if plan.omitted_count > 0 {
+            let query = TeamPlanParameters { all: true };
+            plan = self.call_json(Operation::Read, Method::GET, &segments, &query, None).await?;
+        }
+        let next_plans = std::mem::take(&mut plan.next_plans);
+        let send_plan = async |plan: &TeamPlan| -> Result<TeamResponse, ClientError> {
+            self.send_json(Operation::IdempotentWrite, Method::POST, &segments, NO_QUERY, plan)
+                .await
+        };
+        let mut response = send_plan(&plan).await?;
+        let describe_partial_write = |error| {
+            let message = format!(
+                "the write has reached only some of team {team:?}'s contributions, so repeat it; a later part failed with: {error}"
+            );
+            ApiError::new(ErrorCode::OutcomeUnknown, message)
+        };
+        for next_plan in &next_plans {
+            response.append_response(send_plan(next_plan).await.map_err(describe_partial_write)?);
+        }
+        if !next_plans.is_empty() {
+            // The first plan has the slot writes. The id of its repetition also covers the later records.
+            response.write_id = send_plan(&plan).await.map_err(describe_partial_write)?.write_id;
+        }
+        Ok(response)
     }
 
     /// Returns the version with other teams' contributions from which a checkpoint was trained.

@@ -15,7 +15,7 @@ use axum::{
 use futures::TryStreamExt;
 use mergemesh_api::{
     ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, Manifest, PoolAddress,
-    PushParameters, PushResponse, Revision, VersionEvent,
+    PushParameters, PushResponse, Revision, TeamAction, TeamPlan, VersionEvent,
 };
 use mergemesh_client::{Client, ClientConfig, ClientError, ModelRequest, Upload};
 use mergemesh_codec::{Container, Decoder};
@@ -371,4 +371,34 @@ async fn another_cluster_key_is_final_only_if_every_url_has_one() {
     let error = push_to([&server.url, &foreign.url]).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Unauthenticated));
     assert_eq!(foreign.requests.lock().unwrap().len(), 5);
+}
+
+#[tokio::test]
+async fn a_team_write_sends_every_plan_or_fails() {
+    let create_plan = |number: u8, omitted_count| TeamPlan {
+        contribution_ids: vec![Hash([number; 32])],
+        omitted_count,
+        ..TeamPlan::default()
+    };
+    let create_response = |number: u8, omitted_count: u64, write_number: u8| {
+        let body = serde_json::json!({
+            "team": "a", "contribution_ids": [Hash([number; 32])], "kept_ids": [], "live_in": [],
+            "omitted_count": omitted_count, "live_count": 0, "duplicate": false, "replicas": [],
+            "write_id": Hash([write_number; 32]),
+        });
+        Json(body).into_response()
+    };
+    let write_team = async |second_response| {
+        let whole_plan = TeamPlan { next_plans: vec![create_plan(2, 0)], ..create_plan(1, 1) };
+        let plans = [create_plan(1, 1), whole_plan].map(|plan| Json(plan).into_response());
+        let writes = [create_response(1, 1, 7), second_response, create_response(1, 1, 9)];
+        let server = start_server(plans.into_iter().chain(writes)).await;
+        let client = create_client(&[&server.url], Duration::ZERO);
+        client.write_team(&get_pool(), "a", TeamAction::Retract).await
+    };
+    let response = write_team(create_response(2, 0, 8)).await.unwrap();
+    assert_eq!(response.contribution_ids, [Hash([1; 32]), Hash([2; 32])]);
+    assert_eq!((response.omitted_count, response.write_id), (0, Some(Hash([9; 32]))));
+    let error = write_team(create_error_response(ErrorCode::Refused)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::OutcomeUnknown));
 }

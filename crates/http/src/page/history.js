@@ -21,10 +21,29 @@ import { formatTime } from "./format.js";
 
 const PAGE_SIZE = 50;
 const EXPANDED_CHANGE_COUNT = 4;
+// Each version needs a request of its own, which may search the fleet.
+const AVAILABILITY_INTERVAL_MS = 30000;
+
+// Returns whether this node can serve a version, whichever node has published it.
+export function createAvailability(poller, pool, set_digest) {
+  const load = () => fetchJson(getPoolPath(pool, "availability"), { set_digest });
+  const key = `availability ${pool} ${set_digest}`;
+  const { value } = poller.watchResource(key, load, () => AVAILABILITY_INTERVAL_MS);
+  if (value?.availability === null) return "no reachable node has its manifest";
+  return value && createState(value.availability);
+}
+
+// Nodes skip different versions, so another node may have published the one that is searched for.
+function createFleetSearch(poller, pool, prefix) {
+  const result = /^[0-9a-f]{64}$/.test(prefix)
+    ? ["The search of the fleet gives: ", createAvailability(poller, pool, prefix)]
+    : "Enter all 64 digits to search the other nodes.";
+  return createNote("This node has not published such a version. ", result);
+}
 
 // `entry` is undefined until the listing of contributions has the id.
 function createChange(pool, { action, id, entry }) {
-  const owner = entry && [entry.team, entry.slot].filter(Boolean).join("/");
+  const owner = entry && [entry.slot_team ?? entry.team, entry.slot].filter(Boolean).join("/");
   return createElement(
     "div",
     { class: "change", "data-key": id },
@@ -67,10 +86,15 @@ function createResults({ versions, next_cursor }, entries, route) {
 
 export function createHistoryView({ poller, route }) {
   const { pool, cursor, query } = route;
-  const parameters = { details: true, limit: PAGE_SIZE, cursor, prefix: query.trim() };
+  const prefix = query.trim().toLowerCase();
+  const parameters = { details: true, limit: PAGE_SIZE, cursor, prefix };
   const load = () => fetchJson(getPoolPath(pool, "log"), parameters);
   const log = poller.watchResource(`log ${pool} ${cursor} ${query}`, load).value;
   const entries = watchContributions(poller, pool).value;
+  const createContent = () =>
+    prefix && log.versions.length === 0
+      ? createFleetSearch(poller, pool, prefix)
+      : createResults(log, entries, route);
   return createSection(
     "history",
     "Version history of this node",
@@ -80,6 +104,6 @@ export function createHistoryView({ poller, route }) {
       "If payloads are missing, this node has evicted or never fetched one. ",
       "A pull then succeeds only if another node still has it.",
     ),
-    log ? createResults(log, entries, route) : createNote("Loading…"),
+    log ? createContent() : createNote("Loading…"),
   );
 }

@@ -11,6 +11,7 @@ import {
   defineColumn,
 } from "./components.js";
 import { createElement } from "./dom.js";
+import { createAvailability } from "./history.js";
 import { formatTime } from "./format.js";
 
 const ROLLBACK_TEXTS = {
@@ -19,9 +20,6 @@ const ROLLBACK_TEXTS = {
   retracted: "refused: a contribution is retracted",
   unknown: "unknown",
 };
-
-// Each unpinned version needs a request of its own.
-const AVAILABILITY_INTERVAL_MS = 30000;
 
 const createHashList = (hashes) =>
   hashes.length > 0 &&
@@ -51,18 +49,10 @@ const COLUMNS = {
   pins: [...SHARED_COLUMNS, defineColumn("Pinned", (pin) => formatTime(pin.pinned_at_ms))],
 };
 
-// Returns whether this node can still serve the version of a pin that was removed.
-function createAvailability(poller, pool, { state, set_digest }) {
-  if (state !== "unpinned") return createState("pinned");
-  const parameters = { details: true, limit: 1, prefix: set_digest };
-  const load = () => fetchJson(getPoolPath(pool, "log"), parameters);
-  const key = `availability ${pool} ${set_digest}`;
-  const log = poller.watchResource(key, load, () => AVAILABILITY_INTERVAL_MS).value;
-  return log && createState(log.versions[0]?.details?.availability ?? "unknown");
-}
-
 export function createPinView({ poller, route }) {
-  const modelColumn = defineColumn("Model", (pin) => createAvailability(poller, route.pool, pin));
+  const modelColumn = defineColumn("Model", ({ state, set_digest }) =>
+    state === "unpinned" ? createAvailability(poller, route.pool, set_digest) : createState("pinned"),
+  );
   const columns = { ...COLUMNS, pins: [...COLUMNS.pins, modelColumn] };
   const createList = (kind, heading) => {
     const path = getPoolPath(route.pool, kind);

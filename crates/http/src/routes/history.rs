@@ -1,6 +1,7 @@
 use axum::{Json, response::Response};
 use mergemesh_api::{
-    DiffParameters, LogParameters, VersionDiff, VersionPage, WaitParameters, WaitResult,
+    AvailabilityParameters, AvailabilityResponse, DiffParameters, LogParameters, VersionDiff,
+    VersionPage, WaitParameters, WaitResult,
 };
 
 use super::validate_page_limit;
@@ -24,6 +25,21 @@ pub async fn list_versions(
     validate_page_limit(parameters.limit)?;
     let permit = state.acquire_permit(&state.listing_limit)?;
     Ok(create_json_response(&state.node.list_versions(&pool, parameters).await?, permit))
+}
+
+/// Get whether this node can serve a version, whichever node has published it
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/availability", params(PoolPath, AvailabilityParameters),
+    responses((status = 200, description = "The availability", body = AvailabilityResponse)),
+)]
+pub async fn get_availability(
+    state: RequestState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<AvailabilityParameters>,
+) -> HttpResult<Json<AvailabilityResponse>> {
+    let _permit = state.acquire_permit(&state.listing_limit)?;
+    let availability = state.node.find_availability(&pool, parameters.set_digest).await?;
+    Ok(Json(AvailabilityResponse { availability }))
 }
 
 /// Compare the sets of two versions

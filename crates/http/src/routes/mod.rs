@@ -81,6 +81,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .route("/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}", get(hub::get_hub_file))
         .route("/v1/pools/{pool}/files/{name}/{*rest}", get(base::get_file))
         .routes(routes!(history::list_versions))
+        .routes(routes!(history::get_availability))
         .routes(routes!(history::diff_versions))
         .routes(routes!(history::wait_for_write))
         .routes(routes!(pins::list_pins))

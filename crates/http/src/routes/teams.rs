@@ -1,10 +1,12 @@
 use axum::{Extension, Json, body::Body, response::Response};
-use mergemesh_api::{PoolAddress, Principal, Role, TeamAction, TeamPlan, TeamResponse};
+use mergemesh_api::{
+    PoolAddress, Principal, Role, TeamAction, TeamPlan, TeamPlanParameters, TeamResponse,
+};
 
 use crate::{
     download::create_json_response,
     error::HttpResult,
-    extract::{EmptyQuery, PathParameters},
+    extract::{EmptyQuery, PathParameters, QueryParameters},
     state::RequestState,
     upload::read_json_body,
 };
@@ -12,17 +14,20 @@ use crate::{
 /// Get the contributions that a team-wide retraction or deactivation affects
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/teams/{team}/{action}",
-    params(("pool" = String, Path), ("team" = String, Path), ("action" = inline(TeamAction), Path)),
+    params(("pool" = String, Path), ("team" = String, Path), ("action" = inline(TeamAction), Path), TeamPlanParameters),
     responses((status = 200, description = "The body of the write", body = TeamPlan)),
 )]
 pub async fn plan_team_write(
     state: RequestState,
     Extension(principal): Extension<Principal>,
     PathParameters((pool, team, action)): PathParameters<(String, String, TeamAction)>,
-    _: EmptyQuery,
+    QueryParameters(parameters): QueryParameters<TeamPlanParameters>,
 ) -> HttpResult<Response> {
     let (pool, permit) = (pool.parse()?, state.acquire_permit(&state.listing_limit)?);
-    let plan = state.node.plan_team_write(&pool, &principal, &team, action).await?;
+    let mut plan = state.node.plan_team_write(&pool, &principal, &team, action).await?;
+    if !parameters.all {
+        plan.next_plans.clear();
+    }
     Ok(create_json_response(&plan, permit))
 }
 

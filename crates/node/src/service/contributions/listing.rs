@@ -66,6 +66,8 @@ pub(crate) fn create_entry(
         contribution_id: *contribution_id,
         payload_hash: tag.payload_hash,
         revision: tag.revision,
+        slot_team: (membership.as_ref().map(|own| own.slot.team.clone()))
+            .filter(|team| *team != prevailing.team),
         team: prevailing.team,
         owners,
         pushed_at_ms: record.get_timestamp_ms(),

@@ -8,7 +8,7 @@ use mergemesh_api::{
 };
 use mergemesh_crdt::{Membership, OrSet, Status};
 use mergemesh_protocol::{Core, TeamRequest, WriteRequest};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 
 use crate::{
     Node,
@@ -22,17 +22,25 @@ struct TeamContribution {
     id: Hash,
     is_shared: bool,
     is_restricted: bool,
+    is_held: bool,
     /// The heads of the slots in which it is live.
     heads: Vec<Hash>,
 }
 
-fn describe_contribution(set: &OrSet, team: &str, id: Hash) -> Option<TeamContribution> {
+fn describe_contribution(
+    core: &Core,
+    set: &OrSet,
+    team: &str,
+    id: Hash,
+) -> Option<TeamContribution> {
     let tag = set.get_tag(&id).filter(|tag| !set.is_removed(&tag.payload_hash, tag.revision))?;
     tag.decode_adds().find(|(_, add)| add.team == team)?;
     let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
     let heads = live.map(|own| set.get_slot_head(&own.slot)).collect();
     let is_restricted = set.is_activation_restricted(&tag.payload_hash);
-    Some(TeamContribution { id, is_shared: !set.is_sole_owner(&id, team), is_restricted, heads })
+    let is_held = core.get_file(&PayloadId(tag.payload_hash)).is_some();
+    let is_shared = !set.is_sole_owner(&id, team);
+    Some(TeamContribution { id, is_shared, is_restricted, is_held, heads })
 }
 
 impl Node {
@@ -74,29 +82,34 @@ impl Node {
         })?;
         let is_removable =
             |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
-        let describe = |_: &Core, set: &OrSet, id: &Hash| {
-            describe_contribution(set, team, *id).filter(|it| is_removable(it) || !it.is_restricted)
+        let describe = |core: &Core, set: &OrSet, id: &Hash| {
+            describe_contribution(core, set, team, *id)
+                .filter(|it| is_removable(it) || !it.is_restricted)
         };
         let (shared, mut owned): (Vec<_>, Vec<_>) = self
             .map_in_batches(pool_id, &ids, describe)
             .await
             .into_iter()
             .partition(|it| it.is_shared);
-        owned.sort_by_key(|contribution| contribution.heads.is_empty());
-        let omitted_count = owned.len().saturating_sub(MAX_TEAM_PLAN_LENGTH) as u64;
-        owned.truncate(MAX_TEAM_PLAN_LENGTH);
-        let (owned, inactive): (Vec<_>, Vec<_>) = owned.into_iter().partition(is_removable);
+        owned.sort_by_key(|contribution| (contribution.heads.is_empty(), !contribution.is_held));
+        let create_plan = |start_index: usize| {
+            let end_index = owned.len().min(start_index + MAX_TEAM_PLAN_LENGTH);
+            let (removed, inactive): (Vec<_>, Vec<_>) =
+                owned[start_index..end_index].iter().partition(|it| is_removable(it));
+            TeamPlan {
+                inactive_ids: inactive.iter().map(|contribution| contribution.id).collect(),
+                contribution_ids: removed.iter().map(|contribution| contribution.id).collect(),
+                heads: removed.iter().flat_map(|it| it.heads.iter().copied()).collect(),
+                omitted_count: (owned.len() - end_index) as u64,
+                request_id: (action == TeamAction::Deactivate).then(|| Hash(rand::random())),
+                ..TeamPlan::default()
+            }
+        };
+        let next_indexes = (MAX_TEAM_PLAN_LENGTH..owned.len()).step_by(MAX_TEAM_PLAN_LENGTH);
         Ok(TeamPlan {
-            inactive_ids: inactive.iter().map(|contribution| contribution.id).collect(),
-            contribution_ids: owned.iter().map(|contribution| contribution.id).collect(),
-            heads: owned.into_iter().flat_map(|contribution| contribution.heads).collect(),
-            shared_ids: shared
-                .iter()
-                .take(MAX_TEAM_PLAN_LENGTH)
-                .map(|contribution| contribution.id)
-                .collect(),
-            omitted_count,
-            request_id: (action == TeamAction::Deactivate).then(|| Hash(rand::random())),
+            shared_ids: shared.iter().take(MAX_TEAM_PLAN_LENGTH).map(|it| it.id).collect(),
+            next_plans: next_indexes.map(create_plan).collect(),
+            ..create_plan(0)
         })
     }
 

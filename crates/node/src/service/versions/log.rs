@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 
 use mergemesh_api::{
-    ApiError, ContributionEntry, DEFAULT_PAGE_LIMIT, DiffParameters, LogParameters, PoolAddress,
-    VersionAvailability, VersionDetails, VersionDiff, VersionEntry, VersionPage, VersionParameters,
+    ApiError, ContributionEntry, DEFAULT_PAGE_LIMIT, DiffParameters, ErrorCode, LogParameters,
+    PoolAddress, VersionAvailability, VersionDetails, VersionDiff, VersionEntry, VersionPage,
+    VersionParameters,
 };
 use mergemesh_crdt::OrSet;
 use mergemesh_protocol::Core;
@@ -94,6 +95,36 @@ impl Node {
         Ok(VersionPage { versions, next_cursor })
     }
 
+    /// `obstacle` is the greatest result of [`find_obstacle`] for the version's contributions.
+    fn select_availability(
+        &self,
+        pool_id: Hash,
+        set_digest: Hash,
+        obstacle: Option<VersionAvailability>,
+    ) -> VersionAvailability {
+        if self.find_pin(pool_id, set_digest).is_some() {
+            return VersionAvailability::Pinned;
+        }
+        let is_served = self.find_served(pool_id, set_digest).is_some();
+        obstacle.filter(|_| !is_served).unwrap_or(VersionAvailability::Available)
+    }
+
+    /// Returns `None` if no reachable node has the version's manifest.
+    pub async fn find_availability(
+        &self,
+        address: &PoolAddress,
+        set_digest: Hash,
+    ) -> Result<Option<VersionAvailability>, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let contributions = match self.describe_digest(pool_id, set_digest).await {
+            Err(error) if error.code == ErrorCode::VersionNotFound => return Ok(None),
+            result => result?.contributions.to_vec(),
+        };
+        let obstacles = self.map_in_batches(pool_id, &contributions, find_obstacle).await;
+        let obstacle = obstacles.into_iter().map(|(_, obstacle)| obstacle).max();
+        Ok(Some(self.select_availability(pool_id, set_digest, obstacle)))
+    }
+
     /// Looks up one whole set, and then only the difference from each version to the next.
     async fn add_details(
         &self,
@@ -111,13 +142,8 @@ impl Node {
             removed.iter().for_each(|entry| _ = obstacles.remove(&entry.contribution_id));
             obstacles.extend(self.map_in_batches(pool_id, &added, find_obstacle).await);
             checked_set = set;
-            let availability = if self.find_pin(pool_id, version.set_digest).is_some() {
-                VersionAvailability::Pinned
-            } else if self.find_served(pool_id, version.set_digest).is_some() {
-                VersionAvailability::Available
-            } else {
-                obstacles.values().copied().max().unwrap_or(VersionAvailability::Available)
-            };
+            let obstacle = obstacles.values().copied().max();
+            let availability = self.select_availability(pool_id, version.set_digest, obstacle);
             let previous_set = sets.get(&(version.sequence - 1)).unwrap_or(&empty_set);
             let [added, removed] = list_changed_ids(version, previous_set, set);
             version.details = Some(VersionDetails { availability, added, removed });
