@@ -29,14 +29,15 @@ impl OrSet {
         write_ids
     }
 
-    /// Returns whether the team of the plain push `membership` has a plain push with another weight.
+    /// Returns whether the `live` memberships are all plain pushes, and one's team has one with another weight.
     /// A team stores a second one only concurrently, whereas another team's copies the live weight.
-    fn has_concurrent_plain_push(&self, contribution_id: &Hash, membership: &Membership) -> bool {
+    pub fn has_concurrent_plain_push(&self, contribution_id: &Hash, live: &[Membership]) -> bool {
         let mut records = self.get_tag(contribution_id).into_iter().flat_map(|it| &it.add_records);
-        records.any(|record| {
-            matches!(record.decode_operation(), Some(Operation::Add(add))
-                if add.team == membership.slot.team && add.weight != membership.weight)
-        })
+        live.iter().all(Membership::is_plain)
+            && records.any(|record| {
+                matches!(record.decode_operation(), Some(Operation::Add(add))
+                if live.iter().any(|it| add.team == it.slot.team && add.weight != it.weight))
+            })
     }
 
     /// Returns whether the contribution is live, and a concurrent write has removed it or named another weight.
@@ -44,8 +45,7 @@ impl OrSet {
         let mut live = self.list_memberships(contribution_id);
         live.retain(Membership::is_live);
         let has_conflict = live.iter().any(|membership| membership.weight != live[0].weight)
-            || live.iter().all(Membership::is_plain)
-                && live.iter().any(|it| self.has_concurrent_plain_push(contribution_id, it))
+            || self.has_concurrent_plain_push(contribution_id, &live)
             || !self.list_overridden_writes(contribution_id).is_empty();
         has_conflict && self.get_status(contribution_id) == Some(Status::Live)
     }

@@ -49,7 +49,8 @@ impl SlotPlanner<'_> {
         live.retain(Membership::is_live);
         let is_weight_changed = live_weight != Some(weight)
             || self.has_authority(&id, requester) && live.iter().any(|it| it.weight != weight);
-        if own.is_live() && !is_weight_changed {
+        // A plain push is no slot write that a `Keep` could name, so a new write ends its conflict.
+        if own.is_live() && !is_weight_changed && !self.set.has_concurrent_plain_push(&id, &live) {
             let is_duplicate = !self.resolve_weight_conflicts(id);
             return Ok(Plan { is_duplicate, ..self.confirm_contribution(id, None) });
         }
