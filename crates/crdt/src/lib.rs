@@ -24,9 +24,9 @@ pub use files::{BundledFile, PoolFiles};
 pub use fleet::{FleetFact, FleetFacts};
 pub use lifecycle::{Deletion, Lifecycle, Purge};
 pub use or_set::{
-    Assignment, AssignmentError, ContributionChange, ContributionCounts, DEACTIVATION_LIST_MARKER,
-    LiveContribution, Membership, OrSet, RestrictionId, RollbackPrerequisite, SlotChange, Staging,
-    Status, Tag, TeamSummary, clear_deactivation_digest, is_same_head,
+    Assignment, AssignmentError, ContributionChange, ContributionCounts, LiveContribution,
+    Membership, OrSet, RestrictionId, RollbackPrerequisite, SlotChange, Staging, Status, Tag,
+    TeamSummary, clear_deactivation_digest, is_same_head,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};

@@ -22,7 +22,7 @@ use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 
 pub use self::{
     assignment::{Assignment, AssignmentError},
-    deactivations::{DEACTIVATION_LIST_MARKER, clear_deactivation_digest, is_same_head},
+    deactivations::{clear_deactivation_digest, is_same_head},
     index::{ContributionCounts, TeamSummary},
     restrictions::RestrictionId,
     rollback_prerequisites::RollbackPrerequisite,

@@ -159,7 +159,7 @@ impl Pool {
                     element.apply_unpin(record, revision)
                 });
             }
-            Operation::WriteSlots(part) => {
+            Operation::WriteSlots(part) | Operation::WriteUnleasedSlots(part) => {
                 let change = self.contributions.apply_batch_part(record, &part);
                 return Some(Change::Contributions(part.pool_id, change));
             }

@@ -81,6 +81,9 @@ pub enum Operation {
         pool_id: Hash,
         fact: FleetFact,
     },
+    /// A `WriteSlots` whose writer may not hold the payloads that it deselects. It needs wire version 6.
+    /// [`Record::decode_operation`] returns it as that kind, and [`Record::is_unleased`] distinguishes it.
+    WriteUnleasedSlots(SlotBatchPart),
 }
 
 impl Operation {
@@ -100,6 +103,7 @@ impl Operation {
             | Self::Add(Add { pool_id, .. })
             | Self::Stage(Stage { add: Add { pool_id, .. }, .. })
             | Self::WriteSlots(SlotBatchPart { pool_id, .. })
+            | Self::WriteUnleasedSlots(SlotBatchPart { pool_id, .. })
             | Self::Keep(Keep { pool_id, .. })
             | Self::Promote(Promotion { pool_id, .. })
             | Self::SetPolicy(PolicyWrite { pool_id, .. })
@@ -223,14 +227,29 @@ impl Record {
         (self.get_timestamp_ms(), *self.get_id())
     }
 
+    /// Returns the operation, and the bytes that follow it.
+    fn split_operation(&self) -> Option<(Operation, &[u8])> {
+        Some(match postcard::take_from_bytes::<(u64, _)>(self.as_bytes()).ok()? {
+            ((_, Operation::WriteUnleasedSlots(part)), details) => {
+                (Operation::WriteSlots(part), details)
+            }
+            ((_, operation), details) => (operation, details),
+        })
+    }
+
     pub fn decode_operation(&self) -> Option<Operation> {
-        postcard::from_bytes::<(u64, Operation)>(self.as_bytes()).ok().map(|decoded| decoded.1)
+        self.split_operation().map(|(operation, _)| operation)
+    }
+
+    /// Returns whether the record's kind is [`Operation::WriteUnleasedSlots`].
+    pub fn is_unleased(&self) -> bool {
+        let decoded = postcard::from_bytes::<(u64, Operation)>(self.as_bytes());
+        matches!(decoded, Ok((_, Operation::WriteUnleasedSlots(_))))
     }
 
     /// Returns whether any bytes follow the operation.
     pub(crate) fn has_details(&self) -> bool {
-        postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes())
-            .is_ok_and(|(_, details)| !details.is_empty())
+        self.split_operation().is_some_and(|(_, details)| !details.is_empty())
     }
 
     pub fn decode_details(&self) -> AddDetails {
@@ -248,16 +267,16 @@ impl Record {
     /// Returns the sequence of the restrictions that this `Add` or `WriteSlots` has observed for the
     /// payload that it selects. A record of an earlier release has none.
     pub fn decode_observed_sequence(&self) -> Option<u32> {
-        let sequence = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
-            Ok(((_, Operation::Add(_)), details)) => {
+        let sequence = match self.split_operation() {
+            Some((Operation::Add(_), details)) => {
                 postcard::from_bytes(details).map(|(_, sequence): (AddDetails, _)| sequence)
             }
-            Ok(((_, Operation::WriteSlots(part)), _))
+            Some((Operation::WriteSlots(part), _))
                 if derive_rollback_id(part.write_id) == part.write_id =>
             {
                 Ok(ADMIN_SEQUENCE)
             }
-            Ok(((_, Operation::WriteSlots(_)), details)) => postcard::from_bytes(details),
+            Some((Operation::WriteSlots(_), details)) => postcard::from_bytes(details),
             _ => Ok(0),
         };
         sequence.ok()

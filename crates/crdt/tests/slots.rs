@@ -58,11 +58,13 @@ type Version = (ContributionSet, VersionSlots);
 struct Replica {
     pools: Pools,
     records: Vec<Record>,
+    /// Selects the record kind of the next batch.
+    is_unleased: bool,
 }
 
 impl Replica {
     fn new<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
-        let mut replica = Self { pools: Pools::default(), records: Vec::new() };
+        let mut replica = Self { pools: Pools::default(), records: Vec::new(), is_unleased: false };
         replica.apply_operation(Operation::CreatePool(create_definition()));
         replica.receive_records(records);
         replica
@@ -90,7 +92,9 @@ impl Replica {
     fn apply_writes(&mut self, writes: Vec<SlotWrite>) {
         let write_id = Hash::hash_bytes(&self.records.len().to_le_bytes());
         let parts = split_batch(get_pool_id(), write_id, writes);
-        parts.into_iter().for_each(|part| self.apply_operation(Operation::WriteSlots(part)));
+        let kind =
+            if self.is_unleased { Operation::WriteUnleasedSlots } else { Operation::WriteSlots };
+        parts.into_iter().for_each(|part| self.apply_operation(kind(part)));
     }
 
     fn push_plain(&mut self, payload: u32, team: &str) {
@@ -192,7 +196,8 @@ fn generate_action() -> impl Strategy<Value = SlotAction> {
 }
 
 /// Returns every record that 3 replicas wrote, and every live set that they had.
-fn generate_history() -> impl Strategy<Value = (Vec<Record>, Vec<Version>)> {
+/// With `has_unleased`, half of the batches are unleased.
+fn generate_history(has_unleased: bool) -> impl Strategy<Value = (Vec<Record>, Vec<Version>)> {
     let payload = || 0..PAYLOAD_COUNT;
     let step = prop_oneof![
         4 => (payload(), generate_team()).prop_map(|(payload, team)| Step::PushPlain(payload, team)),
@@ -204,11 +209,12 @@ fn generate_history() -> impl Strategy<Value = (Vec<Record>, Vec<Version>)> {
         3 => any::<Index>().prop_map(Step::Rollback),
         10 => (0..3usize, any::<Option<Index>>()).prop_map(|(source, index)| Step::Receive(source, index)),
     ];
-    vec((0..3usize, step), 1..40).prop_map(|steps| {
+    vec((0..3usize, step, any::<bool>()), 1..40).prop_map(move |steps| {
         let mut replicas = [(); 3].map(|()| Replica::new([]));
         let mut versions = vec![Version::default()];
-        for (index, step) in steps {
+        for (index, step, is_unleased) in steps {
             let mut replica = replicas[index].clone();
+            replica.is_unleased = has_unleased && is_unleased;
             match step {
                 Step::PushPlain(payload, team) => replica.push_plain(payload, team),
                 Step::Stage(payload, slot) => replica.stage(payload, &slot),
@@ -285,7 +291,7 @@ proptest! {
 
     #[test]
     fn any_order_with_duplicates_and_gaps_gives_one_state(
-        (records, delivered) in (generate_history(), vec(generate_defective_record(), 0..4))
+        (records, delivered) in (generate_history(true), vec(generate_defective_record(), 0..4))
             .prop_flat_map(|((records, _), defective)| {
                 let records = [records, defective].concat();
                 proptest::sample::subsequence(records.clone(), records.len() / 2..=records.len())
@@ -305,7 +311,7 @@ proptest! {
 
     #[test]
     fn a_slot_selects_one_contribution_and_replaces_only_observed_ones(
-        records in generate_history().prop_flat_map(|(records, _)| proptest::sample::subsequence(records.clone(), records.len() / 2..=records.len()))
+        records in generate_history(false).prop_flat_map(|(records, _)| proptest::sample::subsequence(records.clone(), records.len() / 2..=records.len()))
     ) {
         let (replica, writes) = (Replica::new(&records), list_writes(&records));
         let mut selecting_slots = BTreeSet::new();
@@ -324,7 +330,7 @@ proptest! {
 
     #[test]
     fn a_rollback_gives_the_set_and_the_slots_of_any_earlier_version_without_its_retracted_contributions(
-        (records, versions) in generate_history(), index in any::<Index>()
+        (records, versions) in generate_history(true), index in any::<Index>()
     ) {
         let (mut replica, version @ (target, slots)) = (Replica::new(&records), index.get(&versions));
         replica.roll_back(version);

@@ -12,7 +12,7 @@ use crate::{SlotAction, SlotKey, SlotWrite};
 const DIGEST_OFFSET: usize = 24;
 
 /// Marks a rollback plan that lists deactivations. The plan of an earlier release lists none.
-pub const DEACTIVATION_LIST_MARKER: Hash = Hash([0xff; 32]);
+const DEACTIVATION_LIST_MARKER: Hash = Hash([0xff; 32]);
 
 /// The requests that have deactivated any contribution of the pool.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -72,19 +72,41 @@ impl OrSet {
                 }))
     }
 
-    /// Lists hashes of the contribution's deactivations, also those in slots that a rollback leaves empty.
-    fn list_deactivation_hashes(&self, id: &Hash) -> Vec<Hash> {
+    /// Lists hashes of the contribution's removals, also those in slots that a rollback leaves empty,
+    /// each with whether it is a deactivation and not another rollback's.
+    fn list_removals(&self, id: &Hash) -> Vec<(Hash, bool)> {
         let written = self.slots.get_history(id).into_iter().flat_map(|it| &it.slots);
         let deselections = (written.filter_map(|(_, last_write)| last_write.as_ref()))
             .filter(|write| write.action == SlotAction::Deselect)
-            .map(|write| Hash::hash_parts(&[&id.0, &write.order.id.0]));
-        deselections.chain(self.hash_deactivations(id)).collect()
+            .map(|write| {
+                (
+                    Hash::hash_parts(&[&id.0, &write.order.id.0]),
+                    !self.is_rollback(write.get_batch()),
+                )
+            });
+        deselections.chain(self.hash_deactivations(id).map(|hash| (hash, true))).collect()
     }
 
-    /// Returns whether a rollback's `write` would undo a deactivation that `heads` lacks.
-    pub fn has_unobserved_deactivation(&self, write: &SlotWrite, heads: &BTreeSet<Hash>) -> bool {
-        let hashes = || self.list_deactivation_hashes(&write.contribution_id);
-        write.action == SlotAction::Select && hashes().iter().any(|hash| !heads.contains(hash))
+    /// Returns the action of a rollback's `write` if the removals that `heads` lacks follow that
+    /// rollback, or `None` if the records do not decide it.
+    ///
+    /// A removal's record does not show its author, on whom the slots that it covers depend. Only
+    /// the deactivation of a contribution with one owner certainly covers the slot of `write`.
+    pub fn order_removals_after(
+        &self,
+        write: &SlotWrite,
+        heads: &BTreeSet<Hash>,
+    ) -> Option<SlotAction> {
+        let SlotWrite { action, contribution_id, slot, .. } = write;
+        let mut unobserved = self.list_removals(contribution_id);
+        unobserved.retain(|(hash, _)| *action == SlotAction::Select && !heads.contains(hash));
+        if unobserved.is_empty() {
+            return Some(*action);
+        }
+        let is_deactivated = heads.contains(&DEACTIVATION_LIST_MARKER)
+            && unobserved.iter().any(|(_, is_deactivation)| *is_deactivation)
+            && self.is_sole_owner(contribution_id, &slot.team);
+        is_deactivated.then_some(SlotAction::Deselect)
     }
 
     /// Lists what a rollback's client names: the heads that `writes` follow, and the deactivations
@@ -93,7 +115,8 @@ impl OrSet {
         let selections = writes.iter().filter(|write| write.action == SlotAction::Select);
         let marker = selections.clone().next().map(|_| DEACTIVATION_LIST_MARKER);
         let deactivations = selections
-            .flat_map(|it| self.list_deactivation_hashes(&it.contribution_id))
+            .flat_map(|it| self.list_removals(&it.contribution_id))
+            .map(|(hash, _)| hash)
             .chain(marker);
         writes.iter().map(|write| write.observed_head).chain(deactivations).collect()
     }

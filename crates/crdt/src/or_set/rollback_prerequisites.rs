@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::OrSet;
 use crate::{
-    BatchKey, BatchPrefix, Operation, Record, SlotKey, SlotWrite, slots::split_batch_with_details,
+    BatchKey, BatchPrefix, Operation, Record, SlotBatchPart, SlotKey, SlotWrite,
+    slots::split_batch_with_details,
 };
 
 const MAX_NAMED_WRITE_COUNT: usize = 1024;
@@ -43,16 +44,17 @@ fn get_id_prefix(id: &Hash) -> IdPrefix {
 }
 
 impl OrSet {
-    /// Returns the records of a rollback's batch.
+    /// Returns the records of a rollback's batch. `create_operation` selects their kind.
     pub fn create_rollback_records(
         &self,
         timestamp_ms: u64,
         pool_id: Hash,
         write_id: Hash,
         writes: Vec<SlotWrite>,
+        create_operation: fn(SlotBatchPart) -> Operation,
     ) -> Vec<Record> {
         let parts = split_batch_with_details(pool_id, write_id, writes, MAX_DETAILS_SIZE);
-        let mut operations = parts.into_iter().map(Operation::WriteSlots);
+        let mut operations = parts.into_iter().map(create_operation);
         let last = operations.next_back().map(|last| {
             Record::with_details(timestamp_ms, &last, self.select_rollback_prerequisites())
         });

@@ -120,6 +120,35 @@ impl OrSet {
             })
     }
 
+    /// Returns the contribution's status in a slot whose last write to it is a `Deselect`, or `None` if it
+    /// has moved out.
+    ///
+    /// A node may have evicted the payload before an unleased removal arrives, and no other need hold
+    /// it. So the slot's other writes decide whether it is kept, until a `Keep` names that removal.
+    fn find_removal_status(&self, contribution_id: &Hash, slot: &SlotKey) -> Option<Status> {
+        let history = self.slots.get_history(contribution_id)?;
+        let mut write = history.get_last_write(slot);
+        if let Some(removals) = history.get_unleased_removals(slot) {
+            write = removals.last_other_write.as_ref();
+            let is_later = |order: &&SlotOrder| write.is_none_or(|write| write.order < **order);
+            if removals.orders.iter().filter(is_later).any(|order| history.is_kept(&order.id)) {
+                return Some(INACTIVE);
+            }
+        }
+        let get_time_ms =
+            |head| history.get_replacement_time_ms(&head).filter(|_| !history.is_kept(&head));
+        let time_ms = match write.map(|write| (write.action, write)) {
+            Some((SlotAction::Select, write)) => get_time_ms(write.order.id),
+            Some((SlotAction::Deselect, write)) => {
+                history.find_concurrent_replacement_time_ms(write)
+            }
+            Some((SlotAction::Vacate, _)) => return None,
+            None if self.is_absorbed(contribution_id, slot) => return None,
+            None => get_time_ms(slot.compute_initial_head()),
+        };
+        Some(time_ms.map_or(INACTIVE, |replaced_at_ms| Status::Replaced { replaced_at_ms }))
+    }
+
     /// Lists the slots that the contribution belongs to, whether or not it is retracted.
     pub fn list_memberships(&self, contribution_id: &Hash) -> Vec<Membership> {
         let mut memberships = self.list_added_memberships(contribution_id);
@@ -132,12 +161,11 @@ impl OrSet {
         for (slot, last_write) in written_slots {
             let Some(write) = last_write else { continue };
             let status = match write.action {
-                SlotAction::Select => Status::Live,
-                SlotAction::Deselect => history
-                    .and_then(|history| history.find_concurrent_replacement_time_ms(write))
-                    .map_or(INACTIVE, |replaced_at_ms| Status::Replaced { replaced_at_ms }),
-                SlotAction::Vacate => continue,
+                SlotAction::Select => Some(Status::Live),
+                SlotAction::Deselect => self.find_removal_status(contribution_id, slot),
+                SlotAction::Vacate => None,
             };
+            let Some(status) = status else { continue };
             let (slot, weight, order) = (SlotKey::clone(slot), write.weight, Some(write.order));
             memberships.push(Membership { slot, status, weight, order });
         }
@@ -285,7 +313,7 @@ impl OrSet {
         (write.action == SlotAction::Select).then(|| (selection, write.get_batch()))
     }
 
-    /// Lists the ids of the rollbacks' writes that have deselected the contribution. A concurrent
+    /// Lists the ids of the writes that have deselected the contribution without a lease. A concurrent
     /// replacement overrides each, until a `Keep` names it.
     pub fn list_unkept_rollback_writes(&self, contribution_id: &Hash) -> Vec<Hash> {
         let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };

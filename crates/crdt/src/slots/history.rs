@@ -24,13 +24,24 @@ pub(crate) struct History {
     /// The heads that another contribution has replaced, each with the time of that write.
     replaced_heads: Box<[(Hash, u64)]>,
     /// Few histories have any, so the others store only a null pointer.
-    deselected_heads: Option<Box<DeselectedHeads>>,
+    deselections: Option<Box<Deselections>>,
     pub keep_records: Box<[Record]>,
 }
 
-/// The head that each `Deselect` has observed, after the write's id if it is a rollback's.
 #[derive(Clone, Debug, Default, PartialEq)]
-struct DeselectedHeads(Box<[(Option<Hash>, Hash)]>);
+struct Deselections {
+    /// The head that each `Deselect` has observed, after the write's id if it has leased no payload.
+    heads: Box<[(Option<Hash>, Hash)]>,
+    unleased: Box<[(Arc<SlotKey>, UnleasedRemovals)]>,
+}
+
+/// The deselections of one slot whose records are [`Record::is_unleased`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct UnleasedRemovals {
+    pub orders: Box<[SlotOrder]>,
+    /// The last of the slot's other writes to the contribution.
+    pub last_other_write: Option<LastWrite>,
+}
 
 /// The part of a write that decides its contribution's status in the slot.
 #[derive(Clone, Debug, PartialEq)]
@@ -47,12 +58,14 @@ impl LastWrite {
     }
 
     /// Several attempts of a request may share a write, so their batches and records break the tie.
-    fn is_higher_than(&self, other: &Self) -> bool {
+    fn replace_if_higher(&self, current: &mut Option<Self>) {
         let get_attempt = |write: &Self| (write.get_batch(), write.record.get_sort_key());
-        self.order
-            .cmp(&other.order)
-            .then_with(|| get_attempt(self).cmp(&get_attempt(other)))
-            .is_gt()
+        let compare = |other: &Self| {
+            self.order.cmp(&other.order).then_with(|| get_attempt(self).cmp(&get_attempt(other)))
+        };
+        if current.as_ref().is_none_or(|other| compare(other).is_gt()) {
+            *current = Some(self.clone());
+        }
     }
 }
 
@@ -86,16 +99,27 @@ impl History {
     ) {
         let (action, weight) = (applied.write.action, applied.write.weight);
         let write = LastWrite { order: applied.order, action, weight, record: record.clone() };
+        let is_unleased = action == SlotAction::Deselect && record.is_unleased();
         if action == SlotAction::Deselect {
             let is_rollback = derive_rollback_id(applied.batch.write_id) == applied.batch.write_id;
-            let entry = (is_rollback.then_some(applied.order.id), applied.write.observed_head);
-            let heads = &mut self.deselected_heads.get_or_insert_default().0;
+            let id = (is_rollback || is_unleased).then_some(applied.order.id);
+            let entry = (id, applied.write.observed_head);
+            let heads = &mut self.deselections.get_or_insert_default().heads;
             get_or_insert(heads, |other| other.cmp(&entry), || entry);
         }
-        let last_write = self.insert_slot(slot);
-        if last_write.as_ref().is_none_or(|other| write.is_higher_than(other)) {
-            *last_write = Some(write);
+        if is_unleased || self.get_unleased_removals(slot).is_some() {
+            let last_other_write = self.get_last_write(slot).cloned();
+            let removals = UnleasedRemovals { orders: Box::default(), last_other_write };
+            let list = &mut self.deselections.get_or_insert_default().unleased;
+            let (_, removals) =
+                get_or_insert(list, |it| it.0.cmp(slot), || (slot.clone(), removals));
+            if is_unleased {
+                get_or_insert(&mut removals.orders, |it| it.cmp(&write.order), || write.order);
+            } else {
+                write.replace_if_higher(&mut removals.last_other_write);
+            }
         }
+        write.replace_if_higher(self.insert_slot(slot));
     }
 
     /// Notes that a write at `time_ms` has replaced `head`, which had this contribution.
@@ -128,15 +152,20 @@ impl History {
         self.slots[index].1.as_ref()
     }
 
+    pub fn get_unleased_removals(&self, slot: &SlotKey) -> Option<&UnleasedRemovals> {
+        let list = &self.deselections.as_ref()?.unleased;
+        Some(&list[list.binary_search_by(|entry| (*entry.0).cmp(slot)).ok()?].1)
+    }
+
     pub fn get_replacement_time_ms(&self, head: &Hash) -> Option<u64> {
         let index = self.replaced_heads.binary_search_by(|entry| entry.0.cmp(head)).ok()?;
         Some(self.replaced_heads[index].1)
     }
 
-    /// Returns the head that `write` has observed, if it is a rollback's `Deselect`, and no
-    /// deactivation has observed that head too.
+    /// Returns the head that `write` has observed, if it is a `Deselect` without a lease, and none with
+    /// a lease has observed that head too.
     pub fn find_rolled_back_head(&self, write: &LastWrite) -> Option<Hash> {
-        let heads = &self.deselected_heads.as_ref()?.0;
+        let heads = &self.deselections.as_ref()?.heads;
         let index = heads.binary_search_by(|entry| entry.0.cmp(&Some(write.order.id))).ok()?;
         Some(heads[index].1).filter(|head| heads.binary_search(&(None, *head)).is_err())
     }
@@ -147,7 +176,7 @@ impl History {
         let head = self.find_rolled_back_head(write)?;
         let time_ms = self.get_replacement_time_ms(&head)?;
         // A `Keep` names only the rollback that it has observed, so it counts for all of that head.
-        let is_rollback_kept = (self.deselected_heads.as_ref()?.0.iter())
+        let is_rollback_kept = (self.deselections.as_ref()?.heads.iter())
             .any(|(id, other)| *other == head && id.is_some_and(|id| self.is_kept(&id)));
         // An earlier release's rollback has no details, and what it has removed stays inactive.
         (!self.is_kept(&head) && !is_rollback_kept && write.record.has_details()).then_some(time_ms)

@@ -187,7 +187,8 @@ impl<'a> Planner<'a> {
         plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
     ) -> Result<Plan, WriteError> {
         let (plan, set) = self.plan_pool_copy(&pool_id)?;
-        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms })
+        let is_finalized = self.records.get_fleet_facts().is_finalized(6);
+        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms, is_finalized })
     }
 
     fn create_record(&self, operation: &Operation) -> Record {

@@ -130,9 +130,8 @@ impl Ledger {
         }
         match operation {
             Some(Operation::Stage(Stage { add, slot })) => self.apply_add(record, &add, Some(slot)),
-            Some(Operation::WriteSlots(part)) => {
-                let observed_sequence = record.decode_observed_sequence().unwrap_or(0);
-                self.get_slots_mut(part.pool_id).apply_part(part, observed_sequence)
+            Some(Operation::WriteSlots(part) | Operation::WriteUnleasedSlots(part)) => {
+                self.get_slots_mut(part.pool_id).apply_batch_record(record, part)
             }
             Some(Operation::Keep(keep)) => self.get_slots_mut(keep.pool_id).apply_keep(keep),
             Some(Operation::Promote(promotion)) => {

@@ -34,6 +34,8 @@ pub(crate) struct SlotLedger {
     kept_heads: BTreeSet<(Hash, Hash)>,
     /// By contribution id, the records that repeat a complete batch or a `Keep`, as a retry on another node does.
     repeat_counts: BTreeMap<Hash, usize>,
+    /// The batches of which no record has leased the payloads that it deselects.
+    unleased_batches: BTreeSet<BatchId>,
     /// The selections that were cancelled before a later write of their slot arrived.
     cancelled_winners: BTreeSet<(SlotKey, Hash)>,
     /// By payload hash, whether each restriction is lifted.
@@ -115,6 +117,16 @@ impl SlotLedger {
                 *self.repeat_counts.entry(keep.contribution_id).or_default() += 1;
             }
         }
+    }
+
+    pub(super) fn apply_batch_record(&mut self, record: &Record, part: SlotBatchPart) {
+        let batch_id = (part.write_id, part.batch_id);
+        if !record.is_unleased() {
+            self.unleased_batches.remove(&batch_id);
+        } else if !self.complete_batches.contains_key(&batch_id) {
+            self.unleased_batches.insert(batch_id);
+        }
+        self.apply_part(part, record.decode_observed_sequence().unwrap_or(0));
     }
 
     pub fn apply_part(&mut self, part: SlotBatchPart, observed_sequence: u32) {
@@ -380,14 +392,22 @@ impl SlotLedger {
             let selection = selections.entry(&push.slot).or_insert(None);
             *selection = selection.or((!push.is_staged).then(|| push.slot.compute_initial_head()));
         }
+        let is_unleased = |write: &Write| self.unleased_batches.contains(&write.batch_id);
+        let is_kept = |write: &Write| self.kept_heads.contains(&(id, write.id));
         let is_deactivated = |head: Hash| {
             own_writes.iter().any(|write| {
                 (write.content.action, write.content.observed_head) == (SlotAction::Deselect, head)
-                    && (!write.is_rollback() || self.kept_heads.contains(&(id, write.id)))
+                    && (!write.is_rollback() && !is_unleased(write) || is_kept(write))
             })
         };
         for write in &own_writes {
             match write.content.action {
+                SlotAction::Deselect if is_unleased(write) && !is_kept(write) => {
+                    if write.content.slot.name != SlotName::Implicit(id) {
+                        selections.entry(&write.content.slot).or_insert(None);
+                    }
+                    continue;
+                }
                 // A rollback's removal yields to a concurrent replacement of the same head.
                 SlotAction::Deselect if !is_deactivated(write.content.observed_head) => {
                     selections.insert(&write.content.slot, Some(write.content.observed_head))

@@ -38,6 +38,8 @@ pub(super) struct SlotPlanner<'a> {
     pub set: &'a OrSet,
     pub plan: Plan,
     pub unix_ms: u64,
+    /// Whether the fleet permits [`Operation::WriteUnleasedSlots`].
+    pub is_finalized: bool,
 }
 
 pub(super) fn compute_write_id(request: &impl Serialize) -> Hash {

@@ -2,9 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use mergemesh_crdt::{
-    BatchKey, DEACTIVATION_LIST_MARKER, Record, SlotAction, SlotWrite, derive_rollback_id,
-};
+use mergemesh_crdt::{BatchKey, Operation, Record, SlotAction, SlotWrite, derive_rollback_id};
 use mergemesh_types::{ContributionSet, Hash, VersionSlots, defects::Defect};
 
 use super::{SlotPlanner, compute_write_id};
@@ -38,15 +36,7 @@ impl SlotPlanner<'_> {
         };
         let difference_count = writes.len();
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
-        // A plan without the marker does not show whether a deactivation has preceded it.
-        if !heads.contains(&DEACTIVATION_LIST_MARKER)
-            && let Some(write) =
-                writes.iter().find(|it| self.set.has_unobserved_deactivation(it, heads))
-        {
-            let contribution_id = write.contribution_id;
-            return Err(SlotError::UnobservedDeactivation { contribution_id }.into());
-        }
-        let deselected_count = self.keep_unobserved_deactivations(&mut writes, heads);
+        let deselected_count = self.keep_unobserved_deactivations(&mut writes, heads)?;
         self.plan.subject_id = self.pool_id;
         self.plan.slots.concurrent_count = difference_count - writes.len() + deselected_count;
         if Defect::RollbackBeatsPush.is_active() {
@@ -58,8 +48,11 @@ impl SlotPlanner<'_> {
             return self.confirm_rollback(batch);
         }
         let (change_count, limit) = (writes.len(), MAX_BULK_RECORD_SIZE);
-        let records =
-            self.set.create_rollback_records(self.unix_ms, self.pool_id, write_id, writes.clone());
+        // A lease of what it removes would refuse the rollback whenever a later push is unreachable.
+        let kind =
+            if self.is_finalized { Operation::WriteUnleasedSlots } else { Operation::WriteSlots };
+        let Self { set, unix_ms, pool_id, .. } = self;
+        let records = set.create_rollback_records(unix_ms, pool_id, write_id, writes.clone(), kind);
         if records.iter().map(|record| record.as_bytes().len()).sum::<usize>() > limit {
             return Err(SlotError::TooManyChanges { change_count, limit }.into());
         }
@@ -79,19 +72,19 @@ impl SlotPlanner<'_> {
         &self,
         writes: &mut Vec<SlotWrite>,
         heads: &BTreeSet<Hash>,
-    ) -> usize {
+    ) -> Result<usize, SlotError> {
         let mut deselected_count = 0;
-        writes.retain_mut(|write| {
-            if !self.set.has_unobserved_deactivation(write, heads) {
-                return true;
-            }
+        for write in std::mem::take(writes) {
+            let contribution_id = write.contribution_id;
+            let action = self.set.order_removals_after(&write, heads);
+            let action = action.ok_or(SlotError::UnobservedDeactivation { contribution_id })?;
             // Without another contribution in the slot, the rollback has nothing to remove.
-            let is_replacement = write.previous_id.is_some();
-            write.action = SlotAction::Deselect;
-            deselected_count += usize::from(is_replacement);
-            is_replacement
-        });
-        deselected_count
+            if action == write.action || write.previous_id.is_some() {
+                deselected_count += usize::from(action != write.action);
+                writes.push(SlotWrite { action, ..write });
+            }
+        }
+        Ok(deselected_count)
     }
 
     /// Without the `batch` of an earlier attempt, it confirms the newest one that has a head, since

@@ -1,3 +1,5 @@
+mod outcomes;
+
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
@@ -80,7 +82,8 @@ impl Node {
         plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
     ) -> Result<Plan, WriteError> {
         let (pool_id, set) = (create_definition().compute_pool_id(), self.get_set());
-        let plan = plan_write(SlotPlanner { pool_id, set, plan: Plan::default(), unix_ms: 0 })?;
+        let (plan, is_finalized) = (Plan::default(), true);
+        let plan = plan_write(SlotPlanner { pool_id, set, plan, unix_ms: 0, is_finalized })?;
         self.store_records(&plan.records);
         Ok(plan)
     }
@@ -90,6 +93,10 @@ impl Node {
     }
 
     fn push_plain(&mut self, payload: u8, team: &str) -> Plan {
+        self.try_push_plain(payload, team).unwrap()
+    }
+
+    fn try_push_plain(&mut self, payload: u8, team: &str) -> Result<Plan, WriteError> {
         let (pool_id, payload) = (create_definition().compute_pool_id(), create_blob(payload));
         let add = Add {
             pool_id,
@@ -100,7 +107,6 @@ impl Node {
             label: None,
         };
         self.write(|planner| planner.plan_push(add, Default::default(), &create_requester(team)))
-            .unwrap()
     }
 
     fn activate(
@@ -1044,4 +1050,45 @@ fn a_rollback_plan_of_an_earlier_release_fails_only_for_a_deactivated_contributi
     node.deactivate(1, "admin").unwrap();
     let error = SlotError::UnobservedDeactivation { contribution_id: get_id(1) };
     assert_eq!(write_rollback(&mut node, &version, &heads).err(), Some(error.into()));
+}
+
+#[test]
+fn a_concurrent_move_and_replacement_override_only_the_rollback_of_a_finalized_fleet() {
+    for (is_finalized, expected) in [(true, REPLACED), (false, INACTIVE)] {
+        let (mut node, version) = (Node::new(), ContributionSet::default());
+        node.push_plain(1, "a");
+        let heads = list_rollback_heads(&node, &version);
+        let rollback = node.clone().write(|planner| {
+            let planner = SlotPlanner { is_finalized, ..planner };
+            planner.plan_rollback(&version, &Default::default(), &heads, Hash::default())
+        });
+        let rollback = rollback.unwrap().records;
+        assert_eq!(rollback[0].is_unleased(), is_finalized);
+
+        // Either kind yields to a replacement of the head that it has observed.
+        let mut replacing_node = node.clone();
+        replacing_node.push(create_push(2, "a", SlotTarget::Replaces(get_id(1)))).unwrap();
+        replacing_node.store_records(&rollback);
+        assert_eq!(replacing_node.list_statuses([1]), [REPLACED]);
+
+        node.push(create_run_push(1)).unwrap();
+        node.push(create_run_push(2)).unwrap();
+        node.store_records(&rollback);
+        assert_eq!(node.list_statuses([1]), [expected]);
+    }
+}
+
+#[test]
+fn an_activation_ends_the_weight_conflict_of_two_plain_pushes() {
+    let mut node = Node::new();
+    let record = node.push_plain(1, "a").records.pop().unwrap();
+    let add = record.decode_operation().and_then(Operation::into_add).unwrap();
+    let add = Add { weight: create_weight(0.5).unwrap(), ..add };
+    node.store_records(&[Record::new(1, &Operation::Add(add))]);
+    assert!(node.get_set().has_weight_conflict(&get_id(1)));
+    for is_duplicate in [false, true] {
+        assert_eq!(node.activate(1, "a", None).unwrap().is_duplicate, is_duplicate);
+        assert!(!node.get_set().has_weight_conflict(&get_id(1)));
+        assert_eq!(node.get_weight(1), Some(Weight::ONE));
+    }
 }
