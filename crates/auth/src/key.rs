@@ -6,6 +6,7 @@ use std::{
 };
 
 const KEY_PREFIX: &str = "mergemesh-cluster-key-";
+const FINGERPRINT_LENGTH: usize = 12;
 
 /// Bounds the read when the path names a large file by mistake.
 const MAX_KEY_FILE_SIZE: u64 = 4096;
@@ -66,6 +67,12 @@ impl ClusterKey {
             io::ErrorKind::AlreadyExists if path.exists() => KeyError::AlreadyExists(path.into()),
             _ => KeyError::Write(path.into(), error),
         })
+    }
+
+    /// Returns the 12 hex digits that name the key in messages, settings and metrics. They are not secret.
+    pub fn compute_fingerprint(&self) -> String {
+        let hash = blake3::Hash::from(self.derive_key("mergemesh fleet id v1"));
+        hash.to_hex()[..FINGERPRINT_LENGTH].to_owned()
     }
 
     /// Derives an independent key for the purpose that `context` names.

@@ -13,6 +13,8 @@ pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
 pub struct NodeConfig {
     pub data_directory: PathBuf,
     pub cluster_key: ClusterKey,
+    /// The key that `cluster_key` replaces. A directory that last had any other key is refused.
+    pub previous_key_fingerprint: Option<String>,
     pub listen: SocketAddr,
     /// The `HOST:PORT` that peers dial. It defaults to `listen`, unless that is a wildcard.
     pub advertise: Option<String>,

@@ -199,6 +199,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
     NodeConfig {
         data_directory: data_directory.to_owned(),
         cluster_key,
+        previous_key_fingerprint: None,
         listen: "127.0.0.1:0".parse().unwrap(),
         advertise: None,
         region: "region".to_owned(),

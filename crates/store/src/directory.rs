@@ -1,4 +1,5 @@
 mod earlier_models;
+mod key_fingerprints;
 mod migration;
 
 use std::{

@@ -22,7 +22,6 @@ use mergemesh_node::{
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
     NodeConfig, bind_listener, limit_allocator_arenas,
 };
-use mergemesh_types::Hash;
 use settings::{LogFormat, NodeSettings};
 use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
@@ -157,6 +156,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
             .map_or(DEFAULT_DELETED_POOL_RETENTION, |seconds| Duration::from_secs(seconds.into())),
         data_directory,
         cluster_key: ClusterKey::read_file(key_path)?,
+        previous_key_fingerprint: settings.previous_key_fingerprint.clone(),
         listen,
         advertise: advertise.map(|text| parse_host_and_port("--advertise", text)).transpose()?,
         region,
@@ -210,7 +210,7 @@ fn create_http_config(
         token_authority: TokenAuthority::new(cluster_key),
         tls,
         limits,
-        fleet_id: format!("{:.12}", Hash(cluster_key.derive_key("mergemesh fleet id v1"))),
+        fleet_id: cluster_key.compute_fingerprint(),
         has_early_diagnostics: settings.early_diagnostics == Some(true),
     })
 }

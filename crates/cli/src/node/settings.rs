@@ -28,6 +28,9 @@ pub struct NodeSettings {
     /// The file that `keygen` wrote
     #[arg(long, env = "MERGEMESH_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
+    /// After a change of the cluster key, accept a --data-dir that was last used with this key
+    #[arg(long, env = "MERGEMESH_PREVIOUS_KEY_FINGERPRINT", value_name = "HEX")]
+    pub previous_key_fingerprint: Option<String>,
     /// The address for other nodes [default: 127.0.0.1:7400]
     #[arg(long, env = "MERGEMESH_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
@@ -119,6 +122,7 @@ impl NodeSettings {
         Ok(Self {
             data_dir: self.data_dir.or(file.data_dir.map(resolve)),
             cluster_key_file: self.cluster_key_file.or(file.cluster_key_file.map(resolve)),
+            previous_key_fingerprint: self.previous_key_fingerprint.or(file.previous_key_fingerprint),
             listen: self.listen.or(file.listen),
             http_listen: self.http_listen.or(file.http_listen),
             advertise: self.advertise.or(file.advertise),

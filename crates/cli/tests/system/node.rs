@@ -80,6 +80,25 @@ fn excludes_a_node_with_another_cluster_key() {
 }
 
 #[test]
+fn refuses_a_directory_of_another_cluster_key_unless_that_key_is_named() {
+    let cluster = TestCluster::start_with_pool();
+    let directory = cluster.directory.path();
+    run_command(&mut build_command(directory, "keygen --output other.key"));
+    fs::create_dir(directory.join("solo")).unwrap();
+    for name in ["format", "key-fingerprints", "records.log"] {
+        fs::copy(directory.join("data/node-0").join(name), directory.join("solo").join(name)).unwrap();
+    }
+    let fleet_key = mergemesh_auth::ClusterKey::read_file(&directory.join("data/cluster.key"));
+    let setting = format!("--previous-key-fingerprint {}", fleet_key.unwrap().compute_fingerprint());
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file other.key");
+    assert_command_fails(&mut build_command(directory, &arguments), &setting);
+    let mut command = build_command(directory, &format!("{arguments} {setting}"));
+    assert!(start_node(directory, &mut command).0.stop(Signal::TERM).success());
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key {setting}");
+    assert_command_fails(&mut build_command(directory, &arguments), "use an empty directory");
+}
+
+#[test]
 fn rejects_unsafe_or_incomplete_settings() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();

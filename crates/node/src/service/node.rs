@@ -57,7 +57,13 @@ impl Node {
         let open_data_directory = || {
             let directory = DataDirectory::open(&config.data_directory)?;
             merger::delete_incomplete_snapshots(&directory)?;
-            open_disk(directory)
+            let (disk, record_log, restored) = open_disk(directory)?;
+            disk.directory.bind_cluster_key(
+                &config.cluster_key.compute_fingerprint(),
+                config.previous_key_fingerprint.as_deref(),
+                !restored.records.is_empty() || !restored.members.is_empty(),
+            )?;
+            anyhow::Ok((disk, record_log, restored))
         };
         let (disk, record_log, restored) = open_data_directory().with_context(|| {
             format!("cannot open --data-dir {}", config.data_directory.display())
