@@ -5,6 +5,7 @@
 
 #[macro_use]
 mod views;
+mod admission;
 mod blobs;
 mod encodings;
 mod peers;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use crate::{
     Config, Effect, Event, LinkId, Message, Now, RestoredState,
+    admission::Admission,
     blobs::{Blobs, Collector},
     context::Context,
     peers::Peers,
@@ -46,6 +48,7 @@ pub struct Core {
     last_tick: Duration,
     next_blob_maintenance: Duration,
 
+    admission: Admission,
     peers: Peers,
     queries: Queries,
     records: Records,
@@ -64,6 +67,7 @@ pub struct Core {
 
 impl Core {
     pub fn new(config: Config, restored: RestoredState, now: Now) -> Self {
+        let admission = Admission::new(&config.seeds);
         let peers = Peers::new(&config.identity, config.seeds, restored.members, now);
         let mut core = Self {
             context: Context::new(config.random_seed, now),
@@ -82,6 +86,7 @@ impl Core {
             leases: Leases::default(),
             publishers: Publishers::new(restored.last_versions),
             channels: ServedChannels::default(),
+            admission,
             peers,
         };
         core.records.restore_records(&restored.records);
@@ -143,7 +148,7 @@ impl Core {
             Event::LinkOpened { link, peer, release, dialed_address } => {
                 self.open_link(link, peer, release, dialed_address)
             }
-            Event::DialFailed { address } => self.peers.handle_dial_failed(context, &address),
+            Event::DialFailed { address } => self.handle_dial_failed(&address),
             Event::PeerOutdated { address } => {
                 self.peers.handle_peer_outdated(context, &address);
                 self.catch_up.handle_peer_outdated(&address);
@@ -151,7 +156,9 @@ impl Core {
             Event::ShutdownStarted => self.peers.announce_shutdown(context),
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {
-                if self.peers.record_activity(link, context.now) {
+                let is_awaited_hello =
+                    matches!(message, Message::FleetHello(_)) && self.admission.is_pending(link);
+                if is_awaited_hello || self.peers.record_activity(link, context.now) {
                     self.route_message(link, message);
                 }
             }
@@ -258,6 +265,7 @@ impl Core {
         let (context, links) = (&mut self.context, self.peers.get_links());
         let view = transfer_view!(self);
         match message {
+            Message::FleetHello(hello) => self.handle_hello(link, &hello),
             Message::Summary(summary) => self.handle_summary(link, &summary),
             Message::Probe { number } => self.send_summary(link, number),
             Message::Members(members) => self.peers.merge_members(context, link, members),
@@ -360,6 +368,7 @@ impl Core {
         let tick_delay = (self.context.now - self.last_tick).saturating_sub(IDLE_TICK);
         self.last_tick = self.context.now;
         self.transfers.discount_stall(tick_delay, self.context.now);
+        self.tick_admission(tick_delay);
         self.tick_peers(tick_delay);
         self.tick_anti_entropy();
         self.queries.handle_tick(&mut self.context, self.peers.get_links());

@@ -12,6 +12,7 @@
 //! | `peers` | The members, the overlay and the open links | |
 //! | `query` | Questions to the whole fleet | `peers` |
 //! | `records` | Gossip, anti-entropy and the catch-up; the pools that follow from the records | `peers` |
+//! | `admission` | Which links are within this fleet | `peers`, `records` |
 //! | `upgrade` | When the fleet may use this release's formats | `peers`, `records` |
 //! | `blobs` | Verified files: fsync, scrubbing, retention and deletion | |
 //! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
@@ -29,6 +30,7 @@
 #[macro_use]
 mod test_support;
 
+mod admission;
 mod blobs;
 mod config;
 mod context;
@@ -50,6 +52,7 @@ mod write;
 pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
+    admission::{ForeignFleet, UnionError},
     blobs::{BaseProblem, EvictionScope, RetentionAge, RetentionConfig, RollbackGaps},
     config::{Config, RestoredState},
     context::Now,
@@ -68,7 +71,7 @@ pub use self::{
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
     upgrade::{BlockingMembers, FinalizationError, ReleaseReport},
     wire::{
-        Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
+        FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
         Release, ReplicaStatus, StartReport, Summary, VersionReport, compute_team_id,
     },

@@ -26,6 +26,8 @@ mod disk;
 mod driver;
 mod faults;
 mod fleet;
+#[cfg(test)]
+mod fleet_identity_tests;
 mod fuzz;
 #[cfg(test)]
 mod isolation_tests;

@@ -54,6 +54,7 @@ impl Eq for ScheduledTask {}
 pub(crate) struct Host {
     pub address: Arc<str>,
     pub region: Arc<str>,
+    pub seed_nodes: Range<usize>,
     pub disk: Disk,
     pub process: Option<Box<Process>>,
     pub start_count: u32,
@@ -98,6 +99,7 @@ impl World {
         let create_host = |node| Host {
             address: format!("node{node}").into(),
             region: regions[network.get_region(node)].clone(),
+            seed_nodes: 0..scenario.seed_count,
             disk: Disk::new(Hash(rng.random())),
             process: None,
             start_count: 0,

@@ -122,7 +122,9 @@ impl NodeSettings {
         Ok(Self {
             data_dir: self.data_dir.or(file.data_dir.map(resolve)),
             cluster_key_file: self.cluster_key_file.or(file.cluster_key_file.map(resolve)),
-            previous_key_fingerprint: self.previous_key_fingerprint.or(file.previous_key_fingerprint),
+            previous_key_fingerprint: self
+                .previous_key_fingerprint
+                .or(file.previous_key_fingerprint),
             listen: self.listen.or(file.listen),
             http_listen: self.http_listen.or(file.http_listen),
             advertise: self.advertise.or(file.advertise),

@@ -86,10 +86,12 @@ fn refuses_a_directory_of_another_cluster_key_unless_that_key_is_named() {
     run_command(&mut build_command(directory, "keygen --output other.key"));
     fs::create_dir(directory.join("solo")).unwrap();
     for name in ["format", "key-fingerprints", "records.log"] {
-        fs::copy(directory.join("data/node-0").join(name), directory.join("solo").join(name)).unwrap();
+        fs::copy(directory.join("data/node-0").join(name), directory.join("solo").join(name))
+            .unwrap();
     }
     let fleet_key = mergemesh_auth::ClusterKey::read_file(&directory.join("data/cluster.key"));
-    let setting = format!("--previous-key-fingerprint {}", fleet_key.unwrap().compute_fingerprint());
+    let setting =
+        format!("--previous-key-fingerprint {}", fleet_key.unwrap().compute_fingerprint());
     let arguments = format!("{NODE_COMMAND} --cluster-key-file other.key");
     assert_command_fails(&mut build_command(directory, &arguments), &setting);
     let mut command = build_command(directory, &format!("{arguments} {setting}"));

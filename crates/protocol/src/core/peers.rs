@@ -14,6 +14,23 @@ impl Core {
         dialed_address: Option<Arc<str>>,
     ) {
         self.context.previous_wire_links.add_link(link, release.wire_version);
+        if !self.context.previous_wire_links.contains_link(link) {
+            self.admission.add_link(&mut self.context, &self.records, link, peer, dialed_address);
+        } else if self.records.get_fleet_identity().is_identified() {
+            // The peer names no fleet, and a fleet with an id has no member of its release.
+            self.close_link(link);
+            dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
+        } else {
+            self.admit_link(link, peer, dialed_address);
+        }
+    }
+
+    pub(super) fn admit_link(
+        &mut self,
+        link: LinkId,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) {
         if self.peers.open_link(&mut self.context, link, peer, dialed_address) {
             self.transfers.send_wants(&mut self.context, transfer_view!(self), link);
         } else {
@@ -21,13 +38,14 @@ impl Core {
         }
     }
 
-    fn close_link(&mut self, link: LinkId) {
+    pub(super) fn close_link(&mut self, link: LinkId) {
         self.context.emit_effect(Effect::CloseLink { link });
         self.remove_link(link);
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
         self.context.previous_wire_links.remove_link(link);
+        self.remove_pending_link(link);
         if self.peers.remove_link(&mut self.context, link) {
             self.anti_entropy.remove_link(link);
             self.transfers.remove_link(link, self.context.now);

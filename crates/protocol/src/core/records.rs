@@ -191,6 +191,9 @@ impl Core {
         {
             self.peers.dial_random_member(&mut self.context, &MemberFilter::Live);
         }
+        if self.admission.is_adoption_deferred(&self.records, now) {
+            return;
+        }
         let record_count = self.records.get_stored().get_count();
         match self.catch_up.handle_tick(now, &self.peers, &self.anti_entropy, record_count) {
             Some(CatchUpOutput::Dial(filter)) => {

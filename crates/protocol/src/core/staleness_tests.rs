@@ -65,13 +65,7 @@ impl Fixture {
 
     fn open_link(&mut self, index: u64, peer: Identity) {
         let member = Arc::new(Member::new(peer.clone(), 1));
-        let event = Event::LinkOpened {
-            link: LinkId(index),
-            peer,
-            release: crate::Release::get_current(),
-            dialed_address: None,
-        };
-        self.core.handle_event(self.now, event);
+        self.core.accept_member_link(self.now, LinkId(index), peer);
         self.receive_message(index, Message::Members(vec![member]));
     }
 

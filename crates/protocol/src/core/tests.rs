@@ -6,10 +6,23 @@ use mergemesh_types::{BlobFile, Hash};
 
 use super::Core;
 use crate::{
-    Config, Effect, Event, Identity, LinkId, Message, Now, RestoredState, Summary,
+    Config, Effect, Event, FleetHello, Identity, LinkId, Message, Now, Release, RestoredState,
+    Summary,
     test_support::{create_file, create_payload},
     wire::LeasedBlob,
 };
+
+impl Core {
+    /// Opens a link from a peer of this node's fleet.
+    pub(super) fn accept_member_link(&mut self, now: Now, link: LinkId, peer: Identity) {
+        let (release, identity) =
+            (Release::get_current(), self.records.get_fleet_identity().clone());
+        self.handle_event(now, Event::LinkOpened { link, peer, release, dialed_address: None });
+        let message =
+            Message::FleetHello(Box::new(FleetHello { identity, ..FleetHello::default() }));
+        self.handle_event(now, Event::Message { link, message });
+    }
+}
 
 fn create_identity(id_byte: u8, address: u64) -> Identity {
     let address = address.to_string().into();
@@ -29,15 +42,7 @@ fn run_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<(Core, Now
     let mut core = Core::new(config, RestoredState::default(), now);
     for (index, (id_byte, _)) in (1..).zip(peers) {
         let (link, peer) = (LinkId(index), create_identity(*id_byte, index));
-        core.handle_event(
-            now,
-            Event::LinkOpened {
-                link,
-                peer,
-                release: crate::Release::get_current(),
-                dialed_address: None,
-            },
-        );
+        core.accept_member_link(now, link, peer);
     }
     while now.elapsed < Duration::from_secs(60) {
         for (index, &(_, is_caught_up)) in (1..).zip(peers) {

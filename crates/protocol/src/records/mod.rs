@@ -7,6 +7,7 @@ mod anti_entropy;
 mod backlog;
 mod catch_up;
 mod cold_start;
+mod fleet_identity;
 mod gossip;
 mod new_pools;
 mod refresh;
@@ -20,12 +21,14 @@ mod tuning;
 use std::{collections::VecDeque, time::Duration};
 
 use mergemesh_crdt::{Change, FleetFacts, Pools, Record, RecordRoot, RecordSet, Revocations};
+use mergemesh_types::Hash;
 
 pub use self::refresh::RefreshOutcome;
 pub(crate) use self::{
     anti_entropy::{AntiEntropy, SessionStatus},
     backlog::{IsPresent, Urgency},
     catch_up::{CatchUp, CatchUpOutput},
+    fleet_identity::{FleetIdentity, create_identity_record},
     gossip::{Gossip, decode_removal},
     new_pools::NewPools,
     refresh::{RefreshPurpose, Refreshes},
@@ -38,6 +41,7 @@ pub(crate) struct Records {
     stored: RecordSet,
     pools: Pools,
     fleet_facts: FleetFacts,
+    fleet_identity: FleetIdentity,
     revocations: Revocations,
     /// Also has those that are not stored yet, so that a disk that fails or hangs keeps no token valid.
     received_revocations: Revocations,
@@ -60,6 +64,15 @@ impl Records {
 
     pub fn get_fleet_facts(&self) -> &FleetFacts {
         &self.fleet_facts
+    }
+
+    pub fn get_fleet_identity(&self) -> &FleetIdentity {
+        &self.fleet_identity
+    }
+
+    /// Returns whether `id` is part of this node's identity, or is the id of one of its records.
+    pub fn has_fleet_id(&self, id: &Hash) -> bool {
+        self.fleet_identity.iter_ids().any(|own_id| own_id == *id) || self.has_received_record(id)
     }
 
     pub fn get_revocations(&self) -> &Revocations {
@@ -97,6 +110,7 @@ impl Records {
                 self.pools.apply(record);
                 self.revocations.apply(record);
                 self.fleet_facts.apply(record);
+                self.fleet_identity.apply(record);
             }
         }
         self.received_revocations = self.revocations.clone();
@@ -112,11 +126,10 @@ impl Records {
         self.recent_roots.contains(&root.get_prefix())
     }
 
-    fn is_record_new(&self, record: &Record) -> bool {
-        let id = record.get_id();
-        self.stored.get_record(id).is_none()
-            && !self.gossip.is_storing(id)
-            && !self.backlog.contains(id)
+    fn has_received_record(&self, id: &Hash) -> bool {
+        self.stored.get_record(id).is_some()
+            || self.gossip.is_storing(id)
+            || self.backlog.contains(id)
     }
 
     /// Forwards the new records of a broadcast, and returns them for storing.
@@ -130,7 +143,7 @@ impl Records {
         if self.gossip.is_full() {
             return Vec::new();
         }
-        records.retain(|record| self.is_record_new(record));
+        records.retain(|record| !self.has_received_record(record.get_id()));
         if !records.is_empty() {
             links.broadcast_message(context, source, &Message::Records(records.clone()));
         }
@@ -147,7 +160,7 @@ impl Records {
         mut records: Vec<Record>,
         is_caught_up: bool,
     ) -> Vec<Record> {
-        records.retain(|record| self.is_record_new(record));
+        records.retain(|record| !self.has_received_record(record.get_id()));
         if is_caught_up && !records.is_empty() {
             links.broadcast_message(context, source, &Message::Records(records.clone()));
         }
@@ -159,9 +172,16 @@ impl Records {
         records.iter().filter(|record| !self.gossip.is_synced(record.get_id())).cloned().collect()
     }
 
+    /// Makes an empty node a member of the fleet with `identity`, whose records precede all others.
+    pub fn adopt_fleet(&mut self, context: &mut Context, identity: &FleetIdentity) {
+        self.fleet_identity = identity.clone();
+        self.store_records(context, identity.list_records());
+    }
+
     /// Sends `records` to the disk.
     pub fn store_records(&mut self, context: &mut Context, records: Vec<Record>) {
         records.iter().for_each(|record| self.received_revocations.apply(record));
+        records.iter().for_each(|record| self.fleet_identity.apply(record));
         self.slow_stores.start_stores(context.now, &self.gossip, &records);
         self.gossip.store_records(context, records);
     }

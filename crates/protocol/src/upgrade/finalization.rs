@@ -73,7 +73,9 @@ pub(crate) fn list_founding_facts(
     peers: &Peers,
     records: &Records,
 ) -> Vec<FleetFact> {
+    let identity = records.get_fleet_identity();
     let is_new_fleet = records.get_stored().get_count() == 0
+        && (identity.is_empty() || identity.is_identified())
         && peers.get_membership().iter_entries().all(|it| it.wire_version >= PROTOCOL_VERSION)
         && context.previous_wire_links.list_links().is_empty();
     if is_new_fleet { list_finalization_facts() } else { Vec::new() }

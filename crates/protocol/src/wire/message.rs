@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     blob::{Availability, LeasedBlob, Offer, StripeSet},
     guard::Guard,
+    hello::FleetHello,
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
 };
@@ -213,6 +214,8 @@ pub enum Message {
         cursor: Option<PayloadId>,
         entries: Vec<(StoredBlob, RetentionAge)>,
     },
+
+    FleetHello(Box<FleetHello>),
 }
 
 impl Message {

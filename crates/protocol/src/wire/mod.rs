@@ -2,6 +2,7 @@
 
 mod blob;
 mod guard;
+mod hello;
 mod member;
 mod message;
 mod previous;
@@ -14,6 +15,7 @@ pub(crate) use self::previous::PreviousWireLinks;
 pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
     guard::{Guard, Topic},
+    hello::FleetHello,
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},

@@ -57,7 +57,7 @@ fn create_core(index: u8, records: Vec<Record>) -> Core {
     let identity = Identity { node_id: Hash([index; 32]), address, region: "region".into() };
     let config = Config {
         identity,
-        seeds: Vec::new(),
+        seeds: vec!["node-2:1".into()],
         random_seed: index.into(),
         scrub_interval: Duration::from_secs(3600),
         retention: Default::default(),

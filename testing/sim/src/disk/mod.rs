@@ -223,6 +223,10 @@ impl RecordLog {
         self.sync_frames(|| true);
     }
 
+    pub fn has_durable_record(&self) -> bool {
+        self.frames.iter().any(|frame| frame.is_synced && !frame.is_corrupt)
+    }
+
     pub fn corrupt_frame(&mut self, rng: &mut impl Rng) {
         if self.dirty_start > 0 {
             // Recent records are the ones that other nodes may lack.

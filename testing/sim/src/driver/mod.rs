@@ -112,7 +112,7 @@ impl World {
             return;
         }
         self.write_trace(Some(node), format_args!("start"));
-        let seeds = self.hosts.iter().take(self.scenario.seed_count);
+        let seeds = self.hosts[node].seed_nodes.clone().filter_map(|seed| self.hosts.get(seed));
         let mut config = Config {
             identity: self.hosts[node].get_identity(),
             seeds: seeds.map(|host| host.address.clone()).collect(),

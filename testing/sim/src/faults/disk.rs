@@ -149,6 +149,10 @@ impl World {
     fn write_unknown_record(&mut self, node: usize, downtime: Duration) {
         let Some(&pool_id) = self.workload.pool_ids.choose(&mut self.rng) else { return };
         self.crash_process(node, Crash { is_power_loss: false, downtime });
+        // A node of any release has joined its fleet before it stores a write.
+        if !self.hosts[node].disk.log.has_durable_record() {
+            return;
+        }
         let timestamp_ms = START_UNIX_MS + self.now.as_millis() as u64;
         let bytes = postcard::to_stdvec(&(timestamp_ms, UNKNOWN_RECORD_KIND, pool_id));
         let records = [Record::from_bytes(&bytes.expect("a tuple is serializable"))];

@@ -419,6 +419,11 @@ impl World {
         }
     }
 
+    #[cfg(test)]
+    pub fn clear_saved_writes(&mut self) {
+        self.oracle.durability.saved_writes.clear();
+    }
+
     /// Returns whether other disks could restore every saved write, and all else that this one could.
     pub fn is_disk_expendable(&self, node: usize) -> bool {
         let ledger = &self.hosts[node].disk.log.ledger;

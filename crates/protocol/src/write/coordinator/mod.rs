@@ -195,6 +195,10 @@ impl Coordinator {
         self.writes.len()
     }
 
+    pub fn is_committing(&self) -> bool {
+        self.writes.values().any(|write| write.phase == Phase::Committing)
+    }
+
     pub fn list_write_ids(&self) -> Vec<RequestId> {
         self.writes.keys().copied().collect()
     }

@@ -1,0 +1,232 @@
+//! Admits only links within one fleet. No other component learns of a link before that.
+//!
+//! | This node | The peer | The link |
+//! |---|---|---|
+//! | Empty | Empty | Is admitted. Both belong to the fleet that the first write of either founds |
+//! | Empty | Of a fleet | Is admitted if the seeds let this node adopt that fleet. Its other links then close |
+//! | Of a fleet | Empty | Waits until the peer has adopted this fleet |
+//! | Of a fleet | Of a fleet | Is admitted if either has an id that the other names, and else raises an alarm |
+
+mod foreign_fleets;
+mod seeds;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use mergemesh_crdt::{FleetFact, Operation, Record};
+use mergemesh_types::Hash;
+
+pub(crate) use self::foreign_fleets::resolve_united_fleet;
+pub use self::foreign_fleets::{ForeignFleet, UnionError};
+use self::{
+    foreign_fleets::ForeignFleets,
+    seeds::{Adoption, SeedStatus, Seeds},
+    tuning::{ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, HELLO_INTERVAL},
+};
+use crate::{
+    Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION,
+    context::Context,
+    peers::Peers,
+    records::{Records, create_identity_record},
+};
+
+pub(crate) struct PendingLink {
+    pub peer: Identity,
+    pub dialed_address: Option<Arc<str>>,
+    next_hello: Duration,
+    deadline: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Admit,
+    /// Close every other link, take the peer's identity, and admit the link.
+    Adopt,
+    Refuse,
+}
+
+pub(crate) struct Admission {
+    seeds: Seeds,
+    pending_links: BTreeMap<LinkId, PendingLink>,
+    foreign_fleets: ForeignFleets,
+    deferral_end: Duration,
+    has_refused_adoption: bool,
+}
+
+fn find_shared_id(records: &Records, hello: &FleetHello) -> Option<Hash> {
+    hello.identity.iter_ids().chain(hello.shared_id).find(|id| records.has_fleet_id(id))
+}
+
+/// Returns the identity record that the replicas of a write with `planned` records must store too.
+///
+/// An upgraded fleet keeps the id of its oldest record, and a new one derives its id from its lowest
+/// node id. So two sides of a partition that each write the first such record choose the same id.
+pub(crate) fn plan_identity_record(
+    peers: &Peers,
+    records: &Records,
+    planned: &[Record],
+) -> Option<Record> {
+    let is_finalization = |record: &Record| {
+        matches!(
+            record.decode_operation(),
+            Some(Operation::Fleet { fact: FleetFact::Finalized { .. }, .. })
+        )
+    };
+    let identity = records.get_fleet_identity();
+    let is_finalized = identity.is_identified()
+        || records.get_fleet_facts().is_finalized(PROTOCOL_VERSION)
+        || planned.iter().any(is_finalization);
+    let derive_fleet_id = || {
+        let node_ids = peers.get_membership().iter_members().map(|(_, member, _)| member.node_id);
+        Some(Hash::hash_bytes(&node_ids.min()?.0))
+    };
+    let fleet_id = identity.get_fleet_id().or_else(derive_fleet_id);
+    fleet_id.filter(|_| is_finalized).map(create_identity_record)
+}
+
+impl Admission {
+    pub fn new(seeds: &[Arc<str>]) -> Self {
+        Self {
+            seeds: Seeds::new(seeds),
+            pending_links: BTreeMap::new(),
+            foreign_fleets: ForeignFleets::default(),
+            deferral_end: Duration::ZERO,
+            has_refused_adoption: false,
+        }
+    }
+
+    pub fn list_foreign_fleets(&self) -> Vec<ForeignFleet> {
+        self.foreign_fleets.list_fleets()
+    }
+
+    /// Returns whether this empty node may be about to adopt a fleet, and so must not start a new one.
+    pub fn is_adoption_deferred(&self, records: &Records, now: Duration) -> bool {
+        now < self.deferral_end && records.get_fleet_identity().is_empty()
+    }
+
+    pub fn add_link(
+        &mut self,
+        context: &mut Context,
+        records: &Records,
+        link: LinkId,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) {
+        if let Some(address) = &dialed_address {
+            self.seeds.record_advertised_address(address, &peer);
+        }
+        let (next_hello, deadline) =
+            (context.now + HELLO_INTERVAL, context.now + ADMISSION_TIMEOUT);
+        self.pending_links.insert(link, PendingLink { peer, dialed_address, next_hello, deadline });
+        self.send_hello(context, records, link, None);
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) -> Option<PendingLink> {
+        self.pending_links.remove(&link)
+    }
+
+    pub fn list_pending_links(&self) -> Vec<LinkId> {
+        self.pending_links.keys().copied().collect()
+    }
+
+    pub fn is_pending(&self, link: LinkId) -> bool {
+        self.pending_links.contains_key(&link)
+    }
+
+    pub fn handle_dial_failed(&mut self, address: &str) {
+        self.seeds.record_status(address, SeedStatus::Unreachable);
+    }
+
+    /// Sends a reply to `received`, or without that a hello that asks for one.
+    pub fn send_hello(
+        &self,
+        context: &mut Context,
+        records: &Records,
+        link: LinkId,
+        received: Option<&FleetHello>,
+    ) {
+        let hello = FleetHello {
+            identity: records.get_fleet_identity().clone(),
+            seed_keys: self.seeds.list_keys(),
+            is_reply: received.is_some(),
+            shared_id: received.and_then(|hello| find_shared_id(records, hello)),
+        };
+        context.emit_effect(Effect::Send { link, message: Message::FleetHello(Box::new(hello)) });
+    }
+
+    /// Returns `None` if `link` is not pending, or needs another hello. `is_committing` says that a
+    /// write of this node is in phase two, where it may have founded a fleet on its replicas.
+    pub fn handle_hello(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        records: &Records,
+        link: LinkId,
+        hello: &FleetHello,
+        is_committing: bool,
+    ) -> Option<Decision> {
+        let PendingLink { peer, dialed_address, .. } = self.pending_links.get(&link)?;
+        let is_empty = records.get_fleet_identity().is_empty();
+        let Some(fleet_id) = hello.identity.get_fleet_id() else {
+            let address = dialed_address.as_ref().unwrap_or(&peer.address);
+            self.seeds.record_status(address, SeedStatus::Empty);
+            return is_empty.then_some(Decision::Admit);
+        };
+        if find_shared_id(records, hello).is_some() {
+            return Some(Decision::Admit);
+        } else if !is_empty {
+            // Only a reply shows that the peer has none of this node's ids either.
+            return hello.is_reply.then(|| {
+                let (is_finalized, address) =
+                    (hello.identity.is_identified(), peer.address.clone());
+                self.foreign_fleets
+                    .record_contact(ForeignFleet { fleet_id, is_finalized, address }, now);
+                Decision::Refuse
+            });
+        }
+        match self.seeds.check_adoption(peers, peer, &hello.seed_keys) {
+            Adoption::Allowed if !is_committing => {
+                tracing::info!(%fleet_id, address = %peer.address, "joined the fleet of a peer");
+                Some(Decision::Adopt)
+            }
+            Adoption::Allowed | Adoption::Deferred => {
+                self.deferral_end = now + DEFERRAL_TIMEOUT;
+                None
+            }
+            Adoption::Refused => {
+                if !std::mem::replace(&mut self.has_refused_adoption, true) {
+                    tracing::warn!(
+                        %fleet_id,
+                        address = %peer.address,
+                        "this empty node joins the peer's fleet only through a --seed of that fleet"
+                    );
+                }
+                Some(Decision::Refuse)
+            }
+        }
+    }
+
+    /// Repeats the hellos that are due, and returns the links to close. `tick_delay` is how late the tick is.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        records: &Records,
+        tick_delay: Duration,
+    ) -> Vec<LinkId> {
+        self.foreign_fleets.remove_ended_alarms(records, context.now);
+        let (mut expired_links, mut due_links) = (Vec::new(), Vec::new());
+        for (link, pending) in &mut self.pending_links {
+            pending.deadline = (pending.deadline + tick_delay).min(context.now + ADMISSION_TIMEOUT);
+            if context.now >= pending.deadline {
+                expired_links.push(*link);
+            } else if context.now >= pending.next_hello {
+                pending.next_hello = context.now + HELLO_INTERVAL;
+                due_links.push(*link);
+            }
+        }
+        due_links.into_iter().for_each(|link| self.send_hello(context, records, link, None));
+        expired_links
+    }
+}

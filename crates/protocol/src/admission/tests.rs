@@ -1,0 +1,219 @@
+//! Fixed orders of dials between a few nodes. The simulation covers whole fleets.
+
+use std::collections::BTreeMap;
+
+use mergemesh_crdt::{FleetFact, Record};
+use mergemesh_types::Hash;
+
+use super::{UnionError, plan_identity_record};
+use crate::{
+    Config, Core, Effect, Event, LinkId, Now, PROTOCOL_VERSION, Release, RestoredState,
+    records::create_identity_record,
+    test_support::{
+        create_identity, create_payload, create_peers, create_pool_record, create_records,
+    },
+};
+
+fn create_record(number: u8) -> Record {
+    let operation = create_pool_record(create_payload(number)).1.decode_operation().unwrap();
+    Record::new(number.into(), &operation)
+}
+
+fn create_finalization(timestamp_ms: u64) -> Record {
+    Record::new(
+        timestamp_ms,
+        &FleetFact::Finalized { wire_version: PROTOCOL_VERSION }.into_operation(),
+    )
+}
+
+/// Returns the 3 records of a finalized fleet whose id repeats the byte `number`.
+fn create_fleet_records(number: u8) -> Vec<Record> {
+    let identity = create_identity_record(Hash([number; 32]));
+    vec![identity, create_finalization(number.into()), create_record(number)]
+}
+
+/// Each node's address is its index.
+#[derive(Default)]
+struct Network {
+    cores: Vec<Core>,
+    open_links: BTreeMap<LinkId, [usize; 2]>,
+    link_count: u64,
+}
+
+impl Network {
+    fn add_node(&mut self, seeds: &[usize], records: Vec<Record>) -> usize {
+        let index = self.cores.len();
+        let config = Config {
+            identity: create_identity(index as u64),
+            seeds: seeds.iter().map(|seed| seed.to_string().into()).collect(),
+            random_seed: index as u64,
+            scrub_interval: std::time::Duration::from_secs(3600),
+            retention: Default::default(),
+        };
+        let restored = RestoredState { records, ..RestoredState::default() };
+        self.cores.push(Core::new(config, restored, Now::default()));
+        index
+    }
+
+    fn send_event(&mut self, node: usize, event: Event) {
+        self.cores[node].handle_event(Now::default(), event);
+    }
+
+    /// Runs until no node has an effect, and returns whether the new link is still open.
+    fn dial_node(&mut self, dialer: usize, acceptor: usize) -> bool {
+        self.link_count += 1;
+        let link = LinkId(self.link_count);
+        self.open_links.insert(link, [dialer, acceptor]);
+        for (node, other) in [(dialer, acceptor), (acceptor, dialer)] {
+            let (peer, release) =
+                (self.cores[other].get_identity().clone(), Release::get_current());
+            let dialed_address = (node == dialer).then(|| peer.address.clone());
+            self.send_event(node, Event::LinkOpened { link, peer, release, dialed_address });
+        }
+        while (0..self.cores.len()).filter(|node| self.execute_effect(*node)).count() > 0 {}
+        self.open_links.contains_key(&link)
+    }
+
+    fn execute_effect(&mut self, node: usize) -> bool {
+        match self.cores[node].poll_effect() {
+            Some(Effect::StoreRecords(records)) => {
+                self.send_event(node, Event::RecordsStored(records))
+            }
+            Some(Effect::Send { link, message }) => {
+                if let Some([dialer, acceptor]) = self.open_links.get(&link) {
+                    self.send_event(dialer + acceptor - node, Event::Message { link, message });
+                }
+            }
+            Some(Effect::CloseLink { link }) => {
+                if let Some([dialer, acceptor]) = self.open_links.remove(&link) {
+                    self.send_event(dialer + acceptor - node, Event::LinkClosed { link });
+                }
+            }
+            effect => return effect.is_some(),
+        }
+        true
+    }
+
+    fn list_record_counts(&self) -> Vec<usize> {
+        self.cores.iter().map(|core| core.get_records().get_count()).collect()
+    }
+
+    fn list_foreign_ids(&self, node: usize) -> Vec<Hash> {
+        self.cores[node].list_foreign_fleets().iter().map(|fleet| fleet.fleet_id).collect()
+    }
+}
+
+#[test]
+fn two_fleets_exchange_nothing_and_both_raise_an_alarm() {
+    for (first_records, second_records) in [
+        (create_fleet_records(1), create_fleet_records(2)),
+        (create_fleet_records(1), vec![create_record(2)]),
+        (vec![create_record(1)], vec![create_record(2)]),
+    ] {
+        let (mut network, expected) =
+            (Network::default(), [first_records.len(), second_records.len()]);
+        let nodes = [network.add_node(&[1], first_records), network.add_node(&[0], second_records)];
+        assert!(!network.dial_node(0, 1));
+        assert_eq!(network.list_record_counts(), expected);
+        for node in nodes {
+            assert_eq!(network.cores[node].count_members(), 1);
+            assert!(!network.cores[node].is_fleet_member(network.cores[1 - node].get_identity()));
+            assert_eq!(
+                network.list_foreign_ids(node),
+                [network.cores[1 - node].get_fleet_id().unwrap()]
+            );
+        }
+    }
+}
+
+#[test]
+fn a_node_without_the_identity_record_rejoins_by_any_shared_record() {
+    let records = [create_fleet_records(1), (2..40).map(create_record).collect()].concat();
+    // One node was down during the finalization, and the log of another has lost its start.
+    for own_records in [&records[2..5], &records[30..]] {
+        for [dialer, acceptor] in [[0, 1], [1, 0]] {
+            let mut network = Network::default();
+            network.add_node(&[], records.clone());
+            network.add_node(&[], own_records.to_vec());
+            assert!(network.dial_node(dialer, acceptor));
+            assert_eq!(network.list_record_counts(), [records.len(); 2]);
+        }
+    }
+}
+
+#[test]
+fn an_empty_node_at_a_reused_address_joins_only_the_fleet_of_its_seeds() {
+    for production_seeds in [[0], [2]] {
+        let mut network = Network::default();
+        let production = network.add_node(&production_seeds, create_fleet_records(1));
+        let staging = network.add_node(&[1], create_fleet_records(2));
+        let empty = network.add_node(&[staging], Vec::new());
+        network.dial_node(production, empty);
+        network.send_event(empty, Event::DialFailed { address: staging.to_string().into() });
+        assert!(!network.dial_node(production, empty));
+        assert_eq!(network.cores[empty].get_fleet_id(), None);
+        assert!(network.dial_node(empty, staging));
+        assert_eq!(network.cores[empty].get_fleet_id(), Some(Hash([2; 32])));
+        assert_eq!(network.list_record_counts(), [3; 3]);
+        assert_eq!(network.cores[production].count_members(), 1);
+    }
+}
+
+#[test]
+fn a_wiped_node_whose_seeds_offer_no_fleet_joins_the_fleet_that_lists_it_or_its_seed() {
+    // Node 1 is wiped, and node 9 is dead.
+    for (fleet_seeds, own_seeds) in [([1], &[][..]), ([1], &[1]), ([9], &[9])] {
+        let mut network = Network::default();
+        network.add_node(&fleet_seeds, create_fleet_records(1));
+        network.add_node(own_seeds, Vec::new());
+        network.send_event(1, Event::DialFailed { address: "9".into() });
+        assert!(network.dial_node(0, 1));
+        assert_eq!(network.list_record_counts(), [3; 2]);
+    }
+}
+
+#[test]
+fn a_link_between_empty_nodes_does_not_bridge_the_fleets_that_they_join() {
+    for create_records in [create_fleet_records, |number| vec![create_record(number)]] {
+        let mut network = Network::default();
+        let fleets = [1, 2].map(|number| network.add_node(&[], create_records(number)));
+        let nodes = fleets.map(|seed| network.add_node(&[seed], Vec::new()));
+        assert!(network.dial_node(nodes[0], nodes[1]));
+        assert!(network.dial_node(nodes[0], fleets[0]) && network.dial_node(nodes[1], fleets[1]));
+        assert!(!network.dial_node(nodes[0], nodes[1]));
+        assert_eq!(network.list_record_counts(), [create_records(0).len(); 4]);
+    }
+}
+
+#[test]
+fn only_the_writes_of_a_finalized_fleet_have_an_identity_record() {
+    let plan_record = |stored: &[Record], planned: &[Record]| {
+        plan_identity_record(&create_peers(&[]), &create_records(stored), planned)
+    };
+    let upgraded = [create_record(2), create_record(1)];
+    assert_eq!(plan_record(&upgraded, &[create_record(3)]), None);
+    let expected = create_identity_record(*upgraded[1].get_id());
+    assert_eq!(plan_record(&upgraded, &[create_finalization(3)]), Some(expected));
+    let finalized = create_fleet_records(1);
+    assert_eq!(plan_record(&finalized, &[create_record(3)]).as_ref(), finalized.first());
+}
+
+#[test]
+fn a_union_needs_two_finalized_fleets_that_have_met() {
+    let mut network = Network::default();
+    let upgraded_id = *create_record(3).get_id();
+    for records in [create_fleet_records(1), create_fleet_records(0xab), vec![create_record(3)]] {
+        network.add_node(&[], records);
+    }
+    assert!(!network.dial_node(0, 1) && !network.dial_node(0, 2));
+    let resolve_fleet = |node: usize, prefix: &str| {
+        let core = &network.cores[node];
+        core.resolve_united_fleet(&core.list_foreign_fleets(), prefix)
+    };
+    assert_eq!(resolve_fleet(0, "ABABABABABAB"), Ok(Hash([0xab; 32])));
+    assert_eq!(resolve_fleet(0, "abab"), Err(UnionError::MalformedFleetId));
+    assert!(matches!(resolve_fleet(0, "cdcdcdcdcdcd"), Err(UnionError::UnknownFleet(_))));
+    for (node, prefix) in [(0, &*upgraded_id.to_string()), (2, "010101010101")] {
+        assert_eq!(resolve_fleet(node, prefix), Err(UnionError::NotFinalized(upgraded_id)));
+    }
+}

@@ -1,0 +1,14 @@
+//! The tuning constants of the admission of links.
+
+use std::time::Duration;
+
+/// A hello is repeated at this interval, so an empty node soon decides again on a deferred one.
+pub const HELLO_INTERVAL: Duration = Duration::from_millis(400);
+/// Exceeds the first probe of the seeds and its dial timeout, which a deferred hello waits for.
+pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(6);
+/// A deferred hello delays the catch-up until its sender has repeated it or dialed again.
+pub const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// An alarm ends this long after the last contact. It exceeds two scrape intervals.
+pub const FOREIGN_FLEET_TIMEOUT: Duration = Duration::from_secs(150);
+/// Bounds a node's status and its row of a fleet query.
+pub const MAX_FOREIGN_FLEETS: usize = 16;

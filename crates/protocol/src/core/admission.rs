@@ -1,0 +1,85 @@
+//! Routes a link from its opening to its admission.
+
+use std::{sync::Arc, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::Core;
+use crate::{
+    FleetHello, ForeignFleet, Identity, LinkId, UnionError,
+    admission::{Decision, PendingLink, resolve_united_fleet},
+};
+
+impl Core {
+    /// Returns `None` until this node has joined a fleet that has a record.
+    pub fn get_fleet_id(&self) -> Option<Hash> {
+        self.records.get_fleet_identity().get_fleet_id()
+    }
+
+    pub fn list_foreign_fleets(&self) -> Vec<ForeignFleet> {
+        self.admission.list_foreign_fleets()
+    }
+
+    /// Returns the id that a union with the fleet `prefix` adds. `reported` are the answers to a query.
+    pub fn resolve_united_fleet(
+        &self,
+        reported: &[ForeignFleet],
+        prefix: &str,
+    ) -> Result<Hash, UnionError> {
+        resolve_united_fleet(&self.records, reported, prefix)
+    }
+
+    /// Returns whether a connection that is no link may be used. Only admitted links add members.
+    pub fn is_fleet_member(&self, peer: &Identity) -> bool {
+        let mut members = self.peers.get_membership().iter_members();
+        members.any(|(_, member, _)| member.node_id == peer.node_id)
+    }
+
+    pub(super) fn handle_hello(&mut self, link: LinkId, hello: &FleetHello) {
+        let (now, is_committing) = (self.context.now, self.coordinator.is_committing());
+        let decision = self.admission.handle_hello(
+            now,
+            &self.peers,
+            &self.records,
+            link,
+            hello,
+            is_committing,
+        );
+        if decision == Some(Decision::Adopt) {
+            // Their peers take this node for empty, and may adopt another fleet.
+            let links = [self.peers.get_links().get_ids(), self.admission.list_pending_links()];
+            for other in links.concat().into_iter().filter(|other| *other != link) {
+                self.close_link(other);
+            }
+            self.records.adopt_fleet(&mut self.context, &hello.identity);
+        }
+        if !hello.is_reply || decision == Some(Decision::Adopt) {
+            self.admission.send_hello(&mut self.context, &self.records, link, Some(hello));
+        }
+        if decision == Some(Decision::Refuse) {
+            self.close_link(link);
+        } else if decision.is_some()
+            && let Some(PendingLink { peer, dialed_address, .. }) = self.admission.remove_link(link)
+        {
+            self.admit_link(link, peer, dialed_address);
+        }
+    }
+
+    /// A dial whose link was never admitted has found no member at its address.
+    pub(super) fn remove_pending_link(&mut self, link: LinkId) {
+        if let Some(address) = self.admission.remove_link(link).and_then(|it| it.dialed_address) {
+            self.handle_dial_failed(&address);
+        }
+    }
+
+    pub(super) fn handle_dial_failed(&mut self, address: &Arc<str>) {
+        self.admission.handle_dial_failed(address);
+        self.peers.handle_dial_failed(&mut self.context, address);
+    }
+
+    pub(super) fn tick_admission(&mut self, tick_delay: Duration) {
+        for link in self.admission.handle_tick(&mut self.context, &self.records, tick_delay) {
+            self.close_link(link);
+        }
+    }
+}

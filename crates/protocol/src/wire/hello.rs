@@ -1,0 +1,18 @@
+use std::collections::BTreeSet;
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::records::FleetIdentity;
+
+/// The first message on a link, from which the receiver decides whether both ends are of one fleet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FleetHello {
+    pub identity: FleetIdentity,
+    /// The hashes of the sender's seeds, and of the addresses that those advertise.
+    pub seed_keys: BTreeSet<u64>,
+    /// Every other hello is answered with a reply.
+    pub is_reply: bool,
+    /// In a reply, an id of the receiver's identity that the sender has as a fleet id or a record.
+    pub shared_id: Option<Hash>,
+}

@@ -1,0 +1,187 @@
+//! Fleets that must stay separate, and parts of one fleet that must become one again.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use mergemesh_crdt::FleetFact;
+use mergemesh_protocol::{Core, WriteRequest};
+use mergemesh_types::{BlobRef, Hash};
+use rand::RngExt;
+
+use crate::{Check, Scenario, disk::Disk, world::World};
+
+const NODE_COUNT: usize = 9;
+const FIRST_NODES: Range<usize> = 0..5;
+const SECOND_NODES: Range<usize> = 5..NODE_COUNT;
+const SEEDS: Range<u64> = 0..20;
+const TIMEOUT: Duration = Duration::from_secs(60);
+const PHASE_DURATION: Duration = Duration::from_secs(30);
+
+impl World {
+    /// Starts `FIRST_NODES` and `SECOND_NODES`, each with its `seed_nodes`.
+    fn start_groups(seed: u64, seed_nodes: [Range<usize>; 2]) -> Self {
+        let mut world = Self::new(Scenario::create_scale_test(seed, NODE_COUNT), None);
+        for node in world.list_nodes() {
+            world.hosts[node].seed_nodes =
+                seed_nodes[usize::from(SECOND_NODES.contains(&node))].clone();
+            world.start_process(node);
+        }
+        world.run_for(PHASE_DURATION).unwrap();
+        world
+    }
+
+    fn get_core(&self, node: usize) -> &Core {
+        &self.hosts[node].process.as_ref().unwrap().core
+    }
+
+    fn create_pool_at(&mut self, node: usize) {
+        let base = BlobRef { hash: Hash(self.rng.random()), size: 1000 };
+        let (name, recipe) = (format!("pool{node}"), base.hash.0.to_vec());
+        let request = WriteRequest::CreatePool { name, recipe, base, deletion_count: None };
+        self.send_request(node, request, 0);
+    }
+
+    fn wipe_node(&mut self, node: usize) {
+        self.stop_process(node, false);
+        let disk = Disk::new(Hash(self.rng.random()));
+        self.damage_disk(node, |world| world.hosts[node].disk = disk);
+    }
+
+    fn partition_groups(&mut self, duration: Duration) {
+        let sides = self.list_nodes().map(|node| Some(usize::from(SECOND_NODES.contains(&node))));
+        self.partition_nodes(sides.collect(), false, duration);
+    }
+
+    fn list_pool_counts(&self) -> Vec<usize> {
+        self.list_nodes()
+            .map(|node| self.get_core(node).get_pools().iter_existing().count())
+            .collect()
+    }
+
+    fn list_foreign_ids(&self, nodes: impl Iterator<Item = usize>) -> BTreeSet<Hash> {
+        let fleets = nodes.flat_map(|node| self.get_core(node).list_foreign_fleets());
+        fleets.map(|fleet| fleet.fleet_id).collect()
+    }
+
+    /// Each of `groups` has only its own pool and members, and an alarm for the other.
+    #[track_caller]
+    fn assert_two_fleets(&self, groups: [&[usize]; 2]) {
+        let seed = self.scenario.seed;
+        assert_eq!(self.list_pool_counts(), [1; NODE_COUNT], "seed {seed}");
+        for (nodes, other_nodes) in groups.iter().zip(groups.iter().rev()) {
+            let other_id = self.get_core(other_nodes[0]).get_fleet_id().unwrap();
+            assert_eq!(
+                self.list_foreign_ids(nodes.iter().copied()),
+                [other_id].into(),
+                "seed {seed}"
+            );
+            for core in nodes.iter().map(|node| self.get_core(*node)) {
+                let is_member =
+                    |node: &usize| core.is_fleet_member(&self.hosts[*node].get_identity());
+                assert_eq!(
+                    core.get_fleet_id(),
+                    self.get_core(nodes[0]).get_fleet_id(),
+                    "seed {seed}"
+                );
+                assert!(core.is_caught_up() && !other_nodes.iter().any(is_member), "seed {seed}");
+            }
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_one_fleet(&mut self, pool_count: usize) {
+        let result = self.wait_until(Check::Convergence, TIMEOUT, |world| {
+            world.check_readiness().and_then(|()| world.check_convergence())
+        });
+        let seed = self.scenario.seed;
+        assert_eq!(
+            result.and_then(|_| self.run_for(Duration::from_secs(1))),
+            Ok(()),
+            "seed {seed}"
+        );
+        assert_eq!(self.list_pool_counts(), [pool_count; NODE_COUNT], "seed {seed}");
+        assert_eq!(self.list_foreign_ids(self.list_nodes()), [].into(), "seed {seed}");
+    }
+
+    /// Restarts `SECOND_NODES` of a fleet with empty disks. They stay cut off for one more phase.
+    fn start_with_wiped_group(seed: u64) -> Self {
+        let mut world = Self::start_groups(seed, [4..6, 4..6]);
+        world.create_pool_everywhere("first").unwrap();
+        world.partition_groups(2 * PHASE_DURATION);
+        SECOND_NODES.for_each(|node| world.wipe_node(node));
+        SECOND_NODES.for_each(|node| world.start_process(node));
+        world.run_for(PHASE_DURATION).unwrap();
+        assert!(SECOND_NODES.into_iter().all(|node| world.get_core(node).is_caught_up()));
+        world
+    }
+}
+
+#[test]
+fn two_fleets_stay_separate_after_one_reuses_addresses_of_the_other() {
+    for seed in SEEDS {
+        let mut world = World::start_groups(seed, [0..2, 5..7]);
+        [0, 5].into_iter().for_each(|node| world.create_pool_at(node));
+        world.run_for(PHASE_DURATION).unwrap();
+        // The oracle assumes one fleet, and would require both pools of a node that catches up.
+        world.clear_saved_writes();
+        let fault_probability = (seed % 2) as f64 / 5.0;
+        world.faults.loss_probability = fault_probability;
+        world.faults.reordering_probability = fault_probability;
+        // Node 1 stays a seed of the first fleet.
+        for node in [1, 4] {
+            world.wipe_node(node);
+            world.hosts[node].seed_nodes = 5..7;
+            world.start_process(node);
+        }
+        world.run_for(TIMEOUT).unwrap();
+        world.assert_two_fleets([&[0, 2, 3], &[5, 6, 7, 8, 1, 4]]);
+    }
+}
+
+#[test]
+fn concurrent_first_writes_found_one_fleet() {
+    for seed in SEEDS {
+        let mut world = World::start_groups(seed, [0..1, 0..1]);
+        world.list_nodes().for_each(|node| world.create_pool_at(node));
+        world.run_for(PHASE_DURATION).unwrap();
+        world.wait_for_one_fleet(NODE_COUNT);
+    }
+}
+
+#[test]
+fn first_writes_on_both_sides_of_a_partition_found_one_fleet() {
+    for seed in SEEDS {
+        let mut world = World::start_groups(seed, [0..1, 0..1]);
+        world.partition_groups(2 * PHASE_DURATION);
+        world.run_for(PHASE_DURATION).unwrap();
+        [0, 5].into_iter().for_each(|node| world.create_pool_at(node));
+        world.run_for(PHASE_DURATION).unwrap();
+        world.wait_for_one_fleet(2);
+    }
+}
+
+#[test]
+fn a_wiped_and_cut_off_region_without_a_write_rejoins_by_itself() {
+    for seed in SEEDS {
+        let mut world = World::start_with_wiped_group(seed);
+        world.run_for(PHASE_DURATION).unwrap();
+        world.wait_for_one_fleet(1);
+    }
+}
+
+#[test]
+fn a_wiped_and_cut_off_region_with_a_write_is_a_second_fleet_until_a_union() {
+    for seed in SEEDS {
+        let mut world = World::start_with_wiped_group(seed);
+        world.create_pool_at(5);
+        world.run_for(2 * PHASE_DURATION).unwrap();
+        world.assert_two_fleets([&Vec::from_iter(FIRST_NODES), &Vec::from_iter(SECOND_NODES)]);
+        let (node, other_node) = if seed % 2 == 0 { (0, 5) } else { (5, 0) };
+        let fleet_id = world.get_core(other_node).get_fleet_id().unwrap();
+        world.send_request(
+            node,
+            WriteRequest::AddFleetFacts(vec![FleetFact::Identified { fleet_id }]),
+            0,
+        );
+        world.wait_for_one_fleet(2);
+    }
+}
