@@ -168,11 +168,12 @@ impl Reserve {
 
     /// Takes free space that the shares lack, or returns their excess.
     pub fn refill(&self) -> io::Result<()> {
-        self.refill_shares(*self.claimed_size.lock())
+        self.refill_shares(*self.claimed_size.lock()).map(drop)
     }
 
-    /// The caller holds the lock.
-    fn refill_shares(&self, claimed_size: u64) -> io::Result<()> {
+    /// Returns whether the shares have reached the target that this call has read. The caller holds
+    /// the lock, which does not keep the target from growing.
+    fn refill_shares(&self, claimed_size: u64) -> io::Result<bool> {
         let (old_size, target_size) = (self.get_size(), self.get_target_size());
         let mut size = target_size;
         if size > old_size {
@@ -193,7 +194,7 @@ impl Reserve {
             size.saturating_sub(next_size).clamp(min_record_share, RECORD_SHARE_SIZE);
         self.record_share.store(record_share, Relaxed);
         self.model_share.store(size - record_share, Relaxed);
-        Ok(())
+        Ok(size == target_size)
     }
 
     /// Returns the most that `purpose` may take from the record share and from the model share.
@@ -238,10 +239,10 @@ impl Reserve {
 
     fn claim_space(&self, purpose: Purpose, size: u64) -> io::Result<Claim<'_>> {
         let mut claimed_size = self.claimed_size.lock();
-        self.refill_shares(*claimed_size)?;
+        let is_refilled = self.refill_shares(*claimed_size)?;
         let free_size = self.read_free_size()?.saturating_sub(*claimed_size);
         let is_admitted = match purpose {
-            Purpose::Payload => self.has_target_size(),
+            Purpose::Payload => is_refilled,
             Purpose::Record => self.has_room_for_removals(),
             _ => true,
         };
@@ -298,5 +299,23 @@ impl Reserve {
     /// Fails unless a payload of `size` bytes fits beside the reserve now.
     pub fn admit_payload(&self, size: u64) -> io::Result<()> {
         self.allocate_space(Purpose::Payload, size, || Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_that_grows_during_a_claim_is_no_full_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let reserve = Reserve::open(&directory.path().join("reserve")).unwrap();
+        std::thread::scope(|scope| {
+            let claims = scope.spawn(|| (0..1000).try_for_each(|_| reserve.admit_payload(1)));
+            for size in (1..65_536).cycle().take_while(|_| !claims.is_finished()) {
+                reserve.set_models([(size, true)].into_iter());
+            }
+            claims.join().unwrap().unwrap();
+        });
     }
 }
