@@ -208,6 +208,10 @@ impl Transfers {
         valid_chunks: Option<ChunkSet>,
     ) -> Option<TransferOutput> {
         let transfer = self.table.find_by_file(file)?;
+        // A growing file can be scanned only once it is sealed, which needs disk space.
+        if transfer.has_origin(FileOrigin::Growing) && valid_chunks.is_none() {
+            return self.handle_file_unwritable(context, file);
+        }
         // This scan may have had a transient read error too, so the search must repeat it.
         if transfer.has_origin(FileOrigin::Alternate) {
             transfer.attach_file(file.file_id, FileOrigin::Held, transfer.phase);

@@ -534,6 +534,25 @@ fn create_upload_offer(chunk_count: u64, entry_index: u64) -> Offer {
 }
 
 #[test]
+fn a_growing_file_that_a_full_disk_cannot_seal_is_not_corrupt() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+    let offer = Offer { is_growing: true, ..create_upload_offer(4, 1) };
+    transfers.handle_offer(context, view, LinkId(1), offer.clone());
+    let file = create_partial_file(&mut transfers, context, view);
+    transfers.handle_chunk_stored(context, view, LinkId(1), file, 0);
+    let form = StoredForm::Encoded { payload: create_file(2, 4).blob.get_payload(), base: None };
+    let file = BlobFile { blob: StoredBlob { form, ..create_file(1, 2).blob }, ..file };
+    let offer = Offer { sequence: 1, state: OfferState::Sealed(file.blob), ..offer };
+    transfers.handle_offer(context, view, LinkId(1), offer);
+    transfers.handle_file_unreadable(context, file);
+    take_effects(context);
+    transfers.handle_file_scanned(context, file, None);
+    assert_effects!(context, [Effect::DeleteFile(_)]);
+    assert_eq!(context.counters.corrupt_files, 0);
+}
+
+#[test]
 fn an_importer_subscribes_once_and_requests_only_the_chunks_beyond_its_subscription() {
     let (context, peers, blobs) =
         (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
