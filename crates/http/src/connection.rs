@@ -2,7 +2,7 @@
 
 use std::{
     pin::pin,
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::Duration,
 };
 
@@ -82,12 +82,8 @@ pub(crate) async fn accept_connections(
             };
             let permit = acquire_connection_permit(&permits, &connections).await;
             let (context, activity) = (context.clone(), connections.add_connection());
-            let is_downloading = Arc::new(AtomicBool::new(false));
-            let socket = SendfileStream {
-                socket,
-                segments: Default::default(),
-                is_downloading: is_downloading.clone(),
-            };
+            let socket = SendfileStream::new(socket);
+            let is_downloading = socket.is_downloading.clone();
             let connection = Box::pin(async move {
                 let serve = context.serve_socket(socket, &activity);
                 if let Some(Err(error)) = activity.eviction.run_until_cancelled(serve).await {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use mergemesh_node::{BlobPart, SegmentRef};
+use mergemesh_node::{BlobPart, SegmentRef, StallDetector};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
@@ -59,6 +59,18 @@ pub(crate) struct SendfileStream {
     pub segments: ConnectionSegments,
     /// True from a large write until the next request arrives.
     pub is_downloading: Arc<AtomicBool>,
+    stall_detector: StallDetector,
+}
+
+impl SendfileStream {
+    pub fn new(socket: TcpStream) -> Self {
+        let (segments, is_downloading, stall_detector) = Default::default();
+        Self { socket, segments, is_downloading, stall_detector }
+    }
+
+    fn check_progress(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        self.stall_detector.check_socket(context, &self.socket)
+    }
 }
 
 impl AsyncRead for SendfileStream {
@@ -67,6 +79,7 @@ impl AsyncRead for SendfileStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        self.check_progress(context)?;
         if is_download_thread() {
             // The next request is read and handled at the normal priority.
             ready!(self.socket.poll_read_ready(context))?;
@@ -92,6 +105,8 @@ impl AsyncWrite for SendfileStream {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.stall_detector.record_write();
+        self.check_progress(context)?;
         let total_size: usize = buffers.iter().map(|buffer| buffer.len()).sum();
         if total_size >= MIN_DOWNLOAD_WRITE_SIZE && must_move_download() {
             // Every attempt yields until the connection has moved: hyper retries a pending write
@@ -149,7 +164,7 @@ mod tests {
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         socket.writable().await.unwrap();
         let mut stream =
-            SendfileStream { socket, segments: Default::default(), is_downloading: Arc::default() };
+            SendfileStream::new(socket);
         let mut context = Context::from_waker(Waker::noop());
         let mut write_zeros = |size| Pin::new(&mut stream).poll_write(&mut context, &vec![0; size]);
         assert!(write_zeros(100).is_ready());

@@ -18,6 +18,7 @@ mod prefault;
 mod retention_limit;
 mod service;
 mod space;
+mod stall;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -43,5 +44,6 @@ pub use service::{
     Access, ChannelSubscription, FleetAnswers, Node, NodeMetrics, NodeReport, OpenPoolFile,
     PoolReport, ServedReport,
 };
+pub use stall::StallDetector;
 pub use transport::bind_listener;
 pub use versions::{PublishedVersion, Subscription};

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, io, iter, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::{
     outbox::{Activity, Outbox},
@@ -14,7 +14,6 @@ use super::{
 const BATCH_SIZE: usize = 64 * 1024;
 /// An idle connection keeps a buffer of this size.
 const IDLE_BUFFER_SIZE: usize = 512;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sends the items of `outbox` until it is closed, and passes each read's frames to `deliver`.
@@ -28,13 +27,8 @@ pub(super) async fn exchange_frames<Sent: Serialize, Received: DeserializeOwned>
         |stream: &mut TlsStream| handle_frames(stream.get_received(), max_frame_size, &mut deliver);
     loop {
         handle_received(&mut stream)?;
-        let blocked_since = stream.get_blocked_since();
-        let wait = poll_fn(|context| outbox.poll_activity(context, &mut stream, BATCH_SIZE));
-        let activity = match blocked_since {
-            Some(start) => timeout_at(start + WRITE_TIMEOUT, wait).await??,
-            None => wait.await?,
-        };
-        match activity {
+        let activity = poll_fn(|context| outbox.poll_activity(context, &mut stream, BATCH_SIZE));
+        match activity.await? {
             Activity::Item(first) => {
                 let result = stream.send(&encode_batch(first, outbox));
                 // A peer that has closed the connection fails the write, but its last frames count.

@@ -8,10 +8,10 @@ use std::{
     io,
     sync::Arc,
     task::Waker,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use mergemesh_protocol::{MAX_STRIPE_FRAME_SIZE, OPEN_TIMEOUT, StripeReply, StripeRequest};
+use mergemesh_protocol::{MAX_STRIPE_FRAME_SIZE, StripeReply, StripeRequest};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -69,8 +69,6 @@ struct OwnerConnection {
 struct ConnectionState {
     handlers: HashMap<u64, ReplyHandler>,
     last_session_id: u64,
-    /// When the oldest session was opened that no frame has followed.
-    silence_start: Option<Instant>,
 }
 
 struct RemoteSession {
@@ -99,14 +97,6 @@ impl Transport {
         handler: ReplyHandler,
     ) -> Box<dyn StripeSession> {
         let mut connections = self.owner_connections.0.lock();
-        // After a partition, TCP's backoff can leave a connection silent for minutes.
-        let is_silent = |connection: &&Arc<OwnerConnection>| {
-            connection.state.lock().silence_start.is_some_and(|time| time.elapsed() > OPEN_TIMEOUT)
-        };
-        if let Some(silent) = connections.get(address).filter(is_silent) {
-            silent.sender.abort.cancel();
-            connections.remove(address);
-        }
         let connection = connections.entry(address.clone()).or_insert_with(|| {
             let connection =
                 Arc::new(OwnerConnection { sender: FrameSender::new(), state: Mutex::default() });
@@ -118,7 +108,6 @@ impl Transport {
         state.last_session_id += 1;
         let session_id = state.last_session_id;
         state.handlers.insert(session_id, handler);
-        state.silence_start.get_or_insert_with(Instant::now);
         Box::new(RemoteSession { connection: connection.clone(), session_id })
     }
 
@@ -152,8 +141,7 @@ impl Transport {
             return Err(io::Error::other(format!("the node there advertises {}", peer.address)));
         }
         let deliver = |frames: Vec<(u64, StripeReply)>| {
-            let mut state = connection.state.lock();
-            state.silence_start = None;
+            let state = connection.state.lock();
             for (session_id, reply) in frames {
                 if let Some(handler) = state.handlers.get(&session_id) {
                     handler(reply);

@@ -25,8 +25,9 @@ use rustls::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
-    time::Instant,
 };
+
+use crate::StallDetector;
 
 const RECORD_SIZE: usize = 16 * 1024;
 /// The header, content type and authentication tag of a TLS 1.3 record.
@@ -179,7 +180,7 @@ pub(super) struct TlsStream {
     buffers: Buffers,
     /// The start of a record or of a handshake message.
     incomplete: Vec<u8>,
-    blocked_since: Option<Instant>,
+    stall_detector: StallDetector,
     /// The socket's `SO_RCVLOWAT`.
     low_watermark: libc::c_int,
 }
@@ -198,7 +199,7 @@ impl TlsStream {
             session,
             buffers,
             incomplete,
-            blocked_since: None,
+            stall_detector: StallDetector::default(),
             low_watermark: 1,
         });
         stream.send_output(Output::Nothing)?;
@@ -223,17 +224,14 @@ impl TlsStream {
         &mut self.buffers.received
     }
 
-    /// Returns since when [`Self::send`] has had bytes that the socket did not accept.
-    pub fn get_blocked_since(&self) -> Option<Instant> {
-        self.blocked_since
-    }
-
-    /// Reads the socket once, for about `expected_size` bytes of plaintext at most.
+    /// Reads the socket once, for about `expected_size` bytes of plaintext at most. It fails once
+    /// the bytes that were sent have stalled.
     pub fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
         expected_size: usize,
     ) -> Poll<io::Result<()>> {
+        self.stall_detector.check_socket(context, &self.socket)?;
         if self.buffers.is_peer_closed {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
@@ -300,10 +298,8 @@ impl TlsStream {
                 }
                 self.traffic.sent.fetch_add((size - ciphertext.len()) as u64, Ordering::Relaxed);
             }
-            if !ciphertext.is_empty() {
-                self.buffers.unsent.extend_from_slice(ciphertext);
-                self.blocked_since.get_or_insert_with(Instant::now);
-            }
+            self.buffers.unsent.extend_from_slice(ciphertext);
+            self.stall_detector.record_write();
             Ok(())
         })
     }
@@ -314,8 +310,9 @@ impl TlsStream {
             let size = ready!(Pin::new(&mut self.socket).poll_write(context, unsent))?;
             self.traffic.sent.fetch_add(size as u64, Ordering::Relaxed);
             unsent.advance(size);
+            self.stall_detector.record_write();
             if unsent.is_empty() {
-                (self.buffers.unsent, self.blocked_since) = (BytesMut::new(), None);
+                self.buffers.unsent = BytesMut::new();
             }
         }
         Poll::Ready(Ok(()))

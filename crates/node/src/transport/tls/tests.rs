@@ -68,7 +68,7 @@ async fn keeps_the_order_of_blocked_writes_across_key_updates() {
         poll_fn(|context| stream.poll_receive(context, RECORD_SIZE)).await.unwrap();
         stream.send(piece).unwrap();
     }
-    assert!(stream.get_blocked_since().is_some());
+    assert!(!stream.buffers.unsent.is_empty());
     socket2::SockRef::from(&stream.socket).set_send_buffer_size(1 << 20).unwrap();
     let mut received = Vec::new();
     let receive = async {
@@ -77,7 +77,7 @@ async fn keeps_the_order_of_blocked_writes_across_key_updates() {
     };
     tokio::try_join!(receive, stream.close()).unwrap();
     assert!(received == bytes);
-    assert_eq!(stream.get_blocked_since(), None);
+    assert!(stream.buffers.unsent.is_empty());
 }
 
 #[tokio::test]
@@ -129,4 +129,30 @@ async fn wakes_once_the_awaited_size_has_arrived() {
     stream.set_awaited_size(0).unwrap();
     stream.receive().await.unwrap();
     assert_eq!(stream.get_received()[bytes.len()..], [7]);
+}
+
+#[tokio::test]
+async fn fails_if_large_packets_are_lost_but_not_if_the_peer_reads_nothing() {
+    let bytes = create_bytes(64 * MAX_BATCH_SIZE);
+    let wait_for_failure = async |stream: &mut TlsStream| {
+        stream.send(&bytes).unwrap();
+        let exchange = poll_fn(|context| {
+            let _ = stream.poll_flush(context)?;
+            stream.poll_receive(context, RECORD_SIZE)
+        });
+        exchange.await.unwrap_err()
+    };
+    // Two stalls in sequence outlast the timeout of the connection whose peer reads nothing.
+    let stall_connections = async {
+        for max_packet_size in [0, 1000] {
+            let (peer, mut stream) = connect_peer().await;
+            crate::stall::tests::drop_large_packets(peer.get_ref().0, max_packet_size);
+            assert_eq!(wait_for_failure(&mut stream).await.kind(), io::ErrorKind::TimedOut);
+        }
+    };
+    let (_idle_peer, mut blocked_stream) = connect_peer().await;
+    tokio::select! {
+        error = wait_for_failure(&mut blocked_stream) => panic!("back-pressure caused {error}"),
+        result = timeout(Duration::from_secs(120), stall_connections) => result.unwrap(),
+    }
 }
