@@ -228,16 +228,21 @@ impl Collector {
         self.prune_backfill(view, |_| false);
     }
 
-    /// Stops waiting for the blobs that are durable or no longer retained, or whose transfer `has_failed`.
+    /// Stops waiting for the blobs that are durable, expired or no longer retained, or whose transfer `has_failed`.
     pub fn prune_backfill(
         &mut self,
         view: &CollectorView<impl BlobUsers>,
         has_failed: impl Fn(&PayloadId) -> bool,
     ) {
+        let Backfill::Fetching { pending_ids, .. } = &self.backfill else { return };
+        // The peers delete such a blob, so its transfer would only end in a timeout.
+        let expired_ids = BTreeSet::from_iter(pending_ids.iter().copied().filter(|id| {
+            self.describe_removal(view, id).is_some_and(|blob| self.retention.has_restored_age_expired(view.now, id, blob))
+        }));
         let Backfill::Fetching { selected_ids, pending_ids } = &mut self.backfill else { return };
         pending_ids.retain(|id| {
             let is_transferred = view.users.get_transferred_blob(id).is_some();
-            if is_transferred && has_failed(id) {
+            if is_transferred && has_failed(id) || expired_ids.contains(id) {
                 selected_ids.remove(id);
                 return false;
             }

@@ -353,11 +353,7 @@ impl Collector {
         view: &CollectorView<impl BlobUsers>,
         payload_id: &PayloadId,
     ) -> Option<RetainedBlob> {
-        let BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced, is_deleted } =
-            view.pools.get_blob_use(payload_id)
-        else {
-            return None;
-        };
+        let entry = self.describe_removal(view, payload_id)?;
         let copies = view.users.list_alternate_copies().into_iter();
         let copies = copies.filter(|copy| copy.get_payload_id() == *payload_id);
         let (blob, copies_size) =
@@ -367,6 +363,20 @@ impl Collector {
             !view.blobs.is_held(payload_id) && !view.users.has_partial_file(payload_id);
         let size =
             if lacks_file && copies_size > 0 { copies_size } else { blob.size + copies_size };
+        Some(RetainedBlob { size, ..entry })
+    }
+
+    /// Like [`Self::describe_retention`] with a size of 0, also for a blob that this node lacks.
+    pub(super) fn describe_removal(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        payload_id: &PayloadId,
+    ) -> Option<RetainedBlob> {
+        let BlobUse::Retained { is_pinned, is_base, removal_id, is_replaced, is_deleted } =
+            view.pools.get_blob_use(payload_id)
+        else {
+            return None;
+        };
         let rank =
             self.pins.find_rank(view.pools, payload_id).unwrap_or(match (is_pinned, is_base) {
                 (true, _) => Rank::DeletedPin,
@@ -382,7 +392,7 @@ impl Collector {
             (true, _) => replaced_period,
             (false, _) => deleted_pool_period,
         };
-        Some(RetainedBlob { size, rank, removal_id, period })
+        Some(RetainedBlob { size: 0, rank, removal_id, period })
     }
 
     /// Returns whether the blob needs no further check until its next release: it is in the index, or

@@ -466,6 +466,27 @@ fn a_restart_continues_a_period_whatever_the_wall_clock_says() {
 }
 
 #[test]
+fn a_backfill_waits_for_a_listed_blob_only_until_its_period_ends() {
+    for remaining_period in [Duration::ZERO, RECHECK_INTERVAL] {
+        let (mut fixture, peers) = (Fixture::new(u64::MAX), create_peers(&[1]));
+        fixture.select_payload(1);
+        fixture.push_payloads(&[2]);
+        let (view, context) = (create_view!(fixture), &mut fixture.context);
+        let mergemesh_crdt::BlobUse::Retained { removal_id, .. } = view.pools.get_blob_use(&get_id(1)) else {
+            panic!("payload 1 is not retained")
+        };
+        let age = RetentionAge { payload_id: get_id(1), removal_id, age: PERIOD - remaining_period };
+        fixture.collector.advance_listing(context, view, peers.get_links(), false);
+        fixture.collector.handle_retention_page(view, crate::LinkId(1), None, vec![(create_file(1, 1).blob, age)]);
+        fixture.collector.advance_listing(context, view, peers.get_links(), false);
+        assert_eq!(fixture.collector.is_backfill_complete(), remaining_period.is_zero());
+        fixture.context.now += remaining_period;
+        fixture.collector.prune_backfill(create_view!(fixture), |_| false);
+        assert!(fixture.collector.is_backfill_complete());
+    }
+}
+
+#[test]
 fn ages_are_saved_only_once_a_backfill_has_ended_on_the_disk() {
     let collect_ages = |fixture: &mut Fixture| {
         assert_eq!(fixture.collect_after(PERIOD / 10), NOTHING);

@@ -150,6 +150,15 @@ impl Retention {
         })
     }
 
+    /// Returns whether `blob` would have expired already, if it were inserted with its restored age.
+    pub fn has_restored_age_expired(&self, now: Duration, payload_id: &PayloadId, blob: RetainedBlob) -> bool {
+        self.restored_ages.get(payload_id).is_some_and(|(removal_id, time)| {
+            blob.rank < Rank::Pin
+                && *removal_id == blob.removal_id
+                && time + convert_duration(blob.period) <= convert_duration(now)
+        })
+    }
+
     pub fn list_expired(&self, now: Duration) -> Vec<PayloadId> {
         let expired = self.expiry_order.iter().take_while(|(end, _)| *end <= convert_duration(now));
         expired.map(|(_, payload_id)| *payload_id).collect()
