@@ -163,8 +163,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         socket.writable().await.unwrap();
-        let mut stream =
-            SendfileStream::new(socket);
+        let mut stream = SendfileStream::new(socket);
         let mut context = Context::from_waker(Waker::noop());
         let mut write_zeros = |size| Pin::new(&mut stream).poll_write(&mut context, &vec![0; size]);
         assert!(write_zeros(100).is_ready());

@@ -36,7 +36,9 @@ fn read_send_state(socket: &impl AsFd) -> io::Result<SendState> {
     let (socket, mut size) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     let target = (&raw mut info).cast();
     // SAFETY: the descriptor is open, and `target` refers to `size` writable bytes.
-    if unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, target, &mut size) } != 0 {
+    if unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, target, &mut size) }
+        != 0
+    {
         return Err(io::Error::last_os_error());
     }
     Ok(SendState {
@@ -61,7 +63,11 @@ impl StallDetector {
     }
 
     /// Fails if `socket` has stalled. Otherwise the task is woken for the next check.
-    pub fn check_socket(&mut self, context: &mut Context<'_>, socket: &impl AsFd) -> io::Result<()> {
+    pub fn check_socket(
+        &mut self,
+        context: &mut Context<'_>,
+        socket: &impl AsFd,
+    ) -> io::Result<()> {
         while self.timer.take_if(|timer| timer.as_mut().poll(context).is_ready()).is_some() {
             let state = read_send_state(socket)?;
             if self.detect_stall(state, Instant::now()) {

@@ -3,13 +3,7 @@
 //! They are not links: they carry no heartbeat and no broadcast, so a cell adds no idle traffic.
 //! One connection has the sessions of all pools, and each frame names its session.
 
-use std::{
-    collections::HashMap,
-    io,
-    sync::Arc,
-    task::Waker,
-    time::Duration,
-};
+use std::{collections::HashMap, io, sync::Arc, task::Waker, time::Duration};
 
 use mergemesh_protocol::{MAX_STRIPE_FRAME_SIZE, StripeReply, StripeRequest};
 use parking_lot::Mutex;

@@ -237,7 +237,8 @@ impl Collector {
         let Backfill::Fetching { pending_ids, .. } = &self.backfill else { return };
         // The peers delete such a blob, so its transfer would only end in a timeout.
         let expired_ids = BTreeSet::from_iter(pending_ids.iter().copied().filter(|id| {
-            self.describe_removal(view, id).is_some_and(|blob| self.retention.has_restored_age_expired(view.now, id, blob))
+            self.describe_removal(view, id)
+                .is_some_and(|blob| self.retention.has_restored_age_expired(view.now, id, blob))
         }));
         let Backfill::Fetching { selected_ids, pending_ids } = &mut self.backfill else { return };
         pending_ids.retain(|id| {

@@ -472,12 +472,20 @@ fn a_backfill_waits_for_a_listed_blob_only_until_its_period_ends() {
         fixture.select_payload(1);
         fixture.push_payloads(&[2]);
         let (view, context) = (create_view!(fixture), &mut fixture.context);
-        let mergemesh_crdt::BlobUse::Retained { removal_id, .. } = view.pools.get_blob_use(&get_id(1)) else {
+        let mergemesh_crdt::BlobUse::Retained { removal_id, .. } =
+            view.pools.get_blob_use(&get_id(1))
+        else {
             panic!("payload 1 is not retained")
         };
-        let age = RetentionAge { payload_id: get_id(1), removal_id, age: PERIOD - remaining_period };
+        let age =
+            RetentionAge { payload_id: get_id(1), removal_id, age: PERIOD - remaining_period };
         fixture.collector.advance_listing(context, view, peers.get_links(), false);
-        fixture.collector.handle_retention_page(view, crate::LinkId(1), None, vec![(create_file(1, 1).blob, age)]);
+        fixture.collector.handle_retention_page(
+            view,
+            crate::LinkId(1),
+            None,
+            vec![(create_file(1, 1).blob, age)],
+        );
         fixture.collector.advance_listing(context, view, peers.get_links(), false);
         assert_eq!(fixture.collector.is_backfill_complete(), remaining_period.is_zero());
         fixture.context.now += remaining_period;

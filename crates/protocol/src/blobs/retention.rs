@@ -151,7 +151,12 @@ impl Retention {
     }
 
     /// Returns whether `blob` would have expired already, if it were inserted with its restored age.
-    pub fn has_restored_age_expired(&self, now: Duration, payload_id: &PayloadId, blob: RetainedBlob) -> bool {
+    pub fn has_restored_age_expired(
+        &self,
+        now: Duration,
+        payload_id: &PayloadId,
+        blob: RetainedBlob,
+    ) -> bool {
         self.restored_ages.get(payload_id).is_some_and(|(removal_id, time)| {
             blob.rank < Rank::Pin
                 && *removal_id == blob.removal_id
