@@ -430,6 +430,11 @@ impl OrSet {
         self.slots.batches.find_batch(write_id)
     }
 
+    /// Returns a complete batch whose write id has this [`Hash::get_prefix`].
+    pub fn find_batch_by_prefix(&self, prefix: u64) -> Option<BatchKey> {
+        self.slots.batches.find_batch_by_prefix(prefix)
+    }
+
     pub(crate) fn apply_prerequisites(&mut self, record: &Record) {
         for prefix in record.decode_prerequisites() {
             self.slots.batches.insert_prerequisite(prefix);

@@ -111,8 +111,12 @@ impl Batches {
 
     /// Returns whether the request with this prefix has a complete batch.
     pub fn has_batch(&self, prefix: BatchPrefix) -> bool {
-        let mut records = self.records.get(&u64::from_le_bytes(prefix.0)).into_iter().flatten();
-        records.any(|record| self.is_complete(decode_position(record).0))
+        self.find_batch_by_prefix(u64::from_le_bytes(prefix.0)).is_some()
+    }
+
+    pub fn find_batch_by_prefix(&self, prefix: u64) -> Option<BatchKey> {
+        let mut keys = self.records.get(&prefix)?.iter().map(|record| decode_position(record).0);
+        keys.find(|key| self.is_complete(*key))
     }
 
     /// Counts the requests of which a record has arrived.

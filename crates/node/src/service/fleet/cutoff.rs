@@ -17,26 +17,10 @@ pub(super) struct Cutoff {
     pub team_id: Option<u64>,
 }
 
-/// Iterates over the records whose first field is `pool_id`, each with the bytes of its other fields.
-pub(super) fn iter_pool_records<'a>(
-    records: &'a RecordSet,
-    pool_id: &'a Hash,
-) -> impl Iterator<Item = (&'a Record, &'a [u8])> {
-    records.iter().filter_map(move |record| {
-        let ((_timestamp_ms, _kind), fields) =
-            postcard::take_from_bytes::<(u64, u32)>(record.as_bytes()).ok()?;
-        Some((record, fields.strip_prefix(&pool_id.0[..])?))
-    })
-}
-
 impl Cutoff {
     /// Returns a value that is equal on two nodes if they have the same records up to the cutoff.
     pub fn compute_record_root(&self, records: &RecordSet, pool_id: &Hash) -> Hash {
-        let records = iter_pool_records(records, pool_id).map(|(record, _)| record);
-        let ids = records.filter(|record| self.covers_record(record)).map(Record::get_id);
-        ids.fold(Hash::default(), |root, id| {
-            Hash(std::array::from_fn(|index| root.0[index] ^ id.0[index]))
-        })
+        records.compute_pool_root_before(pool_id, self.time_ms.saturating_add(1))
     }
 
     fn covers_record(&self, record: &Record) -> bool {

@@ -11,10 +11,7 @@ use mergemesh_protocol::{Core, SlotAck, WriteAck, compute_team_id};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Condition,
-    cutoff::{Cutoff, iter_pool_records},
-};
+use super::{Condition, cutoff::Cutoff};
 use crate::Node;
 
 // The last 8 bytes of an id that is not that of a batch.
@@ -103,15 +100,8 @@ impl WaitTarget {
     pub(super) fn resolve_id(core: &Core, pool_id: &Hash, write_id: Hash) -> Option<Self> {
         Self::decode_id(write_id, |prefix| {
             let set = &core.get_pools().get_pool(pool_id)?.contributions;
-            // In a batch's record, the write id follows the pool id.
-            let mut ids = iter_pool_records(core.get_records(), pool_id)
-                .filter_map(|(_, fields)| Some(Hash(*fields.first_chunk()?)));
-            let batch_id =
-                ids.find(|id| id.get_prefix() == prefix && set.find_batch(*id).is_some());
-            let mut records = iter_pool_records(core.get_records(), pool_id);
-            (batch_id.is_some()
-                || records.any(|(record, _)| record.get_id().get_prefix() == prefix))
-            .then_some(batch_id)
+            let batch_id = set.find_batch_by_prefix(prefix).map(|batch| batch.write_id);
+            (batch_id.is_some() || core.get_records().has_id_prefix(prefix)).then_some(batch_id)
         })
     }
 }
@@ -134,19 +124,17 @@ impl Node {
     ) -> Hash {
         let state = self.read_state();
         // Another node's clock may be ahead, and this node may not have stored its own write yet.
-        let records =
-            iter_pool_records(state.core.get_records(), pool_id).map(|(record, _)| record);
-        let latest = records.max_by_key(|record| record.get_sort_key());
+        let latest = state.core.get_records().get_max_pool_sort_key(pool_id);
         let time_ms =
-            latest.map_or(0, Record::get_timestamp_ms).max(mergemesh_api::get_unix_time_ms());
+            latest.map_or(0, |(time_ms, _)| time_ms).max(mergemesh_api::get_unix_time_ms());
         let retractions = retracted_ids.iter().filter_map(|id| {
             let set = &state.core.get_pools().get_pool(pool_id)?.contributions;
             set.get_tag(id).and_then(|tag| set.get_retraction(&tag.payload_hash, tag.revision))
         });
-        let record = retractions.max_by_key(|record| record.get_sort_key()).or(latest);
+        let sort_key = retractions.map(Record::get_sort_key).max().or(latest);
         let cutoff = Some(Cutoff { time_ms, team_id: team.map(compute_team_id) });
         WaitTarget { batch_id, cutoff, is_removal: team.is_some(), ..WaitTarget::default() }
-            .encode_id(record.map(|it| *it.get_id()))
+            .encode_id(sort_key.map(|(_, record_id)| record_id))
     }
 
     /// A request that changes nothing confirms the batch of its contribution's last write. If that has
