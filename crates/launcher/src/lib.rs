@@ -53,6 +53,11 @@ impl ClusterLayout {
         self.region_cycle = rounds.flat_map(|region_count| 0..region_count).collect();
     }
 
+    /// Replaces the loopback addresses, for nodes that run in their own network namespaces.
+    pub fn set_addresses(&mut self, addresses: Vec<NodeAddresses>) {
+        self.addresses = addresses;
+    }
+
     pub fn get_addresses(&self) -> &[NodeAddresses] {
         &self.addresses
     }
@@ -65,8 +70,12 @@ impl ClusterLayout {
         format!("node-{index}")
     }
 
+    pub fn get_region_index(&self, index: usize) -> usize {
+        self.region_cycle[index % self.region_cycle.len()]
+    }
+
     pub fn get_region(&self, index: usize) -> String {
-        format!("region-{}", self.region_cycle[index % self.region_cycle.len()])
+        format!("region-{}", self.get_region_index(index))
     }
 
     pub fn get_url(&self, index: usize) -> String {

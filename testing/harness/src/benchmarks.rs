@@ -7,9 +7,31 @@ const LLAMA: &str = "model-shape=1280x22 checkpoint-fraction=0.4 live-count=0 re
     reads-per-minute=0 sweep-interval=0s rollback-fraction=0";
 const LAB_SHARED: &str =
     "slot-count=40 writes-per-minute=2 retraction-fraction=0.2 duration=8m final-burst-size=4";
+const TRAIN: &str = "training=true slot-count=40 checkpoint-fraction=0.6 retraction-fraction=0.1 \
+    writes-per-minute=12 sweep-interval=5m duration=510s history-records=50000 preload-nodes=4 \
+    preload-clients=512 nodes=16 link-rate=240MB";
 
 /// Each benchmark's arguments, as `NAME=VALUE`. A later value replaces an earlier one.
-const BENCHMARKS: [(&str, &[&str]); 8] = [
+const BENCHMARKS: [(&str, &[&str]); 11] = [
+    ("train", &[LLAMA, TRAIN, "model-shape=2048x36"]),
+    (
+        "train-local",
+        &[
+            LLAMA,
+            TRAIN,
+            "model-shape=1024x17 link-rate=30MB cores-per-host=1 merge-memory=1340 \
+             replaced-retention=60s input-directory=/dev/shm",
+        ],
+    ),
+    (
+        "storm-1gb",
+        &[
+            LLAMA,
+            TRAIN,
+            "strategy=task_arithmetic writes-per-minute=50 small-step-fraction=0.4 duration=5m \
+             follower-count=4",
+        ],
+    ),
     (
         "lab",
         &[
@@ -61,7 +83,7 @@ pub fn add_benchmark_defaults(argument: Arg) -> Arg {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use clap::{Args, Command, FromArgMatches};
 
     use super::*;
@@ -72,7 +94,7 @@ mod tests {
         RunOptions::augment_args(command).mut_args(add_benchmark_defaults)
     }
 
-    fn parse_workload(arguments: &str) -> Workload {
+    pub(crate) fn parse_workload(arguments: &str) -> Workload {
         let matches = build_command().get_matches_from(format!("run {arguments}").split(' '));
         Workload::from_arg_matches(&matches).unwrap()
     }

@@ -25,6 +25,7 @@ use crate::{
     config::{Workload, parse_defaults},
     deltas::{DeltaGenerator, DeltaKey, create_rng},
     fleet::{Fleet, Manifest, attach_body, send_request},
+    hosts::Hosts,
     llama::LlamaModel,
     oracle,
     push_command::InputStore,
@@ -51,6 +52,13 @@ pub struct ClientOptions {
     /// timeout, which the fault scenarios need.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub health_timeout: Option<Duration>,
+    /// Where checkpoints and adapters are written [default: the system's temporary directory].
+    #[arg(long)]
+    pub input_directory: Option<PathBuf>,
+    /// A directory that keeps the commands' caches from one role to the next [default: a temporary one
+    /// in --input-directory].
+    #[arg(long)]
+    pub cache_directory: Option<PathBuf>,
     /// The product, whose commands push checkpoints and adapters, pull and promote.
     #[arg(skip)]
     pub binary: PathBuf,
@@ -130,6 +138,9 @@ pub struct Client {
     generator: Arc<DeltaGenerator>,
     /// Present if the workload has a model shape.
     pub(crate) inputs: Option<Arc<InputStore>>,
+    pub(crate) hosts: Arc<Hosts>,
+    /// One for each slot.
+    pub(crate) run_locks: Vec<tokio::sync::Mutex<()>>,
     node_by_id: Mutex<HashMap<ShortHash, usize>>,
     states: Mutex<HashMap<Hash, WriteState>>,
     /// The slot of each contribution that this client has prepared.
@@ -147,7 +158,8 @@ impl Client {
     ) -> Result<Self> {
         let generator = Arc::new(DeltaGenerator::new(&workload)?);
         let model = LlamaModel::generate(&workload)?;
-        let inputs = model.map(InputStore::create).transpose()?;
+        let inputs = model.map(|model| InputStore::create(model, &options)).transpose()?;
+        let run_locks = (0..workload.slot_count).map(|_| Default::default()).collect();
         let (node_by_id, states, slot_by_id, last_write_ids) = Default::default();
         Ok(Self {
             fleet,
@@ -156,6 +168,8 @@ impl Client {
             options,
             generator,
             inputs,
+            hosts: Arc::default(),
+            run_locks,
             node_by_id,
             states,
             slot_by_id,
@@ -186,6 +200,14 @@ impl Client {
         let Response::Acknowledged { replicas, .. } = response else { return Vec::new() };
         let node_by_id = self.node_by_id.lock();
         replicas.iter().filter_map(|id| node_by_id.get(id).copied()).collect()
+    }
+
+    /// Returns the inputs if a command sends this write, and `None` if an HTTP request does.
+    fn find_command_inputs(&self, write: &PreparedWrite) -> Option<&InputStore> {
+        self.inputs.as_deref().filter(|_| match write.kind {
+            WriteKind::Push => !matches!(write.delta, DeltaKey::Small(_)),
+            WriteKind::Retraction => self.workload.find_training_slot(write.delta).is_some(),
+        })
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {
@@ -222,9 +244,14 @@ impl Client {
         let is_push = kind == WriteKind::Push;
         let prepare = move || {
             let (payload_hash, body) = match inputs {
-                Some(inputs) => (inputs.prepare_input(delta, is_push)?.payload_hash, Bytes::new()),
-                None => {
-                    let body = generator.generate_delta(delta);
+                Some(inputs) if !matches!(delta, DeltaKey::Small(_)) => {
+                    (inputs.prepare_input(delta, is_push)?.payload_hash, Bytes::new())
+                }
+                _ => {
+                    let body = match inputs {
+                        Some(inputs) => inputs.model.generate_small_delta(delta)?.into(),
+                        None => generator.generate_delta(delta),
+                    };
                     (oracle::hash_payload(&body)?, if is_push { body } else { Bytes::new() })
                 }
             };
@@ -249,7 +276,9 @@ impl Client {
         let operation = rand::random();
         let send = |delivery| self.send_attempt(write, operation, delivery);
         let response = self.repeat_attempts(delivery, send).await;
-        if let Some(inputs) = self.inputs.as_ref().filter(|_| write.kind == WriteKind::Push) {
+        if let Some(inputs) =
+            self.find_command_inputs(write).filter(|_| write.kind == WriteKind::Push)
+        {
             inputs.remove_files(write.delta);
         }
         if delivery.should_probe {
@@ -321,7 +350,8 @@ impl Client {
         if write.kind == WriteKind::Push {
             request = attach_body(request, write.body.clone(), send_time.clone());
         }
-        let inputs = self.inputs.as_deref().filter(|_| write.kind == WriteKind::Push);
+        let inputs = self.find_command_inputs(write);
+        let pushed_inputs = inputs.filter(|_| write.kind == WriteKind::Push);
         let canceled = Write {
             kind: write.kind,
             operation,
@@ -329,7 +359,8 @@ impl Client {
             delta: write.delta,
             payload_hash: write.payload_hash,
             revision: write.revision,
-            body_size: inputs.map_or(write.body.len() as u64, |i| i.get_floor_size(write.delta)),
+            body_size: pushed_inputs
+                .map_or(write.body.len() as u64, |i| i.get_floor_size(write.delta)),
             lag: start - delivery.scheduled_time,
             send_duration: 0,
             duration: 0,
@@ -341,7 +372,7 @@ impl Client {
         let read_response = async {
             match inputs {
                 Some(inputs) => {
-                    self.run_push_command(inputs, write, delivery.node, &send_time).await
+                    self.run_write_command(inputs, write, delivery.node, &send_time).await
                 }
                 None => read_write_response(request, write).await.unwrap_or_else(convert_error),
             }

@@ -7,14 +7,14 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
-    sync::{LazyLock, mpsc},
+    sync::{Arc, LazyLock, mpsc},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use mergemesh_launcher::ClusterLayout;
 pub use mergemesh_launcher::raise_open_file_limit;
+use mergemesh_launcher::{ClusterLayout, NodeAddresses};
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tempfile::TempDir;
@@ -23,6 +23,7 @@ use crate::{
     config::parse_defaults,
     faults::{Degradation, DownCause, FaultKind},
     fleet::NodeAddress,
+    hosts::Hosts,
     load::wait_until,
     product,
     record::Record,
@@ -45,6 +46,16 @@ pub struct ClusterOptions {
     /// Parent of the run's temporary data directory [default: the system's temporary directory].
     #[arg(long)]
     pub scratch_directory: Option<PathBuf>,
+    /// Give each node and each training run a link of this many bytes a second, such as 30MB, and put
+    /// the regions 65 to 200 ms apart. It needs private namespaces, iproute2 and /dev/net/tun.
+    #[arg(long, value_parser = |text: &str| parse_size::parse_size(text))]
+    pub link_rate: Option<u64>,
+    /// Give each node, and each command of a training run, this many cores of its own.
+    #[arg(long, default_value_t = 0)]
+    pub cores_per_host: usize,
+    /// Each node's --merge-memory in MiB [default: its share of this machine's memory].
+    #[arg(long)]
+    pub merge_memory: Option<u32>,
     /// An extra argument of `mergemesh node`. Repeatable.
     #[arg(long = "node-arg", allow_hyphen_values = true)]
     pub node_arguments: Vec<String>,
@@ -75,16 +86,27 @@ struct NodeProcess {
 /// Dropping the cluster kills its processes and deletes its directory.
 pub struct LocalCluster {
     binary: PathBuf,
-    options: ClusterOptions,
-    recorder: Recorder,
+    pub(crate) options: ClusterOptions,
+    pub(crate) recorder: Recorder,
     processes: Vec<Mutex<NodeProcess>>,
     layout: ClusterLayout,
+    pub hosts: Arc<Hosts>,
     directory: TempDir,
 }
 
 impl LocalCluster {
     /// Reserves addresses and creates the cluster key. No node is started.
     pub fn create(binary: &Path, options: ClusterOptions, recorder: Recorder) -> Result<Self> {
+        Self::create_with_clients(binary, options, recorder, &[])
+    }
+
+    /// Also creates a client's host in the region of each of `entry_nodes`.
+    pub fn create_with_clients(
+        binary: &Path,
+        options: ClusterOptions,
+        recorder: Recorder,
+        entry_nodes: &[usize],
+    ) -> Result<Self> {
         let &ClusterOptions { node_count, region_count, .. } = &options;
         ensure!(
             (1..=MAX_NODE_COUNT).contains(&node_count),
@@ -104,8 +126,26 @@ impl LocalCluster {
         if !options.has_even_regions {
             layout.use_uneven_regions();
         }
-        let cluster =
-            Self { binary: binary.to_owned(), options, recorder, processes, layout, directory };
+        let host_nodes = (0..node_count).chain(entry_nodes.iter().copied());
+        let regions = host_nodes.map(|node| layout.get_region_index(node)).collect();
+        let hosts = Arc::new(Hosts::create(&options, regions)?);
+        if let Some(network) = &hosts.network {
+            let addresses = (0..node_count).map(|node| {
+                let [listen, http_listen] =
+                    [7400, 7480].map(|port| (network.get_address(node), port).into());
+                NodeAddresses { listen, http_listen }
+            });
+            layout.set_addresses(addresses.collect());
+        }
+        let cluster = Self {
+            binary: binary.to_owned(),
+            options,
+            recorder,
+            processes,
+            layout,
+            hosts,
+            directory,
+        };
         product::generate_cluster_key(binary, &cluster.get_key_path())?;
         Ok(cluster)
     }
@@ -160,6 +200,11 @@ impl LocalCluster {
             .args(self.layout.list_node_arguments(node))
             .env("MERGEMESH_EARLY_DIAGNOSTICS", "true")
             .envs([self.layout.get_memory_variable()]);
+        command.envs(
+            self.options.merge_memory.map(|size| ("MERGEMESH_MERGE_MEMORY", size.to_string())),
+        );
+        command.envs(self.options.link_rate.map(|_| ("MERGEMESH_ALLOW_PLAINTEXT_HTTP", "true")));
+        self.hosts.assign_node_command(node, &mut command);
         command.args(&self.options.node_arguments).envs(self.options.node_environment.clone());
         command
     }

@@ -4,9 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, FromArgMatches, ValueEnum, builder::PossibleValuesParser};
+use mergemesh_types::Weight;
 use serde::{Deserialize, Serialize};
 
-use crate::{benchmarks::list_benchmark_names, deltas::DeltaKey, llama::ModelShape};
+use crate::{
+    benchmarks::list_benchmark_names,
+    deltas::DeltaKey,
+    llama::ModelShape,
+    training::{TrainingOptions, draw_sample_count},
+};
 
 /// Returns the command-line defaults of `T`, so that they are defined once.
 pub(crate) fn parse_defaults<T: Args + FromArgMatches>() -> T {
@@ -140,6 +146,8 @@ pub struct Workload {
     /// With slots, how long nodes retain a replaced contribution. `run` passes it to its own nodes.
     #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
     pub replaced_retention: Duration,
+    #[command(flatten)]
+    pub training: TrainingOptions,
 }
 
 impl Default for Workload {
@@ -162,6 +170,19 @@ impl Workload {
     pub fn is_checkpoint(&self, key: DeltaKey) -> bool {
         let (DeltaKey::Full(index) | DeltaKey::Small(index) | DeltaKey::Slot(index, _)) = key;
         is_selected(index, self.checkpoint_fraction)
+    }
+
+    /// Returns the slot of `key`, if that is a training run.
+    pub fn find_training_slot(&self, key: DeltaKey) -> Option<u32> {
+        let DeltaKey::Slot(slot, _) = key else { return None };
+        self.training.is_enabled.then_some(slot)
+    }
+
+    pub fn get_weight(&self, key: DeltaKey) -> Weight {
+        match self.find_training_slot(key) {
+            Some(slot) if self.training.has_sample_count_weights => draw_sample_count(self, slot),
+            _ => key.get_weight(),
+        }
     }
 
     pub fn get_schedule_seed(&self) -> u64 {
@@ -187,6 +208,7 @@ impl Workload {
             ("repeat", self.repeat_fraction),
             ("rollback", self.rollback_fraction),
             ("retraction", self.retraction_fraction),
+            ("small-step", self.training.small_step_fraction),
         ] {
             ensure!(
                 (0.0..=1.0).contains(&fraction),
@@ -195,11 +217,15 @@ impl Workload {
         }
         ensure!(self.slot_count > 0 || !self.has_mixed_writes, "--mixed-writes needs --slot-count");
         ensure!(
-            self.model_shape.is_none()
-                || self.repeat_fraction == 0.0
-                    && self.history_records == 0
-                    && !self.has_mixed_writes,
-            "--model-shape needs --repeat-fraction 0, and excludes --history-records and --mixed-writes"
+            self.model_shape.is_none() || self.repeat_fraction == 0.0 && !self.has_mixed_writes,
+            "--model-shape needs --repeat-fraction 0, and excludes --mixed-writes"
+        );
+        ensure!(
+            !self.training.is_enabled
+                || self.model_shape.is_some()
+                    && self.slot_count > 0
+                    && self.serial_write_count == 0,
+            "--training needs --model-shape and --slot-count, and excludes --serial-write-count"
         );
         Ok(())
     }

@@ -16,11 +16,12 @@ use crate::{
     post_load::{FollowMeasurement, PromotionMeasurement},
     probe::{LinkMeasurement, MachineRates},
     record::{
-        Download, PayloadProbe, Progress, Record, RunInfo, Sample, SequenceProbe, ShortHash,
-        Version, Write,
+        CommandUsage, Download, PayloadProbe, Progress, Record, RunInfo, Sample, SequenceProbe,
+        ShortHash, Version, Write,
     },
     recorder::{FILE_EXTENSION, read_records},
     slots::{GuardedWrite, Listing, LostConflict},
+    training::load::StartDelay,
     versions::{PinWrite, Pull},
 };
 
@@ -53,6 +54,9 @@ pub struct NodeHistory {
     pub disconnects: Vec<Micros>,
     pub samples: Vec<Timed<Sample>>,
     pub progress: Vec<Timed<Progress>>,
+    /// The set digests that the node's follower had in its output.
+    pub follower_updates: Vec<Timed<ShortHash>>,
+    pub is_slowed: bool,
     pub failed_downloads: Vec<Timed<String>>,
     pub unexpected_exits: Vec<String>,
 }
@@ -94,6 +98,8 @@ pub struct History {
     pub writes: Vec<Timed<Write>>,
     pub guarded_writes: Vec<Timed<GuardedWrite>>,
     pub governed_writes: Vec<Timed<GovernedWrite>>,
+    pub commands: Vec<Timed<CommandUsage>>,
+    pub start_delays: Vec<Timed<StartDelay>>,
     pub final_pools: Vec<FinalPool>,
     pub listings: Vec<Timed<Listing>>,
     pub lost_conflicts: Vec<Timed<LostConflict>>,
@@ -123,6 +129,8 @@ impl History {
             writes: Vec::new(),
             guarded_writes: Vec::new(),
             governed_writes: Vec::new(),
+            commands: Vec::new(),
+            start_delays: Vec::new(),
             final_pools: Vec::new(),
             listings: Vec::new(),
             lost_conflicts: Vec::new(),
@@ -202,6 +210,12 @@ impl History {
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::GuardedWrite(value) => self.guarded_writes.push(Timed { time, value }),
             Record::GovernedWrite(value) => self.governed_writes.push(Timed { time, value }),
+            Record::CommandUsage(value) => self.commands.push(Timed { time, value }),
+            Record::StartDelay(value) => self.start_delays.push(Timed { time, value }),
+            Record::FollowerUpdate(node, value) => {
+                self.get_node(node)?.follower_updates.push(Timed { time, value })
+            }
+            Record::SlowNode(node) => self.get_node(node)?.is_slowed = true,
             Record::FinalPool(value) => self.final_pools.push(value),
             Record::Listing(value) => self.listings.push(Timed { time, value }),
             Record::LostConflict(value) => self.lost_conflicts.push(Timed { time, value }),

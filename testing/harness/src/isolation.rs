@@ -1,6 +1,10 @@
 //! Private namespaces, so that a run's firewall rules and mounts affect nothing else.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use anyhow::{Context, Result};
 use rustix::{
@@ -10,6 +14,12 @@ use rustix::{
 };
 
 use crate::command::run_command;
+
+static HAS_PRIVATE_NAMESPACES: AtomicBool = AtomicBool::new(false);
+
+pub fn has_private_namespaces() -> bool {
+    HAS_PRIVATE_NAMESPACES.load(Ordering::Relaxed)
+}
 
 /// Moves this process into new network and mount namespaces. It must have only one thread.
 pub fn enter_namespaces() -> Result<()> {
@@ -25,6 +35,7 @@ pub fn enter_namespaces() -> Result<()> {
         fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw()))?;
     }
     mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE)?;
+    HAS_PRIVATE_NAMESPACES.store(true, Ordering::Relaxed);
     run_command(Command::new("ip").args(["link", "set", "lo", "up"]))
         .context("a network namespace needs `ip`, from the package iproute2")
         .map(drop)

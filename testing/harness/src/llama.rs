@@ -22,17 +22,22 @@ use serde_json::json;
 use crate::{
     config::Workload,
     deltas::{DeltaKey, create_rng},
+    training::{
+        RunKind, TrainingRun,
+        inputs::{TrainingInput, append_elements},
+        walk::WalkGenerator,
+    },
 };
 
 // Standard deviations that give the compressibility of real fine-tunes.
 const WEIGHT_SCALE: f32 = 0.03;
 const UPDATE_SCALE: f32 = 2e-4;
-const LORA_A_SCALE: f32 = 0.02;
-const LORA_B_SCALE: f32 = 0.003;
+pub(crate) const LORA_A_SCALE: f32 = 0.02;
+pub(crate) const LORA_B_SCALE: f32 = 0.003;
 
 /// A common choice of PEFT users, as is an alpha of twice the rank.
 const LORA_RANK: usize = 16;
-const LORA_ALPHA: usize = 2 * LORA_RANK;
+const LORA_ALPHA_PER_RANK: usize = 2;
 
 /// With fewer columns, a checkpoint might leave a whole matrix unchanged.
 const MIN_HIDDEN_SIZE: u64 = 32;
@@ -40,7 +45,7 @@ const MIN_HIDDEN_SIZE: u64 = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ModelShape {
     hidden_size: u64,
-    layer_count: u64,
+    pub(crate) layer_count: u64,
 }
 
 impl FromStr for ModelShape {
@@ -92,20 +97,22 @@ impl ModelShape {
 pub struct InputDescription {
     pub payload_hash: Hash,
     /// The size at which the floor counts it: an adapter's factors, or a checkpoint's difference
-    /// from the base in byte planes under zstd level 1.
+    /// from the base in byte planes under zstd level 1. For a training run, it is the entropy.
     pub floor_size: u64,
 }
 
 /// One tensor of the base, in a checkpoint or an adapter.
-struct TensorUpdate {
+pub(crate) struct TensorUpdate {
     /// The checkpoint's tensor, or the adapter's factor A followed by B.
-    file_bytes: Vec<u8>,
+    pub file_bytes: Vec<u8>,
     /// F32 elements.
-    delta_bytes: Vec<u8>,
+    pub delta_bytes: Vec<u8>,
 }
 
 pub struct LlamaModel {
     workload: Workload,
+    walks: WalkGenerator,
+    pub shape: ModelShape,
     pub layout: Layout,
     /// In canonical form.
     pub base: Vec<u8>,
@@ -115,7 +122,7 @@ pub(crate) fn convert_to_spec(tensor: &Tensor, dtype: Dtype) -> TensorSpec {
     TensorSpec { name: tensor.name.clone(), dtype, shape: tensor.shape.clone() }
 }
 
-fn is_adapted(tensor: &Tensor) -> bool {
+pub(crate) fn is_adapted(tensor: &Tensor) -> bool {
     tensor.name.ends_with("_proj.weight")
 }
 
@@ -146,7 +153,37 @@ impl LlamaModel {
                 *element = bf16::from_f32(mean + value).to_le_bytes();
             }
         });
-        Ok(Some(Self { workload: workload.clone(), layout, base }))
+        let walks = WalkGenerator::new(workload.seed);
+        Ok(Some(Self { workload: workload.clone(), walks, shape, layout, base }))
+    }
+
+    fn find_training_input(&self, key: DeltaKey) -> Option<TrainingInput<'_>> {
+        let DeltaKey::Slot(slot, index) = key else { return None };
+        let run =
+            self.workload.training.is_enabled.then(|| TrainingRun::new(&self.workload, slot))?;
+        Some(TrainingInput { model: self, walks: &self.walks, run, slot, index })
+    }
+
+    fn get_rank(&self, key: DeltaKey) -> usize {
+        match self.find_training_input(key).map(|input| input.run.kind) {
+            Some(RunKind::Adapter { rank }) => rank,
+            _ => LORA_RANK,
+        }
+    }
+
+    fn get_file_dtype(&self, key: DeltaKey) -> Dtype {
+        let default = if self.workload.is_checkpoint(key) { Dtype::BF16 } else { Dtype::F32 };
+        self.find_training_input(key).map_or(default, |input| input.get_dtype())
+    }
+
+    /// Returns the file of a delta that has only the last normalization's vector.
+    pub fn generate_small_delta(&self, key: DeltaKey) -> Result<Vec<u8>> {
+        let (name, length) = ("model.norm.weight", self.shape.hidden_size);
+        let spec = TensorSpec { name: name.into(), dtype: Dtype::F32, shape: vec![length] };
+        let mut file = Layout::new(vec![spec])?.get_header().to_vec();
+        let values = self.draw_update(key, name, UPDATE_SCALE).take(length as usize);
+        file.extend(values.flat_map(f32::to_le_bytes));
+        Ok(file)
     }
 
     pub fn get_base_bytes(&self, tensor: &Tensor) -> &[u8] {
@@ -158,6 +195,9 @@ impl LlamaModel {
     }
 
     fn generate_checkpoint_tensor(&self, key: DeltaKey, tensor: &Tensor) -> TensorUpdate {
+        if let Some(input) = self.find_training_input(key) {
+            return input.generate_checkpoint_tensor(tensor);
+        }
         let base = self.get_base_bytes(tensor);
         let (mut file_bytes, mut delta_bytes) = (vec![0; base.len()], vec![0; 2 * base.len()]);
         let targets = file_bytes.as_chunks_mut().0.iter_mut().zip(delta_bytes.as_chunks_mut().0);
@@ -171,25 +211,18 @@ impl LlamaModel {
     }
 
     fn generate_adapter_tensor(&self, key: DeltaKey, tensor: &Tensor) -> TensorUpdate {
-        let [row_count, column_count] = [0, 1].map(|axis| tensor.shape[axis] as usize);
-        let draw_factor = |factor, scale, length: usize| -> Vec<f32> {
+        let rank = self.get_rank(key);
+        let draw_factor = |(factor, axis, scale): (_, usize, _)| {
             let name = format!("{} {factor}", tensor.name);
-            self.draw_update(key, &name, scale).take(LORA_RANK * length).collect()
+            self.draw_update(key, &name, scale).take(rank * tensor.shape[axis] as usize).collect()
         };
-        let factor_a = draw_factor("A", LORA_A_SCALE, column_count);
-        let factor_b = draw_factor("B", LORA_B_SCALE, row_count);
-        let wide_a: Vec<f64> = factor_a.iter().copied().map(f64::from).collect();
-        let (mut sums, scale) = (vec![0.0; column_count], (LORA_ALPHA / LORA_RANK) as f64);
-        let mut delta = Vec::with_capacity(row_count * column_count);
-        for b_row in factor_b.chunks(LORA_RANK) {
-            sums.fill(0.0);
-            for (&b, a_row) in b_row.iter().zip(wide_a.chunks(column_count)) {
-                sums.iter_mut().zip(a_row).for_each(|(sum, a)| *sum += f64::from(b) * a);
-            }
-            delta.extend(sums.iter().map(|sum| ((sum * scale) as f32).to_le_bytes()));
-        }
-        let file_bytes = factor_a.iter().chain(&factor_b).flat_map(|v| v.to_le_bytes()).collect();
-        TensorUpdate { file_bytes, delta_bytes: delta.into_flattened() }
+        let factors = match self.find_training_input(key) {
+            Some(input) => input.generate_factors(tensor, rank),
+            None => [("A", 1, LORA_A_SCALE), ("B", 0, LORA_B_SCALE)].map(draw_factor),
+        };
+        let mut file_bytes = Vec::new();
+        append_elements(&mut file_bytes, &factors.concat(), self.get_file_dtype(key));
+        TensorUpdate { file_bytes, delta_bytes: multiply_factors(&factors, rank) }
     }
 
     fn generate_tensor(&self, key: DeltaKey, tensor: &Tensor) -> Option<TensorUpdate> {
@@ -206,6 +239,9 @@ impl LlamaModel {
 
     fn build_delta_layout(&self, key: DeltaKey) -> Result<Layout> {
         let is_changed = |tensor: &&Tensor| match self.workload.is_checkpoint(key) {
+            true if self.find_training_input(key).is_some_and(|input| input.is_frozen(tensor)) => {
+                false
+            }
             // An update rounds away in a vector, whose elements are near 1.
             true if tensor.shape.len() == 1 => {
                 self.generate_checkpoint_tensor(key, tensor).file_bytes
@@ -218,13 +254,14 @@ impl LlamaModel {
     }
 
     /// Factors sort as their tensors do, so they are written in the base's order.
-    fn build_adapter_layout(&self) -> Result<Layout> {
+    fn build_adapter_layout(&self, key: DeltaKey) -> Result<Layout> {
+        let (rank, dtype) = (self.get_rank(key) as u64, self.get_file_dtype(key));
         let specs = self.layout.get_tensors().iter().filter(|t| is_adapted(t)).flat_map(|tensor| {
-            let (module, rank) = (tensor.name.trim_end_matches(".weight"), LORA_RANK as u64);
+            let module = tensor.name.trim_end_matches(".weight");
             [("A", vec![rank, tensor.shape[1]]), ("B", vec![tensor.shape[0], rank])].map(
                 |(factor, shape)| {
                     let name = format!("base_model.model.{module}.lora_{factor}.weight");
-                    TensorSpec { name, dtype: Dtype::F32, shape }
+                    TensorSpec { name, dtype, shape }
                 },
             )
         });
@@ -234,15 +271,19 @@ impl LlamaModel {
     /// Creates the files of `key` in `directory`, and returns the weights' file after its header.
     fn create_files(&self, key: DeltaKey, directory: &Path) -> Result<File> {
         let (name, layout) = if self.workload.is_checkpoint(key) {
-            ("model.safetensors", self.layout.clone())
+            let dtype = self.get_file_dtype(key);
+            let specs =
+                self.layout.get_tensors().iter().map(|tensor| convert_to_spec(tensor, dtype));
+            ("model.safetensors", Layout::new(specs.collect())?)
         } else {
+            let rank = self.get_rank(key);
             let modules = ["q", "k", "v", "o", "gate", "up", "down"].map(|m| format!("{m}_proj"));
             let config = json!({
-                "peft_type": "LORA", "r": LORA_RANK, "lora_alpha": LORA_ALPHA,
+                "peft_type": "LORA", "r": rank, "lora_alpha": LORA_ALPHA_PER_RANK * rank,
                 "target_modules": modules,
             });
             fs::write(directory.join("adapter_config.json"), config.to_string())?;
-            ("adapter_model.safetensors", self.build_adapter_layout()?)
+            ("adapter_model.safetensors", self.build_adapter_layout(key)?)
         };
         let mut file = File::create(directory.join(name))?;
         file.write_all(layout.get_header())?;
@@ -257,11 +298,13 @@ impl LlamaModel {
     ) -> Result<InputDescription> {
         let mut file = directory.map(|directory| self.create_files(key, directory)).transpose()?;
         let delta_layout = self.build_delta_layout(key)?;
-        let (mut hasher, mut floor_size) = (blake3::Hasher::new(), 0);
+        let entropy = self.find_training_input(key).map(|input| input.estimate_entropy());
+        let (mut hasher, mut floor_size) = (blake3::Hasher::new(), entropy.unwrap_or(0));
         hasher.update(delta_layout.get_header());
         let generate = |tensor| {
             let update = self.generate_tensor(key, tensor)?;
             let size = match self.workload.is_checkpoint(key) {
+                _ if entropy.is_some() => 0,
                 true => measure_byte_planes(self.get_base_bytes(tensor), &update.file_bytes),
                 false => update.file_bytes.len(),
             };
@@ -281,6 +324,47 @@ impl LlamaModel {
         file.as_ref().map(File::sync_all).transpose()?;
         Ok(InputDescription { payload_hash: hasher.finalize().into(), floor_size })
     }
+}
+
+/// Returns the F32 elements of `scale * B A`, each summed in F64 in rank order.
+fn multiply_factors(factors: &[Vec<f32>; 2], rank: usize) -> Vec<u8> {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn multiply_with_avx2(factors: &[Vec<f32>; 2], rank: usize) -> Vec<u8> {
+            multiply_in_tiles(factors, rank)
+        }
+        // SAFETY: the processor has AVX2.
+        return unsafe { multiply_with_avx2(factors, rank) };
+    }
+    multiply_in_tiles(factors, rank)
+}
+
+/// The sums of a tile's row stay in registers.
+#[inline(always)]
+fn multiply_in_tiles([factor_a, factor_b]: &[Vec<f32>; 2], rank: usize) -> Vec<u8> {
+    const TILE_WIDTH: usize = 32;
+    let column_count = factor_a.len() / rank;
+    let mut delta = vec![[0; 4]; factor_b.len() / rank * column_count];
+    for start in (0..column_count).step_by(TILE_WIDTH) {
+        let read_tile_row = |row: &[f32]| {
+            std::array::from_fn(|index| row.get(start + index).map_or(0.0, |&a| f64::from(a)))
+        };
+        let tile: Vec<[f64; TILE_WIDTH]> =
+            factor_a.chunks(column_count).map(read_tile_row).collect();
+        for (b_row, delta_row) in factor_b.chunks(rank).zip(delta.chunks_mut(column_count)) {
+            let mut sums = [0.0; TILE_WIDTH];
+            for (&b, a_row) in b_row.iter().zip(&tile) {
+                for index in 0..TILE_WIDTH {
+                    sums[index] += f64::from(b) * a_row[index];
+                }
+            }
+            for (element, sum) in delta_row[start..].iter_mut().zip(&sums) {
+                *element = ((sum * LORA_ALPHA_PER_RANK as f64) as f32).to_le_bytes();
+            }
+        }
+    }
+    delta.into_flattened()
 }
 
 /// Returns the size of a BF16 tensor's zigzag-coded difference from `base` in units in the last

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     client::{Client, Delivery, PreparedWrite},
     clock::{Micros, SECOND, get_time, sleep_until, to_micros},
-    config::parse_defaults,
+    config::{Workload, parse_defaults},
     deltas::DeltaKey,
     probe::count_cores,
     record::{Record, Response, WriteKind},
@@ -26,10 +26,8 @@ const PREPARED_BYTE_LIMIT: u64 = 1 << 30;
 /// The same limit for checkpoints, which are files. Adapters are small, and do not count.
 const PREPARED_FILE_LIMIT: u64 = 12 << 30;
 /// Commands that preload at once, so that one's generation and another's upload overlap.
-const PRELOAD_COMMAND_COUNT: usize = 4;
-/// Later deltas are generated this long before they are sent.
-const PREPARATION_LEAD: Micros = 10 * SECOND;
-const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
+pub(crate) const PRELOAD_COMMAND_COUNT: usize = 4;
+pub(crate) const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
 const POOL_CREATION_ATTEMPT_LIMIT: usize = 3;
 
 #[derive(Args, Clone, Debug)]
@@ -58,7 +56,7 @@ impl PreloadOptions {
 
 /// Creates the pool, and writes the workload's history and live contributions through `ready_nodes`.
 /// With a `region`, it writes only that region's share, through its nodes, and only the region of
-/// node 0 creates the pool.
+/// node 0 creates the pool. Training runs are left to [`Client::preload_runs`].
 pub async fn preload_pool(
     client: &Arc<Client>,
     options: &PreloadOptions,
@@ -104,6 +102,9 @@ pub async fn preload_pool(
         preload_deltas(client, history, build_delivery, options.preload_clients.max(1)).await?;
         Ok(history_written.set(())?)
     };
+    if workload.training.is_enabled {
+        return write_history.await;
+    }
     let client_count = match workload.model_shape {
         Some(_) => PRELOAD_COMMAND_COUNT,
         None => (40_000_000 / workload.delta_size) as usize,
@@ -162,6 +163,13 @@ async fn preload_deltas(
     tasks.buffer_unordered(client_count).map(|result| result?).try_collect().await
 }
 
+/// Returns how long before a write its input is generated, if that is not before the load.
+fn compute_preparation_lead(workload: &Workload) -> Micros {
+    // 5 s for each GB, so that a sweep's checkpoints are ready in time.
+    let size = u64::from(workload.training.is_enabled) * workload.compute_model_size();
+    10 * SECOND + (size / 200) as Micros
+}
+
 /// What an operation sends.
 enum Prepared {
     Write(PreparedWrite),
@@ -182,15 +190,16 @@ impl PreparedLoad {
         let (mut byte_count, model_size) = (0, client.workload.compute_model_size());
         let byte_limit =
             if client.inputs.is_some() { PREPARED_FILE_LIMIT } else { PREPARED_BYTE_LIMIT };
+        let lead = compute_preparation_lead(&client.workload);
         let steps = stream::iter(operations).map(|operation| {
             let is_large = operation.action.get_upload().is_some_and(|delta| {
                 client.inputs.is_none() || client.workload.is_checkpoint(delta)
             });
             byte_count += u64::from(is_large) * model_size;
             let is_small_file = client.inputs.is_some() && !is_large;
-            let is_imminent =
-                operation.offset < PREPARATION_LEAD && client.workload.serial_write_count == 0;
-            let is_early = byte_count <= byte_limit || is_small_file || is_imminent;
+            let is_imminent = operation.offset < lead && client.workload.serial_write_count == 0;
+            let has_room = byte_count <= byte_limit || is_small_file;
+            let is_early = is_imminent || has_room && !client.workload.training.is_enabled;
             async move {
                 let write =
                     if is_early { Some(prepare_operation(client, operation).await?) } else { None };
@@ -217,14 +226,10 @@ impl PreparedLoad {
         if client.workload.serial_write_count > 0 {
             return self.send_serially(client, start, stop).await;
         }
-        let mut tasks = JoinSet::new();
+        let (mut tasks, lead) = (JoinSet::new(), compute_preparation_lead(&client.workload));
         for (operation, write) in self.0 {
             let (client, scheduled_time) = (client.clone(), start + operation.offset);
-            if stop
-                .run_until_cancelled(sleep_until(scheduled_time - PREPARATION_LEAD))
-                .await
-                .is_none()
-            {
+            if stop.run_until_cancelled(sleep_until(scheduled_time - lead)).await.is_none() {
                 break;
             }
             let stop = stop.clone();
@@ -236,6 +241,7 @@ impl PreparedLoad {
                 if stop.run_until_cancelled(sleep_until(scheduled_time)).await.is_none() {
                     return Ok(());
                 }
+                let _run_lock = client.lock_run(operation.action, scheduled_time).await;
                 let delivery = Delivery { scheduled_time, ..client.build_delivery(operation.node) };
                 send_prepared(&client, write, delivery, &stop).await
             });

@@ -4,9 +4,10 @@ mod cli;
 
 use std::process::ExitCode;
 
+use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use cli::{evaluate, probes, roles, single};
-use mergemesh_harness::benchmarks::add_benchmark_defaults;
+use mergemesh_harness::{benchmarks::add_benchmark_defaults, isolation::enter_namespaces};
 
 /// Black-box load generator, history checker and benchmark for mergemesh.
 #[derive(Parser)]
@@ -44,11 +45,24 @@ enum Command {
     Report(evaluate::HistoryArguments),
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let command = Arguments::command().mut_subcommands(|c| c.mut_args(add_benchmark_defaults));
     let arguments = Arguments::from_arg_matches(&command.get_matches());
-    let result = match arguments.unwrap_or_else(|error| error.exit()).command {
+    run_command(arguments.unwrap_or_else(|error| error.exit()).command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    if matches!(&command, Command::Run(arguments) if arguments.needs_namespaces()) {
+        enter_namespaces()?;
+    }
+    tokio::runtime::Runtime::new()?.block_on(dispatch_command(command))
+}
+
+async fn dispatch_command(command: Command) -> Result<ExitCode> {
+    match command {
         Command::Run(arguments) => single::run_workload(*arguments).await,
         Command::Setup(arguments) => roles::set_up_pool(arguments).await,
         Command::Wait(arguments) => roles::wait_for_fleet(arguments).await,
@@ -61,9 +75,5 @@ async fn main() -> ExitCode {
         Command::Probe(arguments) => probes::run_probes(arguments),
         Command::Check(arguments) => evaluate::check_files(&arguments),
         Command::Report(arguments) => evaluate::report_files(&arguments),
-    };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(2)
-    })
+    }
 }

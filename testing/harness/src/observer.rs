@@ -30,7 +30,7 @@ use crate::{
 /// It bounds how late the first version after a restart is timed.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// Fewer bytes between two polls are the handshake of a new link, not a payload.
-const MIN_RECEIVED_SIZE: u64 = 16 << 10;
+pub(crate) const MIN_TRANSFER_SIZE: u64 = 16 << 10;
 const FINAL_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Args, Clone, Debug)]
@@ -47,6 +47,9 @@ pub struct ObserverOptions {
     #[arg(long, value_parser = humantime::parse_duration)]
     #[arg(default_value_if("benchmark", ArgPredicate::IsPresent, "50ms"))]
     pub trace_interval: Option<Duration>,
+    /// Run `mergemesh pull --follow` beside each of the first N nodes, and time its updates.
+    #[arg(long, default_value_t = 0)]
+    pub follower_count: usize,
 }
 
 impl Default for ObserverOptions {
@@ -140,7 +143,7 @@ impl Observer {
         loop {
             let status = self.fleet.get_status(self.node).await?;
             let size = status.bytes_received.payload;
-            let is_receiving = size.saturating_sub(last_size) >= MIN_RECEIVED_SIZE;
+            let is_receiving = size.saturating_sub(last_size) >= MIN_TRANSFER_SIZE;
             let mut progress = Progress { is_receiving, record_count: status.record_count, ..last };
             if progress.record_count != last.record_count || last.pending_count > 0 {
                 let counts = self.fleet.get_pool_counts(self.node).await?;
@@ -251,12 +254,16 @@ fn measure_stored_size(pid: u32) -> Option<u64> {
     Some(files.map(|metadata| 512 * metadata.blocks()).sum())
 }
 
+pub(crate) fn read_cpu_milliseconds(process: &procfs::process::Process) -> Option<u64> {
+    process.stat().ok().map(|stat| (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second())
+}
+
 fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     let process = procfs::process::Process::new(pid as i32).ok()?;
     // Some kernels have no I/O accounting.
-    let (stat, status, io) = (process.stat().ok()?, process.status().ok()?, process.io().ok());
+    let (status, io) = (process.status().ok()?, process.io().ok());
     Some(ProcessUsage {
-        cpu_milliseconds: (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second(),
+        cpu_milliseconds: read_cpu_milliseconds(&process)?,
         private_kibibytes: status.rssanon? + status.rssshmem?,
         disk_read_bytes: io.map_or(0, |io| io.read_bytes),
         disk_written_bytes: io.map_or(0, |io| io.write_bytes),

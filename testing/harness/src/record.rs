@@ -14,6 +14,7 @@ use crate::{
     post_load::{FollowMeasurement, PromotionMeasurement},
     probe,
     slots::{GuardedWrite, Listing, LostConflict},
+    training::load::StartDelay,
     versions::{PinWrite, Pull},
 };
 
@@ -76,6 +77,24 @@ pub enum Record {
     /// The (index, id) pairs of the nodes that answered a client.
     NodeIds(Vec<(usize, ShortHash)>),
     LostConflict(LostConflict),
+    CommandUsage(CommandUsage),
+    StartDelay(StartDelay),
+    /// The follower of a node has the version with this set digest in its output.
+    FollowerUpdate(usize, ShortHash),
+    /// The node was slowed on purpose, so time to fleet leaves it out.
+    SlowNode(usize),
+}
+
+/// The costs of one `mergemesh push` or `retract`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommandUsage {
+    pub kind: WriteKind,
+    pub delta: DeltaKey,
+    pub cpu_milliseconds: Option<u64>,
+    /// Present if the client has its own link.
+    pub sent_size: Option<u64>,
+    /// The times from the command's start to the start and the end of its upload on that link.
+    pub upload_times: Option<(Micros, Micros)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mergemesh_types::Hash;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
     cluster::{ClusterOptions, LocalCluster, raise_open_file_limit},
     config::Workload,
     fleet::{Fleet, NodeAddress, Tokens, count_nodes_per_machine},
+    follower::Follower,
     history::History,
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
     observer::{Observer, ObserverOptions},
@@ -29,6 +31,8 @@ use crate::{
     record::{Record, RunInfo},
     recorder::{Recorder, get_hostname},
     schedule::{build_schedule, plan_peak_failure},
+    slow_node::SlowResource,
+    training::select_entry_node,
 };
 
 /// For nodes to join, and for the preload to reach all of them. No promise covers either.
@@ -50,6 +54,10 @@ pub struct RunOptions {
     /// first. It needs a local cluster.
     #[arg(long, default_value_t = 0)]
     pub kill_at_burst: usize,
+    /// Reduce this resource of the last node to a twentieth during the load, and time only the other
+    /// nodes. Its clients use another node. It needs a local cluster.
+    #[arg(long = "slow-node")]
+    pub slow_resource: Option<SlowResource>,
 }
 
 /// The steps are: `create_local` or `attach`, [`Run::set_up`], [`Run::play_load`] or calls of
@@ -59,6 +67,7 @@ pub struct Run {
     options: RunOptions,
     observers: Vec<Arc<Observer>>,
     observer_tasks: JoinSet<()>,
+    followers: Mutex<Vec<Follower>>,
     cluster: Option<Arc<LocalCluster>>,
     output_directory: PathBuf,
 }
@@ -77,10 +86,21 @@ impl Run {
             let seconds = options.workload.replaced_retention.as_secs().to_string();
             cluster_options.node_arguments.extend(["--replaced-retention".into(), seconds]);
         }
-        let cluster = LocalCluster::create(binary, cluster_options, recorder.clone())?;
+        let (workload, node_count) = (&options.workload, cluster_options.node_count.max(1));
+        let training_slots = (0..workload.slot_count).filter(|_| workload.training.is_enabled);
+        let entry_nodes = Vec::from_iter(
+            training_slots.map(|slot| select_entry_node(workload, slot, node_count)),
+        );
+        let cluster = LocalCluster::create_with_clients(
+            binary,
+            cluster_options,
+            recorder.clone(),
+            &entry_nodes,
+        )?;
         let team_count = options.workload.team_count;
         let tokens = product::create_tokens(binary, &cluster.get_key_path(), team_count)?;
         let mut run = Self::new(cluster.list_nodes(), tokens, options, recorder, output_directory)?;
+        Arc::get_mut(&mut run.client).expect("the client is new").hosts = cluster.hosts.clone();
         run.cluster = Some(Arc::new(cluster));
         Ok(run)
     }
@@ -112,6 +132,7 @@ impl Run {
             options,
             observers: Vec::new(),
             observer_tasks: JoinSet::new(),
+            followers: Mutex::default(),
             cluster: None,
             output_directory: output_directory.to_owned(),
         })
@@ -126,12 +147,16 @@ impl Run {
     /// If all nodes are on this machine, measures its rates for the floor, for about `duration`
     /// each. Call it before [`Run::set_up`], while the machine is idle.
     pub fn measure_rates(&self, duration: Duration) -> Result<()> {
-        if self.client.fleet.nodes.iter().all(NodeAddress::is_loopback) {
+        if self.cluster.is_some() || self.client.fleet.nodes.iter().all(NodeAddress::is_loopback) {
             let directory =
                 self.cluster.as_ref().map_or(&*self.output_directory, |c| c.get_directory());
             let recorder = &self.client.recorder;
             recorder.append(Record::Rates(probe::measure_machine(directory, duration)?));
-            recorder.append(Record::Link(probe::measure_loopback(&get_hostname(), duration)?));
+            let links = match self.client.hosts.network {
+                Some(_) => self.client.hosts.measure_links()?,
+                None => vec![probe::measure_loopback(&get_hostname(), duration)?],
+            };
+            links.into_iter().for_each(|link| recorder.append(Record::Link(link)));
         }
         Ok(())
     }
@@ -145,6 +170,13 @@ impl Run {
         preload_pool(&self.client, &self.options.preload, &ready_nodes, None).await?;
         self.add_nodes(preload_limit..node_count).await?;
         self.client.discover_node_ids(node_count).await;
+        if self.client.workload.training.is_enabled {
+            // A run's entry node may be any node, and needs the base.
+            self.wait_until_converged(SETUP_TIMEOUT)
+                .await
+                .context("the base did not reach all nodes")?;
+            self.client.preload_runs(0..self.client.workload.slot_count).await?;
+        }
         self.wait_until_converged(SETUP_TIMEOUT)
             .await
             .context("the preload did not reach all nodes")
@@ -196,13 +228,35 @@ impl Run {
 
     /// Plays the workload's whole schedule.
     pub async fn play_load(&self) -> Result<()> {
-        let schedule = build_schedule(&self.client.workload, self.client.fleet.nodes.len());
+        let last_node = self.client.fleet.nodes.len() - 1;
+        let mut schedule = build_schedule(&self.client.workload, last_node + 1);
+        if self.options.slow_resource.is_some() {
+            let operations = schedule.iter_mut().filter(|operation| operation.node == last_node);
+            operations.for_each(|o| o.node = self.client.choose_other_node(last_node, last_node));
+        }
         self.client.cache_base(&[0]).await?;
-        let load = PreparedLoad::prepare(&self.client, schedule).await?;
+        let (load, followers) = tokio::try_join!(
+            PreparedLoad::prepare(&self.client, schedule),
+            self.start_followers()
+        )?;
+        *self.followers.lock() = followers;
+        let _affinity =
+            self.client.hosts.cores.as_ref().map(|cores| cores.pin_harness()).transpose()?;
         self.record_samples().await;
         let start = get_time();
         let load = load.send_operations(&self.client, start);
-        tokio::try_join!(load, self.kill_at_burst(start)).map(drop)
+        let load = async { tokio::try_join!(load, self.kill_at_burst(start)).map(drop) };
+        let Some(resource) = self.options.slow_resource else { return load.await };
+        let cluster = self.cluster.as_ref().context("--slow-node needs a local cluster")?;
+        cluster.slow_node_during(last_node, resource, load).await
+    }
+
+    async fn start_followers(&self) -> Result<Vec<Follower>> {
+        let Client { options, fleet, recorder, hosts, .. } = &*self.client;
+        let nodes = 0..self.options.observer.follower_count.min(fleet.nodes.len());
+        let start_follower =
+            |node| Follower::start(&options.binary, fleet.clone(), recorder.clone(), hosts, node);
+        try_join_all(nodes.map(start_follower)).await
     }
 
     async fn kill_at_burst(&self, start: Micros) -> Result<()> {
@@ -280,6 +334,8 @@ impl Run {
         if let Err(error) = self.wait_until_converged(timeout).await {
             eprintln!("the nodes did not converge: {error:#}");
         }
+        let followers = std::mem::take(self.followers.get_mut());
+        try_join_all(followers.into_iter().map(Follower::record_final_output)).await?;
         self.record_samples().await;
         let downloads =
             stream::iter(self.list_up_observers()).map(|(_, o)| o.record_final_download());

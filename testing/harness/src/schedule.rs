@@ -14,6 +14,7 @@ use crate::{
     config::Workload,
     deltas::{DeltaKey, create_rng},
     slots::schedule::{SlotCommand, SlotScheduler, SlotStep},
+    training,
 };
 
 const BURST_PROBABILITY: f64 = 0.1;
@@ -33,6 +34,16 @@ pub enum Action {
 }
 
 impl Action {
+    pub fn create_slot_push(slot: u32, index: u32) -> Self {
+        let command = SlotCommand::Push { slot, index, is_staged: false, uses_replaces: false };
+        Self::Slot(SlotStep::new(command))
+    }
+
+    /// Returns the delta that the action uploads or retracts.
+    pub fn get_delta(&self) -> Option<DeltaKey> {
+        if let Self::Retract(delta) = *self { Some(delta) } else { self.get_upload() }
+    }
+
     /// Returns the delta that the action uploads.
     pub fn get_upload(&self) -> Option<DeltaKey> {
         match *self {
@@ -74,6 +85,9 @@ pub fn rank_entry_nodes(workload: &Workload, node_count: usize) -> Vec<usize> {
 
 /// Returns the operations in time order. Deltas below `workload.live_count` are preloaded.
 pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> {
+    if workload.training.is_enabled {
+        return training::schedule::build_schedule(workload, node_count);
+    }
     let mut rng = create_schedule_rng(workload);
     let duration = compute_load_duration(workload).max(1);
     let minutes = to_seconds(duration) / 60.0;
@@ -149,7 +163,7 @@ pub fn build_schedule(workload: &Workload, node_count: usize) -> Vec<Operation> 
     operations
 }
 
-fn create_schedule_rng(workload: &Workload) -> Xoshiro256PlusPlus {
+pub(crate) fn create_schedule_rng(workload: &Workload) -> Xoshiro256PlusPlus {
     create_rng(workload.get_schedule_seed(), "schedule", 0)
 }
 
@@ -179,6 +193,9 @@ pub fn list_sweeps(workload: &Workload) -> Vec<Vec<Micros>> {
     if interval == 0 || workload.writes_per_minute == 0.0 || workload.serial_write_count > 0 {
         return Vec::new();
     }
+    if workload.training.is_enabled {
+        return training::schedule::list_sweeps(workload);
+    }
     let mut rng = create_rng(workload.get_schedule_seed(), "sweeps", 0);
     let draw_sweep = |index| {
         let length = rng.random_range(3 * SECOND..=5 * SECOND).min(interval);
@@ -195,7 +212,11 @@ fn list_final_burst(workload: &Workload) -> Vec<Micros> {
     draw_offsets(&mut rng, workload.final_burst_size as usize, start..start + SECOND)
 }
 
-fn draw_offsets(rng: &mut Xoshiro256PlusPlus, count: usize, range: Range<Micros>) -> Vec<Micros> {
+pub(crate) fn draw_offsets(
+    rng: &mut Xoshiro256PlusPlus,
+    count: usize,
+    range: Range<Micros>,
+) -> Vec<Micros> {
     let mut offsets: Vec<_> = (0..count).map(|_| rng.random_range(range.clone())).collect();
     offsets.sort_unstable();
     offsets

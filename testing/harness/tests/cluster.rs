@@ -164,10 +164,21 @@ impl Role {
     fn start(binary: &Path, directory: &Path, arguments: &str) -> Result<Self> {
         let mut command = Command::new(env!("CARGO_BIN_EXE_mergemesh-harness"));
         command.args(arguments.split(' ')).current_dir(directory).env("MERGEMESH_BINARY", binary);
-        if arguments.starts_with("probe") {
+        if arguments.starts_with("probe") || arguments.starts_with("observe") {
             command.stdout(Stdio::piped());
         }
         Ok(Self(spawn_child(command)?))
+    }
+
+    fn read_line(&mut self) -> Result<String> {
+        let mut line = String::new();
+        BufReader::new(self.0.stdout.as_mut().unwrap()).read_line(&mut line)?;
+        Ok(line.trim().to_owned())
+    }
+
+    fn terminate_process(&mut self) -> Result<()> {
+        kill_process(Pid::from_child(&self.0), Signal::TERM)?;
+        self.wait_for_success()
     }
 
     fn wait_for_success(&mut self) -> Result<()> {
@@ -184,25 +195,25 @@ impl Drop for Role {
     }
 }
 
-/// Writes the node list `nodes.txt` and the cluster key `key` into `directory`.
-fn write_fleet_files(cluster: &LocalCluster, directory: &Path) -> Result<()> {
+/// Starts nodes in 2 regions, and writes their list `nodes.txt` and their key `key` into `directory`.
+fn start_cluster(binary: &Path, directory: &Path, node_count: usize) -> Result<LocalCluster> {
+    let options = ClusterOptions { node_count, region_count: 2, ..Default::default() };
+    let cluster =
+        LocalCluster::create(binary, options, Recorder::create(directory, "cluster", "")?)?;
+    (0..node_count).try_for_each(|node| cluster.start_node(node))?;
     let lines =
         cluster.list_nodes().into_iter().map(|node| format!("{} {}\n", node.url, node.region));
     fs::write(directory.join("nodes.txt"), lines.collect::<String>())?;
     fs::copy(cluster.get_key_path(), directory.join("key"))?;
-    Ok(())
+    Ok(cluster)
 }
 
 #[test]
 fn setup_preloads_a_fleet_whose_first_node_is_down() -> Result<()> {
     let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
     let directory = directory.path();
-    let options = ClusterOptions { node_count: 10, region_count: 2, ..Default::default() };
-    let cluster =
-        LocalCluster::create(&binary, options, Recorder::create(directory, "cluster", "")?)?;
-    (0..10).try_for_each(|node| cluster.start_node(node))?;
+    let cluster = start_cluster(&binary, directory, 10)?;
     cluster.kill_node(0)?;
-    write_fleet_files(&cluster, directory)?;
 
     let fleet = "--node-list nodes.txt --cluster-key-file key --seed 3";
     let setup = format!("setup {fleet} --output-directory files --delta-size 20KB --slot-count 6");
@@ -217,11 +228,7 @@ fn setup_preloads_a_fleet_whose_first_node_is_down() -> Result<()> {
 fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
     let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
     let directory = directory.path();
-    let options = ClusterOptions { node_count: 4, region_count: 2, ..Default::default() };
-    let cluster =
-        LocalCluster::create(&binary, options, Recorder::create(directory, "cluster", "")?)?;
-    (0..4).try_for_each(|node| cluster.start_node(node))?;
-    write_fleet_files(&cluster, directory)?;
+    let _cluster = start_cluster(&binary, directory, 4)?;
 
     let start_role = |arguments: String| Role::start(&binary, directory, &arguments);
     let fleet = "--node-list nodes.txt --cluster-key-file key --seed 2";
@@ -231,12 +238,10 @@ fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
     );
     let mut server =
         start_role("probe-server --listen 127.0.0.1:0 --machine driver --region region-0".into())?;
-    let mut address = String::new();
-    BufReader::new(server.0.stdout.as_mut().unwrap()).read_line(&mut address)?;
+    let address = server.read_line()?;
     let probe =
         "probe --output-directory files --machine fleet --region region-0 --disk-directory .";
-    start_role(format!("{probe} --link-duration 50ms --link {}", address.trim()))?
-        .wait_for_success()?;
+    start_role(format!("{probe} --link-duration 50ms --link {address}"))?.wait_for_success()?;
 
     start_role(format!("setup {writer}"))?.wait_for_success()?;
     start_role(format!("wait {fleet}"))?.wait_for_success()?;
@@ -247,14 +252,10 @@ fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
     let drivers = (0..2).map(|region| start_role(format!("{drive} --region region-{region}")));
     drivers.collect::<Result<Vec<_>>>()?.iter_mut().try_for_each(Role::wait_for_success)?;
     start_role(format!("wait {fleet}"))?.wait_for_success()?;
-    for observer in &mut observers {
-        kill_process(Pid::from_child(&observer.0), Signal::TERM)?;
-        observer.wait_for_success()?;
-    }
+    observers.iter_mut().try_for_each(Role::terminate_process)?;
 
     start_role("report files --json report.json".into())?.wait_for_success()?;
-    let report: serde_json::Value =
-        serde_json::from_slice(&fs::read(directory.join("report.json"))?)?;
+    let report = read_report(directory)?;
     let writes = report["writes"].as_array().expect("the report lists writes");
     assert_eq!(writes.len(), 20);
     assert!(
@@ -268,5 +269,72 @@ fn split_mode_merges_the_files_of_separate_processes() -> Result<()> {
         paths.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("drive"));
     fs::remove_file(paths.next().expect("the drivers wrote files"))?;
     assert_eq!(start_role("check files".into())?.0.wait()?.code(), Some(1));
+    Ok(())
+}
+
+/// 20 writes of 14 runs, which include partial and unrelated checkpoints.
+const SMALL_TRAINING_LOAD: &str = "--model-shape 64x4 --slot-count 14 --history-records 40 \
+    --duration 4s --writes-per-minute 300 --sweep-interval 0s --team-count 4";
+
+fn read_report(directory: &Path) -> Result<serde_json::Value> {
+    Ok(serde_json::from_slice(&fs::read(directory.join("report.json"))?)?)
+}
+
+#[test]
+fn the_training_load_passes_every_check_on_an_emulated_network() -> Result<()> {
+    let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
+    let arguments = format!(
+        "run --benchmark train-local --seed 1 {SMALL_TRAINING_LOAD} --nodes 4 --cores-per-host 0 \
+         --link-rate 10MB --f32-run-count 2 --sample-count-weights --max-rank 256 \
+         --follower-count 1 --input-directory . --json report.json"
+    );
+    Role::start(&binary, directory.path(), &arguments)?.wait_for_success()?;
+
+    let report = read_report(directory.path())?;
+    let (training, floor_model) = (&report["training"], &report["floor_model"]);
+    let counts = ["time_to_fleet", "floor", "followers", "retractions"];
+    assert_eq!(counts.map(|name| &training[name]["count"]), [20, 20, 20, 2], "{training}");
+    assert!(training["client_sent_size"].as_u64() > training["entropy_size"].as_u64());
+    // Other load on the machine can only lower a rate and raise a round trip.
+    assert!(floor_model["link"].as_f64().unwrap() < 10.5e6, "{floor_model}");
+    let round_trips: [f64; 2] =
+        serde_json::from_value(floor_model["round_trips"]["region-0"].clone())?;
+    assert!(round_trips[0] >= 0.065 && round_trips[1] >= 0.2, "{round_trips:?}");
+    assert_eq!(fs::read_dir(directory.path())?.count(), 1, "the inputs were not deleted");
+    Ok(())
+}
+
+#[test]
+fn split_mode_plays_the_storm_with_sharded_drivers_and_a_follower() -> Result<()> {
+    let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
+    let directory = directory.path();
+    let _cluster = start_cluster(&binary, directory, 4)?;
+    let start_role = |arguments: String| Role::start(&binary, directory, &arguments);
+    let fleet = "--node-list nodes.txt --cluster-key-file key --seed 2";
+    let files = format!("{fleet} --output-directory files");
+    let run_drivers = |role: &str| {
+        let drivers = [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(region, shard)| {
+            start_role(format!(
+                "{role} {files} --benchmark storm-1gb {SMALL_TRAINING_LOAD} --region region-{region} \
+                 --shard-count 2 --shard-index {shard} --cache-directory cache-{region}-{shard}"
+            ))
+        });
+        drivers.into_iter().try_for_each(|driver| driver?.wait_for_success())?;
+        start_role(format!("wait {fleet}"))?.wait_for_success()
+    };
+    run_drivers("setup")?;
+    let observe = format!("observe {files} --follower-count 1");
+    let observers = (0..4).map(|node| start_role(format!("{observe} --node-index {node}")));
+    let mut observers: Vec<Role> = observers.collect::<Result<_>>()?;
+    for observer in &mut observers {
+        assert_eq!(observer.read_line()?, "ready");
+    }
+    run_drivers("drive")?;
+    observers.iter_mut().try_for_each(Role::terminate_process)?;
+
+    start_role("report files --json report.json".into())?.wait_for_success()?;
+    let training = &read_report(directory)?["training"];
+    let counts = ["time_to_fleet", "followers"].map(|name| &training[name]["count"]);
+    assert_eq!(counts, [20, 20], "{training}");
     Ok(())
 }

@@ -24,7 +24,7 @@ use std::{
 
 use anyhow::Result;
 use clap::ValueEnum;
-use mergemesh_types::{Contribution, Hash, derive_contribution_id};
+use mergemesh_types::{Contribution, Hash, Weight, derive_contribution_id};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -245,13 +245,13 @@ impl ContributionHistory {
 
 fn get_or_insert_contribution(
     contributions: &mut HashMap<ShortHash, ContributionHistory>,
-    delta: DeltaKey,
+    (delta, weight): (DeltaKey, Weight),
     payload_hash: Hash,
     revision: u32,
 ) -> &mut ContributionHistory {
     let contribution_id = derive_contribution_id(&payload_hash, revision);
     contributions.entry(contribution_id.into()).or_insert(ContributionHistory {
-        contribution: Contribution { contribution_id, payload_hash, weight: delta.get_weight() },
+        contribution: Contribution { contribution_id, payload_hash, weight },
         delta,
         push: WriteTimes::NONE,
         retraction: WriteTimes::NONE,
@@ -262,10 +262,11 @@ fn get_or_insert_contribution(
 
 fn index_contributions(history: &History) -> HashMap<ShortHash, ContributionHistory> {
     let mut contributions = HashMap::new();
+    let add_weight = |delta| (delta, history.run.workload.get_weight(delta));
     for (index, write) in history.writes.iter().enumerate() {
         let entry = get_or_insert_contribution(
             &mut contributions,
-            write.delta,
+            add_weight(write.delta),
             write.payload_hash,
             write.revision,
         );
@@ -278,8 +279,12 @@ fn index_contributions(history: &History) -> HashMap<ShortHash, ContributionHist
     }
     for write in &history.guarded_writes {
         let Some(delta) = write.action.get_upload() else { continue };
-        let entry =
-            get_or_insert_contribution(&mut contributions, delta.get_key(), delta.payload_hash, 0);
+        let entry = get_or_insert_contribution(
+            &mut contributions,
+            add_weight(delta.get_key()),
+            delta.payload_hash,
+            0,
+        );
         entry.add_push(&write.response, write.time, write.get_end());
     }
     contributions

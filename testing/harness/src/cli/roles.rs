@@ -17,11 +17,14 @@ use mergemesh_harness::{
     config::{Workload, format_pool_name},
     faults::{DownCause, FaultKind},
     fleet::{Fleet, read_node_list},
+    follower::Follower,
+    hosts::Hosts,
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
     observer::{Observer, ObserverOptions},
     post_load::{self, NodeAction, PostLoadOptions},
     run::{create_client, record_run_info, wait_until_ready},
     schedule::{Action, build_schedule, plan_peak_failure, rank_entry_nodes},
+    training::select_entry_node,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -87,6 +90,37 @@ pub struct SetupArguments {
     /// Write only this region's share, through its nodes. Each region then needs one `setup`.
     #[arg(long)]
     region: Option<String>,
+    #[command(flatten)]
+    shard: ShardArguments,
+}
+
+#[derive(Args, Clone, Copy)]
+struct ShardArguments {
+    /// Drivers that share this region's operations, so that a burst uses several links. They share
+    /// the preload only with --training, where each keeps the same runs.
+    #[arg(long, default_value_t = 1)]
+    shard_count: usize,
+    #[arg(long, default_value_t = 0)]
+    shard_index: usize,
+}
+
+impl ShardArguments {
+    fn select_share<T>(self, items: impl Iterator<Item = T>) -> Result<Vec<T>> {
+        let Self { shard_count, shard_index } = self;
+        ensure!(
+            shard_index < shard_count,
+            "--shard-index {shard_index} must be below --shard-count {shard_count}"
+        );
+        Ok(items.skip(shard_index).step_by(shard_count).collect())
+    }
+
+    /// Returns this driver's share of the training runs whose entry nodes are in `region`.
+    fn select_runs(self, client: &Client, region: Option<&str>) -> Result<Vec<u32>> {
+        let (workload, nodes) = (&client.workload, &client.fleet.nodes);
+        let get_region = |slot| &nodes[select_entry_node(workload, slot, nodes.len())].region;
+        let is_in_region = |&slot: &u32| region.is_none_or(|region| get_region(slot) == region);
+        self.select_share((0..workload.slot_count).filter(is_in_region))
+    }
 }
 
 pub async fn set_up_pool(arguments: SetupArguments) -> Result<ExitCode> {
@@ -95,7 +129,23 @@ pub async fn set_up_pool(arguments: SetupArguments) -> Result<ExitCode> {
     // In a large fleet, some machines are always down or slow.
     let ready_count = node_count - node_count / 10;
     let ready_nodes = wait_until_ready(&client.fleet, node_count, ready_count).await?;
-    preload_pool(&client, &arguments.preload, &ready_nodes, arguments.region.as_deref()).await?;
+    let (region, shard) = (arguments.region.as_deref(), arguments.shard);
+    if shard.shard_index == 0 {
+        preload_pool(&client, &arguments.preload, &ready_nodes, region).await?;
+    }
+    if client.workload.training.is_enabled {
+        // The runs' entry nodes may start only now, after the history.
+        println!("history written");
+        let node_count = client.fleet.nodes.len();
+        let ready_nodes =
+            wait_until_ready(&client.fleet, node_count, node_count - node_count / 10).await?;
+        for &node in &ready_nodes {
+            client.fleet.wait_for_pool(&[node]).await?;
+        }
+        client.cache_base(&ready_nodes).await?;
+        client.discover_node_ids(node_count).await;
+        client.preload_runs(shard.select_runs(&client, region)?.into_iter()).await?;
+    }
     client.record_node_ids();
     client.recorder.finish().map(|_| ExitCode::SUCCESS)
 }
@@ -158,11 +208,21 @@ pub async fn observe_node(arguments: ObserveArguments) -> Result<ExitCode> {
     let pid_file = arguments.pid_file;
     let get_pid =
         Box::new(move || std::fs::read_to_string(pid_file.as_ref()?).ok()?.trim().parse().ok());
-    let observer = Observer::new(fleet.into(), recorder.clone(), node, arguments.observer, get_pid);
+    let (fleet, mut follower) = (Arc::new(fleet), None);
+    if node < arguments.observer.follower_count {
+        let (binary, hosts) = (arguments.fleet.product.get_binary()?, Hosts::default());
+        follower =
+            Some(Follower::start(&binary, fleet.clone(), recorder.clone(), &hosts, node).await?);
+    }
+    let observer = Observer::new(fleet, recorder.clone(), node, arguments.observer, get_pid);
+    println!("ready");
     tokio::select! {
         () = observer.observe_node() => {}
         () = sleep_until(arguments.until.map_or(FOREVER, convert_seconds_to_micros)) => {}
         () = termination => {}
+    }
+    if let Some(follower) = follower {
+        follower.record_final_output().await?;
     }
     observer.record_sample().await.context("cannot read the final status")?;
     observer.record_final_download().await.context("cannot download the final model")?;
@@ -193,28 +253,13 @@ pub struct DriveArguments {
     /// Play one kind of operation, so that downloads can use another machine's link.
     #[arg(long)]
     only: Option<OperationKind>,
-    /// Drivers that share this region's operations, so that a burst uses several links.
-    #[arg(long, default_value_t = 1)]
-    shard_count: usize,
-    #[arg(long, default_value_t = 0)]
-    shard_index: usize,
+    #[command(flatten)]
+    shard: ShardArguments,
 }
 
 pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
-    let DriveArguments {
-        writer,
-        region,
-        mut start_time,
-        read_start_time,
-        only,
-        shard_count,
-        shard_index,
-    } = arguments;
-    ensure!(
-        shard_index < shard_count,
-        "--shard-index {shard_index} must be below --shard-count {shard_count}"
-    );
-    let client = writer.create_client(&format!("drive-{shard_index}"))?;
+    let DriveArguments { writer, region, mut start_time, read_start_time, only, shard } = arguments;
+    let client = writer.create_client(&format!("drive-{}", shard.shard_index))?;
     record_run_info(&client);
     let nodes = &client.fleet.nodes;
     let own_nodes: Vec<_> = (0..nodes.len()).filter(|&node| nodes[node].region == region).collect();
@@ -229,7 +274,13 @@ pub async fn drive_region(arguments: DriveArguments) -> Result<ExitCode> {
         nodes[operation.node].region == region
             && only.is_none_or(|kind| (kind == OperationKind::Reads) == is_read)
     });
-    let share = share.skip(shard_index).step_by(shard_count).collect();
+    let share = if client.workload.training.is_enabled {
+        let slots = shard.select_runs(&client, Some(&region))?;
+        let find_slot = |action: Action| client.workload.find_training_slot(action.get_delta()?);
+        share.filter(|o| find_slot(o.action).is_some_and(|slot| slots.contains(&slot))).collect()
+    } else {
+        shard.select_share(share)?
+    };
     let (load, ()) =
         tokio::try_join!(PreparedLoad::prepare(&client, share), client.cache_base(&own_nodes))?;
     client.discover_node_ids(nodes.len()).await;

@@ -40,6 +40,12 @@ pub struct RunArguments {
     json: Option<PathBuf>,
 }
 
+impl RunArguments {
+    pub fn needs_namespaces(&self) -> bool {
+        self.node_list.is_none() && self.cluster.link_rate.is_some()
+    }
+}
+
 pub async fn run_workload(arguments: RunArguments) -> Result<ExitCode> {
     eprintln!("seed {}", arguments.options.workload.seed);
     let temporary_directory = TempDir::with_prefix("mergemesh-history-")?;
@@ -50,6 +56,7 @@ pub async fn run_workload(arguments: RunArguments) -> Result<ExitCode> {
         () = termination => Err(anyhow!("interrupted by a signal")),
     };
     let result = history.and_then(|history| {
+        eprintln!("checking the history");
         report_history(&history, check_history(&history)?, arguments.json.as_deref())
     });
     if !matches!(result, Ok(ExitCode::SUCCESS)) && arguments.output_directory.is_none() {

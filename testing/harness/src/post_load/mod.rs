@@ -25,7 +25,6 @@ use crate::{
     record::Record,
     run::SETUP_TIMEOUT,
     schedule::Action,
-    slots::schedule::{SlotCommand, SlotStep},
 };
 
 /// The pushes that a reader follows, and those that a node misses before it rejoins.
@@ -92,16 +91,11 @@ pub async fn warm_up_fleet(client: &Client) -> Result<()> {
     let (target, workload) = (Target::connect(client, 0).await?, &client.workload);
     let push = match workload.slot_count {
         0 => Action::Push(DeltaKey::Full(FIRST_DELTA_INDEX - 1)),
-        slot_count => build_slot_push(slot_count, 0),
+        slot_count => Action::create_slot_push(slot_count, 0),
     };
     target.publish_write(push).await?;
     let delta = push.get_upload().expect("the action is a push");
     target.publish_write(Action::Retract(delta)).await.map(drop)
-}
-
-fn build_slot_push(slot: u32, index: u32) -> Action {
-    let command = SlotCommand::Push { slot, index, is_staged: false, uses_replaces: false };
-    Action::Slot(SlotStep::new(command))
 }
 
 /// The running nodes that are measured.
@@ -133,7 +127,7 @@ impl<'a> Target<'a> {
     /// consecutive values of `index` follow the workload's `checkpoint_fraction`.
     async fn publish_push(&self, index: u32) -> Result<(DeltaKey, ServedVersion)> {
         let action = match index.checked_rem(self.client.workload.slot_count) {
-            Some(slot) => build_slot_push(slot, FIRST_DELTA_INDEX + index),
+            Some(slot) => Action::create_slot_push(slot, FIRST_DELTA_INDEX + index),
             None => Action::Push(DeltaKey::Full(FIRST_DELTA_INDEX + index)),
         };
         Ok((action.get_upload().expect("the action is a push"), self.publish_write(action).await?))

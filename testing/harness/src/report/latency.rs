@@ -14,7 +14,7 @@ use crate::{
     config::Workload,
     deltas::DeltaKey,
     faults::FaultIndex,
-    history::{History, Timed},
+    history::{History, NodeHistory, Timed},
     record::{Write, WriteKind},
     timeline::Timeline,
 };
@@ -109,6 +109,8 @@ pub struct WriteTiming {
     pub median_node_seconds: f64,
     pub p99_node_seconds: f64,
     pub slowest: NodeTiming,
+    /// Until the slowest follower of a reachable node has the write, or its observation ends.
+    pub follower_seconds: Option<f64>,
     pub regions: BTreeMap<String, RegionTiming>,
 }
 
@@ -195,9 +197,10 @@ pub(super) fn measure_write(
     let is_in_load = |&start: &Micros| (start..history.load_end).contains(&write.first_start);
     let (start, load_start) = (write.start, history.load_start.filter(is_in_load)?);
     let mut by_region: BTreeMap<&String, Vec<NodeTiming>> = BTreeMap::new();
+    let mut follower_end = None;
     for (node, node_history) in history.nodes.iter().enumerate() {
         let reachable_until = faults.get_reachable_until(write.entry_node, node, start);
-        if reachable_until <= start || history.is_machine_lost(node) {
+        if reachable_until <= start || history.is_machine_lost(node) || node_history.is_slowed {
             continue;
         }
         let (end, outcome) = match find_end(node) {
@@ -205,6 +208,9 @@ pub(super) fn measure_write(
             _ if reachable_until < FOREVER => (reachable_until, Outcome::BecameUnreachable),
             _ => (node_history.get_observation_end(), Outcome::NeverServed),
         };
+        if outcome == Outcome::Served {
+            follower_end = follower_end.max(find_follower_end(node_history, end));
+        }
         let timing = NodeTiming { node, seconds: to_seconds((end - start).max(0)), outcome };
         by_region.entry(&history.run.regions[node]).or_default().push(timing);
     }
@@ -228,12 +234,25 @@ pub(super) fn measure_write(
         stages: None,
         median_node_seconds: nodes.p50,
         p99_node_seconds: nodes.p99,
+        follower_seconds: follower_end.map(|end| to_seconds((end - start).max(0))),
         slowest: regions
             .values()
             .map(|region| region.slowest)
             .max_by(|a, b| a.seconds.total_cmp(&b.seconds))?,
         regions,
     })
+}
+
+/// Returns when the node's follower had the version that the node served at `time`, or a later one.
+fn find_follower_end(node: &NodeHistory, time: Micros) -> Option<Micros> {
+    node.follower_updates.first()?;
+    let versions =
+        &node.versions[node.versions.partition_point(|v| v.time <= time).saturating_sub(1)..];
+    // A set may be published twice, so an update counts only if it is still in the output at `time`.
+    let first_index = node.follower_updates.partition_point(|u| u.time <= time).saturating_sub(1);
+    let mut updates = node.follower_updates[first_index..].iter();
+    let update = updates.find(|update| versions.iter().any(|v| v.set_digest == update.value));
+    Some(update.map_or(node.get_observation_end(), |update| update.time))
 }
 
 fn summarize_region(mut timings: Vec<NodeTiming>) -> RegionTiming {

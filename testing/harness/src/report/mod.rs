@@ -11,6 +11,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod text;
+mod training;
 mod write_table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub use resources::NodeResources;
 use serde::Serialize;
 pub use stages::Stages;
 pub use summary::Summary;
+pub use training::TrainingReport;
 
 use crate::{
     check::Verdict,
@@ -56,12 +58,15 @@ pub struct Report {
     pub down_nodes: Vec<usize>,
     /// The nodes whose machines were lost with their observers' files. They have no times.
     pub lost_nodes: Vec<usize>,
+    /// The nodes that were slowed on purpose. They have no times.
+    pub slowed_nodes: Vec<usize>,
     pub pushes: KindReport,
     pub retractions: KindReport,
     pub replacements: KindReport,
     pub rollbacks: KindReport,
     pub adapters: KindReport,
     pub checkpoints: KindReport,
+    pub training: Option<TrainingReport>,
     pub operations: OperationReport,
     /// The hash of the last download, which `reference-fold` verifies.
     pub final_model_hash: Option<Hash>,
@@ -96,6 +101,12 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     if let Some(model) = &floor_model {
         let slowest_model = model.build_slowest_model();
         let [floors, bounds] = [model, &slowest_model].map(|model| {
+            if history.run.workload.training.is_enabled {
+                return training::compute_floors(
+                    writes.iter().map(|w| (w.start_seconds, w.size)),
+                    model.link,
+                );
+            }
             model.compute_floors(writes.iter().map(|w| (w.start_seconds, w.size, &*w.entry_region)))
         });
         for (write, (floor, bound)) in writes.iter_mut().zip(floors.into_iter().zip(bounds)) {
@@ -141,13 +152,17 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     }
     let downloads = history.downloads.iter().filter(|d| (load_start..load_end).contains(&d.time));
     let missing_size = compute_missing_size(history, &faults, &timelines, &writes);
+    let nodes = resources::measure_resources(history, load_start, load_end);
+    let is_training = history.run.workload.training.is_enabled;
     Report {
+        training: is_training.then(|| TrainingReport::new(history, &writes, &nodes)),
         workload: history.run.workload.clone(),
         node_count: history.nodes.len(),
         down_nodes: (0..history.nodes.len()).filter(|&node| !faults.is_survivor(node)).collect(),
         lost_nodes: (0..history.nodes.len())
             .filter(|&node| history.is_machine_lost(node))
             .collect(),
+        slowed_nodes: (0..history.nodes.len()).filter(|&n| history.nodes[n].is_slowed).collect(),
         pushes: summarize_kind(TimedKind::Push),
         retractions: summarize_kind(TimedKind::Retraction),
         replacements: summarize_kind(TimedKind::Replacement),
@@ -172,7 +187,7 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
         clock_error_seconds: to_seconds(history.clock_error),
         floor_model,
         checks,
-        nodes: resources::measure_resources(history, load_start, load_end),
+        nodes,
         writes,
     }
 }

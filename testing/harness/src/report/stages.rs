@@ -10,7 +10,7 @@ use super::{Outcome, TimedKind, WriteTiming};
 use crate::{
     clock::{FOREVER, Micros, convert_seconds_to_micros, to_seconds},
     history::{History, Timed},
-    record::Progress,
+    record::{Progress, WriteKind},
     timeline::Timeline,
 };
 
@@ -19,6 +19,9 @@ use crate::{
 pub struct Stages {
     /// Until the node receives payload bytes: the client reads, hashes and starts to encode.
     pub client: f64,
+    /// Until the client has sent its last byte. It is 0 unless the client has its own link. If it has,
+    /// `client` ends at its first byte, and `commit` precedes `transfer`.
+    pub upload: f64,
     /// Until the last payload byte before the node holds the payload. It includes the rest of the
     /// client's upload, and the payloads of overlapping writes.
     pub transfer: f64,
@@ -33,10 +36,19 @@ pub struct Stages {
 }
 
 impl Stages {
-    pub const NAMES: [&str; 6] = ["client", "transfer", "commit", "verification", "queue", "merge"];
+    pub const NAMES: [&str; 7] =
+        ["client", "upload", "transfer", "commit", "verification", "queue", "merge"];
 
-    pub fn list_durations(&self) -> [f64; 6] {
-        [self.client, self.transfer, self.commit, self.verification, self.queue, self.merge]
+    pub fn list_durations(&self) -> [f64; 7] {
+        [
+            self.client,
+            self.upload,
+            self.transfer,
+            self.commit,
+            self.verification,
+            self.queue,
+            self.merge,
+        ]
     }
 }
 
@@ -123,12 +135,29 @@ pub fn measure_stages(
     let previous_version = node_history.versions.iter().rfind(|version| version.time < end - 2);
     let merge_start = previous_version.map_or(held, |version| version.time.max(held));
     let commit_end = record.max(last_byte);
-    Some(Stages {
+    let mut stages = Stages {
         client: to_seconds(first_byte - start),
+        upload: 0.0,
         transfer: to_seconds(last_byte - first_byte),
         commit: to_seconds(commit_end - last_byte),
         verification: to_seconds(held - commit_end),
         queue: to_seconds(merge_start - held),
         merge: to_seconds(end - merge_start),
-    })
+    };
+    // Under load a node is always receiving, so the client's link separates these stages better.
+    if let Some((first, last)) = find_upload(history, write).filter(|_| has_payload) {
+        let [first, last] = [first, last].map(|time| time.clamp(start, record));
+        [stages.client, stages.upload, stages.commit, stages.transfer] =
+            [first - start, last - first, record - last, commit_end - record].map(to_seconds);
+    }
+    Some(stages)
+}
+
+/// Returns the start and the end of the last upload of a push to a slot, on its client's own link.
+fn find_upload(history: &History, write: &WriteTiming) -> Option<(Micros, Micros)> {
+    history.commands.first()?;
+    let mut deltas = history.guarded_writes.iter().filter_map(|write| write.action.get_upload());
+    let key = deltas.find(|delta| delta.get_contribution_id() == write.contribution_id)?.get_key();
+    let usage = history.commands.iter().rfind(|u| (u.kind, u.delta) == (WriteKind::Push, key))?;
+    usage.upload_times.map(|(first, last)| (usage.time + first, usage.time + last))
 }

@@ -240,9 +240,9 @@ fn splits_the_times_of_overlapping_writes_into_stages() {
     let stages =
         report.writes.iter().map(|w| (w.overlap_count, w.stages.unwrap().list_durations()));
     let expected = [
-        (1, [0.5, 2.5, 0.0, 2.0, 1.0, 2.0]),
-        (1, [0.0, 2.0, 0.5, 0.5, 0.0, 2.0]),
-        (0, [0.0, 0.0, 0.25, 0.0, 0.0, 1.75]),
+        (1, [0.5, 0.0, 2.5, 0.0, 2.0, 1.0, 2.0]),
+        (1, [0.0, 0.0, 2.0, 0.5, 0.5, 0.0, 2.0]),
+        (0, [0.0, 0.0, 0.0, 0.25, 0.0, 0.0, 1.75]),
     ];
     assert_eq!(stages.collect::<Vec<_>>(), expected);
     assert_eq!(

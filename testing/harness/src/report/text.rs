@@ -36,9 +36,11 @@ impl Report {
             workload.compute_model_size(),
             workload.history_records
         )?;
-        for (label, nodes) in
-            [("down at the end", &self.down_nodes), ("lost with their machines", &self.lost_nodes)]
-        {
+        for (label, nodes) in [
+            ("down at the end", &self.down_nodes),
+            ("lost with their machines", &self.lost_nodes),
+            ("slowed and not timed", &self.slowed_nodes),
+        ] {
             if !nodes.is_empty() {
                 writeln!(formatter, "nodes {label}: {} {nodes:?}", nodes.len())?;
             }
@@ -215,8 +217,9 @@ impl Report {
             }
         }
         writeln!(formatter, "violations: {}", self.checks.count_violations())?;
-        kinds.iter().try_for_each(|(name, _, report)| {
-            writeln!(formatter, "{name} time to fleet (s): {}", report.time_to_fleet)
-        })
+        for (name, _, report) in kinds {
+            writeln!(formatter, "{name} time to fleet (s): {}", report.time_to_fleet)?;
+        }
+        self.training.iter().try_for_each(|training| write!(formatter, "{training}"))
     }
 }

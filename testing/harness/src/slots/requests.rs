@@ -234,7 +234,7 @@ impl Client {
                     revision: 0,
                     body: Bytes::new(),
                 };
-                return Ok(self.run_push_command(inputs, &push, node, &send_time).await);
+                return Ok(self.run_write_command(inputs, &push, node, &send_time).await);
             }
             let response = match send_request(builder).await? {
                 Ok(response) => response,
