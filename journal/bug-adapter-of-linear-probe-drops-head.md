@@ -6,5 +6,5 @@
 - **Cause:** Since 11d3fbcf, `compare_tensor` also ignores a head if the base's values are closer to zero than to the named model's. By that formula, it ignores any
   head whose update is larger than its initial values, so a trained head counts as one that was replaced before the pool's creation.
 - **Earlier builds:** 83ade6d6 and release `1060378` have the bug too.
-- **Fix:** Open. The values alone do not tell the two cases apart. `push` could refuse or warn if an ignored head is not in the adapter.
-- **Test:** The script of this name.
+- **Fix:** The values do not tell the two cases apart, so `push` refuses both, unless the adapter saves that head. The comparison also covers vectors outside the layers, such as a head's bias.
+- **Test:** `test_an_adapter_of_a_model_with_another_head_needs_its_own` in `python/tests/test_parents.py`.

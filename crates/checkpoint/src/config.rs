@@ -10,6 +10,7 @@ use crate::{
     CheckpointError,
     directory::{FilePaths, MODULES_NAME},
     error::{Result, describe_unreadable},
+    json::parse_json,
     labels::describe_label_conflict,
     model_types::{self, LoadedConfig},
 };
@@ -120,17 +121,12 @@ impl fmt::Display for FileDifference {
     }
 }
 
-/// Parses JSON as Python writes it, with `Infinity` and `NaN`.
-pub(crate) fn parse_json(content: &[u8]) -> Option<Value> {
-    let text = str::from_utf8(content).ok()?.trim_start_matches('\u{feff}');
-    serde_json::from_str(&text.replace("Infinity", "1e308").replace("NaN", "-0.0")).ok()
-}
-
 /// Gives one form to `1`, `1.0` and the `{"__float__": ...}` of `transformers` 5.
 pub(crate) fn normalize_numbers(value: &Value) -> Value {
     let tagged_float = value["__float__"].as_str().and_then(|text| text.parse::<f64>().ok());
     match (value, value.as_f64().or(tagged_float)) {
         (_, Some(number)) if number == f64::from(number as i32) => json!(number as i32),
+        (_, Some(number)) if !number.is_finite() => json!(number.to_string()),
         (_, Some(number)) => json!(number),
         (Value::Array(items), _) => items.iter().map(normalize_numbers).collect(),
         _ => value.clone(),
@@ -195,8 +191,12 @@ fn find_default(values: &BTreeMap<String, Value>, key: &str) -> Option<Value> {
     }
 }
 
-fn is_config(name: &str) -> bool {
+pub(crate) fn is_config(name: &str) -> bool {
     name.rsplit('/').next() == Some(CONFIG_NAME)
+}
+
+fn defines_architecture(name: &str) -> bool {
+    is_config(name) || name == MODULES_NAME
 }
 
 fn is_setting(key: &str) -> bool {
@@ -246,7 +246,10 @@ fn compare_file(
 ) -> Option<(String, bool)> {
     let (Some(base), Some(input)) = (load_file(name, base_content), load_file(name, content))
     else {
-        return Some(("the content differs".into(), false));
+        return Some(match defines_architecture(name) {
+            true => ("it differs, and it or the base's is invalid".into(), true),
+            false => ("the content differs".into(), false),
+        });
     };
     // An adapter may be of a submodel, such as the text model of a multimodal base.
     let submodels = if is_adapter { base.list_submodels(&input) } else { Vec::new() };
@@ -273,7 +276,7 @@ fn compare_values(
         if resolve_value(base) != resolve_value(input) && !assignments.iter().any(is_assigned) {
             // The default of such a key is not known, except that positions are not scaled.
             let is_set_in_both = !values.contains(&None);
-            let is_architecture = (is_config(name) || name == MODULES_NAME)
+            let is_architecture = defines_architecture(name)
                 && !is_setting(key)
                 && (is_set_in_both || is_rope_scaling(key, [base, input]));
             changes.push((!is_architecture, !is_set_in_both, describe_change(key, values)));

@@ -8,11 +8,10 @@ use std::{
 
 use mergemesh_api::{is_valid_directory, validate_file_name};
 use serde::Deserialize;
-use serde_json::Value;
 
 use crate::{
     error::{Result, describe_invalid, describe_unreadable},
-    read_json_file,
+    json::{read_json_file, read_optional_config},
 };
 
 pub(crate) const MODULES_NAME: &str = "modules.json";
@@ -36,13 +35,13 @@ pub(crate) fn list_file_names(directory: &Path) -> Result<Vec<String>> {
 }
 
 /// Returns the modules that a sentence-transformers `Router` in `directory` dispatches to.
-fn list_routed_modules(directory: &Path) -> Vec<String> {
+fn list_routed_modules(directory: &Path) -> Result<Vec<String>> {
     // `Asym`, the router's predecessor, has the same keys in `config.json`.
     let paths = ["router_config.json", "config.json"].map(|name| directory.join(name));
-    let config = paths.iter().find(|path| path.exists()).map(|path| read_json_file::<Value>(path));
-    let Some(Ok(config)) = config else { return Vec::new() };
+    let Some(path) = paths.iter().find(|path| path.exists()) else { return Ok(Vec::new()) };
+    let config = read_optional_config(path)?;
     let types = config["types"].as_object().filter(|_| config["structure"].is_object());
-    types.into_iter().flat_map(|types| types.keys().cloned()).collect()
+    Ok(types.into_iter().flat_map(|types| types.keys().cloned()).collect())
 }
 
 /// Returns the subdirectories that `modules.json` declares. Others, such as a trainer's
@@ -62,7 +61,7 @@ pub(crate) fn list_module_directories(root: &Path) -> Result<Vec<String>> {
         } else if directories.contains(&name) {
             continue;
         }
-        let routed = list_routed_modules(&root.join(&name));
+        let routed = list_routed_modules(&root.join(&name))?;
         pending.extend(routed.iter().map(|child| join_names(&name, child)));
         directories.push(name);
     }

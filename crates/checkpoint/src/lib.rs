@@ -11,6 +11,7 @@ mod conversion;
 mod delta;
 mod directory;
 mod error;
+mod json;
 mod labels;
 mod lineage;
 mod loading;
@@ -20,6 +21,7 @@ mod module_file;
 mod names;
 mod rounding;
 mod sample;
+mod scaled_weights;
 mod shards;
 mod source;
 mod tensors;
@@ -32,11 +34,12 @@ pub use conversion::{Conversion, ConversionReport};
 pub use delta::Delta;
 pub use directory::FilePaths;
 pub use error::CheckpointError;
+pub use json::read_json_file;
 pub use lineage::{Comparison, Sample, SampledCheckpoint};
 pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{
     check_delta, check_delta_values, decode_sample, list_sampled_ranges, sample_all_tensors,
     sample_base,
 };
-pub use source::{Source, read_json_file};
+pub use source::Source;
 pub use weight_files::WeightFiles;

@@ -6,12 +6,7 @@ use std::{cmp::Reverse, io, ops::Range, sync::Arc};
 use mergemesh_api::{BaseSample, TensorSample};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Layout, Tensor, chunk::visit_ranges};
 
-use crate::{
-    CheckpointError, Source,
-    error::Result,
-    names::{is_buffer, split_layer_index},
-    tensors::FloatTensor,
-};
+use crate::{CheckpointError, Source, error::Result, names::is_buffer, tensors::FloatTensor};
 
 const MAX_TENSOR_COUNT: usize = 16;
 const MAX_VALUE_COUNT: u64 = 128;
@@ -72,13 +67,11 @@ pub fn sample_base(base: &dyn ChunkSource, layout: &Layout) -> io::Result<BaseSa
     Ok(BaseSample { tensors })
 }
 
-/// Returns a byte range in every matrix and every tensor of a layer, since a training may have
-/// changed none that [`sample_base`] selects.
+/// Returns a byte range in every parameter, since a training may have changed none that
+/// [`sample_base`] selects.
 pub fn list_sampled_ranges(layout: &Layout) -> impl Iterator<Item = (&Tensor, Range<u64>)> {
     (layout.get_tensors().iter())
-        .filter(|it| {
-            can_sample(it) && (it.shape.len() > 1 || split_layer_index(&it.name).is_some())
-        })
+        .filter(|it| it.dtype.to_float().is_some() && !it.range.is_empty() && !is_buffer(&it.name))
         .map(|tensor| (tensor, select_byte_range(tensor)))
 }
 

@@ -1,8 +1,8 @@
 //! Finds the files of a checkpoint from the path that a user gives.
 
 use std::{
-    fs::{self, File},
-    io::{self, Read, Write},
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -10,15 +10,16 @@ use std::{
 use mergemesh_api::DIFFUSERS_FILE_NAME;
 use mergemesh_tensor::{CheckpointReader, ChunkSource};
 use mergemesh_types::count_chunks;
-use serde::de::DeserializeOwned;
 
 use crate::{
     ModelFiles,
     adapter::{DIFFUSERS_ADAPTER_NAME, is_adapter_tensor, list_sidecar_files},
-    config::{CONFIG_NAME, WEIGHTS_KEY, check_weights_key, parse_json},
+    config::{CONFIG_NAME, WEIGHTS_KEY, check_weights_key, is_config},
     directory::{FilePaths, list_file_names, list_model_files, list_module_directories},
     error::{Result, describe_invalid, describe_unreadable, list_names},
+    json::read_optional_config,
     module_file::format_tensor_prefix,
+    scaled_weights::{check_scaled_weights, is_quantized_config},
     shards::{is_numbered_shard, open_index, open_shards},
 };
 
@@ -40,7 +41,6 @@ const CONVENTIONAL_NAMES: [&str; 6] = [
 /// The loaders read a pickle whose name starts with one of these, and no safetensors file of another name.
 const PICKLE_STEMS: [&str; 4] =
     ["pytorch_model", "adapter_model", "diffusion_pytorch_model", "pytorch_lora_weights"];
-const MAX_JSON_SIZE: u64 = 256 << 20;
 
 /// An opened safetensors file, shard index, model directory or adapter directory.
 #[derive(Debug)]
@@ -57,27 +57,15 @@ pub struct Source {
     is_whole_directory: bool,
 }
 
-/// Parses a UTF-8 JSON file, with or without a byte order mark.
-pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = File::open(path)
-        .and_then(|file| io::read_to_string(file.take(MAX_JSON_SIZE + 1)))
-        .map_err(|cause| describe_unreadable(path, cause))?;
-    if text.len() as u64 > MAX_JSON_SIZE {
-        return Err(describe_invalid(path, format!("the limit is {MAX_JSON_SIZE} bytes")));
-    }
-    serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|cause| describe_invalid(path, cause))
-}
-
 fn has_weights(directory: &Path) -> Result<bool> {
     let names = list_file_names(directory)?;
     Ok(names.iter().any(|name| name.ends_with(".safetensors") || name.starts_with("pytorch_model")))
 }
 
 /// Returns the name of the file that a config tells `transformers` to load, if it has one.
-fn read_weights_name(directory: &Path) -> Option<String> {
-    let config = parse_json(&fs::read(directory.join(CONFIG_NAME)).ok()?)?;
-    config[WEIGHTS_KEY].as_str().map(str::to_owned)
+fn read_weights_name(directory: &Path) -> Result<Option<String>> {
+    let config = read_optional_config(&directory.join(CONFIG_NAME))?;
+    Ok(config[WEIGHTS_KEY].as_str().map(str::to_owned))
 }
 
 /// Returns the weights file or the shard index of a model directory.
@@ -92,7 +80,7 @@ fn find_weights(directory: &Path) -> Result<PathBuf> {
         candidates.retain(|name| !name.ends_with(INDEX_SUFFIX));
     }
     let has_file = |name: &str| names.iter().any(|other| other == name);
-    if let Some(name) = read_weights_name(directory) {
+    if let Some(name) = read_weights_name(directory)? {
         // The config beside an adapter is its base's, whose weights are elsewhere.
         candidates.retain(|other| *other == ADAPTER_WEIGHTS_NAME);
         candidates.extend(select_names(&|other| other == name));
@@ -247,6 +235,11 @@ impl Source {
         self.shards.iter().map(|(path, _)| path.clone()).collect()
     }
 
+    /// Returns the first file that is no module's. In a pulled model, it has the set digest.
+    pub(crate) fn find_main_path(&self) -> &Path {
+        &self.shards.iter().find(|(_, prefix)| prefix.is_empty()).unwrap_or(&self.shards[0]).0
+    }
+
     /// Returns whether some tensors have other names than in their files.
     pub fn has_modules(&self) -> bool {
         self.shards.iter().any(|(_, prefix)| !prefix.is_empty())
@@ -262,19 +255,30 @@ impl Source {
         directory.map_or(Ok(FilePaths::new()), list_model_files)
     }
 
-    /// Like [`Self::list_model_files`], and fails if a pulled directory with them would not load.
+    /// Like [`Self::list_model_files`], and fails if a pulled directory with them would not load,
+    /// or would scale its updates.
     pub fn list_pool_files(&self) -> Result<FilePaths> {
         let files = self.list_model_files()?;
         for (name, path) in files.iter().filter(|(name, _)| name.ends_with(CONFIG_NAME)) {
             let content = fs::read(path).map_err(|cause| describe_unreadable(path, cause))?;
             check_weights_key(name, &content)?;
         }
+        let config = files.get(CONFIG_NAME).map(|path| read_optional_config(path)).transpose()?;
+        if let Some(config) = config.filter(is_quantized_config) {
+            let layout = self.reader.get_layout();
+            check_scaled_weights(layout, &config, layout.get_tensors())?;
+        }
         Ok(files)
     }
 
     /// Reads the config and tokenizer files, also those beside a file with a conventional name.
     pub fn read_model_files(&self) -> Result<ModelFiles> {
-        ModelFiles::read(&self.directory.as_deref().map_or(Ok(FilePaths::new()), list_model_files)?)
+        let paths = self.directory.as_deref().map_or(Ok(FilePaths::new()), list_model_files)?;
+        // An invalid config would otherwise count as none, and so skip each check that reads it.
+        for (_, path) in paths.iter().filter(|(name, _)| is_config(name)) {
+            read_optional_config(path)?;
+        }
+        ModelFiles::read(&paths)
     }
 
     /// Writes all shards as one file in canonical form.

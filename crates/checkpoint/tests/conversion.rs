@@ -8,7 +8,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use mergemesh_checkpoint::{Conversion, ConversionReport, Source, check_delta, sample_base};
+use mergemesh_checkpoint::{
+    CheckpointError, Conversion, ConversionReport, Source, check_delta, sample_base,
+};
 use mergemesh_tensor::{Dtype, FloatDtype, Layout, TensorSpec};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -453,4 +455,58 @@ fn names_the_candidates_of_an_ambiguous_match() {
         &[("h.e.lora_A.weight", SQUARE, &[1.0; 4]), ("h.e.lora_B.weight", &[1, 2], &[1.0; 2])];
     let result = convert_adapter(base, factors, json!({"target_parameters": ["first", "second"]}));
     assert_refusal(result, r#"fit several of its parameters "first", "second""#);
+}
+
+fn create_configured_model(tensors: Tensors, config: &str) -> TempDir {
+    let directory = create_f32_model(tensors);
+    fs::write(directory.path().join("config.json"), config).unwrap();
+    directory
+}
+
+fn check_input(base: &TempDir, path: &Path) -> Result<(), CheckpointError> {
+    let (base, source) = (Source::open_base(base.path())?, Source::open(path)?);
+    Conversion::new(base.get_reader(), &base.read_model_files()?, &source)?.check_compatibility()
+}
+
+#[test]
+fn reads_a_config_as_python_does_or_refuses_it() {
+    let config = r#"{"limit": [-Infinity, NaN], "name": "\"NaN", "rope_theta": 1}"#;
+    let base = create_configured_model(&[("w", ONE, &[1.0])], config);
+    for (config, expected_text) in [
+        (format!("\u{feff}{config}\r\n"), None),
+        (config.replace("-Infinity", r#"{"__float__": "-Infinity"}"#), None),
+        (config.replace("-Infinity", "Infinity"), Some("another architecture")),
+        (config.replace("NaN\"", "-0.0\""), Some("another architecture")),
+        (config.replace("1}", "2,}"), Some("trailing comma")),
+        (String::new(), Some("EOF")),
+        ("[]".to_owned(), Some("expected a map")),
+    ] {
+        let input = create_configured_model(&[("w", ONE, &[1.5])], &config);
+        for path in [input.path(), &input.path().join("model.safetensors")] {
+            match expected_text {
+                Some(text) => assert_refusal(check_input(&base, path), text),
+                None => check_input(&base, path).unwrap(),
+            }
+        }
+    }
+}
+
+#[test]
+fn refuses_an_update_of_quantized_weights_that_are_stored_as_floats() {
+    let quantized_config = r#"{"quantization_config": {"quant_method": "fp8"}}"#;
+    for scale_name in ["a.weight_scale_inv", "a.weight_scale", "a.scale_weight", "a.SCB"] {
+        let create_base = |config| {
+            let tensors: Tensors =
+                &[("a.weight", SQUARE, &[1.0; 4]), (scale_name, ONE, &[0.5]), ("b", ONE, &[1.0])];
+            create_configured_model(tensors, config)
+        };
+        let [changed, unchanged] = [2.0, 1.0].map(|value| {
+            create_f32_model(&[("a.weight", SQUARE, &[value; 4]), ("b", ONE, &[2.0])])
+        });
+        let base = create_base(quantized_config);
+        assert_refusal(Source::open_base(base.path()).unwrap().list_pool_files(), scale_name);
+        assert_refusal(check_input(&base, changed.path()), scale_name);
+        check_input(&base, unchanged.path()).unwrap();
+        check_input(&create_base("{}"), changed.path()).unwrap();
+    }
 }

@@ -26,8 +26,8 @@ pub enum PayloadError {
     #[error("tensor {name:?} is listed more than once")]
     DuplicateTensor { name: String },
     #[error(
-        "tensor {name:?} has the unsupported dtype {dtype:?}; convert it to F32, F16 or BF16 \
-         (integer and BOOL tensors are also accepted, and are not merged)"
+        "tensor {name:?} has the unsupported dtype {dtype:?}; convert it to F32, F16 or BF16, \
+         with its scales applied if it is quantized (integer and BOOL tensors are also accepted, and are not merged)"
     )]
     UnsupportedDtype { name: String, dtype: String },
     #[error("tensor {name:?} has {rank} dimensions; the limit is {MAX_RANK}")]

@@ -41,19 +41,30 @@ fn find_hub_snapshot(id: &str, revision: &str) -> Option<PathBuf> {
 }
 
 /// Returns `base_model_name_or_path` and that model, if this machine has it as safetensors.
-fn open_named_base(adapter: &Source) -> Option<(String, Source)> {
-    let config: Value = read_json_file(adapter.adapter_config_path.as_deref()?).ok()?;
-    let name = config["base_model_name_or_path"].as_str().filter(|name| !name.is_empty())?;
+fn open_named_base(adapter: &Source) -> Result<Option<(String, Source)>> {
+    // A diffusers adapter ignores this file, and any other fails its conversion if it is invalid.
+    let config = adapter.adapter_config_path.as_deref().and_then(|it| read_json_file(it).ok());
+    let config: Value = config.unwrap_or_default();
+    let name = config["base_model_name_or_path"].as_str().unwrap_or_default();
     let path = match Path::new(name) {
-        path if path.is_dir() => path.to_owned(),
-        _ => find_hub_snapshot(name, config["revision"].as_str().unwrap_or("main"))?,
+        path if path.is_dir() => Some(path.to_owned()),
+        _ => find_hub_snapshot(name, config["revision"].as_str().unwrap_or("main")),
     };
-    Some((name.to_owned(), Source::open_base(&path).ok()?))
+    match path.filter(|path| path.is_dir()).map(|path| Source::open_base(&path)) {
+        // A file that does not parse must not skip the comparison, as absent weights do.
+        Some(Err(CheckpointError::InvalidFile { path, .. }))
+            if path.extension().is_some_and(|it| it == "json") =>
+        {
+            read_json_file::<Value>(&path).map(|_| None)
+        }
+        result => Ok(result.and_then(Result::ok).map(|model| (name.to_owned(), model))),
+    }
 }
 
 /// Returns the first weights file of the model that `adapter` names, if this machine has it.
-pub fn find_named_base_path(adapter: &Source) -> Option<PathBuf> {
-    open_named_base(adapter)?.1.list_shard_paths().into_iter().next()
+pub fn find_named_base_path(adapter: &Source) -> Result<Option<PathBuf>> {
+    let model = open_named_base(adapter)?;
+    Ok(model.map(|(_, model)| model.find_main_path().to_owned()))
 }
 
 /// Returns whether a conversion to `dtype`, also through a 16-bit type, can turn `source` into `value`.
@@ -84,7 +95,12 @@ fn has_same_values(left: &[f32], right: &[f32]) -> bool {
 
 /// Returns whether `model` has other values than `sample`, or `None` if that tensor cannot tell.
 /// With `is_version`, only unrelated values count.
-fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Result<Option<bool>> {
+fn compare_tensor(
+    adapter: &Source,
+    model: &Source,
+    sample: &TensorSample,
+    is_version: bool,
+) -> Result<Option<bool>> {
     let layout = model.reader.get_layout();
     // A class with a head has a prefix that one without it lacks.
     let index = layout.find_tensor_index(&sample.name).or_else(|| {
@@ -104,21 +120,26 @@ fn compare_tensor(model: &Source, sample: &TensorSample, is_version: bool) -> Re
             (is_in_layer && is_matrix && is_informative(&sample.values)).then_some(is_unrelated)
         );
     }
-    // A head or an embedding may have been replaced before the pool was created, even with zeros.
-    let is_unrelated = is_unrelated || is_closer_to_zero(&sample.values, &values);
-    Ok((is_in_layer || !is_unrelated).then(|| !has_same_values(&values, &sample.values)))
+    // A head may have been replaced before the pool was created, or have been trained from zeros.
+    // The values do not tell which, so that is irrelevant only if the adapter has its own.
+    let is_replaced = !is_in_layer
+        && (is_unrelated || is_closer_to_zero(&sample.values, &values))
+        && (adapter.reader.get_layout().get_tensors().iter())
+            .any(|it| has_suffix(&it.name.replace(".base_layer.", "."), &sample.name));
+    Ok((!is_replaced).then(|| !has_same_values(&values, &sample.values)))
 }
 
 /// Fails if `adapter` names a model on this machine that is not the one that `sample` describes.
 pub fn check_named_base(adapter: &Source, sample: &BaseSample, mode: MatchMode) -> Result<()> {
-    let Some((name, model)) = open_named_base(adapter) else { return Ok(()) };
+    let Some((name, model)) = open_named_base(adapter)? else { return Ok(()) };
     // A merged version differs from the base, and LoRA factors are relative to either.
     let is_version = mode == MatchMode::RelatedValues
-        || read_metadata(&model.list_shard_paths()[0])?.contains_key("set_digest");
+        || read_metadata(model.find_main_path())?.contains_key("set_digest");
     let mut verdicts = Vec::new();
     for tensor in &sample.tensors {
         verdicts.extend(
-            compare_tensor(&model, tensor, is_version)?.map(|differs| (&*tensor.name, differs)),
+            compare_tensor(adapter, &model, tensor, is_version)?
+                .map(|differs| (&*tensor.name, differs)),
         );
     }
     if mode == MatchMode::AllTensors && !is_version {

@@ -31,6 +31,7 @@ use crate::{
     names::is_running_statistic,
     rounding::{assign_start_dtypes, has_ambiguous_start},
     sample::check_checkpoint,
+    scaled_weights::{check_scaled_weights, is_quantized_config},
     tensors::FloatTensor,
 };
 
@@ -177,6 +178,12 @@ impl<'a> Conversion<'a> {
     pub fn check_compatibility(&self) -> Result<()> {
         check_architecture(&self.file_differences)?;
         self.adapter_config.as_ref().map_or(Ok(()), AdapterConfig::check_unknown_options)?;
+        let config = &self.model_config;
+        if is_quantized_config(config) || config.is_null() && self.source.is_adapter() {
+            let changes = self.list_changes()?;
+            let tensors = changes.iter().map(|update| update.base.get_tensor());
+            check_scaled_weights(self.get_base_layout(), config, tensors)?;
+        }
         self.check_undecided_tie()?;
         self.check_ties()?;
         self.check_scales()?;

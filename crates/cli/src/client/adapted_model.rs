@@ -31,7 +31,7 @@ pub async fn check_adapted_model(
     adapter: &Source,
     parent: Option<&Parent>,
 ) -> Result<()> {
-    let Some(path) = find_named_base_path(adapter) else { return Ok(()) };
+    let Some(path) = find_named_base_path(adapter)? else { return Ok(()) };
     let sample_version = |it: &Parent| sample_all_tensors(&*it.model, it.model.get_layout());
     let check_model = |sample: &BaseSample, mode| check_named_base(adapter, sample, mode);
     let sample = match parent {
