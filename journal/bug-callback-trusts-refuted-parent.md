@@ -5,5 +5,6 @@
   and for a pulled model that `load_state_dict` had reset to the base.
 - **Cause.** Trained weights equal no model, so the digest was trusted. A mark skipped the comparison.
 - **Fix.** The weights are always compared, and a model object remembers the digest that they have refuted.
-- **Test.** `test_a_second_run_refuses_the_digest_that_the_first_has_refuted` and the test after it in `python/tests/test_start_weights.py`.
+- **Since [declared parents](lineage.md#declared-parents),** the first run refuses already.
+- **Test.** `test_refuses_a_digest_that_the_weights_refute` and the test after it in `python/tests/test_start_weights.py`.
 - **Cost.** Rank 0 reads the parent of a marked model too, and downloads the base if the weights differ from that parent.

@@ -6,9 +6,9 @@
 - **Not fixed.** No test of the input can accept it and refuse a continuation. I trained the script's model for 30 steps from the base, and for 20 steps from
   the other team's 10-step checkpoint with its optimizer state. The weights were equal bit for bit. A version with one contribution is that checkpoint, and a load
   through the Hub protocol adds no mark, so the two inputs are the same files.
-- **Test.** The script `independent_checkpoint_is_refused`, which is expected to fail.
+- **Test.** `the_base_as_parent_overrides_the_statistical_refusal` in the system tests.
 
-Only the team knows where it started, and says so with `--force` or `--parent`. The refusal loses nothing, whereas an accepted continuation keeps a retracted contribution.
+Only the team knows where it started, and says so with `--parent`, which may be `base`. The refusal loses nothing, whereas an accepted continuation keeps a retracted contribution.
 
 | Rejected | Reason |
 |---|---|

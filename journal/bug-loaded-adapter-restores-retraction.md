@@ -7,5 +7,4 @@
 - **Fix.** The callback treats an adapter with absolute values and a nonzero second factor like a resumed run: it needs the whole digest, and keeps it.
 - **Test.** `test_a_loaded_adapter_needs_the_digest_of_its_first_training` in `python/tests/test_start_weights.py`.
 - **Cost.** Such an adapter needs the digest even if its parent has not moved, unless an earlier `train()` has verified this model object.
-- **Open.** `Client.push` sees only trained adapters, and PEFT does not record that one was loaded, so a refusal would hit every such `PeftModel`.
-  `loaded_adapter_restores_retraction` is expected to fail. The callback has that limit for an initialization with two nonzero factors.
+- **`Client.push`** sees only trained adapters, and PEFT does not record that one was loaded. So every such `PeftModel` needs [a declared parent](lineage.md#declared-parents).

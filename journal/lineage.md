@@ -46,3 +46,24 @@ samples what is downloaded from it, in the background and in at most 16 MiB. The
 Three teams trained three layers of distilgpt2 for 8 steps, under `average` and `ties`: in pure BF16 from a BF16 base and from an F32 base, and in F32.
 All 18 first checkpoints, 6 of a fourth team on another team's text and 6 next checkpoints were accepted. Of 6 continuations from the merge, 5
 were refused; that of the F32 average was not detected.
+
+## Declared parents
+
+The statistic above only refuses. Other guesses used to select a parent: `push` trusted a pulled directory unless samples of its replaced versions
+objected, and `PushCallback` chose among the mark, the Hub's cache and the base. Each fix of one guess left another case, and three restored a retraction or
+cancelled a contribution: a directory that was created again, a second run from one pull, and an adapter that was loaded onto a later version.
+
+| Option | Result |
+|---|---|
+| More records beside the directory | They are deleted with it, and a correct loop leaves the same records as a second run from one pull |
+| Accept a directory if untrained elements, such as unused embedding rows, equal its version's | Rejected by reasoning. Under `task_arithmetic`, two versions that differ by a LoRA adapter have the same embeddings, so its retraction would be undone |
+| A declaration, the input's own mark, or equality of all weights before the training | Chosen. Only the callback sees the weights before their training |
+
+The cost is that a state dict and an adapter with saved modules need the digest even if their directory never changed. A digest alone fails once its
+version is gone, although the team has the bytes. `PATH@DIGEST` gives both; `--force` did that before, but skips every other check too.
+
+The callback refuses a parent that the weights contradict, as `push` does for a mark, instead of replacing it. That removed its records of verified and refuted parents:
+it writes the confirmed digest into the model's config.
+
+Two exact clues were unused. LoRA factors name their model, whose version now guards the slot. That directory may have been pulled again, which gives a false
+`conflict` and no wrong delta. And every checkpoint of a base with a mark has that mark, so one without it was loaded from something else.

@@ -384,9 +384,9 @@ def test_averages_the_running_statistics_of_a_second_round(cluster, client, tmp_
     base = {"weight": torch.ones(1), "bn.running_var": torch.ones(1)}
     client.create_pool("statistics", base, strategy="task_arithmetic")
     push_checkpoint(2.0, 10.0)
-    client.pull("statistics", tmp_path / "parent")
-    push_checkpoint(2.5, 1.5, f"--parent={tmp_path / 'parent'}")
-    push_checkpoint(2.25, 0.5, f"--parent={tmp_path / 'parent'}")
+    digest = client.pull("statistics", tmp_path / "parent").set_digest
+    push_checkpoint(2.5, 1.5, f"--parent={tmp_path / 'parent'}@{digest}")
+    push_checkpoint(2.25, 0.5, f"--parent={tmp_path / 'parent'}@{digest}")
     merged = load_file(client.pull("statistics", tmp_path / "merged.safetensors").path)
     assert (merged["weight"], merged["bn.running_var"]) == (2.75, 4.0)
 

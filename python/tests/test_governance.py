@@ -157,10 +157,11 @@ def test_a_team_continues_from_a_merge_without_repeating_it(lab, recipe):
     continued = lab.train_model(load_model(parent_path), "math")
     with pytest.raises(mergemesh.InvalidInputError, match=rf"{parent.set_digest}.*--parent"):
         client.push(pool, continued, checkpoint=True, slot="next")
+    declared_parent = f"{parent_path}@{parent.set_digest}"
     with pytest.raises(mergemesh.ConflictError, match="new slot"):
-        client.push(pool, continued, checkpoint=True, slot="run", parent=parent_path)
+        client.push(pool, continued, checkpoint=True, slot="run", parent=declared_parent)
     lab.admin.retract_team(pool, "news", wait="fleet")
-    pushed = client.push(pool, continued, checkpoint=True, slot="next", parent=parent_path)
+    pushed = client.push(pool, continued, checkpoint=True, slot="next", parent=declared_parent)
 
     entries = {entry.contribution_id: entry for entry in client.list_contributions(pool)}
     assert entries[pushed.contribution_id].parent == parent.set_digest

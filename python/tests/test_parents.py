@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 from itertools import product
 from pathlib import Path
 
@@ -67,6 +68,8 @@ def test_refuses_a_continuation_without_its_parent(admin, client, pool):
 
 
 def test_an_adapter_needs_its_parent_only_for_saved_modules(client, pool):
+    digest = client.get_version(pool).set_digest
+
     def create_adapter(**options):
         config = peft.LoraConfig(r=2, target_modules=["q_proj"], **options)
         return perturb_parameters(peft.get_peft_model(load_model("start"), config))
@@ -75,27 +78,27 @@ def test_an_adapter_needs_its_parent_only_for_saved_modules(client, pool):
     model = create_adapter(modules_to_save=["lm_head"])
     model.save_pretrained("adapter")
     for tensors in model, "adapter":
-        with pytest.raises(mergemesh.InvalidInputError, match="--parent"):
-            client.push(pool, tensors)
-        client.push(pool, tensors, parent="start")
+        for parent in None, "start":
+            with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {digest}"):
+                client.push(pool, tensors, parent=parent)
+        client.push(pool, tensors, parent=digest)
 
 
 def test_refuses_a_parent_that_has_moved(admin, client, pool):
     digest, path = admin.promote(pool, "production").set_digest, save_checkpoint()
     state_dict = load_model(path).state_dict()
     admin.pin(pool, "round")
-    for parent in "production", "round":
-        client.push(pool, state_dict, checkpoint=True, parent=parent, slot="run")
+    client.push(pool, state_dict, checkpoint=True, parent="round", slot="run")
     push_other_delta(admin, pool)
     admin.promote(pool, "production")
     admin.unpin(pool, "round")
     admin.pin(pool, "round", repin=True)
-    admin.pull(pool, "start")
+    next_digest = admin.pull(pool, "start").set_digest
     for parent in "production", "round", "start":
         with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {digest}"):
             client.push(pool, path, checkpoint=True, parent=parent)
     for parent in "production", "round":
-        with pytest.raises(mergemesh.InvalidInputError, match="has named several"):
+        with pytest.raises(mergemesh.InvalidInputError, match=f"now version {next_digest}"):
             client.push(pool, state_dict, checkpoint=True, parent=parent)
     client.push(pool, save_checkpoint(), checkpoint=True, parent="production")
 
@@ -145,7 +148,7 @@ def test_saved_modules_need_a_digest_after_a_second_pull(admin, client, pool):
     admin.pull(pool, "start")
     perturb_parameters(model).save_pretrained("adapter")
     for parent in None, "start", "start/model.safetensors":
-        with pytest.raises(mergemesh.InvalidInputError, match="has had several"):
+        with pytest.raises(mergemesh.InvalidInputError, match="no record of the version"):
             client.push(pool, "adapter", parent=parent)
     client.push(pool, "adapter", parent=digest)
 
@@ -188,14 +191,17 @@ def test_refuses_an_adapter_of_a_merged_lora(start, parent, client, pool):
         client.push(pool, save_adapter("stage"), parent=parent)
 
 
-@pytest.mark.parametrize("name", ["model.layers.7.self_attn.q_proj.weight", "lm_head.weight"])
+@pytest.mark.parametrize(
+    "name", ["model.layers.7.self_attn.q_proj.weight", "lm_head.weight", "model.norm.weight"]
+)
 def test_refuses_an_adapter_of_a_model_with_one_trained_tensor(name, admin, pool):
     config = load_model("base").config
     config.num_hidden_layers = 8
     model = AutoModelForCausalLM.from_config(config)
     model.save_pretrained("deep")
     pool = admin.create_pool(f"{pool}-deep", "deep", strategy="average").pool
-    model.get_parameter(name).data += 1e-6
+    # A conversion to BF16 would explain a smaller change of weights that are 1.
+    model.get_parameter(name).data += 1e-2 if "norm" in name else 1e-6
     model.save_pretrained("stage")
     with pytest.raises(mergemesh.InvalidInputError, match=f"trained on another base.*{name}"):
         admin.push(pool, save_adapter("stage"))
@@ -204,12 +210,14 @@ def test_refuses_an_adapter_of_a_model_with_one_trained_tensor(name, admin, pool
 
 
 @pytest.mark.parametrize("deviation", [0, 1e-4])
-def test_accepts_an_adapter_of_a_base_whose_head_was_replaced(deviation, admin, pool):
+def test_an_adapter_of_a_model_with_another_head_needs_its_own(deviation, admin, pool):
     model = load_model("base")
     model.lm_head.weight.data.normal_(0, deviation)
     model.save_pretrained("new-head")
     pool = admin.create_pool(f"{pool}-head", "new-head", strategy="average").pool
-    admin.push(pool, save_adapter("base"))
+    with pytest.raises(mergemesh.InvalidInputError, match=r"another base.*lm_head"):
+        admin.push(pool, save_adapter("base"))
+    admin.push(pool, save_adapter("base", modules_to_save=["lm_head"]))
 
 
 def test_accepts_lora_that_names_the_base_with_any_parent(admin, client, pool):
@@ -225,61 +233,84 @@ def train_state_dict(path):
     return {name: value + torch.randn_like(value) * 1e-4 for name, value in tensors.items()}
 
 
-@pytest.mark.parametrize(
-    ("output", "has_push"), [*product(["start", "a.safetensors"], [False, True])]
-)
-def test_refuses_a_state_dict_of_a_replaced_version(output, has_push, admin, client, pool):
-    (entry,), pulled = admin.list_contributions(pool), admin.pull(pool, output)
-    if has_push:
-        client.push(pool, train_state_dict(pulled.path), checkpoint=True, parent=output, stage=True)
-    state_dict = train_state_dict(pulled.path)
-    admin.pin(pool, "first")
+@pytest.mark.parametrize("parent", ["start", "start/model.safetensors", "production"])
+def test_a_state_dict_needs_a_declared_parent(parent, admin, client, pool):
+    digest = admin.promote(pool, "production").set_digest
+    tensors = train_state_dict("start/model.safetensors")
+    for force in False, True:
+        with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {digest}"):
+            client.push(pool, tensors, checkpoint=True, parent=parent, force=force)
+    client.push(pool, tensors, checkpoint=True, parent=digest)
+
+
+def test_a_pulled_copy_provides_a_declared_parent_that_is_gone(admin, client, pool):
+    (entry,), digest = admin.list_contributions(pool), admin.get_version(pool).set_digest
+    tensors, start = train_state_dict("start/model.safetensors"), load_model("start").state_dict()
     admin.retract(pool, entry.contribution_id, wait="fleet")
-    admin.pull(pool, output)
-    with pytest.raises(mergemesh.InvalidInputError, match=f"earlier version {pulled.set_digest}"):
-        client.push(pool, state_dict, checkpoint=True, parent=output)
-    client.push(pool, state_dict, checkpoint=True, parent=pulled.set_digest)
+    client.push(pool, tensors, checkpoint=True, parent=f"start@{digest}", wait="fleet")
+    base = load_file("base/model.safetensors")
+    expected = {name: base[name] + (tensors[name] - start[name]) for name in base}
+    torch.testing.assert_close(
+        load_file(admin.pull(pool, "start").path), expected, rtol=0, atol=1e-6
+    )
+    with pytest.raises(mergemesh.InvalidInputError, match=f'and not "{digest}"'):
+        client.push(pool, tensors, checkpoint=True, parent=f"start@{digest}")
 
 
-@pytest.mark.parametrize("pull_count", [1, 2])
-def test_a_loop_pushes_state_dicts_with_its_pulled_directory(pull_count, admin, client, pool):
-    update = {"lm_head.weight": torch.randn(64, 16) * 1e-4}
-    for _ in range(3):
-        # Each round resembles the one before it.
-        tensors = train_state_dict("start/model.safetensors")
-        tensors["lm_head.weight"] += update["lm_head.weight"]
-        client.push(pool, tensors, checkpoint=True, parent="start", wait="fleet")
-        for _ in range(pull_count):
-            admin.push(pool, {"lm_head.weight": torch.randn(64, 16) * 4e-4}, wait="fleet")
-            admin.pull(pool, "start")
+def test_a_mark_contradicts_the_base_as_parent(admin, client, pool):
+    digest = admin.get_version(pool).set_digest
+    with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {digest}"):
+        client.push(pool, save_checkpoint(), checkpoint=True, parent="base")
 
 
-def test_refuses_a_state_dict_whose_weights_do_not_decide(admin, client, pool):
-    push_other_delta(admin, pool)
-    pulled = admin.pull(pool, "start")
-    # The training is far larger than the difference between the two versions.
-    tensors = perturb_parameters(load_model("start")).state_dict()
-    write_download_metadata("base", pulled.set_digest)
-    Path("base/model.safetensors").write_bytes(pulled.path.read_bytes())
-    for parent in "start", "base":
-        with pytest.raises(mergemesh.InvalidInputError, match=f"pass --parent {pulled.set_digest}"):
-            client.push(pool, tensors, checkpoint=True, parent=parent)
+@pytest.mark.parametrize("kind", ["pin", "channel", "directory"])
+def test_refuses_base_as_parent_if_a_version_has_that_name(kind, admin, client, pool):
+    path = save_checkpoint("base")
+    if kind == "directory":
+        shutil.copy("start/model.safetensors", "base")
+    else:
+        (admin.pin if kind == "pin" else admin.promote)(pool, "base")
+    with pytest.raises(mergemesh.InvalidInputError, match=f"the {kind} of that name") as error:
+        admin.push(pool, path, checkpoint=True, parent="base")
+    base_digest = re.search(r"--parent (\w+) for the pool's base", error.value.message)[1]
+    pushed = client.push(pool, path, checkpoint=True, parent=base_digest)
+    assert client.push(pool, path, checkpoint=True).contribution_id == pushed.contribution_id
 
 
-def test_a_push_does_not_excuse_a_replaced_version_with_a_retraction(admin, client, pool):
-    def push_state_dict():
-        tensors = perturb_parameters(load_model("start")).state_dict()
-        return client.push(pool, tensors, checkpoint=True, parent="start", stage=True)
-
-    push_state_dict()
-    other = push_other_delta(admin, pool)
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_lora_factors_replace_no_contribution_of_their_model(is_saved, admin, client, pool):
+    client.push(pool, save_adapter("base"), slot="first", wait="fleet")
     digest = admin.pull(pool, "start").set_digest
-    push_state_dict()
+    model = peft.PeftModel.from_pretrained(load_model("start"), save_adapter("start"))
+    with pytest.raises(mergemesh.ConflictError, match="new slot"):
+        client.push(pool, "adapter" if is_saved else model, slot="first")
+    client.push(pool, save_adapter("start", lora_alpha=3), slot="second", wait="fleet")
+    # A follower now pulls this run's own checkpoint, and the run's start is no longer available.
+    (other,) = (it for it in admin.list_contributions(pool) if it.team != "math")
     admin.retract(pool, other.contribution_id, wait="fleet")
-    push_other_delta(admin, pool)
     admin.pull(pool, "start")
-    with pytest.raises(mergemesh.InvalidInputError, match=f"earlier version {digest}"):
-        push_state_dict()
+    pushed = client.push(pool, save_adapter("start", lora_alpha=5), slot="second", parent=digest)
+    assert pushed.replaced is not None
+
+
+def test_refuses_a_checkpoint_of_the_previous_base(admin, client, pool):
+    pool = admin.create_pool(f"{pool}-next", "start", strategy="average").pool
+    with pytest.raises(mergemesh.InvalidInputError, match="config lacks"):
+        client.push(pool, save_checkpoint("base"), checkpoint=True)
+    client.push(pool, "step", checkpoint=True, parent="base")
+    # A version without contributions equals the previous base.
+    admin.pull(admin.create_pool(f"{pool}-a", "base", strategy="task_arithmetic").pool, "empty")
+    pool = admin.create_pool(f"{pool}-b", "empty", strategy="average").pool
+    client.push(pool, "step", checkpoint=True)
+
+
+@pytest.mark.parametrize("name", ["config.json", "model.safetensors.index.json"])
+def test_an_invalid_file_of_an_adapted_model_skips_no_comparison(name, client, pool):
+    perturb_parameters(load_model("base")).save_pretrained("stage", max_shard_size="5KB")
+    path = save_adapter("stage")
+    Path("stage", name).write_text("{,}")
+    with pytest.raises(mergemesh.InvalidInputError, match=name):
+        client.push(pool, path)
 
 
 def test_a_lockfile_notices_other_files_of_its_digest(admin, pool):
@@ -375,12 +406,12 @@ def test_the_config_names_the_version_of_the_weights_beside_it(admin, pool):
 @pytest.mark.parametrize("has_config", [True, False])
 def test_the_offline_merge_reproduces_a_second_round(has_config, admin, client, pool):
     (entry,) = admin.list_contributions(pool)
-    admin.pin(pool, "first-round")
+    digest = admin.pin(pool, "first-round").set_digest
     admin.retract(pool, entry.contribution_id)
     path = save_checkpoint()
     if not has_config:
         (path / "config.json").unlink()
-    client.push(pool, path, checkpoint=True, parent="start", wait="fleet")
+    client.push(pool, path, checkpoint=True, parent="start" if has_config else digest, wait="fleet")
     expected = admin.pull(pool, "merged", lockfile="pool.lock").path.read_bytes()
     flags = ("--base=base", "--lockfile=pool.lock", "--checkpoint", "--output=offline.safetensors")
     result = run_command("merge", *flags, "--parent=merged", "--parent=start", path)

@@ -1,7 +1,6 @@
 """Rank 0 compares its shards with the files that a model has loaded."""
 
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 import torch
@@ -12,7 +11,8 @@ from torch.testing._internal.distributed.fake_pg import FakeStore
 
 import mergemesh
 import test_training
-from mergemesh._changed_tensors import ChangeDetector, PushTarget
+from mergemesh._changed_tensors import ChangeDetector
+from mergemesh._push_target import PushTarget
 from test_input_forms import save_base
 from test_training import NORM_NAME, create_adapter, load_model
 
@@ -40,20 +40,20 @@ def create_detector(model, client, pool):
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_accepts_unchanged_shards(rank, dtype, client, pool):
     with shard_model(create_adapter(load_model(dtype=dtype)), rank) as model:
-        assert create_detector(model, client, pool).list_changed_tensors([], Path()) == {}
+        assert create_detector(model, client, pool).list_changed_tensors([]) == {}
 
 
 def test_accepts_unchanged_shards_that_the_loader_has_converted(client, pool, tmp_path):
     model = create_adapter(save_base(tmp_path / "nomic", "nomic_bert"))
     with shard_model(model):
-        assert ChangeDetector(model, None).list_changed_tensors([], Path()) == {}
+        assert ChangeDetector(model, None).list_changed_tensors([]) == {}
 
 
 def test_accepts_a_model_that_is_sharded_after_the_start(client, pool):
     model = create_adapter()
     detector = create_detector(model, client, pool)
     with shard_model(model):
-        assert detector.list_changed_tensors([], Path()) == {}
+        assert detector.list_changed_tensors([]) == {}
 
 
 def test_refuses_a_frozen_shard_that_was_trained_before_the_start(client, pool):
@@ -61,7 +61,7 @@ def test_refuses_a_frozen_shard_that_was_trained_before_the_start(client, pool):
     model.get_parameter(NORM_NAME).data += 0.25
     expected_error = pytest.raises(mergemesh.InvalidInputError, match=f"{NORM_NAME}.* is sharded")
     with shard_model(create_adapter(model)) as model, expected_error:
-        create_detector(model, client, pool).list_changed_tensors([], Path())
+        create_detector(model, client, pool).list_changed_tensors([])
 
 
 def test_refuses_a_frozen_shard_that_was_trained_after_the_start(client, pool):
@@ -69,4 +69,4 @@ def test_refuses_a_frozen_shard_that_was_trained_after_the_start(client, pool):
         detector = create_detector(model, client, pool)
         model.get_base_model().get_parameter(NORM_NAME).to_local().data += 0.25
         with pytest.raises(mergemesh.InvalidInputError, match=f"{NORM_NAME}.* is sharded"):
-            detector.list_changed_tensors([], Path())
+            detector.list_changed_tensors([])

@@ -1,4 +1,4 @@
-"""A `PushCallback` subtracts the version whose weights the model has at the start of `train()`."""
+"""A `PushCallback` confirms its parent by the model's weights or mark at the start of `train()`."""
 
 import shutil
 from pathlib import Path
@@ -42,6 +42,13 @@ def train_for_parent(client, pool, model, **options):
     return get_parent(client, pool, callback.results[2])
 
 
+def assert_needs_digest(client, pool, model, digest, **options):
+    """The refusal names `digest`, and a run with that parent subtracts it."""
+    with pytest.raises(mergemesh.InvalidInputError, match=digest[:16]):
+        train_for_parent(client, pool, model, **options)
+    assert train_for_parent(client, pool, model, parent=digest) == digest
+
+
 def move_parents(client, pool):
     digest = push_other_delta(client, pool, value=0.0625)
     client.promote(pool, "production")
@@ -49,16 +56,16 @@ def move_parents(client, pool):
 
 
 @pytest.mark.parametrize("kind", ["start", "production", "digest", "prefix"])
-def test_takes_the_hub_revision_that_has_the_weights(kind, client, pool, monkeypatch):
+def test_names_the_hub_revision_that_has_the_weights(kind, client, pool, monkeypatch):
     digest = push_other_delta(client, pool)
     model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
     other_digest = move_parents(client, pool)
     cache_hub_revision(client, pool, "b" * 40, monkeypatch)
     parent = {"digest": other_digest, "prefix": other_digest[:12]}.get(kind, kind)
-    assert train_for_parent(client, pool, model, parent=parent, force=True) == digest
+    assert_needs_digest(client, pool, model, digest, parent=parent, force=True)
 
 
-def test_takes_the_version_of_a_sharded_hub_revision(client, pool, monkeypatch):
+def test_names_the_version_of_a_sharded_hub_revision(client, pool, monkeypatch):
     digest = push_other_delta(client, pool)
     commit = digest[:16] + "a" * 24
     model = cache_hub_revision(client, pool, commit, monkeypatch)
@@ -66,7 +73,7 @@ def test_takes_the_version_of_a_sharded_hub_revision(client, pool, monkeypatch):
     shutil.rmtree(snapshot)
     model.save_pretrained(snapshot, max_shard_size="5KB")
     move_parents(client, pool)
-    assert train_for_parent(client, pool, model, parent="start") == digest
+    assert_needs_digest(client, pool, model, digest, parent="start")
 
 
 def test_compares_the_originals_of_saved_modules(client, pool, monkeypatch):
@@ -74,25 +81,31 @@ def test_compares_the_originals_of_saved_modules(client, pool, monkeypatch):
     model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
     move_parents(client, pool)
     model = create_adapter(model, modules_to_save=["lm_head"])
-    assert train_for_parent(client, pool, model, parent="production", force=True) == digest
+    assert_needs_digest(client, pool, model, digest, parent="production", force=True)
 
 
-def test_takes_the_version_of_a_wrapped_model(client, pool):
+def test_names_the_version_of_a_wrapped_model(client, pool):
     digest = push_other_delta(client, pool)
     model = Wrapper(load_model("start"))
     move_parents(client, pool)
-    assert train_for_parent(client, pool, model, parent="start") == digest
+    assert_needs_digest(client, pool, model, digest, parent="start")
 
 
-@pytest.mark.parametrize("is_digest", [False, True])
-def test_subtracts_no_parent_from_the_base(is_digest, client, pool):
-    digest = push_other_delta(client, pool)
-    for step_count, checkpoint in (2, None), (4, "run/checkpoint-2"):
-        model = load_model()
-        callback = PushCallback(pool, "run", client=client, parent=digest if is_digest else "start")
+@pytest.mark.parametrize("parent", [None, "base"])
+def test_a_resumed_run_keeps_the_base(parent, client, pool):
+    push_other_delta(client, pool)
+    for directory, step_count, checkpoint in ("base", 2, None), ("start", 4, "run/checkpoint-2"):
+        model = load_model(directory)
+        callback = PushCallback(pool, "run", client=client, parent=parent)
         create_trainer(model, callback, max_steps=step_count).train(checkpoint)
     model.lm_head.weight.data += 0.03125
     assert_pool_has(client, pool, callback.results[4], model)
+
+
+def test_saved_modules_on_the_pulled_base_need_no_parent(client, pool):
+    client.pull(pool, "start")
+    model = create_adapter(load_model("start"), modules_to_save=["lm_head"])
+    assert train_for_parent(client, pool, model) is None
 
 
 @pytest.mark.parametrize("parent", ["start", "production"])
@@ -105,10 +118,9 @@ def test_other_weights_without_a_record_need_a_digest(parent, client, pool):
     assert train_for_parent(client, pool, perturb_parameters(model), parent=digest) == digest
 
 
-def test_accepts_trained_weights_with_a_record_of_their_start(client, pool, monkeypatch):
-    digest = move_parents(client, pool)
-    for model in load_model("start"), cache_hub_revision(client, pool, "a" * 40, monkeypatch):
-        assert train_for_parent(client, pool, perturb_parameters(model), parent="start") == digest
+def test_accepts_trained_weights_with_a_record_of_their_start(client, pool):
+    digest, model = move_parents(client, pool), load_model("start")
+    assert train_for_parent(client, pool, perturb_parameters(model), parent="start") == digest
     model = load_pulled_weights()
     for _ in range(2):
         assert train_for_parent(client, pool, model, parent="production") == digest
@@ -124,26 +136,26 @@ def test_confirms_converted_weights_without_a_record(change, client, pool):
     else:
         model.resize_token_embeddings(72)
     target = trainer.PushTarget(client, pool, "production")
-    assert trainer.verify_parent("production", model, target) == (digest, digest)
+    start = trainer.locate_parent(model, target)
+    assert (start.set_digest, start.is_declared) == (digest, False)
+    trainer.confirm_parent(start, model, target)
 
 
 def test_keeps_the_verified_version_despite_a_concurrent_pull(client, pool, monkeypatch):
-    digest, verify_parent = push_other_delta(client, pool), trainer.verify_parent
+    digest, confirm_parent = push_other_delta(client, pool), trainer.confirm_parent
 
-    def verify_and_pull(*arguments):
-        result = verify_parent(*arguments)
+    def confirm_and_pull(*arguments):
+        confirm_parent(*arguments)
         move_parents(client, pool)
-        return result
 
-    monkeypatch.setattr(trainer, "verify_parent", verify_and_pull)
+    monkeypatch.setattr(trainer, "confirm_parent", confirm_and_pull)
     assert train_for_parent(client, pool, load_pulled_weights(), parent="start") == digest
 
 
-def test_finds_a_hub_revision_without_a_cached_main(client, pool, monkeypatch):
+def test_the_only_cached_revision_confirms_no_trained_weights(client, pool, monkeypatch):
     digest = move_parents(client, pool)
     model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
-    Path("hub/models--mergemesh--chat/refs/main").unlink()
-    assert train_for_parent(client, pool, perturb_parameters(model), parent="start") == digest
+    assert_needs_digest(client, pool, perturb_parameters(model), digest, parent="start")
 
 
 @pytest.mark.parametrize("options", [{"modules_to_save": ["lm_head"]}, {"use_dora": True}])
@@ -187,21 +199,28 @@ def test_accepts_a_base_that_wraps_a_version_of_another_pool(client, pool):
 
 
 @pytest.mark.parametrize("directory", ["base", "start"])
-def test_a_second_run_refuses_the_digest_that_the_first_has_refuted(directory, client, pool):
+def test_refuses_a_digest_that_the_weights_refute(directory, client, pool):
     push_other_delta(client, pool)
     client.push(pool, {"lm_head.weight": torch.full((64, 16), 0.0625)}, wait="fleet")
     digest, model = client.get_version(pool).set_digest, load_model(directory)
-    assert train_for_parent(client, pool, model, parent=digest) != digest
-    with pytest.raises(mergemesh.InvalidInputError, match="weights do not confirm"):
+    with pytest.raises(mergemesh.InvalidInputError, match="has the weights of version"):
         train_for_parent(client, pool, model, parent=digest)
+
+
+@pytest.mark.parametrize("parent", ["base", "later"])
+def test_only_a_digest_overrides_the_mark_of_trained_weights(parent, client, pool):
+    digest, model = push_other_delta(client, pool), perturb_parameters(load_model("start"))
+    move_parents(client, pool)
+    client.pin(pool, "later")
+    assert_needs_digest(client, pool, model, digest, parent=parent)
 
 
 def test_a_mark_does_not_outweigh_the_weights_of_the_base(client, pool):
     push_other_delta(client, pool)
     model = load_model("start")
     model.load_state_dict(load_model().state_dict())
-    target = trainer.PushTarget(client, pool, "start")
-    assert trainer.verify_parent(Path("start"), model, target) == (None, None)
+    with pytest.raises(mergemesh.InvalidInputError, match="has the weights of version"):
+        train_for_parent(client, pool, model, parent="start")
 
 
 def test_accepts_saved_modules_on_the_loaded_state_dict_of_the_parent(client, pool):

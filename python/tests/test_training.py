@@ -18,9 +18,8 @@ from torch.testing._internal.distributed.fake_pg import FakeStore
 from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, TrainingArguments
 
 import mergemesh
-from mergemesh._changed_tensors import PushTarget
 from mergemesh._errors import create_error
-from mergemesh._parent import select_parent
+from mergemesh._push_target import PushTarget
 from mergemesh._state_dict import provide_path
 from mergemesh.trainer import PushCallback
 from product import REPOSITORY_ROOT, create_client
@@ -410,6 +409,7 @@ def test_the_callback_pushes_the_checkpoint_of_a_preemption(client, pool):
 def test_only_a_failure_of_the_last_checkpoint_fails_the_training(client, pool):
     class FailingClient:
         failing_label = "step 2"
+        _run_command = client._run_command
 
         def push(self, *arguments, **options):
             if options["label"] == self.failing_label:
@@ -425,8 +425,13 @@ def test_only_a_failure_of_the_last_checkpoint_fails_the_training(client, pool):
     assert (list(callback.failures), list(callback.results)) == ([4], [2])
 
 
-def test_a_resumed_run_keeps_its_parent_although_the_digest_has_changed():
-    assert select_parent("b" * 64, None, is_resumed=True, resumed_digest="a" * 64) == "a" * 64
+def test_a_resumed_run_keeps_its_parent_although_the_digest_has_changed(client, pool):
+    digests = []
+    for step_count, checkpoint in (2, None), (4, "run/checkpoint-2"):
+        digests.append(push_other_delta(client, pool, value=step_count / 64))
+        callback = PushCallback(pool, "run", client=client, parent=digests[-1], stage=True)
+        create_trainer(load_model("start"), callback, max_steps=step_count).train(checkpoint)
+    assert {entry.parent for entry in client.list_contributions(pool)} == {None, digests[0]}
 
 
 @pytest.mark.parametrize("resumed_directory", [None, "run", "first-run"])

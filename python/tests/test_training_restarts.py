@@ -9,7 +9,7 @@ import pytest
 
 import mergemesh
 import test_training
-from mergemesh._changed_tensors import PushTarget
+from mergemesh._push_target import PushTarget
 from mergemesh.trainer import PushCallback, _link_or_copy
 from product import REPOSITORY_ROOT, wait_until
 from test_training import (
@@ -151,7 +151,7 @@ def test_a_snapshot_without_hard_links_keeps_the_modification_times(tmp_path, mo
 
 def test_the_cache_keeps_an_old_parent_that_is_in_use(client, pool):
     def fetch_parent(digest):
-        return PushTarget(client, pool).fetch_start(Path("base"), digest)
+        return PushTarget(client, pool).fetch_start(digest).path
 
     digests, paths = [], []
     for value in 0.125, 0.25:

@@ -10,7 +10,7 @@ from safetensors.torch import load_file
 
 import mergemesh
 import test_training
-from mergemesh._changed_tensors import PushTarget
+from mergemesh._push_target import PushTarget
 from mergemesh._state_dict import provide_path
 from mergemesh.trainer import PushCallback
 from small_models import perturb_parameters
@@ -179,18 +179,15 @@ def test_compares_a_frozen_scalar(client, pool):
     assert_pool_has(client, pool, client.push(pool, model), model)
 
 
-def test_keeps_the_loaded_version_after_a_pull_before_the_training(client, pool):
-    digest = push_other_delta(client, pool)
-    model = load_model("start")
-    model.save_pretrained("resaved")
-    push_other_delta(client, pool, value=0.0625)
-    callback = PushCallback(pool, "run", client=client, parent="start")
-    create_trainer(model, callback, max_steps=2).train()
-    assert get_parent(client, pool, callback.results[2]) == digest
-    trainer = create_trainer(load_model("resaved"), callback)
-    with pytest.raises(mergemesh.InvalidInputError, match=digest):
-        trainer.train()
-    assert trainer.state.global_step == 0
+def test_names_the_loaded_version_after_a_pull_before_the_training(client, pool):
+    digest, loaded_model = push_other_delta(client, pool), load_model("start")
+    loaded_model.save_pretrained("resaved")
+    next_digest = push_other_delta(client, pool, value=0.0625)
+    for model in loaded_model, load_model("resaved"):
+        trainer = create_trainer(model, PushCallback(pool, "run", client=client, parent="start"))
+        with pytest.raises(mergemesh.InvalidInputError, match=f"{digest}.*{next_digest}"):
+            trainer.train()
+        assert trainer.state.global_step == 0
 
 
 def test_pushes_no_checkpoint_of_an_earlier_run(client, pool, monkeypatch):
@@ -220,10 +217,10 @@ def test_the_weights_override_a_stale_version_mark(parent, client, pool):
     callback = PushCallback(pool, "run", client=client, parent=parent)
     create_trainer(model, callback, max_steps=2).train()
     assert get_parent(client, pool, callback.results[2]) == digest
-    with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
+    with pytest.raises(mergemesh.InvalidInputError, match="weights do not confirm"):
         create_trainer(other_model, callback).train()
     callback = PushCallback(pool, "run", client=client, parent=parent, force=True)
-    with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
+    with pytest.raises(mergemesh.InvalidInputError, match="weights do not confirm"):
         create_trainer(other_model, callback).train()
 
 
@@ -234,9 +231,9 @@ def test_an_outage_does_not_confirm_a_stale_version_mark(client, pool, monkeypat
     client.pull(pool, "empty")
     push_other_delta(client, pool)
     client.promote(pool, "production")
-    monkeypatch.setattr(client, "list_pins", raise_unavailable)
+    monkeypatch.setattr(PushTarget, "fetch_start", raise_unavailable)
     callback = PushCallback(pool, "run", client=client, parent="production")
-    with pytest.raises(mergemesh.InvalidInputError, match="was not resolved"):
+    with pytest.raises(mergemesh.UnavailableError):
         create_trainer(load_pulled_weights("empty"), callback, max_steps=2).train()
     create_trainer(load_model("start"), callback, max_steps=2).train()
 
@@ -247,7 +244,7 @@ def test_the_weights_select_one_of_two_pulled_directories(client, pool):
     callback = PushCallback(pool, "run", client=client, parent="start")
     create_trainer(load_pulled_weights("empty"), callback, max_steps=2).train()
     assert get_parent(client, pool, callback.results[2]) == digest
-    with pytest.raises(mergemesh.InvalidInputError, match="the weights confirm neither"):
+    with pytest.raises(mergemesh.InvalidInputError, match="weights do not confirm"):
         create_trainer(perturb_parameters(load_model("empty")), callback).train()
 
 

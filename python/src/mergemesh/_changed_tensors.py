@@ -4,22 +4,22 @@ A trained parameter can be frozen again, so only a comparison with the model tha
 A difference from any other model must not be pushed, since it is other teams' contributions.
 """
 
-import tempfile
 import warnings
 import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from mergemesh._errors import InvalidInputError, MergemeshError, NotFoundError
 from mergemesh._peft import (
     find_local_region,
     get_base_model,
     get_local_value,
+    is_factor,
     is_sharded,
     iterate_base_tensors,
     list_active_adapters,
@@ -28,50 +28,13 @@ from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
     convert_to_stored_form,
-    format_config,
     is_hub_snapshot,
     is_pool_snapshot,
     list_source_directories,
     open_stored_tensors,
     read_set_digest,
 )
-
-if TYPE_CHECKING:
-    from mergemesh._client import Client
-    from mergemesh._state_dict import StrPath
-
-
-@dataclass(frozen=True)
-class PushTarget:
-    """The arguments of a push, which can provide the model that the training started from."""
-
-    client: "Client"
-    pool: str
-    parent: "StrPath | None" = None
-    base: "StrPath | None" = None
-
-    def get_parent_path(self) -> Path | None:
-        return Path(self.parent) if self.parent is not None and Path(self.parent).exists() else None
-
-    def fetch_start(self, adapter_directory: Path, version: str | None) -> Path:
-        """Return the path of a cached copy of `version`, or of the base if that is `None`."""
-        operands = self.pool, adapter_directory
-        return Path(self.client._run_command("fetch-start", *operands, parent=version)["path"])
-
-    def list_downloads(self, adapter_directory: Path) -> list[str]:
-        """Return the versions that the team has last downloaded from the node."""
-        operands = self.pool, adapter_directory
-        result = self.client._run_command("fetch-start", *operands, list_downloads=True)
-        return list(result["versions"])
-
-
-@contextmanager
-def provide_config_directory(model: Any) -> Iterator[Path]:
-    """Yield an input for `fetch_start` before `model` has a checkpoint."""
-    with tempfile.TemporaryDirectory(prefix="mergemesh-") as directory:
-        if (config := format_config(get_base_model(model))) is not None:
-            Path(directory, "config.json").write_text(config, encoding="utf-8")
-        yield Path(directory)
+from mergemesh._push_target import BASE_NAME, PushTarget
 
 
 @dataclass(frozen=True)
@@ -96,10 +59,6 @@ def _list_frozen_parameters(tensors: Mapping[str, Any]) -> set[str]:
     return {
         name for name, it in tensors.items() if isinstance(it, Parameter) and not it.requires_grad
     }
-
-
-def _is_factor(name: str) -> bool:
-    return ".lora_" in name and ".lora_magnitude" not in name
 
 
 def _is_readable(value: Any) -> bool:
@@ -217,7 +176,7 @@ class ChangeDetector:
         """Return paths, each with whether it certainly has the model that was loaded."""
         directories, models = list_source_directories(get_base_model(self._model)), []
         # A directory can be pulled again, and the Hub's cache does not name the loaded revision.
-        expected_digest = self._mark or (self._target and str(self._target.parent))
+        expected_digest = self._mark or (self._target and self._target.get_parent_name())
         for path in directories:
             if (set_digest := read_set_digest(path)) is not None:
                 models.append((path, set_digest == expected_digest))
@@ -228,8 +187,8 @@ class ChangeDetector:
                 models.append((path, not is_ambiguous))
         parent_path = self._target.get_parent_path() if self._target else None
         if parent_path is not None and parent_path not in directories:
-            is_marked = self._mark is not None and read_set_digest(parent_path) == self._mark
-            models.append((parent_path, is_marked))
+            set_digest = read_set_digest(parent_path)
+            models.append((parent_path, set_digest is not None and set_digest == expected_digest))
         return sorted(models, key=lambda entry: not entry[1])
 
     def _list_readable_tensors(self) -> dict[str, Any]:
@@ -255,8 +214,8 @@ class ChangeDetector:
             (name, is_sharded(it)): _compute_checksum(it) for name, it in tensors.items()
         }
         # The pool's served version changes too. Each save repeats a search that has failed.
-        with suppress(MergemeshError), provide_config_directory(self._model) as directory:
-            comparison = self._find_start(tensors, directory)
+        with suppress(MergemeshError):
+            comparison = self._find_start(tensors)
             if comparison is not None and comparison not in self._comparisons:
                 self._comparisons.insert(0, comparison)
 
@@ -280,31 +239,32 @@ class ChangeDetector:
         equal_files = (it for it in self._comparisons if it.compared_names and not it.changed_names)
         return self._mark or next((comparison.set_digest for comparison in equal_files), None)
 
-    def _iterate_comparisons(self, adapter_directory: Path) -> Iterator[_Comparison]:
+    def _iterate_comparisons(self) -> Iterator[_Comparison]:
         """Yield the local comparisons, and then those that may need a download."""
         yield from self._comparisons
         if (target := self._target) is None:
             return
-        parent_name = None if target.get_parent_path() else target.parent
-        for version in filter(None, [self._mark, parent_name]):
+
+        def compare_version(version: str | None, is_loaded_model: bool) -> _Comparison:
+            path = target.fetch_start(version).path
+            assert path is not None
+            return self._compare_files(path, is_loaded_model)
+
+        for version in filter(None, [self._mark, target.get_parent_name()]):
             # The version may be gone, and the mark of a base is that of another pool.
             with suppress(NotFoundError):
-                yield self._compare_files(target.fetch_start(adapter_directory, str(version)), True)
-        path = Path(target.base or target.fetch_start(adapter_directory, None))
-        yield self._compare_files(path, not self._has_contributions)
+                yield compare_version(version, True)
+        yield compare_version(None, not self._has_contributions)
         if not self._has_contributions:
             return
         # A model records neither its `cache_dir` nor its commit, but the node saw its download.
         has_files = any(comparison.compared_names for comparison in self._comparisons)
-        versions = [] if has_files else target.list_downloads(adapter_directory)
+        versions = [] if has_files else target.list_downloads()
         with suppress(NotFoundError):
             versions.append(target.client.get_version(target.pool).set_digest)
         for version in dict.fromkeys(versions):
             with suppress(NotFoundError):
-                comparison = self._compare_files(
-                    target.fetch_start(adapter_directory, version), False
-                )
-                yield replace(comparison, is_served_version=True)
+                yield replace(compare_version(version, False), is_served_version=True)
 
     @cached_property
     def _has_contributions(self) -> bool:
@@ -313,9 +273,12 @@ class ChangeDetector:
 
     def _is_confirmed(self, comparison: _Comparison, frozen_names: set[str]) -> bool:
         """Return whether the parameters `frozen_names` cannot be those of another version."""
-        if self._target is None or self._target.parent is None or comparison.set_digest is None:
+        if self._target is None or self._target.parent is None:
             return not self._has_contributions
-        parent = str(self._target.parent)
+        parent = self._target.get_parent_name() or ""
+        if comparison.set_digest is None or parent == BASE_NAME:
+            is_base = comparison.set_digest is None and parent == BASE_NAME
+            return is_base or not self._has_contributions
         if DIGEST_PREFIX_PATTERN.fullmatch(parent) and not comparison.set_digest.startswith(parent):
             return False
         # Files that are closer to the model contradict the parent.
@@ -323,16 +286,14 @@ class ChangeDetector:
         others = (it for it in self._comparisons if it.is_loaded_model and it.compared_names)
         return not any(it.changed_names & frozen_names < names for it in others)
 
-    def _find_start(
-        self, tensors: Mapping[str, Any], adapter_directory: Path
-    ) -> _Comparison | None:
+    def _find_start(self, tensors: Mapping[str, Any]) -> _Comparison | None:
         """Return the comparison of `tensors` with the start of their training."""
         frozen_names = {name for name, value in tensors.items() if not value.requires_grad}
         if not frozen_names:
             return next(iter(self._comparisons), None)
         parameter_names = _list_frozen_parameters(tensors)
         differing_names: set[str] = set()
-        for comparison in self._iterate_comparisons(adapter_directory):
+        for comparison in self._iterate_comparisons():
             names = comparison.changed_names & frozen_names
             if frozen_names.isdisjoint(comparison.compared_names):
                 continue
@@ -356,9 +317,7 @@ class ChangeDetector:
             raise InvalidInputError("invalid_payload", message)
         return None
 
-    def list_changed_tensors(
-        self, saved_names: Collection[str], adapter_directory: Path
-    ) -> dict[str, Any]:
+    def list_changed_tensors(self, saved_names: Collection[str]) -> dict[str, Any]:
         """Return the tensors beyond `saved_names` that differ from the model that was loaded."""
         tensors = {}
         for name, value in iterate_base_tensors(self._model):
@@ -375,12 +334,12 @@ class ChangeDetector:
             and _compute_checksum(value) != checksum
         }
         other_tensors = {name: it for name, it in tensors.items() if name not in changed_names}
-        self._start = start = self._find_start(other_tensors, adapter_directory)
+        self._start = start = self._find_start(other_tensors)
         if start is None:
             changed_names |= {name for name, it in other_tensors.items() if it.requires_grad}
         else:
             changed_names |= start.changed_names
-            names = [name for name in [*changed_names, *saved_names] if not _is_factor(name)]
+            names = [name for name in [*changed_names, *saved_names] if not is_factor(name)]
             if start.is_served_version and names:
                 message = (
                     f"{min(names)!r} was trained from version {start.set_digest}, so its delta "

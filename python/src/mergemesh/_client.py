@@ -6,9 +6,9 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
-from mergemesh._changed_tensors import PushTarget
 from mergemesh._command import format_arguments, stream_command
 from mergemesh._errors import ClientError, UnavailableError
+from mergemesh._push_target import PushTarget
 from mergemesh._results import (
     Activation,
     Channel,
@@ -237,7 +237,9 @@ class Client:
         the whole fleet serves it. It becomes the only live contribution of the team's `slot`, or of
         the slot of the contribution id `replaces`. With `stage`, it is inactive until `activate`.
         `base` is the path of a local copy of the pool's base, which saves downloading it.
-        `parent` is the version that the training started from, or the output of its `pull`.
+        `parent` is the version that the training started from: "base", a set digest, a pin, or
+        "PATH@DIGEST" for a pulled copy. A channel or a path alone must be the version in the
+        input's config, which a state dict and an adapter's saved modules lack.
         """
         with provide_path(tensors, PushTarget(self, pool, parent, base)) as path:
             result = self._run_command(

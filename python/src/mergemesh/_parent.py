@@ -1,25 +1,30 @@
-"""Determines the version that a training run starts from, which its pushes subtract."""
+"""Confirms the version that a training run starts from, which its pushes subtract.
+
+As in `push`, the caller declares it, or the model's mark or equal weights confirm it.
+"""
 
 import re
+from collections.abc import Iterator
 from contextlib import suppress
-from pathlib import Path
+from dataclasses import replace
 from typing import Any
 
-from mergemesh._changed_tensors import ChangeDetector, PushTarget, provide_config_directory
-from mergemesh._errors import InvalidInputError, MergemeshError
-from mergemesh._peft import find_adapted_model, get_base_model
+from mergemesh._changed_tensors import compare_weights
+from mergemesh._errors import InvalidInputError, MergemeshError, UnavailableError
+from mergemesh._peft import get_base_model
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
-    find_source_directory,
     is_hub_snapshot,
+    list_source_directories,
     read_set_digest,
+    read_version_name,
 )
-from mergemesh._state_dict import StrPath
+from mergemesh._push_target import BASE_NAME, PushTarget, StartModel
 
 PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
-DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
 def _list_marked_configs(model: Any) -> list[Any]:
@@ -31,112 +36,106 @@ def get_version_mark(model: Any) -> str | None:
     return next((getattr(config, VERSION_KEY) for config in _list_marked_configs(model)), None)
 
 
-def require_digest(parent: StrPath) -> str:
-    """Return the `parent` of an adapter that is already trained, if it is a whole digest."""
-    if not DIGEST_PATTERN.fullmatch(str(parent)):
-        message = (
-            "the adapter is already trained and has tensors besides its LoRA factors, and parent "
-            f"{parent} may have a later version than those. Pass as parent the whole digest of the "
-            f"version that its first training loaded, as in {PARENT_FILE_NAME} of a checkpoint"
-        )
-        raise InvalidInputError("invalid_parameter", message)
-    return str(parent)
+def set_version_mark(model: Any, set_digest: str) -> None:
+    """Record the confirmed parent in the config, for the checkpoints and for a later run."""
+    for config in _list_marked_configs(model):
+        setattr(config, VERSION_KEY, set_digest)
+    if hasattr(getattr(model, "config", None), "to_json_string"):
+        setattr(model.config, VERSION_KEY, set_digest)
 
 
-def select_parent(
-    parent: StrPath, model: Any, *, is_resumed: bool, resumed_digest: str | None
-) -> Path | str:
-    """Return the output of a `pull` or a version's name, preferring what cannot have moved.
-
-    `resumed_digest` is the parent that the resumed checkpoint has recorded.
-    """
-    path = Path(parent) if Path(parent).exists() else None
-    if is_resumed and resumed_digest is not None:
-        # The restarted job may have pulled and loaded a later version.
-        return path if path and read_set_digest(path) == resumed_digest else resumed_digest
-    if path is None and DIGEST_PATTERN.fullmatch(str(parent)):
-        return str(parent)
-    if is_resumed:
-        message = (
-            f"the resumed checkpoint has no record of its parent, and {parent} may have a later "
-            "version. Pass as parent the whole digest of the version that the first run loaded, "
-            f"which is {VERSION_KEY} in the config.json of that run's checkpoints if it was pulled"
-        )
-        raise InvalidInputError("invalid_parameter", message)
-    source = find_source_directory(get_base_model(find_adapted_model(model) or model))
-    # The Hub's cache does not tell which of its revisions was loaded.
-    is_local = source is not None and not is_hub_snapshot(source)
-    source_digest = read_set_digest(source) if source is not None and is_local else None
-    start: Path | str | None = source
-    if source_digest is not None and (mark := get_version_mark(model)) not in (None, source_digest):
-        # The directory was pulled again after the model was loaded.
-        if path is not None and path.resolve().is_relative_to(Path(str(source)).resolve()):
-            return str(mark)
-        start = source_digest = mark
-    if path is None:
-        name = str(parent)
-        if start is None or source_digest is None:
-            return name
-        # `load_state_dict` may have replaced the weights of `source`.
-        is_other_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and not source_digest.startswith(
-            name
-        )
-        return name if is_other_digest else start
-    if start is not None and source_digest not in (None, path_digest := read_set_digest(path)):
-        if path_digest is not None:
-            # `load_state_dict` may have taken the weights from `path`. `confirm_parent` compares.
-            return start
-        message = f"the model was loaded from version {source_digest}, which parent {path} is not"
-        raise InvalidInputError("invalid_parameter", message)
-    return path
+def _create_refusal(cause: str, start: StartModel, target: PushTarget) -> InvalidInputError:
+    state = "the pool's base" if start.is_base else f"now version {start.set_digest}"
+    message = (
+        f"{cause}. Parent {target.parent} is {state}. Pass as parent the whole digest of the "
+        f"version that the first training started from, or {BASE_NAME!r}"
+    )
+    return InvalidInputError("invalid_parameter", message)
 
 
-def _find_digest(parent: Path | str, target: PushTarget) -> str | None:
-    if isinstance(parent, Path):
-        return read_set_digest(parent)
-    if DIGEST_PATTERN.fullmatch(parent):
-        return parent
+def _list_loaded_versions(model: Any) -> list[StartModel]:
+    """Return the versions that are now in the directories which `model` names."""
+    paths = list_source_directories(get_base_model(model))
+    return [StartModel(digest, path) for path in paths if (digest := read_set_digest(path))]
+
+
+def locate_parent(model: Any, target: PushTarget) -> StartModel:
+    """Return the version that `target.parent` names now."""
+    path, name = target.get_parent_path(), target.get_parent_name()
+    if path is not None and (digest := read_set_digest(path)) and name in (None, digest):
+        return StartModel(digest, path, is_declared=name is not None or is_hub_snapshot(path))
+    copies = _list_loaded_versions(model)
+    if path is None and (copy := next((it for it in copies if it.set_digest == name), None)):
+        return replace(copy, is_declared=True)
+    try:
+        return target.fetch_start(target.parent)
+    except UnavailableError:
+        # An outage must not stop a training whose parent is known. Each push repeats the download.
+        if name == BASE_NAME or _DIGEST_PATTERN.fullmatch(name or ""):
+            return StartModel(str(name), None, is_base=name == BASE_NAME, is_declared=True)
+        if copy := next((it for it in copies if _has_weights(model, it)), None):
+            return copy
+        raise
+
+
+def locate_recorded_parent(record: str, model: Any, target: PushTarget) -> StartModel:
+    """Return the parent in a resumed checkpoint. The restarted job may have pulled another."""
+    path = target.get_parent_path()
+    if path is not None and read_set_digest(path) == record:
+        return StartModel(record, path)
+    return locate_parent(model, replace(target, parent=record))
+
+
+def _has_weights(model: Any, start: StartModel) -> bool:
+    return start.path is not None and bool(compare_weights(model, start.path))
+
+
+def find_equal_base(model: Any, target: PushTarget) -> StartModel | None:
+    """Return the pool's base if `model` has its weights."""
     with suppress(MergemeshError):
-        pins = [it for it in target.client.list_pins(target.pool) if it.state != "unpinned"]
-        digests = {it.name: it.set_digest for it in target.client.list_channels(target.pool)}
-        return (digests | {it.name: it.set_digest for it in pins}).get(parent)
+        if _has_weights(model, base := target.fetch_start(None)):
+            return base
     return None
 
 
-def confirm_parent(selected: Path | str, model: Any, target: PushTarget) -> Path | str:
-    """Return `selected` or `target.parent`. Unless they are one version, the weights decide.
-
-    `load_state_dict` updates neither the mark nor the directory that `selected` is derived from.
-    """
-    given = target.get_parent_path() or str(target.parent)
-    if given == selected:
-        return selected
-    selected_digest, given_digest = (_find_digest(it, target) for it in (selected, given))
-    is_prefix = isinstance(given, str) and DIGEST_PREFIX_PATTERN.fullmatch(given)
-    if selected_digest is None or selected_digest == given_digest:
-        return selected
-    if given_digest is None and is_prefix and selected_digest.startswith(str(given)):
-        return selected
-    inner_model = find_adapted_model(model) or model
-    detector = ChangeDetector(inner_model, None)
-    for parent, digest in (selected, selected_digest), (given, given_digest):
-        if digest is None:
-            continue
-        with suppress(MergemeshError), provide_config_directory(inner_model) as directory:
-            path = parent if isinstance(parent, Path) else target.fetch_start(directory, digest)
-            if detector.has_stored_weights(path):
-                replace_version_mark(model, digest)
-                return parent if isinstance(parent, Path) else digest
-    state = f"is version {given_digest}" if given_digest else "was not resolved by any node"
-    message = (
-        f"the model was loaded from version {selected_digest}, but parent {given} {state}, "
-        "and the weights confirm neither. Pass as parent the whole digest of the "
-        "version that the training starts from"
-    )
-    raise InvalidInputError("invalid_parameter", message)
+def _iterate_equal_versions(model: Any, target: PushTarget) -> Iterator[str]:
+    """Yield the digest, or its prefix, of each available version whose weights `model` has."""
+    for path in list_source_directories(get_base_model(model)):
+        if (name := read_version_name(path)) and compare_weights(model, path):
+            yield name
+    for version in {get_version_mark(model), None}:
+        with suppress(MergemeshError):
+            if _has_weights(model, start := target.fetch_start(version)):
+                yield start.set_digest
 
 
-def replace_version_mark(model: Any, set_digest: str) -> None:
-    """Correct the version that `pull` has written into the config, once the weights are others."""
-    for config in _list_marked_configs(model):
-        setattr(config, VERSION_KEY, set_digest)
+def confirm_parent(start: StartModel, model: Any, target: PushTarget) -> None:
+    """Fail unless the new run of `model` starts from `start`, or from weights trained from it."""
+    if _has_weights(model, start):
+        return
+    versions = _iterate_equal_versions(model, target)
+    if other := next((it for it in versions if not start.set_digest.startswith(it)), None):
+        raise _create_refusal(f"the model has the weights of version {other}", start, target)
+    name, mark = target.get_parent_name() or "", get_version_mark(model)
+    is_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and start.set_digest.startswith(name)
+    if is_digest or mark == start.set_digest:
+        return
+    if not start.is_declared or (mark is not None and target.has_version(mark) is not False):
+        cause = (
+            "the model's weights do not confirm its parent, and its config names "
+            f"{f'version {mark}' if mark else 'no version'}"
+        )
+        raise _create_refusal(cause, start, target)
+
+
+def check_adapter_parent(start: StartModel, target: PushTarget) -> None:
+    """Fail unless `start` is declared. The model under a trained adapter may be any version."""
+    if not start.is_declared:
+        cause = "the adapter is already trained and has tensors besides its LoRA factors"
+        raise _create_refusal(cause, start, target)
+
+
+def check_unrecorded_parent(start: StartModel, target: PushTarget) -> None:
+    """Fail unless `start` is spelled out. A restarted job may have created its pin again."""
+    if target.get_parent_name() not in (BASE_NAME, start.set_digest):
+        raise _create_refusal("the resumed checkpoint has no record of its parent", start, target)

@@ -39,6 +39,10 @@ def list_active_adapters(model: Any) -> list[str]:
     return list(model.active_adapters if is_peft_model(model) else model.active_adapters())
 
 
+def is_factor(name: str) -> bool:
+    return ".lora_" in name and ".lora_magnitude" not in name
+
+
 def has_trained_absolute_values(model: Any) -> bool:
     """Return whether an earlier training has set adapter tensors besides the LoRA factors."""
     for adapter in list_active_adapters(model):
@@ -47,14 +51,12 @@ def has_trained_absolute_values(model: Any) -> bool:
             (name, it) for name, it in model.named_parameters() if adapter in name.split(".")
         ]
         has_absolute_values = getattr(config, "bias", "none") != "none" or any(
-            ".lora_" not in name or ".lora_magnitude" in name for name, _ in entries
+            not is_factor(name) for name, _ in entries
         )
-        # These initializations set one factor to zero.
+        # The usual initializations set one factor to zero. Any other counts as a training.
         factors = (it for name, it in entries if re.search(r"\.lora_(B|embedding_A)\.", name))
-        if (
-            has_absolute_values
-            and getattr(config, "init_lora_weights", None) in (True, "gaussian")
-            and any(not it.is_meta and get_local_value(it).any() for it in factors)
+        if has_absolute_values and any(
+            not it.is_meta and get_local_value(it).any() for it in factors
         ):
             return True
     return False

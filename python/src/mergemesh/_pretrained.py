@@ -17,6 +17,8 @@ _FLOAT_DTYPES = ("F64", "F32", "F16", "BF16")
 VERSION_KEY = "_mergemesh_version"
 # A shorter prefix may be the name of a pin or a channel.
 DIGEST_PREFIX_PATTERN = re.compile(r"[0-9a-f]{8,64}")
+# A commit of the Hub protocol starts with this many characters of its set digest.
+_COMMIT_PREFIX_LENGTH = 16
 _WRAPPER_NAMES = ("base_model", "base_layer", "model")
 
 
@@ -82,6 +84,12 @@ def read_set_digest(path: Path) -> str | None:
             digests.add((file.metadata() or {}).get("set_digest"))
     digests.discard(None)
     return digests.pop() if len(digests) == 1 else None
+
+
+def read_version_name(directory: Path) -> str | None:
+    """Like `read_set_digest`, but return a prefix for the Hub's shards, which have no digest."""
+    prefix = directory.name[:_COMMIT_PREFIX_LENGTH] if is_pool_snapshot(directory) else None
+    return read_set_digest(directory) or prefix
 
 
 def _normalize_name(name: str) -> str:

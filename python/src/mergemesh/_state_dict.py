@@ -11,10 +11,17 @@ from typing import Any, Protocol, TypeAlias
 
 from safetensors import SafetensorError, safe_open
 
-from mergemesh._changed_tensors import ChangeDetector, PushTarget
+from mergemesh._changed_tensors import ChangeDetector
 from mergemesh._errors import ClientError, InvalidInputError
-from mergemesh._peft import check_model_class, get_active_adapter, get_base_model, is_sharded
-from mergemesh._pretrained import format_config
+from mergemesh._peft import (
+    check_model_class,
+    get_active_adapter,
+    get_base_model,
+    is_factor,
+    is_sharded,
+)
+from mergemesh._pretrained import VERSION_KEY, format_config
+from mergemesh._push_target import PushTarget
 from mergemesh._rescaling import check_saved_scales
 
 StrPath: TypeAlias = str | os.PathLike[str]
@@ -46,7 +53,8 @@ def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> l
         (directory / "config.json").write_text(config, encoding="utf-8")
     path = directory / "adapter_model.safetensors"
     with safe_open(path, "pt") as file:
-        tensors = detector.list_changed_tensors(set(file.keys()), directory)
+        saved_names = set(file.keys())
+    tensors = detector.list_changed_tensors(saved_names)
     if detector.has_replaced_weights():
         # `push` would compare the parent with files whose weights the model no longer has.
         config_path = directory / "adapter_config.json"
@@ -57,7 +65,10 @@ def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> l
     if tensors:
         tensors |= load(path.read_bytes())
         path.unlink()
-        _save_torch_tensors(tensors, path)
+        # The mark describes the model's own tensors. An adapter's may have been loaded onto it.
+        mark = json.loads(config or "{}").get(VERSION_KEY)
+        is_marked = mark is not None and all(map(is_factor, saved_names))
+        _save_torch_tensors(tensors, path, {VERSION_KEY: mark} if is_marked else None)
     return names
 
 
@@ -101,7 +112,9 @@ def _get_local_tensor(name: str, value: Any) -> Any:
     raise InvalidInputError("invalid_payload", message)
 
 
-def _save_torch_tensors(state_dict: Mapping[str, Any], path: Path) -> None:
+def _save_torch_tensors(
+    state_dict: Mapping[str, Any], path: Path, metadata: dict[str, str] | None = None
+) -> None:
     from safetensors.torch import save_file
 
     tensors, storage_addresses = {}, set()
@@ -112,7 +125,7 @@ def _save_torch_tensors(state_dict: Mapping[str, Any], path: Path) -> None:
         is_whole = tensor.untyped_storage().nbytes() == tensor.nbytes
         tensors[name] = tensor if is_whole and address not in storage_addresses else tensor.clone()
         storage_addresses.add(address)
-    save_file(tensors, path)
+    save_file(tensors, path, metadata)
 
 
 def _save_numpy_arrays(state_dict: Mapping[str, Any], path: Path) -> None:

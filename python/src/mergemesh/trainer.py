@@ -12,43 +12,36 @@ from weakref import WeakKeyDictionary
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
-from mergemesh._changed_tensors import (
-    ChangeDetector,
-    PushTarget,
-    compute_adapter_checksums,
-    provide_config_directory,
-)
+from mergemesh._changed_tensors import ChangeDetector, compute_adapter_checksums
 from mergemesh._client import Client
-from mergemesh._errors import ClientError, InvalidInputError, MergemeshError, UnavailableError
+from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
 from mergemesh._parent import (
-    DIGEST_PATTERN,
     PARENT_FILE_NAME,
+    check_adapter_parent,
+    check_unrecorded_parent,
     confirm_parent,
-    get_version_mark,
-    replace_version_mark,
-    require_digest,
-    select_parent,
+    find_equal_base,
+    locate_parent,
+    locate_recorded_parent,
+    set_version_mark,
 )
 from mergemesh._peft import (
     check_model_class,
     find_adapted_model,
     get_active_adapter,
     has_trained_absolute_values,
+    is_factor,
     is_peft_model,
     iterate_base_tensors,
 )
 from mergemesh._pretrained import list_weight_files, read_set_digest
+from mergemesh._push_target import BASE_NAME, PushTarget, StartModel
 from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
-from mergemesh._start_weights import (
-    WrappedVersion,
-    find_loaded_model,
-    find_wrapped_version,
-    verify_parent,
-)
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
+from mergemesh._wrapped_model import WrappedVersion, find_loaded_model, find_wrapped_version
 
 __all__ = ["PushCallback"]
 
@@ -59,7 +52,7 @@ _MAX_WAITING_COUNT = 4
 # The `Trainer` restores this entry of its state, but does not tell from which directory.
 # It has the set digest of the parent by pool name.
 _PARENT_STATE_KEY = "mergemesh_parent"
-# That entry has this value if the weights have shown that the run starts from the pool's base.
+# That entry has this value if the run starts from the pool's base.
 _BASE_RECORD = ""
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
 
@@ -213,29 +206,21 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 message = f"{_MAX_WAITING_COUNT} later checkpoints are waiting for their push"
                 self._report_failure(step, RuntimeError(message))
 
-    def _resolve_parent(self, name: str, model: Any) -> str:
-        """Return the digest of the version `name`, or `name` if each push has to resolve it."""
-        target = PushTarget(self._client, self._pool)
-        ignored_class = MergemeshError if self._options["force"] else UnavailableError
-        with suppress(ignored_class), provide_config_directory(model) as directory:
-            return read_set_digest(target.fetch_start(directory, name)) or name
-        return name
+    def _create_target(self) -> PushTarget:
+        return PushTarget(self._client, self._pool, self._parent, self._options["base"])
 
-    def _retain_parent(self, parent: Path | str, output_directory: Path) -> None:
-        """Link the files of a pulled `parent`, which a later `pull` may replace."""
-        if isinstance(parent, str):
-            self._options["parent"] = parent
-            self._parent_digest = parent if DIGEST_PATTERN.fullmatch(parent) else None
-            return
+    def _retain_parent(self, start: StartModel, output_directory: Path) -> str:
+        """Return the `parent` of each push. Link the files that a later `pull` may replace."""
+        if start.is_base or start.is_cached or start.path is None:
+            return start.set_digest
         directory = self._open_run_directory(output_directory).create_subdirectory()
-        self._options["parent"] = directory
-        for index, path in enumerate(list_weight_files(parent)):
+        for index, path in enumerate(list_weight_files(start.path)):
             _link_or_copy(str(path.resolve()), str(directory / f"{index}.safetensors"))
-        self._parent_digest = read_set_digest(directory)
+        is_replaced = read_set_digest(directory) != start.set_digest
+        return start.set_digest if is_replaced else f"{directory}@{start.set_digest}"
 
     def _create_detector(self, adapted_model: Any) -> ChangeDetector:
-        target = PushTarget(self._client, self._pool, self._parent, self._options["base"])
-        return ChangeDetector(adapted_model, target)
+        return ChangeDetector(adapted_model, self._create_target())
 
     def _check_base_version(self, trained_names: list[str]) -> None:
         """Fail if tensors outside the adapter are not relative to the parent that is subtracted."""
@@ -243,7 +228,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             message = (
                 f"{trained_names[0]!r} is trained outside the adapter, so the resumed checkpoint "
                 "has not restored it, and the model may not have been loaded from that "
-                f"checkpoint's parent. Pull version {self._parent_digest}, and load it"
+                f"checkpoint's parent. Load version {self._parent_digest or BASE_NAME}"
             )
             raise InvalidInputError("invalid_parameter", message)
 
@@ -255,6 +240,37 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             message = f"the checkpoint lacks {names[0]!r}, and the model has changed since"
             raise InvalidInputError("invalid_payload", message)
         self._check_base_version(names)
+
+    def _find_parent(self, model: Any, is_resumed: bool, record: str | None) -> StartModel | None:
+        """Return the version that the run starts from, or `None` to leave the checks to each push.
+
+        `record` is the parent that the resumed checkpoint has recorded.
+        """
+        loaded_model, target = find_loaded_model(model), self._create_target()
+        if record is not None:
+            return locate_recorded_parent(record or BASE_NAME, loaded_model, target)
+        adapted_model = find_adapted_model(model)
+        has_loaded_adapter = (
+            adapted_model is not None
+            and has_trained_absolute_values(adapted_model)
+            and compute_adapter_checksums(adapted_model)
+            not in _verified_adapters.get(adapted_model, ())
+        )
+        if self._parent is None:
+            # LoRA factors need no parent, and so no download of the base.
+            names = (name for name, it in model.named_parameters() if it.requires_grad)
+            if is_resumed or has_loaded_adapter or all(map(is_factor, names)):
+                return None
+            return find_equal_base(loaded_model, target)
+        start = locate_parent(loaded_model, target)
+        if is_resumed:
+            check_unrecorded_parent(start, target)
+        elif has_loaded_adapter:
+            check_adapter_parent(start, target)
+        else:
+            confirm_parent(start, loaded_model, target)
+            self._is_parent_verified = True
+        return start
 
     def _prepare_run(self, args: TrainingArguments, state: TrainerState, model: Any) -> None:
         """Record what the model has loaded, since a later `pull` may replace those files."""
@@ -269,60 +285,25 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         is_resumed = state.global_step > 0
         self._recorded_digests = states.setdefault(_PARENT_STATE_KEY, {})
         pool_name = self._pool.partition("@")[0]
-        digest = self._recorded_digests.get(pool_name) if is_resumed else None
-        if digest == _BASE_RECORD or (parent := self._parent or digest) is None:
+        record = self._recorded_digests.get(pool_name) if is_resumed else None
+        if (start := self._find_parent(model, is_resumed, record)) is None:
             if adapted_model is None:
-                target = PushTarget(self._client, self._pool)
-                self._wrapped_version = find_wrapped_version(model, target)
+                self._wrapped_version = find_wrapped_version(model, self._create_target())
             return
-        loaded_model, version = find_loaded_model(model), None
-        if (
-            not is_resumed
-            and adapted_model is not None
-            and has_trained_absolute_values(adapted_model)
-            and compute_adapter_checksums(adapted_model)
-            not in _verified_adapters.get(adapted_model, ())
-        ):
-            # As after a resumption, the weights outside the adapter may be of another version.
-            is_resumed, digest = True, require_digest(parent)
-        parent = select_parent(parent, loaded_model, is_resumed=is_resumed, resumed_digest=digest)
-        if not is_resumed:
-            target = PushTarget(self._client, self._pool, self._parent, self._options["base"])
-            parent = confirm_parent(parent, loaded_model, target)
-            parent, version = verify_parent(parent, loaded_model, target)
-            self._is_parent_verified = True
-        if parent is None:
-            _logger.warning(
-                "parent %s is ignored, since the model is the pool's base", self._parent
-            )
-            self._recorded_digests[pool_name] = _BASE_RECORD
-            return
-        if isinstance(parent, str) and not DIGEST_PATTERN.fullmatch(parent):
-            parent = self._resolve_parent(parent, loaded_model)
-        elif isinstance(parent, str):
-            # The cached copy outlasts a retraction. Each push repeats a download that has failed.
-            with suppress(MergemeshError):
-                self._resolve_parent(parent, loaded_model)
-        elif not is_resumed and get_version_mark(loaded_model) not in (
-            None,
-            read_set_digest(parent),
-        ):
-            # A resumption trusts the recorded parent, so it must pass the check of a push now.
-            self._resolve_parent(str(parent), loaded_model)
-        self._retain_parent(parent, Path(args.output_dir))
-        if isinstance(parent, Path) and version not in (None, self._parent_digest):
-            # A `pull` has replaced the files since their verification.
-            self._retain_parent(str(version), Path(args.output_dir))
-        if self._parent_digest is not None:
-            self._recorded_digests[pool_name] = self._parent_digest
-        if not is_resumed or self._parent_digest is None:
-            return
-        if self._detector is not None:
+        self._options["parent"] = self._retain_parent(start, Path(args.output_dir))
+        self._recorded_digests[pool_name] = _BASE_RECORD if start.is_base else start.set_digest
+        self._parent_digest = None if start.is_base else start.set_digest
+        if self._detector is not None and not self._is_parent_verified:
             loaded_digest = self._detector.find_loaded_digest()
-            self._has_other_base_version = loaded_digest != self._parent_digest
+            # The config of a base has no mark, or that of another pool.
+            has_base = start.is_base and (
+                loaded_digest is None or find_equal_base(adapted_model, self._create_target())
+            )
+            self._has_other_base_version = loaded_digest != start.set_digest and not has_base
             # Each save checks the other tensors.
             self._check_base_version(_list_trained_base_names(adapted_model))
-        replace_version_mark(model, self._parent_digest)
+        if not start.is_base:
+            set_version_mark(find_loaded_model(model), start.set_digest)
 
     def _record_start_time(self, state: TrainerState) -> None:
         states: Any = state.stateful_callbacks

@@ -19,7 +19,7 @@ def push_adapter(fleet):
     model = train_model(peft.get_peft_model(load_causal_model("parent").float(), options), create_batch(2), 3, 1e-4)
     model.save_pretrained("adapter")
     model.merge_and_unload().save_pretrained("continuation")
-    fleet.push_input("adapter", *["--parent", "parent"] * IS_CONTROL, team="team-c")
+    fleet.push_input("adapter", *["--parent", declare_parent("parent")] * IS_CONTROL, team="team-c")
 
 
 run_script(lambda fleet: check_retraction_survival(fleet, push_adapter, "bfloat16", 0))

@@ -2,7 +2,7 @@
 retracted contribution never reappears (B8).
 
 Trigger: team-a trains an adapter with modules_to_save on merged/. team-b retracts, and merged/ is pulled again, as a follower
-does. team-a pushes the adapter's directory with --parent merged. The control does not pull again.
+does. team-a pushes the adapter's directory with --parent merged. The control does not pull again, and gives the digest.
 Expected: a refusal, as for a checkpoint, or a model without team-b's update.
 With the bug: PEFT's save_pretrained writes no mark, so the later pull is subtracted, and team-b's lm_head is served again.
 """
@@ -24,7 +24,8 @@ def check_promise(fleet):
     fleet.run_setup("retract", "pool", contribution_id, "--wait", "fleet", team="team-b")
     if not IS_CONTROL:
         fleet.pull_model("merged")
-    fleet.push_input("adapter", "--parent", "merged", "--slot", "round-2")
+    parent = declare_parent("merged") if IS_CONTROL else "merged"
+    fleet.push_input("adapter", "--parent", parent, "--slot", "round-2")
     paths = "base", "team-b", fleet.pull_model("served")
     base, other, actual = (load_causal_model(path).lm_head.weight.double().flatten() for path in paths)
     coefficient = ((actual - base) @ (other - base) / (other - base).square().sum()).item()

@@ -1,7 +1,7 @@
 """A retracted contribution never reappears (B8).
 
 Trigger: team-a trains on merged/. team-b retracts, and merged/ is pulled again. team-a pushes its weights without their
-config, with --parent merged. The control does not pull again.
+config, with --parent merged. The control does not pull again, and gives the digest.
 Expected: a refusal, or a model without team-b's update.
 With the bug: the input has no mark, so the later pull is subtracted, and team-b's update is served again.
 """
@@ -20,7 +20,8 @@ def check_promise(fleet):
     fleet.run_setup("retract", "pool", contribution_id, "--wait", "fleet", team="team-b")
     if not IS_CONTROL:
         fleet.pull_model("merged")
-    fleet.push_input("step", "--checkpoint", "--parent", "merged", "--slot", "round-2")
+    parent = declare_parent("merged") if IS_CONTROL else "merged"
+    fleet.push_input("step", "--checkpoint", "--parent", parent, "--slot", "round-2")
     paths = "base", "team-b", fleet.pull_model("served")
     base, other, actual = (load_causal_model(path).lm_head.weight.double().flatten() for path in paths)
     coefficient = ((actual - base) @ (other - base) / (other - base).square().sum()).item()

@@ -1,7 +1,7 @@
 """A retracted contribution never reappears (B8).
 
 Trigger: team-a trains on merged/. team-b retracts, and merged/ is deleted and pulled again. team-a pushes its weights without their
-config, with --parent merged. The control does not pull again.
+config, with --parent merged. The control does not pull again, and gives the digest.
 Expected: a refusal, or a model without team-b's update.
 With the bug: neither the input nor the directory has a record of the first version, so team-b's update is served again.
 """
@@ -23,7 +23,8 @@ def check_promise(fleet):
     if not IS_CONTROL:
         shutil.rmtree("merged")
         fleet.pull_model("merged")
-    fleet.push_input("step", "--checkpoint", "--parent", "merged", "--slot", "round-2")
+    parent = declare_parent("merged") if IS_CONTROL else "merged"
+    fleet.push_input("step", "--checkpoint", "--parent", parent, "--slot", "round-2")
     paths = "base", "team-b", fleet.pull_model("served")
     base, other, actual = (load_causal_model(path).lm_head.weight.double().flatten() for path in paths)
     coefficient = ((actual - base) @ (other - base) / (other - base).square().sum()).item()

@@ -252,6 +252,12 @@ def check_retraction_survival(
     return abs(coefficient) < 0.1
 
 
+def declare_parent(directory):
+    """Returns the --parent for an input that has no mark, and was trained from the version now in `directory`."""
+    with open(f"{directory}/config.json") as file:
+        return f"{directory}@{json.load(file)['_mergemesh_version']}"
+
+
 def push_continuation(fleet):
     """Pushes the directory `continuation` through node 0. Only the control passes --parent."""
     fleet.push_input(

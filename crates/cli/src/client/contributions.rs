@@ -13,12 +13,12 @@ use mergemesh_api::{
 };
 use mergemesh_client::Client;
 use mergemesh_codec::Codec;
+use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{Hash, Norm, Weight};
 use serde_json::json;
 use strum::VariantNames;
 
 use super::{
-    parent::Parent,
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
     teams::format_other_pools,
@@ -41,8 +41,8 @@ pub struct PushArguments {
     /// A local copy of the pool's base, which saves downloading it. Its hash is verified
     #[arg(long, value_name = "PATH")]
     base: Option<PathBuf>,
-    /// The version that the checkpoint was trained from, which is subtracted instead of the base: a
-    /// set digest, a pin, a channel, or the output of its `pull`
+    /// The version that the input was trained from, which is subtracted: `base`, a set digest, a pin,
+    /// or PATH@DIGEST for a pulled copy. A channel or a path alone must be the version in the input's config
     #[arg(long, value_name = "VERSION")]
     parent: Option<String>,
     /// How the upload is compressed. It changes no id and no model
@@ -101,17 +101,13 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     }
     let lacks_slot = !stage && parameters.slot.is_none() && parameters.replaces.is_none();
     let (path, base_path) = (&path, base.as_deref());
-    let parent = match parent {
-        Some(text) => Some(Parent::resolve(client, &pool, &text, path, input.force).await?),
-        None => None,
-    };
-    parameters.parent = parent.as_ref().map(|parent| parent.set_digest);
     let max_norm = summary.policy.and_then(|policy| policy.max_norm);
     let input = PushInput {
         path,
         arguments: input,
         base_path,
         parent,
+        base_digest: compute_set_digest(&summary.recipe_hash, &[]),
         max_norm,
         codec,
         is_resubmission: resubmit,

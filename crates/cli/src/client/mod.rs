@@ -14,7 +14,6 @@ mod pool;
 mod prefix;
 mod progress;
 pub mod pull;
-mod pull_history;
 mod resubmission;
 mod slots;
 mod start_model;

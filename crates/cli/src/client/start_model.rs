@@ -6,9 +6,15 @@ use anyhow::Result;
 use clap::Args;
 use mergemesh_api::ParentQuery;
 use mergemesh_client::Client;
+use mergemesh_merge::compute_set_digest;
 use serde_json::json;
 
-use super::{parent::Parent, prefix::resolve_pool, upload::BASE_DIRECTORY};
+use super::{
+    base_copy::BaseCopy,
+    parent::{ParentKind, Selection},
+    prefix::resolve_pool,
+    upload::BASE_DIRECTORY,
+};
 use crate::{
     output::{Output, format_fields},
     prepare::create_cache_directory,
@@ -17,31 +23,49 @@ use crate::{
 #[derive(Args)]
 pub struct StartArguments {
     pool: String,
-    /// The input of the push, whose config may name the version that was loaded
-    path: PathBuf,
     /// As in `push`
     #[arg(long, value_name = "VERSION")]
     parent: Option<String>,
+    /// As in `push`
+    #[arg(long, value_name = "PATH")]
+    base: Option<PathBuf>,
     /// Only list the versions that the team has last downloaded from the node
     #[arg(long)]
     list_downloads: bool,
 }
 
-/// Prints the path of a verified copy of the model that `push` subtracts with these `arguments`.
+/// Prints the path of a verified copy of the model that `--parent` names now, or else of the base.
 pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Output) -> Result<()> {
-    let pool = client.get_pool(&resolve_pool(client, &arguments.pool).await?).await?.get_address();
+    let summary = client.get_pool(&resolve_pool(client, &arguments.pool).await?).await?;
+    let (pool, base_digest) =
+        (summary.get_address(), compute_set_digest(&summary.recipe_hash, &[]));
     if arguments.list_downloads {
         let query = ParentQuery { set_digest: None, tensors: Vec::new() };
         let versions = json!(client.find_parent(&pool, &query).await?.downloaded_versions);
         return output
             .print_result(&json!({"versions": versions}), format_fields!("versions" => versions));
     }
-    let path = match &arguments.parent {
-        Some(text) => Parent::resolve(client, &pool, text, &arguments.path, false).await?.path,
-        None => {
-            let directory = create_cache_directory()?.join(BASE_DIRECTORY);
-            client.fetch_base(&client.get_base_reference(&pool).await?, &directory).await?
-        }
+    let text = arguments.parent.unwrap_or_else(|| base_digest.to_string());
+    let selection = Selection::resolve(client, &pool, base_digest, &text).await?;
+    let (set_digest, is_declared) = (selection.set_digest, selection.kind != ParentKind::Movable);
+    let is_base = set_digest == base_digest;
+    let is_cached = selection.local_copy.is_none();
+    let path = if let Some(path) = arguments.base.filter(|_| is_base) {
+        BaseCopy::open(&path, client.get_base_reference(&pool).await?.hash, false)?
+            .wait_for_check()?;
+        path
+    } else if is_base {
+        let directory = create_cache_directory()?.join(BASE_DIRECTORY);
+        client.fetch_base(&client.get_base_reference(&pool).await?, &directory).await?
+    } else {
+        selection.fetch_model(client, &pool).await?.path
     };
-    output.print_result(&json!({"path": path}), format_fields!("path" => path.display()))
+    let value = json!({
+        "path": path,
+        "set_digest": set_digest,
+        "is_base": is_base,
+        "is_declared": is_declared,
+        "is_cached": is_cached,
+    });
+    output.print_result(&value, format_fields!("path" => path.display()))
 }

@@ -1,22 +1,22 @@
 //! Turns the input of `push` into an upload, with as little of the pool's base as that needs.
 
-use std::{io, path::Path, sync::Arc};
+use std::{fs, io, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{
-    CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
+    CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
 use mergemesh_client::{BaseReference, Client, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
-use mergemesh_types::Norm;
+use mergemesh_types::{Hash, Norm};
 
 use super::{
     adapted_model::check_adapted_model,
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
-    parent::{Parent, has_absolute_values, push_unless_inherited},
+    parent::{Evidence, Lineage, Parent, push_unless_inherited},
 };
 use crate::{
     output::format_fields,
@@ -34,8 +34,10 @@ pub struct PushInput<'a> {
     pub arguments: InputArguments,
     /// A local copy of the pool's base.
     pub base_path: Option<&'a Path>,
-    /// The version that is subtracted instead of the base.
-    pub parent: Option<Parent>,
+    /// The text of `--parent`.
+    pub parent: Option<String>,
+    /// The digest of the version without contributions.
+    pub base_digest: Hash,
     /// The limit of the pool's policy.
     pub max_norm: Option<Norm>,
     pub codec: Codec,
@@ -136,19 +138,28 @@ impl Pusher<'_> {
         Ok((self.create_upload(Arc::new(delta), base), report))
     }
 
-    async fn prepare_conversion(&mut self) -> Result<(Upload, ConversionReport)> {
+    async fn find_lineage(&self, base_config: &[u8]) -> Result<Lineage> {
+        let (base, input) =
+            ((self.input.base_digest, base_config), (&*self.source, self.input.path));
+        let evidence = Evidence::read(self.client, self.pool, base, input).await?;
+        match &self.input.parent {
+            Some(text) => evidence.confirm_parent(text, self.input.arguments.force).await,
+            None => evidence.assume_base(self.input.arguments.force).await,
+        }
+    }
+
+    async fn prepare_conversion(
+        &mut self,
+        base_files: &ModelFiles,
+        parent: Option<&Parent>,
+    ) -> Result<(Upload, ConversionReport)> {
         let (client, arguments) = (self.client, self.input.arguments);
-        let (directory, paths) = (create_cache_directory()?, self.source.list_model_files()?);
-        let base_files = ModelFiles::read(
-            &client.fetch_files(self.pool, &paths, &directory.join(FILE_DIRECTORY)).await?,
-        )?;
-        let source = self.source.clone();
+        let (directory, source) = (create_cache_directory()?, self.source.clone());
         if source.is_adapter() && !arguments.force {
-            let parent = self.input.parent.as_ref();
             check_adapted_model(client, self.pool, &self.reference, &source, parent).await?;
         }
-        if let Some(parent) = self.input.parent.as_ref().map(|parent| parent.model.clone()) {
-            let mut conversion = Conversion::new(&parent, &base_files, &source)?;
+        if let Some(parent) = parent {
+            let mut conversion = Conversion::new(&parent.model, base_files, &source)?;
             if conversion.has_running_statistics() {
                 conversion.set_original_base(self.open_base(&directory).await?.reader.clone());
             }
@@ -160,7 +171,7 @@ impl Pusher<'_> {
             // Factors need only the base's names and shapes. Saved modules need its values.
             let layout = client.fetch_base_layout(&self.reference).await?;
             let reader = Arc::new(CheckpointReader::for_layout(layout.clone()));
-            let conversion = Conversion::new(&reader, &base_files, &source);
+            let conversion = Conversion::new(&reader, base_files, &source);
             match conversion.and_then(|conversion| arguments.create_delta(&conversion)) {
                 Err(CheckpointError::Io(error)) if error.kind() == io::ErrorKind::Unsupported => {}
                 result => {
@@ -171,25 +182,33 @@ impl Pusher<'_> {
             }
         }
         let copy = self.open_base(&directory).await?;
-        let conversion = Conversion::new(&copy.reader, &base_files, &source)?;
+        let conversion = Conversion::new(&copy.reader, base_files, &source)?;
         self.select_upload(&conversion, copy.create_base()).await
     }
 
-    async fn prepare_upload(&mut self) -> Result<(Upload, Option<ConversionReport>)> {
+    async fn prepare_upload(&mut self) -> Result<(Upload, Option<ConversionReport>, Lineage)> {
         if !self.input.arguments.needs_conversion(&self.source) {
             let message = "--parent needs --checkpoint or an adapter, since nothing is subtracted from a delta";
             ensure!(
                 self.input.parent.is_none(),
                 ApiError::new(ErrorCode::InvalidParameter, message)
             );
-            return Ok((self.prepare_delta().await?, None));
+            return Ok((self.prepare_delta().await?, None, Lineage::Base));
         }
-        self.prepare_conversion().await.map(|(upload, report)| (upload, Some(report)))
+        let (directory, paths) =
+            (create_cache_directory()?.join(FILE_DIRECTORY), self.source.list_model_files()?);
+        let base_paths = self.client.fetch_files(self.pool, &paths, &directory).await?;
+        let base_config = base_paths.get(CONFIG_NAME).map(fs::read).transpose()?;
+        let lineage = self.find_lineage(&base_config.unwrap_or_default()).await?;
+        let base_files = ModelFiles::read(&base_paths)?;
+        let (upload, report) = self.prepare_conversion(&base_files, lineage.get_parent()).await?;
+        Ok((upload, Some(report), lineage))
     }
 
     async fn push_input(&mut self, parameters: &mut PushParameters) -> Result<PushedInput> {
         let (client, pool) = (self.client, self.pool);
-        let (upload, report) = self.prepare_upload().await?;
+        let (upload, report, lineage) = self.prepare_upload().await?;
+        parameters.parent = lineage.get_parent_digest();
         if self.input.is_resubmission {
             // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
@@ -199,16 +218,13 @@ impl Pusher<'_> {
             parameters.norm = compute_suspect_norm(&**upload.get_source(), limit)
                 .map_err(CheckpointError::from)?;
         }
-        let InputArguments { checkpoint, force, .. } = self.input.arguments;
         // The result of a conversion is a delta, whatever its values are.
-        parameters.force = force || report.is_some();
-        let may_inherit =
-            if self.source.is_adapter() { has_absolute_values(&self.source) } else { checkpoint };
-        let (response, uploaded_size) = match may_inherit && !force && self.input.parent.is_none() {
-            true => {
-                push_unless_inherited(client, pool, parameters, upload, self.input.path).await?
+        parameters.force = self.input.arguments.force || report.is_some();
+        let (response, uploaded_size) = match lineage {
+            Lineage::Undeclared { marked_version } => {
+                push_unless_inherited(client, pool, parameters, upload, marked_version).await?
             }
-            false => client.push_upload(pool, parameters, &upload).await?,
+            _ => client.push_upload(pool, parameters, &upload).await?,
         };
         Ok(PushedInput { response, uploaded_size, report })
     }

@@ -38,14 +38,27 @@ pub fn find_mark(config: &[u8]) -> Option<Hash> {
     parse_config(config)?[VERSION_KEY].as_str()?.parse().ok()
 }
 
-/// Returns the mark of the model directory `path`, or of the directory whose weights `path` is.
+/// Returns whether two configs are of one class of `transformers` or diffusers.
+pub fn has_same_model_type(config: &[u8], other: &[u8]) -> bool {
+    let find_type = |config| {
+        let values = parse_config(config)?;
+        values.get("model_type").or(values.get("_class_name")).cloned()
+    };
+    find_type(config).is_some_and(|it| Some(it) == find_type(other))
+}
+
 pub fn read_mark(path: &Path) -> Option<Hash> {
+    find_mark(&read_config(path)?)
+}
+
+/// Returns the config of the model directory `path`, or of the directory whose weights `path` is.
+pub fn read_config(path: &Path) -> Option<Vec<u8>> {
     let is_weights = ["model.safetensors", DIFFUSERS_FILE_NAME, "adapter_model.safetensors"]
         .iter()
         .any(|name| path.ends_with(name) || path.ends_with(format!("{name}.index.json")));
     let config_path =
         if is_weights { path.with_file_name(CONFIG_NAME) } else { path.join(CONFIG_NAME) };
-    find_mark(&fs::read(config_path).ok()?)
+    fs::read(config_path).ok()
 }
 
 /// Returns `None` unless `config` is one of `transformers` or diffusers. The key comes last, so that

@@ -89,6 +89,21 @@ fn refuses_a_checkpoint_of_a_merge_that_is_no_longer_served() {
 }
 
 #[test]
+fn the_base_as_parent_overrides_the_statistical_refusal() {
+    let cluster = TestCluster::start_with_pool();
+    let first = train_weights(&vec![1.0; WEIGHT_SHAPE.iter().product()], 1);
+    write_weights(&cluster, "step.safetensors", &first);
+    push_checkpoint(&cluster, "b", "");
+    // A longer run from the base on the same data equals a continuation of the first.
+    let longer = train_weights(&first, 2);
+    write_weights(&cluster, "step.safetensors", &longer);
+    assert_push_fails(&cluster, "step.safetensors --checkpoint", "pass --parent base");
+    push_checkpoint(&cluster, "a", "--parent base");
+    cluster.run_json("retract chat --team b --wait fleet");
+    assert_eq!(pull_weights(&cluster, "merged").1, longer);
+}
+
+#[test]
 fn subtracts_the_parent_and_keeps_the_runs_that_it_contains() {
     let (cluster, _) = start_with_runs();
     let (digest, merged) = pull_weights(&cluster, "merged");
@@ -121,11 +136,11 @@ fn subtracts_the_parent_and_keeps_the_runs_that_it_contains() {
         pushed["contribution_id"]
     );
 
-    // The directory does, once a retraction has ended the version.
+    // The directory provides the model, once a retraction has ended the version.
     cluster.run_json("retract chat --team b --wait fleet");
     write_weights(&cluster, "step.safetensors", &train_weights(&merged, 4));
     assert_eq!(
-        push_checkpoint(&cluster, "a", "--parent merged --slot next --force")["replaced"],
+        push_checkpoint(&cluster, "a", &format!("--parent merged@{digest} --slot next"))["replaced"],
         pushed["contribution_id"]
     );
 
@@ -135,7 +150,7 @@ fn subtracts_the_parent_and_keeps_the_runs_that_it_contains() {
     fs::write(&path, bytes).unwrap();
     assert_push_fails(
         &cluster,
-        "step.safetensors --checkpoint --parent merged --force",
+        &format!("step.safetensors --checkpoint --parent merged@{digest}"),
         "has changed since",
     );
 }

@@ -377,7 +377,7 @@ impl Node {
             ),
         };
         let message = format!(
-            "parent {parent} {cause}, so replacing it would drop its training from the model; push to a new slot"
+            "parent {parent} {cause}, so replacing it would drop its training from the model; push to a new slot or, if the training started from an earlier version, give its digest as the parent"
         );
         Err(ApiError::new(ErrorCode::Conflict, message))
     }

@@ -1,0 +1,262 @@
+//! Decides what `push` subtracts. The caller declares the parent, or the input's own mark confirms
+//! it. Any other evidence can only cause a refusal.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use mergemesh_api::{ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse};
+use mergemesh_checkpoint::{CheckpointError, Sample, Source, find_named_base_path};
+use mergemesh_client::{Client, Upload};
+use mergemesh_merge::compute_set_digest;
+use mergemesh_types::Hash;
+
+use super::{
+    Parent, find_model_hash, find_pulled_model, is_unavailable_version, read_metadata_digest,
+    read_origin_name, read_set_digest, resolve_digest,
+    selection::{ParentKind, Selection, create_refusal},
+};
+use crate::client::version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config};
+
+/// What an input was trained from.
+pub enum Lineage {
+    /// The pool's base, which the caller has declared.
+    Base,
+    /// The pool's base, unless [`push_unless_inherited`] finds other teams' contributions in the input.
+    Undeclared {
+        marked_version: Option<Hash>,
+    },
+    Version(Parent),
+    /// The version on which LoRA factors were trained. It guards their slot, and is not subtracted.
+    AdaptedVersion(Hash),
+}
+
+impl Lineage {
+    /// Returns the version that is subtracted instead of the base.
+    pub fn get_parent(&self) -> Option<&Parent> {
+        if let Self::Version(parent) = self { Some(parent) } else { None }
+    }
+
+    pub fn get_parent_digest(&self) -> Option<Hash> {
+        match self {
+            Self::AdaptedVersion(set_digest) => Some(*set_digest),
+            _ => self.get_parent().map(|parent| parent.set_digest),
+        }
+    }
+}
+
+/// What the files of a checkpoint or an adapter record about its start.
+pub struct Evidence<'a> {
+    client: &'a Client,
+    pool: &'a PoolAddress,
+    /// The digest of the version without contributions.
+    base_digest: Hash,
+    /// The mark in the input's config, unless it is that of the pool's base.
+    mark: Option<Hash>,
+    /// The version in the input's header, which an unmodified pulled model has.
+    header_version: Option<Hash>,
+    /// The version that the model which an adapter names has now, and that model's path.
+    adapted_version: Option<(Hash, PathBuf)>,
+    /// The mark of the pool's base, if a checkpoint's config lacks it.
+    missing_base_mark: Option<Hash>,
+    /// Whether the delta is the same for any parent.
+    has_only_factors: bool,
+    /// Whether an adapter's absolute values may be of another version than `mark`, since a saved
+    /// adapter can be loaded onto any model.
+    has_unmarked_values: bool,
+}
+
+/// Returns whether the delta of an adapter depends on the model that it was trained from. The
+/// product of its factors does not, unlike a saved module or DoRA's magnitudes.
+pub fn has_absolute_values(source: &Source) -> bool {
+    let is_factor = |name: &str| name.contains(".lora") && !name.contains(".lora_magnitude");
+    let tensors = source.get_reader().get_layout().get_tensors();
+    !tensors.iter().all(|tensor| is_factor(&tensor.name))
+}
+
+/// Returns the advice for an input whose training may have started from `set_digest`.
+fn format_advice(set_digest: Hash, local_path: Option<&Path>) -> String {
+    let suffix = local_path.filter(|path| read_set_digest(path).is_some()).map(|path| {
+        format!(" (or, once that version is gone, --parent {}@{set_digest})", path.display())
+    });
+    let suffix = suffix.unwrap_or_default();
+    format!(
+        "If the training started from it, pass --parent {set_digest}{suffix}. Otherwise give --parent the digest of its start, or base"
+    )
+}
+
+/// `origin` says from which version the input was trained, and how that is known.
+fn describe_inheritance(origin: &str) -> ApiError {
+    let message = format!(
+        "the input {origin}, so its delta may repeat other teams' contributions, even after their retraction; push it to a new slot with --parent and the digest of the version that the training started from. If it started from the pool's base, pass --parent base"
+    );
+    ApiError::new(ErrorCode::InvalidPayload, message)
+}
+
+/// Returns whether `set_digest` is a pool's version without contributions, which equals that pool's base.
+async fn is_empty_version(client: &Client, set_digest: Hash) -> Result<bool> {
+    let pools = client.list_pools().await?.pools;
+    Ok(pools.iter().any(|pool| compute_set_digest(&pool.recipe_hash, &[]) == set_digest))
+}
+
+impl<'a> Evidence<'a> {
+    /// `source` is the opened input at `path`, and `base_config` the config of the pool's base.
+    pub async fn read(
+        client: &'a Client,
+        pool: &'a PoolAddress,
+        (base_digest, base_config): (Hash, &[u8]),
+        (source, path): (&Source, &Path),
+    ) -> Result<Self> {
+        let config = read_config(path).unwrap_or_default();
+        let (mark, base_mark) = (find_mark(&config), find_mark(base_config));
+        // If the pool's base is another pool's version, every checkpoint of the base has its mark.
+        let is_version =
+            |set_digest: &Hash| Some(*set_digest) != base_mark || *set_digest == base_digest;
+        let mut adapted_version = None;
+        if let Some(path) = find_named_base_path(source)?
+            && let Some(name) = read_origin_name(&path)
+        {
+            match resolve_digest(client, pool, &name).await {
+                Err(error) if is_unavailable_version(&error) => {}
+                result => adapted_version = Some(result?).filter(is_version).zip(Some(path)),
+            }
+        }
+        let is_adapter = source.is_adapter();
+        let has_only_factors = is_adapter && !has_absolute_values(source);
+        let own_mark = read_metadata_digest(&source.list_shard_paths()[0], VERSION_KEY);
+        Ok(Self {
+            client,
+            pool,
+            base_digest,
+            mark: mark.filter(is_version),
+            header_version: find_pulled_model(path).map(|(it, _)| it).filter(is_version),
+            adapted_version,
+            // The config of a submodel is a part of the base's, and may lack its mark.
+            missing_base_mark: base_mark.filter(|_| {
+                !is_adapter && mark.is_none() && has_same_model_type(&config, base_config)
+            }),
+            has_only_factors,
+            has_unmarked_values: is_adapter
+                && !has_only_factors
+                && own_mark.filter(is_version).is_none_or(|it| Some(it) != mark),
+        })
+    }
+
+    /// Fails unless `selection` is a declaration that the mark does not contradict, or the mark confirms it.
+    fn check_selection(&self, selection: &Selection) -> Result<()> {
+        let Selection { text, kind, set_digest, local_copy } = selection;
+        // A resumed `Trainer` restores the weights but not the config, so a digest overrides a mark.
+        if let Some(mark) = self.mark.filter(|it| it != set_digest && *kind != ParentKind::Digest) {
+            bail!(create_refusal(format!(
+                "{VERSION_KEY} in the input's config is version {mark}, but --parent {text} is version {set_digest}. If the training resumed from a checkpoint or loaded other weights, give --parent the digest of the version that those started from; otherwise pass --parent {mark}"
+            )));
+        }
+        let is_confirmed = self.mark.is_some() && !self.has_unmarked_values;
+        if *kind == ParentKind::Movable && !is_confirmed && !self.has_only_factors {
+            let advice = format_advice(*set_digest, local_copy.as_ref().map(|it| &*it.path));
+            bail!(create_refusal(format!(
+                "the input has no record of the version that its training started from, and --parent {text} may have changed since. It is now version {set_digest}. {advice}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the lineage of an input that is pushed with `--parent text`.
+    pub async fn confirm_parent(mut self, text: &str, is_forced: bool) -> Result<Lineage> {
+        let Self { client, pool, base_digest, .. } = self;
+        let mut selection = Selection::resolve(client, pool, base_digest, text).await?;
+        // A base that lacks its config may be another pool's version, and so explain that pool's mark.
+        if let Some(mark) = self.mark.filter(|_| selection.kind == ParentKind::Base)
+            && find_model_hash(client, pool, mark).await? == Err(ErrorCode::VersionNotFound)
+        {
+            self.mark = None;
+        }
+        let set_digest = selection.set_digest;
+        if selection.local_copy.is_some()
+            && !is_forced
+            && ![self.mark, Some(base_digest)].contains(&Some(set_digest))
+            && find_model_hash(client, pool, set_digest).await? == Err(ErrorCode::VersionNotFound)
+        {
+            bail!(create_refusal(format!(
+                "--parent {text} has version {set_digest}, which this pool does not know; if the training started from it, pass --force and --parent PATH@{set_digest}"
+            )));
+        }
+        self.check_selection(&selection)?;
+        if set_digest == base_digest {
+            return Ok(Lineage::Base);
+        }
+        if let (None, Some((_, path))) = (&selection.local_copy, &self.adapted_version) {
+            selection.local_copy =
+                Parent::open_pulled(path).ok().filter(|it| it.set_digest == set_digest);
+        }
+        match selection.fetch_model(client, pool).await {
+            Err(error) if self.has_only_factors && is_unavailable_version(&error) => {
+                Ok(Lineage::AdaptedVersion(set_digest))
+            }
+            result => result.map(Lineage::Version),
+        }
+    }
+
+    /// Returns the lineage of an input that is pushed without `--parent`.
+    pub async fn assume_base(self, is_forced: bool) -> Result<Lineage> {
+        let Self { client, pool, base_digest, mark, .. } = self;
+        let (adapted_digest, adapted_path) = self.adapted_version.unzip();
+        let loaded_version = mark.or(adapted_digest);
+        if self.has_only_factors {
+            let version = loaded_version.filter(|it| *it != base_digest);
+            return Ok(version.map_or(Lineage::Base, Lineage::AdaptedVersion));
+        } else if is_forced {
+            return Ok(Lineage::Base);
+        } else if let Some(set_digest) = loaded_version.filter(|_| self.has_unmarked_values) {
+            let path = adapted_path.filter(|_| adapted_digest == loaded_version);
+            let advice = format_advice(set_digest, path.as_deref());
+            bail!(create_refusal(format!(
+                "the adapter has tensors besides its LoRA factors and no record of the version that their training started from. Its model is now version {set_digest}. {advice}"
+            )));
+        } else if let Some(base_mark) = self.missing_base_mark
+            && !is_empty_version(client, base_mark).await?
+        {
+            let message = format!(
+                "the pool's base is version {base_mark} of another pool, but the checkpoint's config lacks that {VERSION_KEY}, so its delta may cancel that version's contributions; push it to the pool of the model that it was trained from. If it started from this pool's base, pass --parent base"
+            );
+            bail!(ApiError::new(ErrorCode::InvalidPayload, message));
+        }
+        let marked_version = mark.or(self.header_version).filter(|it| *it != base_digest);
+        // The node cannot tell whose contributions a version has, if it does not have that version.
+        if let Some(set_digest) = marked_version
+            && let Err(code) = find_model_hash(client, pool, set_digest).await?
+            && (code == ErrorCode::VersionGone || mark.is_some())
+        {
+            bail!(describe_inheritance(&format!("was trained from version {set_digest} ({code})")));
+        }
+        Ok(Lineage::Undeclared { marked_version })
+    }
+}
+
+/// Pushes an `upload` that is relative to the base, unless it contains the contributions of other teams.
+/// `set_digest` is the input's mark. The node searches for its parent during the upload.
+pub async fn push_unless_inherited(
+    client: &Client,
+    pool: &PoolAddress,
+    parameters: &PushParameters,
+    upload: Upload,
+    set_digest: Option<Hash>,
+) -> Result<(PushResponse, u64)> {
+    let delta = upload.get_source().clone();
+    let sample = Sample::read(&*delta, delta.get_layout()).map_err(CheckpointError::from)?;
+    let query = ParentQuery { set_digest, tensors: sample.into_tensors() };
+    let (upload, sender) = upload.require_approval();
+    // The sender outlives a refusal, so that the refusal is the error that the user sees.
+    let mut sender = Some(sender);
+    let check_lineage = async {
+        if let Some(parent) = client.find_parent(pool, &query).await?.parent {
+            bail!(describe_inheritance(&match set_digest == Some(parent) {
+                true => format!("was trained from version {parent}"),
+                false => format!("seems to be trained from version {parent} or a similar one"),
+            }));
+        }
+        let _ = sender.take().map(|sender| sender.send(()));
+        Ok(())
+    };
+    let push = async { Ok(client.push_upload(pool, parameters, &upload).await?) };
+    Ok(tokio::try_join!(check_lineage, push)?.1)
+}
