@@ -171,12 +171,12 @@ def test_raises_typed_errors(cluster, client, pool, tmp_path):
 
 def test_reports_a_saved_pool_whose_config_is_invalid(client, tmp_path):
     save_file(BASE, tmp_path / "model.safetensors")
-    (tmp_path / "config.json").write_text("{,}")
+    (tmp_path / "tokenizer_config.json").write_text("{,}")
     with pytest.raises(mergemesh.IncompleteError, match=r"config\.json is not valid JSON"):
         client.create_pool("invalid-config", tmp_path, strategy="average")
-    (tmp_path / "config.json").write_text("{}")
+    (tmp_path / "tokenizer_config.json").write_text("{}")
     created = client.create_pool("invalid-config", tmp_path, strategy="average")
-    assert (created.duplicate, created.files) == (True, ["config.json"])
+    assert (created.duplicate, created.files) == (True, ["tokenizer_config.json"])
 
 
 def test_fails_over_from_a_closed_port(cluster, client, pool):
