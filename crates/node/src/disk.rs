@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use mergemesh_protocol::RestoredState;
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{RestoredState, is_finalization};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
@@ -30,6 +31,12 @@ impl Disk {
                 tracing::warn!(%error, "cannot create a missing subdirectory of the data directory");
             }
         }
+    }
+
+    /// Must follow the storing of `records`, and succeed before the state machine gets them, since that
+    /// then writes what the previous release cannot open. It blocks.
+    pub fn update_format(&self, records: &[Record]) -> std::io::Result<()> {
+        if records.iter().any(is_finalization) { self.directory.finalize_format() } else { Ok(()) }
     }
 
     /// Returns the total size of the files in the subdirectory `name`. It blocks.
@@ -62,6 +69,8 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let members = directory.read_checked_file(MEMBERS_FILE)?;
     let ages = directory.read_checked_file(RETENTION_FILE)?;
     let disk = Disk { directory, reserve, blobs };
+    // The previous release may have stored the finalization, or a process that then crashed.
+    disk.update_format(&records)?;
     disk.delete_summaries(files.durable.iter());
     let restored = RestoredState {
         records,

@@ -33,6 +33,7 @@ use crate::{
     query::Queries,
     records::{AntiEntropy, CatchUp, NewPools, Records, RefreshPurpose, Refreshes},
     transfer::Transfers,
+    upgrade::RefusedPeers,
     write::{Coordinator, Leases, select_intended_replicas},
 };
 
@@ -50,6 +51,7 @@ pub struct Core {
 
     admission: Admission,
     peers: Peers,
+    refused_peers: RefusedPeers,
     queries: Queries,
     records: Records,
     anti_entropy: AntiEntropy,
@@ -73,6 +75,7 @@ impl Core {
             context: Context::new(config.random_seed, now),
             last_tick: now.elapsed,
             next_blob_maintenance: Duration::ZERO,
+            refused_peers: RefusedPeers::default(),
             queries: Queries::default(),
             records: Records::default(),
             anti_entropy: AntiEntropy::default(),
@@ -150,7 +153,7 @@ impl Core {
             }
             Event::DialFailed { address } => self.handle_dial_failed(&address),
             Event::PeerOutdated { address } => {
-                self.peers.handle_peer_outdated(context, &address);
+                self.refused_peers.add_peer(&address, context.now);
                 self.catch_up.handle_peer_outdated(&address);
             }
             Event::ShutdownStarted => self.peers.announce_shutdown(context),

@@ -69,7 +69,7 @@ pub use self::{
         StripeRequest, StripeTask,
     },
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
-    upgrade::{BlockingMembers, FinalizationError, ReleaseReport},
+    upgrade::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization},
     wire::{
         FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
         PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,

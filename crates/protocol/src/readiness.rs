@@ -18,11 +18,6 @@ pub enum NotReady {
          are gone for good or their /readyz says so, restart one node with --whole-fleet-start"
     )]
     NewInStoppedFleet,
-    #[error(
-        "this node waits for its peers to be upgraded: {outdated_count} answer with an older wire \
-         version, and {current_count} speak this node's"
-    )]
-    PeersOutdated { outdated_count: usize, current_count: usize },
     #[error("this node is fetching or merging the first version of a pool")]
     PublishingFirstVersions,
     #[error("this node is fetching or fsyncing the payloads that it lacked at its start")]

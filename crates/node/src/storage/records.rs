@@ -26,6 +26,7 @@ impl Storage {
     }
 
     fn report_append(&self, records: Vec<Record>, result: io::Result<()>) {
+        let result = result.and_then(|()| self.disk.update_format(&records));
         // The backlog's retries would flood the node's log, and `/readyz` has the cause.
         let event = if lacks_space(&result) {
             Event::NoSpaceForRecords(records)

@@ -47,6 +47,7 @@ impl Core {
                 changes.into_iter().for_each(|change| self.route_change(change));
             }
         }
+        self.close_outdated_links();
         self.update_pins();
         let may_need_backlog = !self.records.get_backlog().is_empty()
             && records.iter().any(|record| !record.decode_prerequisites().is_empty());
@@ -152,7 +153,7 @@ impl Core {
         RefreshOutcome {
             answer_count: answered_ids.len(),
             is_conclusive: has_enough_answers
-                && may_accept_writes!(self)
+                && self.catch_up.is_complete()
                 && !self
                     .anti_entropy
                     .is_behind_answer(self.peers.get_links(), previous_probe_number),

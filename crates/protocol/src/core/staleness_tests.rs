@@ -8,7 +8,7 @@ use mergemesh_types::Hash;
 use super::Core;
 use crate::{
     Config, Effect, Event, Identity, LinkId, Member, MergeOutput, Message, NotReady, Now,
-    RestoredState, StartReport, Summary, WriteError, WriteRequest,
+    RestoredState, StartReport, Summary,
     test_support::{
         create_add_record, create_file, create_identity, create_payload, create_pool_record,
         create_retraction_record, create_slot_records,
@@ -142,37 +142,12 @@ fn a_node_that_has_moved_is_not_silent() {
 }
 
 #[test]
-fn a_node_that_is_outnumbered_by_outdated_peers_takes_no_part_in_writes() {
-    let mut fixture = Fixture::new(RestoredState::default(), &[1, 2]);
-    let answers = [1, 2].map(|index| (index, Hash::default()));
-    assert!(fixture.is_refresh_conclusive(&answers));
-    for index in 3..7 {
-        let address = create_identity(index).address;
-        fixture.core.handle_event(fixture.now, Event::PeerOutdated { address });
-    }
-    assert!(!fixture.is_refresh_conclusive(&answers));
-    let request = WriteRequest::CreatePool {
-        name: "p".into(),
-        recipe: Vec::new(),
-        base: create_payload(1),
-        deletion_count: None,
-    };
-    let write = Event::Write { request_id: 2, request, upload_time: Duration::ZERO, token: None };
-    fixture.core.handle_event(fixture.now, write);
-    let effects = fixture.run_for(Duration::ZERO);
-    let is_refusal = |effect: &Effect| {
-        matches!(effect, Effect::WriteFinished { result: Err(WriteError::CatchingUp), .. })
-    };
-    assert!(effects.iter().any(is_refusal), "{effects:?}");
-}
-
-#[test]
 fn new_nodes_start_no_fleet_beside_an_outdated_peer() {
     let mut fixture = Fixture::start_node(RestoredState::default(), &[1, 2]);
     let address = create_identity(3).address;
     fixture.core.handle_event(fixture.now, Event::PeerOutdated { address });
     let report = fixture.run_cold_start(StartReport::default()).unwrap();
-    let expected = NotReady::PeersOutdated { outdated_count: 1, current_count: 2 };
+    let expected = NotReady::NewInStoppedFleet;
     assert_eq!(
         (fixture.core.is_caught_up(), fixture.core.check_readiness()),
         (false, Err(expected))

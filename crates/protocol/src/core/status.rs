@@ -75,8 +75,6 @@ impl Core {
 
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         self.records.get_backlog().check_readiness()?;
-        self.catch_up.check_upgrade(self.context.now, &self.peers)?;
-        self.peers.check_versions(self.is_caught_up())?;
         self.records.get_slow_stores().check_readiness()?;
         self.catch_up.check_readiness(self.context.now, &self.peers)?;
         if !self.publishers.has_published_initial_pools() {

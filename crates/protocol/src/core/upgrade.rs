@@ -1,9 +1,13 @@
 //! Routes what concerns the releases of this node and its peers.
 
+use std::sync::Arc;
+
 use mergemesh_crdt::FleetFact;
 
 use super::Core;
-use crate::{FinalizationError, PROTOCOL_VERSION, Release, ReleaseReport, upgrade};
+use crate::{
+    Effect, FinalizationError, Identity, LinkId, PROTOCOL_VERSION, Release, ReleaseReport, upgrade,
+};
 
 impl Core {
     /// Returns whether this node may write what the previous release cannot open.
@@ -24,4 +28,45 @@ impl Core {
     ) -> Result<Vec<FleetFact>, FinalizationError> {
         upgrade::plan_finalization(&self.peers, &self.records, reports, removed_prefixes)
     }
+
+    /// Lists the addresses of the peers that this node has recently refused for their outdated release.
+    pub fn list_outdated_peers(&self) -> Vec<Arc<str>> {
+        self.refused_peers.list_addresses(self.context.now)
+    }
+
+    /// Iterates over the members that had the previous release at their last known start.
+    pub fn iter_previous_release_members(&self) -> impl Iterator<Item = &Identity> {
+        let wire_version = Release::get_previous().wire_version;
+        let members = self.peers.get_membership().iter_entries();
+        members.filter(move |it| it.wire_version == wire_version).map(|it| &it.identity)
+    }
+
+    /// Only a finalized fleet has an id, and a joining node learns that id before any record.
+    pub(super) fn refuses_previous_release(&self) -> bool {
+        self.is_finalized() || self.records.get_fleet_identity().is_identified()
+    }
+
+    pub(super) fn refuse_outdated_link(&mut self, link: LinkId, peer: &Identity) {
+        self.refused_peers.add_peer(&peer.address, self.context.now);
+        for message in upgrade::list_stop_messages(&self.peers, &self.records, peer) {
+            self.context.emit_effect(Effect::Send { link, message });
+        }
+        self.close_link(link);
+    }
+
+    pub(super) fn close_outdated_links(&mut self) {
+        if !self.refuses_previous_release() {
+            return;
+        }
+        for link in self.context.previous_wire_links.list_links() {
+            if let Some(peer) =
+                self.peers.get_links().get_link(link).map(|it| it.get_peer().clone())
+            {
+                self.refuse_outdated_link(link, &peer);
+            }
+        }
+    }
 }
+
+#[cfg(test)]
+mod tests;

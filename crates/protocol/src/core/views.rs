@@ -25,13 +25,6 @@ macro_rules! transfer_view {
     };
 }
 
-/// A downgrade empties the upgraded nodes, so they store no write while they are the minority.
-macro_rules! may_accept_writes {
-    ($core:ident) => {
-        $core.catch_up.is_complete() && $core.peers.check_versions(true).is_ok()
-    };
-}
-
 macro_rules! write_view {
     ($core:ident) => {
         $crate::write::WriteView {
@@ -40,7 +33,7 @@ macro_rules! write_view {
             records: &$core.records,
             blobs: &$core.blobs,
             transfers: &$core.transfers,
-            is_caught_up: may_accept_writes!($core),
+            is_caught_up: $core.catch_up.is_complete(),
         }
     };
 }

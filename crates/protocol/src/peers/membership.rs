@@ -42,8 +42,6 @@ pub(crate) struct Membership {
     /// Changes to flood, with the links that each has arrived on.
     updates: KeyMap<(Arc<Member>, Vec<LinkId>)>,
     refuted_incarnation: Option<u64>,
-    /// The keys of the members that an earlier release had marked down when it last saved them.
-    pub down_before_upgrade: BTreeSet<u64>,
     /// Until the first tick, the member that the disk listed at this node's address. It may be another node.
     pub previous_member_at_address: Option<Arc<Member>>,
     /// Grows whenever the set of live members changes.
@@ -66,7 +64,6 @@ impl Membership {
             suspects: BTreeMap::new(),
             updates: KeyMap::default(),
             refuted_incarnation: None,
-            down_before_upgrade: BTreeSet::new(),
             previous_member_at_address: None,
             view_number: 1,
             saved_view_number: 1,
@@ -84,10 +81,6 @@ impl Membership {
             // It may have started again since the save. Its peers repeat an announcement that holds.
             if member.has_stopped && member.identity.node_id != identity.node_id {
                 Arc::make_mut(&mut member).has_stopped = false;
-            }
-            if member.is_outdated() {
-                membership.down_before_upgrade.extend(member.down_at_ms.map(|_| key));
-                Arc::make_mut(&mut member).down_at_ms.get_or_insert(now.unix_ms);
             }
             let is_live = member.down_at_ms.is_none();
             membership.directory.insert_member(key, member, is_live);
@@ -225,18 +218,6 @@ impl Membership {
 
     pub(super) fn get_incarnation(&self, address: &str) -> Option<u64> {
         self.directory.get_entry(hash_address(address)).map(|entry| entry.member.incarnation)
-    }
-
-    pub(super) fn is_address_outdated(&self, address: &str) -> bool {
-        let entry = self.directory.get_entry(hash_address(address));
-        entry.is_some_and(|entry| entry.member.is_outdated())
-    }
-
-    /// Iterates over the members that this release cannot link with, which are marked down.
-    pub(super) fn iter_outdated_addresses(&self) -> impl Iterator<Item = &Arc<str>> {
-        let keys = self.directory.get_regions().values().flat_map(|region| &region.down_keys);
-        let members = keys.filter_map(|key| Some(&self.directory.get_entry(*key)?.member));
-        members.filter(|member| member.is_outdated()).map(|member| &member.identity.address)
     }
 
     pub fn has_live_member_outside(&self, region: &str) -> bool {

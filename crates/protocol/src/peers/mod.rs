@@ -10,7 +10,6 @@ mod reachability;
 #[cfg(test)]
 mod tests;
 mod tuning;
-mod version_survey;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -25,12 +24,9 @@ use self::{
     lost_peers::LostPeers,
     overlay::{Overlay, compute_inbound_limit},
     reachability::Reachability,
-    tuning::{
-        MAX_LOST_PEER_DIALS, MAX_SURVEY_DIALS, REMOTE_PROBE_COUNT, SURVEY_DIALS_PER_INTERVAL,
-    },
-    version_survey::VersionSurvey,
+    tuning::{MAX_LOST_PEER_DIALS, REMOTE_PROBE_COUNT},
 };
-use crate::{Effect, Identity, LinkId, Member, Message, NotReady, Now, Summary, context::Context};
+use crate::{Effect, Identity, LinkId, Member, Message, Now, Summary, context::Context};
 
 pub(crate) struct Peers {
     membership: Membership,
@@ -38,7 +34,6 @@ pub(crate) struct Peers {
     links: Links,
     lost_peers: LostPeers,
     reachability: Reachability,
-    survey: VersionSurvey,
     delegate_key: Option<u64>,
 }
 
@@ -94,19 +89,6 @@ impl Peers {
     pub fn is_region_isolated(&self, now: Duration) -> bool {
         self.reachability.is_region_isolated(&self.links, now)
     }
-
-    /// Returns whether the outdated peers are the majority, or may be until more have been dialed.
-    pub fn may_be_outnumbered(&self) -> bool {
-        self.survey.may_be_outnumbered(&self.membership)
-    }
-
-    pub fn describe_outdated_peers(&self) -> Option<NotReady> {
-        self.survey.describe_outdated_peers(&self.membership)
-    }
-
-    pub fn check_versions(&self, is_caught_up: bool) -> Result<(), NotReady> {
-        self.survey.check_peer_versions(&self.membership, is_caught_up)
-    }
 }
 
 impl Peers {
@@ -122,7 +104,6 @@ impl Peers {
             links: Links::default(),
             lost_peers: LostPeers::default(),
             reachability: Reachability::default(),
-            survey: VersionSurvey::default(),
             delegate_key: None,
         }
     }
@@ -152,7 +133,6 @@ impl Peers {
             }
             self.overlay.handle_dial_succeeded(address, &peer.address);
         }
-        self.survey.forget_peer(&peer.address);
         self.lost_peers.forget_peer(&peer.address);
         let own = self.get_identity();
         if peer.address == own.address {
@@ -224,14 +204,9 @@ impl Peers {
     }
 
     pub fn handle_dial_failed(&mut self, context: &mut Context, address: &Arc<str>) {
-        self.survey.record_result(context, &self.membership, address, false);
         if self.overlay.handle_dial_failed(context, &self.membership, &self.links, address) {
             self.membership.mark_down(address, context.get_time());
         }
-    }
-
-    pub fn handle_peer_outdated(&mut self, context: &Context, address: &Arc<str>) {
-        self.survey.record_result(context, &self.membership, address, true);
     }
 
     pub fn merge_members(&mut self, context: &Context, source: LinkId, members: Vec<Arc<Member>>) {
@@ -275,18 +250,11 @@ impl Peers {
         self.overlay.list_unneeded_links(context, &self.membership, &self.links)
     }
 
-    /// Dials the seeds, the lost peers, and the members that are down or outdated, when that is due.
+    /// Dials the seeds, the lost peers, and the members that are down, when that is due.
     pub fn probe_members(&mut self, context: &mut Context, is_caught_up: bool) {
         self.overlay.probe_members(context, &self.membership, &self.links, is_caught_up);
         for address in self.lost_peers.list_addresses(context.now, &self.membership, &self.links) {
             if self.overlay.count_dials() < MAX_LOST_PEER_DIALS {
-                self.overlay.dial_address(context, &self.membership, &self.links, &address);
-            }
-        }
-        let dial_limit =
-            MAX_SURVEY_DIALS.min(self.overlay.count_dials() + SURVEY_DIALS_PER_INTERVAL);
-        for address in self.survey.start_round(context, &self.membership, is_caught_up) {
-            if self.overlay.count_dials() < dial_limit {
                 self.overlay.dial_address(context, &self.membership, &self.links, &address);
             }
         }

@@ -9,7 +9,7 @@ use super::{
     },
 };
 use crate::{
-    Effect, Identity, LinkId, Member, Message, NotReady, Now,
+    Effect, LinkId, Member, Message,
     context::Context,
     test_support::{
         FIRST_REMOTE_INDEX, advance_time, create_context, create_identity, create_peers,
@@ -153,63 +153,4 @@ fn closes_a_link_outside_the_overlay_once_no_component_retains_it() {
     assert_eq!(peers.update_overlay(context, Duration::ZERO), []);
     context.now += LINK_IDLE_TIMEOUT;
     assert_eq!(peers.update_overlay(context, Duration::ZERO), [LinkId(1)]);
-}
-
-/// Runs node 0 for `duration`. After it come `current_count` upgraded members, which close each
-/// link, then `running_count` outdated ones, and then outdated ones that have stopped.
-/// Returns its peers with the number of dials to outdated members.
-fn run_upgraded_node(current_count: u64, running_count: u64, duration: Duration) -> (Peers, usize) {
-    const MEMBER_COUNT: u64 = 600;
-    let create_local_identity =
-        |index| Identity { region: create_identity(0).region, ..create_identity(index) };
-    let create_member = |index| {
-        let wire_version = crate::MIN_PROTOCOL_VERSION - u32::from(index > current_count);
-        Arc::new(Member { wire_version, ..Member::new(create_local_identity(index), 1) })
-    };
-    let members = (0..MEMBER_COUNT).map(create_member).collect();
-    let mut peers = Peers::new(&create_identity(0), Vec::new(), members, Now::default());
-    let (context, mut dial_count) = (&mut create_context(), 0);
-    while context.now < duration {
-        peers.update_overlay(context, Duration::ZERO);
-        peers.probe_members(context, false);
-        for address in take_dials(context) {
-            let index: u64 = address.parse().unwrap();
-            if index > current_count {
-                dial_count += 1;
-                peers.handle_dial_failed(context, &address);
-                if index <= current_count + running_count {
-                    peers.handle_peer_outdated(context, &address);
-                }
-            } else {
-                peers.open_link(context, LinkId(1), create_local_identity(index), Some(address));
-                peers.remove_link(context, LinkId(1));
-            }
-        }
-        advance_time(context, 50);
-    }
-    (peers, dial_count)
-}
-
-#[test]
-fn waits_while_one_more_peer_is_outdated_than_current() {
-    assert!(run_upgraded_node(299, 300, Duration::ZERO).0.may_be_outnumbered());
-    let (peers, dial_count) = run_upgraded_node(299, 300, Duration::from_secs(30));
-    let expected = NotReady::PeersOutdated { outdated_count: 300, current_count: 299 };
-    assert_eq!(peers.check_versions(false), Err(expected));
-    assert!(peers.may_be_outnumbered() && dial_count <= 17 * 30, "{dial_count}");
-}
-
-#[test]
-fn does_not_wait_once_the_directory_shows_a_majority() {
-    assert!(!run_upgraded_node(300, 299, Duration::ZERO).0.may_be_outnumbered());
-    let (peers, dial_count) = run_upgraded_node(300, 299, Duration::from_secs(10));
-    assert_eq!(peers.check_versions(false), Ok(()));
-    assert!(dial_count < 10, "{dial_count}");
-}
-
-#[test]
-fn does_not_count_outdated_members_that_have_stopped() {
-    let (peers, _) = run_upgraded_node(100, 100, Duration::from_secs(40));
-    assert!(!peers.may_be_outnumbered());
-    assert!(run_upgraded_node(100, 101, Duration::from_secs(40)).0.may_be_outnumbered());
 }

@@ -113,15 +113,3 @@ pub const MIN_LOST_LINK_AGE: Duration = Duration::from_secs(10);
 pub const LOST_PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Lost peers are dialed only below this many pending dials, since a partition ends many links at once.
 pub const MAX_LOST_PEER_DIALS: usize = 8;
-
-// The version survey
-
-/// 16 dials a second confirm a majority among 600 members in under 20 s, and cost each outdated
-/// node less than 16 rejected links a second.
-pub const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
-/// Gives the rate that [`SURVEY_INTERVAL`] assumes.
-pub const SURVEY_DIALS_PER_INTERVAL: usize = 4;
-/// A member is dialed again after this time, since it may have stopped.
-pub const MIN_REDIAL_DELAY: Duration = Duration::from_secs(2);
-/// Silent members must leave half of the outbound links to the overlay.
-pub const MAX_SURVEY_DIALS: usize = 16;

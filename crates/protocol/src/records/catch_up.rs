@@ -69,14 +69,6 @@ impl CatchUp {
             && self.is_cold_start(now)
     }
 
-    /// Fails if an upgrade cannot end by itself. Its script then stops while the old side still serves.
-    pub fn check_upgrade(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
-        if !self.needs_majority(now) {
-            return Ok(());
-        }
-        self.cold_start.check_upgrade(peers.get_membership())
-    }
-
     /// Fails while a cold start has heard from too few nodes to rely on their disks.
     fn check_majority(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
         if !self.needs_majority(now) {
@@ -89,9 +81,7 @@ impl CatchUp {
         if self.is_complete {
             return Ok(());
         } else if self.synced_nodes.len() >= REPLICA_COUNT - 1 {
-            let result = self.check_majority(now, peers);
-            // An upgrade may still bring the majority, and its script waits for this cause.
-            result.map_err(|cause| peers.describe_outdated_peers().unwrap_or(cause))?;
+            self.check_majority(now, peers)?;
         }
         Err(NotReady::CatchingUp)
     }
@@ -167,7 +157,7 @@ impl CatchUp {
         // In a running fleet, some node is always ahead, and the caught-up peer is evidence enough.
         let is_behind = !self.has_synced_with_caught_up_node
             && self.cold_start.get_max_record_count(now) > record_count as u64;
-        if peers.may_be_outnumbered() || is_behind || self.check_majority(now, peers).is_err() {
+        if is_behind || self.check_majority(now, peers).is_err() {
             // The wait starts again, since the last nodes to arrive may bring the latest records.
             self.quorum_time = None;
             return false;

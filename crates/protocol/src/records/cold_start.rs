@@ -10,7 +10,7 @@ use mergemesh_types::Hash;
 
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
 use crate::{
-    NotReady, REPLICA_COUNT, StartReport,
+    NotReady, StartReport,
     peers::{Membership, Peers},
     wire::hash_address,
 };
@@ -70,7 +70,7 @@ impl ColdStart {
         self.has_changed |= self.heard_ids.insert(node_id.get_prefix());
     }
 
-    /// A node that remembers members counts the outdated ones in its directory instead.
+    /// A node that remembers members waits for a majority of them instead.
     pub fn add_outdated_peer(&mut self, address: &str) {
         if self.remembered_ids.is_empty() {
             self.has_changed |= self.outdated_keys.insert(hash_address(address));
@@ -130,25 +130,6 @@ impl ColdStart {
         is_due
     }
 
-    /// Fails unless the nodes that the earlier release listed as up are a majority without their last
-    /// one, which serves until then. The others may be replaced or cut off, and only the operator knows which.
-    pub fn check_upgrade(&self, membership: &Membership) -> Result<(), NotReady> {
-        let members = || self.remembered_ids.clone().into_iter();
-        let is_expected = |(key, node_id): &(u64, Hash)| {
-            !membership.down_before_upgrade.contains(key) || self.has_heard_node(*node_id)
-        };
-        if membership.down_before_upgrade.is_empty() {
-            return Ok(());
-        }
-        let mut expected = BTreeMap::from_iter(members().filter(is_expected));
-        let last_key = expected.iter().find(|(_, id)| !self.has_heard_node(**id)).map(|it| *it.0);
-        // With 3 nodes, no majority lets the others catch up without the last one.
-        if let Some(key) = last_key.filter(|_| expected.len() > REPLICA_COUNT) {
-            expected.remove(&key);
-        }
-        check_running_count(members(), &expected)
-    }
-
     /// Fails unless more than half of the directory's nodes run. Those that are marked down count too,
     /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
     /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
@@ -178,15 +159,15 @@ mod tests {
 
     use super::*;
     use crate::{
-        LinkId, MIN_PROTOCOL_VERSION, Member, Now,
+        LinkId, Member, Now,
         test_support::{create_context, create_identity},
     };
 
-    /// Starts node 0 after an upgrade. Its disk lists 5 members that are up, and 5 that are down.
-    fn start_upgraded_node() -> (ColdStart, Peers) {
+    /// Starts node 0. Its disk lists 5 members that are up, and 5 that are down.
+    fn start_node() -> (ColdStart, Peers) {
         let create_member = |index| {
-            let (wire_version, down_at_ms) = (MIN_PROTOCOL_VERSION - 1, (index >= 5).then_some(0));
-            Arc::new(Member { wire_version, down_at_ms, ..Member::new(create_identity(index), 0) })
+            let down_at_ms = (index >= 5).then_some(0);
+            Arc::new(Member { down_at_ms, ..Member::new(create_identity(index), 0) })
         };
         let members = (0..10).map(create_member).collect();
         let peers = Peers::new(&create_identity(0), Vec::new(), members, Now::default());
@@ -200,15 +181,10 @@ mod tests {
     }
 
     #[test]
-    fn an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none() {
-        let (mut cold_start, mut peers) = start_upgraded_node();
+    fn a_majority_counts_only_members_that_are_up() {
+        let (mut cold_start, mut peers) = start_node();
         let minority = |heard_count| Err(NotReady::NoMajority { heard_count, known_count: 10 });
-        assert_eq!(cold_start.check_upgrade(peers.get_membership()), minority(4));
-        // The 6 expected nodes are a majority only once the last serving one has been stopped.
-        cold_start.add_heard_node(create_identity(5).node_id);
-        assert_eq!(cold_start.check_upgrade(peers.get_membership()), minority(5));
         (3..6).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
-        assert_eq!(cold_start.check_upgrade(peers.get_membership()), Ok(()));
         (1..5).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
         // Node 5 was heard, but its entry is still marked down.
         assert_eq!(cold_start.check_majority(peers.get_membership()), minority(5));
@@ -250,7 +226,7 @@ mod tests {
 
     #[test]
     fn a_shutdown_before_the_catch_up_saves_no_members() {
-        let (context, (_, mut peers)) = (&mut create_context(), start_upgraded_node());
+        let (context, (_, mut peers)) = (&mut create_context(), start_node());
         for is_caught_up in [false, true] {
             peers.announce_shutdown(context);
             let mut effects = std::iter::from_fn(|| context.poll_effect());

@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use mergemesh_crdt::FleetFact;
+use mergemesh_crdt::{FleetFact, Operation, Record};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,17 @@ impl fmt::Display for BlockingMembers {
         }
         Ok(())
     }
+}
+
+/// Returns whether a node that has stored `record` uses this release's formats.
+pub fn is_finalization(record: &Record) -> bool {
+    matches!(
+        record.decode_operation(),
+        Some(Operation::Fleet {
+            fact: FleetFact::Finalized { wire_version: PROTOCOL_VERSION.. },
+            ..
+        })
+    )
 }
 
 /// Lists the facts that every finalization writes, by the command or by a new fleet's first write.

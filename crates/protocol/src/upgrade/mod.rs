@@ -1,6 +1,10 @@
 //! Decides when a fleet may use this release's formats, which the previous release cannot open.
 
 mod finalization;
+mod refusal;
 
-pub use self::finalization::{BlockingMembers, FinalizationError, ReleaseReport};
-pub(crate) use self::finalization::{list_founding_facts, plan_finalization};
+pub use self::finalization::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization};
+pub(crate) use self::{
+    finalization::{list_founding_facts, plan_finalization},
+    refusal::{RefusedPeers, list_stop_messages},
+};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use super::PROTOCOL_VERSION;
 
 /// What a node tells a peer about itself when a link opens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,10 +34,6 @@ impl Member {
     pub fn new(identity: Identity, incarnation: u64) -> Self {
         let wire_version = PROTOCOL_VERSION;
         Self { identity, incarnation, down_at_ms: None, wire_version, has_stopped: false }
-    }
-
-    pub(crate) fn is_outdated(&self) -> bool {
-        self.wire_version < MIN_PROTOCOL_VERSION
     }
 
     pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash) {

@@ -3,6 +3,8 @@
 //! Each step stages new files in `migration-N/`, changes `format` to N, and then moves the staged
 //! files into the directory. Until `format` changes, the directory is whole in the earlier format.
 //! Afterwards, the earlier release refuses it, and every start completes the move.
+//!
+//! A start migrates only to the format of the previous release, so that the node can go back to it.
 
 use std::{
     fs::{self, File},
@@ -23,10 +25,14 @@ use crate::is_disk_full;
 /// the next. It declares the encodings that it needs, since the product's types may change later.
 type Step = fn(&DataDirectory) -> io::Result<Vec<(&'static str, Vec<u8>)>>;
 
-/// The step at index `i` migrates format `i + 1`. To change the format, append one.
+/// The step at index `i` migrates format `i + 1`.
 const STEPS: &[Step] = &[add_wire_versions, keep_all_files, keep_all_files];
 
+/// The format of a new or migrated directory, which the previous release opens.
 pub const FORMAT_VERSION: u32 = STEPS.len() as u32 + 1;
+
+/// The format of a directory whose records say that the fleet is finalized. It changes no file.
+const FINALIZED_FORMAT_VERSION: u32 = FORMAT_VERSION + 1;
 
 const FORMAT_PREFIX: &str = "mergemesh data directory, format ";
 
@@ -53,10 +59,10 @@ impl DataDirectory {
         let text = String::from_utf8_lossy(&bytes[..bytes.len().min(100)]);
         let number = text.strip_prefix(FORMAT_PREFIX).and_then(|rest| rest.strip_suffix('\n'));
         match number.and_then(|number| number.parse().ok()) {
-            Some(version @ 1..=FORMAT_VERSION) => Ok(Some(version)),
+            Some(version @ 1..=FINALIZED_FORMAT_VERSION) => Ok(Some(version)),
             _ => Err(io::Error::other(format!(
                 "its file `format` holds {text:?}, but this release reads formats 1 to \
-                 {FORMAT_VERSION}; use the release that wrote it, or an empty directory"
+                 {FINALIZED_FORMAT_VERSION}; use the release that wrote it, or an empty directory"
             ))),
         }
     }
@@ -70,6 +76,11 @@ impl DataDirectory {
             }
             _ => replace_file(&path, line.as_bytes()),
         }
+    }
+
+    /// Makes the previous release refuse the directory, durably. It needs no free space.
+    pub fn finalize_format(&self) -> io::Result<()> {
+        self.write_format(FINALIZED_FORMAT_VERSION)
     }
 
     /// Migrates from format `stored_version` to [`FORMAT_VERSION`].
@@ -174,6 +185,15 @@ mod tests {
             assert_eq!(members, Some(encode_members(expected_address, &[1])), "{operation_count}");
             assert!(!directory.get_staging_path(2).exists());
         }
+    }
+
+    #[test]
+    fn keeps_format_4_until_the_finalization_and_format_5_after_it() {
+        let root = tempfile::tempdir().unwrap();
+        let open_directory = || DataDirectory::open(root.path()).unwrap();
+        assert_eq!([(); 2].map(|()| open_directory().read_format().unwrap()), [Some(4); 2]);
+        open_directory().finalize_format().unwrap();
+        assert_eq!(open_directory().read_format().unwrap(), Some(5));
     }
 
     #[test]
