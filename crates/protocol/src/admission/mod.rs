@@ -23,7 +23,7 @@ pub use self::foreign_fleets::{ForeignFleet, UnionError};
 use self::{
     foreign_fleets::ForeignFleets,
     seeds::{Adoption, SeedStatus, Seeds},
-    tuning::{ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, HELLO_INTERVAL},
+    tuning::{ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, HELLO_INTERVAL, MAX_ACCEPTED_PENDING_LINKS},
 };
 use crate::{
     Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION,
@@ -119,8 +119,14 @@ impl Admission {
         }
         let (next_hello, deadline) =
             (context.now + HELLO_INTERVAL, context.now + ADMISSION_TIMEOUT);
-        self.pending_links.insert(link, PendingLink { peer, dialed_address, next_hello, deadline });
+        // With the hello, a dialer that is turned away backs off, and does not mark this node down.
         self.send_hello(context, records, link, None);
+        let accepted =
+            self.pending_links.values().filter(|pending| pending.dialed_address.is_none());
+        if dialed_address.is_none() && accepted.count() >= MAX_ACCEPTED_PENDING_LINKS {
+            return context.emit_effect(Effect::CloseLink { link });
+        }
+        self.pending_links.insert(link, PendingLink { peer, dialed_address, next_hello, deadline });
     }
 
     pub fn remove_link(&mut self, link: LinkId) -> Option<PendingLink> {

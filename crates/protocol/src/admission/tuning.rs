@@ -8,6 +8,8 @@ pub const HELLO_INTERVAL: Duration = Duration::from_millis(400);
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(6);
 /// A deferred hello delays the catch-up until its sender has repeated it or dialed again.
 pub const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the connections of a seed in a mass join. Most links are pending for half a round trip.
+pub const MAX_ACCEPTED_PENDING_LINKS: usize = 16;
 /// An alarm ends this long after the last contact. It exceeds two scrape intervals.
 pub const FOREIGN_FLEET_TIMEOUT: Duration = Duration::from_secs(150);
 /// Bounds a node's status and its row of a fleet query.
