@@ -9,7 +9,9 @@ use std::{
 
 use mergemesh_auth::ClusterKey;
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Event, EvictionScope, Identity, LinkId, NotReady};
+use mergemesh_protocol::{
+    Event, EvictionScope, Identity, LinkId, NotReady, StripeReply, StripeRequest, StripeTask,
+};
 use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
 use mergemesh_tensor::chunk::hash_chunk;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, StoredBlob};
@@ -30,6 +32,7 @@ use crate::{
 
 /// Only a failing test waits this long.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
+const FOREIGN_NODE_ID: Hash = Hash([9; 32]);
 
 #[derive(Clone)]
 struct RecordingHost {
@@ -105,8 +108,13 @@ impl StorageHost for RecordingHost {
 }
 
 impl TransportHost for RecordingHost {
-    fn accept_stripe_session(&self, _: ReplyHandler) -> Option<Box<dyn StripeSession>> {
+    fn accept_stripe_session(&self, handler: ReplyHandler) -> Option<Box<dyn StripeSession>> {
+        handler(StripeReply::Accepted);
         None
+    }
+
+    fn is_fleet_member(&self, peer: &Identity) -> bool {
+        peer.node_id != FOREIGN_NODE_ID
     }
 
     fn open_link(
@@ -179,9 +187,23 @@ impl Fixture {
         self.events.recv_timeout(EVENT_TIMEOUT).unwrap()
     }
 
-    fn create_transport(&self, node_id: Hash, cluster_key: &ClusterKey) -> Arc<Transport> {
+    fn start_listener(&self, node_id: Hash, cluster_key: &ClusterKey) -> Arc<str> {
+        let bind_listener = async { transport::bind_listener("127.0.0.1:0".parse().unwrap()) };
+        let listener = self.runtime.block_on(bind_listener).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let transport = self.create_transport(node_id, &address, cluster_key);
+        self.tasks.spawn_task(transport::accept_links(transport, listener));
+        address.into()
+    }
+
+    fn create_transport(
+        &self,
+        node_id: Hash,
+        address: &str,
+        cluster_key: &ClusterKey,
+    ) -> Arc<Transport> {
         let config = create_config(self.directory.path(), cluster_key.clone());
-        let identity = Identity { node_id, address: "node:1".into(), region: "region".into() };
+        let identity = Identity { node_id, address: address.into(), region: "region".into() };
         let (bulk_runtime, host) =
             (transport::create_bulk_runtime(1).unwrap(), Box::new(self.host.clone()));
         Transport::new(
@@ -307,17 +329,11 @@ fn space_evicts_nothing_for_a_write_that_cannot_fit_and_no_payload_for_a_read_or
 #[test]
 fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
     let (sender, receiver, key) = (Fixture::new(true), Fixture::new(true), ClusterKey::generate());
-    let listener = receiver
-        .runtime
-        .block_on(async { transport::bind_listener("127.0.0.1:0".parse().unwrap()).unwrap() });
-    let address = listener.local_addr().unwrap().to_string().into();
-    receiver.tasks.spawn_task(transport::accept_links(
-        receiver.create_transport(Hash([2; 32]), &key),
-        listener,
+    let address = receiver.start_listener(Hash([2; 32]), &key);
+    sender.tasks.spawn_task(transport::dial_link(
+        sender.create_transport(Hash([1; 32]), "node:1", &key),
+        address,
     ));
-    sender
-        .tasks
-        .spawn_task(transport::dial_link(sender.create_transport(Hash([1; 32]), &key), address));
     for (fixture, peer_id) in [(&sender, Hash([2; 32])), (&receiver, Hash([1; 32]))] {
         assert!(
             matches!(fixture.receive_event(), Event::LinkOpened { peer, .. } if peer.node_id == peer_id)
@@ -352,4 +368,27 @@ fn transport_stores_a_valid_chunk_and_reports_a_corrupt_one() {
 
     sender.host.link_handle.lock().unwrap().take();
     assert!(matches!(receiver.receive_event(), Event::LinkClosed { .. }));
+}
+
+#[test]
+fn transport_opens_a_stripe_session_only_between_members_of_one_fleet() {
+    let (member_id, key) = (Hash([1; 32]), ClusterKey::generate());
+    for (requester_id, owner_id, expected) in [
+        (member_id, member_id, StripeReply::Accepted),
+        (FOREIGN_NODE_ID, member_id, StripeReply::Refused),
+        (member_id, FOREIGN_NODE_ID, StripeReply::Refused),
+    ] {
+        let (requester, owner) = (Fixture::new(true), Fixture::new(true));
+        let (address, (sender, replies)) = (owner.start_listener(owner_id, &key), mpsc::channel());
+        let transport = requester.create_transport(requester_id, "node:1", &key);
+        let mut session = transport
+            .open_stripe_session(&address, Box::new(move |reply| drop(sender.send(reply))));
+        let (pool_id, contributions, reference_digest) = Default::default();
+        session.send_request(StripeRequest::Open(StripeTask {
+            pool_id,
+            contributions,
+            reference_digest,
+        }));
+        assert_eq!(replies.recv_timeout(EVENT_TIMEOUT), Ok(expected));
+    }
 }

@@ -73,6 +73,10 @@ impl TransportHost for DriverHandle {
         });
     }
 
+    fn is_fleet_member(&self, peer: &Identity) -> bool {
+        self.read_core(|core| core.is_fleet_member(peer))
+    }
+
     fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile> {
         self.read_core(|core| core.get_chunk_target(name, index))
     }

@@ -77,6 +77,7 @@ pub(crate) trait TransportHost: EventSink {
         dialed_address: Option<Arc<str>>,
     ) -> Option<LinkId>;
     fn close_link(&self, link: LinkId);
+    fn is_fleet_member(&self, peer: &Identity) -> bool;
     /// Returns the file that lacks chunk `index` of the blob.
     fn get_chunk_target(&self, name: &BlobName, index: u32) -> Option<BlobFile>;
     /// Returns whether a chunk that has no target yet may soon have one.

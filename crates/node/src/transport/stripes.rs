@@ -133,6 +133,8 @@ impl Transport {
         // One node that answers at two members' addresses would confirm its own hashes.
         if *peer.address != *address {
             return Err(io::Error::other(format!("the node there advertises {}", peer.address)));
+        } else if !self.host.is_fleet_member(&peer) {
+            return Err(io::Error::other("the node there is not a member of this fleet"));
         }
         let deliver = |frames: Vec<(u64, StripeReply)>| {
             let state = connection.state.lock();
@@ -150,6 +152,9 @@ impl Transport {
         self: &Arc<Self>,
         Connection { mut stream, peer, .. }: Connection,
     ) {
+        if !self.host.is_fleet_member(&peer) {
+            return tracing::debug!(address = %peer.address, "refused a requester that is no member");
+        }
         let (transport, sender) = (self.clone(), Arc::new(FrameSender::new()));
         self.tasks.spawn_on(self.get_bulk_runtime(), async move {
             let mut sessions = HashMap::<u64, Box<dyn StripeSession>>::new();
