@@ -2,7 +2,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ChannelWarning, NodeIdentity};
+use crate::{ChannelWarning, ForeignFleet, NodeIdentity};
 
 /// The fleet as one node sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -16,6 +16,9 @@ pub struct FleetStatus {
     pub pools: Vec<FleetPool>,
     #[serde(default)]
     pub channel_warnings: Vec<ChannelWarning>,
+    /// Those of all nodes that answered.
+    #[serde(default)]
+    pub foreign_fleets: Vec<ForeignFleet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]

@@ -6,6 +6,7 @@ mod contribution;
 mod error;
 mod finalization;
 mod fleet;
+mod fleet_identity;
 mod fork;
 mod history;
 mod lineage;
@@ -42,6 +43,7 @@ pub use fleet::{
     FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState, RecentPush,
     TeamContributions,
 };
+pub use fleet_identity::{ForeignFleet, UniteRequest, UniteResponse};
 pub use fork::{ForkParameters, ForkPlan, ForkResponse};
 pub use history::{
     AvailabilityParameters, AvailabilityResponse, DiffParameters, LogParameters,

@@ -25,6 +25,7 @@ mod requests;
 mod slots;
 mod striping;
 mod transfer;
+mod union;
 mod upload;
 mod versions;
 

@@ -84,7 +84,7 @@ function* listPoolAlarms(nodes, { pool, versions }, poolIndex) {
   }
 }
 
-export function listAlarms({ nodes, pools, channel_warnings }) {
+export function listAlarms({ nodes, pools, channel_warnings, foreign_fleets = [] }) {
   const alarms = pools.flatMap((pool, index) => [...listPoolAlarms(nodes, pool, index)]);
   const alarmedNodes = nodes.filter((node) => node.divergence_alarm_count > 0);
   if (alarmedNodes.length)
@@ -93,5 +93,7 @@ export function listAlarms({ nodes, pools, channel_warnings }) {
     const contributions = formatCount(retracted_count, "retracted contribution");
     alarms.push(`Channel ${channel} of ${pool} has ${contributions}. Promote another version.`);
   }
+  for (const { fleet_id, address } of foreign_fleets)
+    alarms.push(`${address} has this cluster key, but belongs to fleet ${fleet_id.slice(0, 12)}.`);
   return alarms;
 }

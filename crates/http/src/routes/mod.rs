@@ -17,6 +17,7 @@ mod revocations;
 mod slots;
 mod status;
 mod teams;
+mod union;
 mod versions;
 
 use std::sync::Arc;
@@ -92,6 +93,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(revocations::revoke_tokens, revocations::list_revocations))
         .routes(routes!(fleet::get_fleet_status))
         .routes(routes!(finalization::finalize_fleet))
+        .routes(routes!(union::unite_fleets))
         .routes(routes!(page::get_fleet_page))
         .routes(routes!(page::get_page_file))
         .routes(routes!(status::get_status))

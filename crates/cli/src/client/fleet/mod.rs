@@ -2,6 +2,7 @@
 
 mod finalize;
 mod status;
+mod unite;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -14,10 +15,16 @@ use crate::output::Output;
 pub enum FleetCommand {
     /// End an upgrade: enable this release's formats, after which no node can go back (admin)
     Finalize(finalize::FinalizeArguments),
+    /// Make this fleet and another with its cluster key a single fleet (admin)
+    ///
+    /// Use it for a region that was wiped and cut off, and then accepted a write. Each fleet gets every
+    /// pool, push, retraction and purge of the other, which cannot be undone.
+    Unite(unite::UniteArguments),
 }
 
 pub async fn run_command(client: &Client, command: FleetCommand, output: Output) -> Result<()> {
     match command {
+        FleetCommand::Unite(arguments) => unite::unite_fleets(client, arguments, output).await,
         FleetCommand::Finalize(arguments) => {
             finalize::finalize_fleet(client, arguments, output).await
         }

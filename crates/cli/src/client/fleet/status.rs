@@ -27,6 +27,7 @@ pub async fn show_fleet_status(client: &Client, output: Output) -> Result<()> {
     ];
     let mut rows = tables.join(&Vec::new());
     rows.extend(status.channel_warnings.iter().map(|text| format_row![format!("Warning: {text}")]));
+    rows.extend(status.foreign_fleets.iter().map(|text| format_row![format!("Alarm: {text}")]));
     output.print_result(&status, rows)
 }
 

@@ -14,6 +14,7 @@ mod report;
 mod settled;
 mod slot_search;
 mod status;
+mod union;
 mod wait;
 mod wait_target;
 
@@ -27,6 +28,7 @@ use mergemesh_protocol::{
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub(crate) use union::convert_foreign_fleets;
 pub(crate) use wait_target::WaitTarget;
 
 use crate::{Node, events::EventSink};
@@ -67,6 +69,7 @@ enum Question {
     Slots(slot_search::SlotQuestion),
     /// This and the following questions get no answer from the previous release.
     Release,
+    ForeignFleets,
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -112,6 +115,10 @@ impl Node {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
             Question::Release => encode_value(&self.read_state().core.create_release_report()),
+            Question::ForeignFleets => {
+                let fleets = self.read_state().core.list_foreign_fleets();
+                (!fleets.is_empty()).then(|| encode_value(&fleets))?
+            }
             Question::Model(question) => self.answer_model_question(question).await?,
             Question::Slots(question) => self.answer_slot_question(question).await?,
             Question::History(question) => self.answer_history_question(question).await?,

@@ -7,10 +7,14 @@ use mergemesh_api::{
     NodeState, RecentPush, TeamContributions, format_time, get_unix_time_ms,
 };
 use mergemesh_crdt::OrSet;
+use mergemesh_protocol::ForeignFleet;
 use mergemesh_types::Hash;
 use tokio::time::{Instant, sleep};
 
-use super::{FleetAnswers, NodeReport, PoolReport, ServedReport, wait::convert_identity};
+use super::{
+    FleetAnswers, NodeReport, PoolReport, ServedReport, convert_foreign_fleets,
+    wait::convert_identity,
+};
 use crate::{Node, service::list_pool_addresses, threads::run_and_wait};
 
 /// A node that has lost its links in a pause has dialed a peer within this time.
@@ -120,13 +124,16 @@ fn list_recent_pushes(set: &OrSet) -> Vec<RecentPush> {
 
 impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
-        let (mut fleet, node) = (self.query_fleet_status().await?, self.clone());
+        let (fleet, foreign_fleets) =
+            tokio::join!(self.query_fleet_status(), self.query_foreign_fleets());
+        let (mut fleet, node) = (fleet?, self.clone());
         // A pause of this node ends its links, which says nothing about the others.
         if fleet.answers.len() < 2 && !fleet.silent.is_empty() && self.wait_for_peer().await {
             fleet = self.query_fleet_status().await?;
         }
         let channel_warnings = self.list_channel_warnings().await;
-        Ok(run_and_wait(move || node.summarize_fleet(fleet, channel_warnings)).await)
+        Ok(run_and_wait(move || node.summarize_fleet(fleet, channel_warnings, foreign_fleets))
+            .await)
     }
 
     /// Returns whether a peer answers. A refresh alone fails at once while the node has no link.
@@ -145,6 +152,7 @@ impl Node {
         &self,
         fleet: FleetAnswers,
         channel_warnings: Vec<ChannelWarning>,
+        foreign_fleets: Vec<ForeignFleet>,
     ) -> FleetStatus {
         let addresses = list_pool_addresses(&self.read_state().core);
         let summarize_pool = |(pool, pool_id)| {
@@ -162,6 +170,7 @@ impl Node {
             queried_at: format_time(get_unix_time_ms()),
             queried_by: self.0.identity.node_id,
             channel_warnings,
+            foreign_fleets: convert_foreign_fleets(foreign_fleets),
             nodes: list_nodes(fleet, &pools),
             pools: pools.into_iter().map(|(_, pool)| pool).collect(),
         }
