@@ -1,16 +1,16 @@
 # Two fleets with one key merge when an address is reused
 
-**Open.** No rule on the nodes can both prevent this and keep one fleet whole.
+**Fixed** by [a fleet identity](fleet-identity.md). The analysis below had concluded, wrongly, that no rule could do that.
 
 - **Found by:** an independent model-run test of the operator's tools.
 - **Symptom:** Staging started a node at an address that production had left. Production's pool got staging's deltas, and staging's retraction removed
   production's contribution for good. A backup that is started on spare machines, with its own seeds, also joins the fleet and retracts there.
-- **Cause:** The cluster key is a fleet's only identity, also in 1060378, whose manual creates it once and whose tokens are valid on every node with it.
+- **Cause:** The cluster key was a fleet's only identity, also in 1060378, whose manual creates it once and whose tokens are valid on every node with it.
   Nodes dial the members that they remember, and accept any node with the key there. The manual of this release had wrongly presented a shared key as supported.
-- **Change:** The manual requires a key for each fleet and each test of a backup. With a new key, the backup served its data and left the fleet unchanged.
-- **Test:** The script `shared_key_fleets_merge_after_address_reuse`, as an expected failure.
+- **First change:** The manual required a key for each fleet and each test of a backup. With a new key, the backup served its data and left the fleet unchanged.
+- **Test:** The script `shared_key_fleets_merge_after_address_reuse`, and `testing/sim/src/fleet_identity_tests.rs`.
 
-## Why no rule separates them
+## Why no rule seemed to separate them
 
 None of these rules was built. The three histories were run on real nodes, and each ended in one fleet.
 
@@ -20,4 +20,4 @@ None of these rules was built. The three histories were run on real nodes, and e
 | The same | Production dials staging's empty node before that reaches its seeds. It is then equal to a replaced node and joins production. Its seeds would have to be refused, and it would serve staging's clients from production |
 | Accept only known node ids at a remembered address, or compare the seeds | The wiped region has new ids, and seeds may be host names that differ by region. A reused seed address equals a wiped seed. A backup has a known id and the same records, like a restored node at a new address |
 
-In each pair of histories, only the operator's intent differs. It needs a setting that differs between fleets, and the key is that setting.
+In each pair of histories, only the operator's intent differs. It needs a setting that differs between fleets, and the key is such a setting. So are the seeds of an empty node, and an admin can state the rest with `fleet unite`.
