@@ -6,7 +6,7 @@ use axum::{
     BoxError,
     body::{Body, HttpBody},
     extract::{Request, State},
-    http::Method,
+    http::{HeaderMap, Method},
     middleware::Next,
     response::Response,
 };
@@ -32,6 +32,12 @@ fn is_diagnostic(request: &Request) -> bool {
         || request.method() == Method::HEAD && path.starts_with("/v1/payloads/")
 }
 
+/// Returns the bearer token, without the prefix `hf_` that @huggingface/hub requires.
+pub(crate) fn parse_token(headers: &HeaderMap) -> Option<String> {
+    let header = headers.typed_get::<Authorization<Bearer>>()?;
+    Some(header.token().strip_prefix("hf_").unwrap_or(header.token()).to_owned())
+}
+
 /// Verifies the bearer token and adds its claims and its `Principal` to the request's extensions.
 pub(crate) async fn authenticate_request(
     State(state): SharedState,
@@ -49,11 +55,11 @@ pub(crate) async fn authenticate_request(
     {
         return Ok(create_metrics_response(encode_starting_metrics()));
     }
-    let header = request.headers().typed_get::<Authorization<Bearer>>().ok_or_else(|| {
+    let token = parse_token(request.headers()).ok_or_else(|| {
         let message = "the header \"Authorization: Bearer TOKEN\" is required";
         HttpError::new(ErrorCode::Unauthenticated, message)
     })?;
-    let claims = state.token_authority.verify_token(header.token())?;
+    let claims = state.token_authority.verify_token(&token)?;
     let is_caught_up = state.node.check_revocation(&claims)?;
     // The disk may have lost a revocation. A token's age rules that out only if its issuer's clock was right.
     let is_exempt = state.has_early_diagnostics && is_diagnostic(&request);

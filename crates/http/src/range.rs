@@ -7,7 +7,8 @@ use axum::http::{
     header::{IF_MATCH, IF_RANGE, RANGE},
 };
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
-use http_range_header::{RangeUnsatisfiableError, parse_range_header};
+use http_range_header::{ParsedRanges, RangeUnsatisfiableError, parse_range_header};
+use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_types::Hash;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -21,6 +22,10 @@ pub(crate) enum Selection {
 
 pub(crate) fn create_etag(hash: Hash) -> ETag {
     format!("\"{hash}\"").parse().expect("hex is a valid entity tag")
+}
+
+fn parse_ranges(headers: &HeaderMap) -> Option<ParsedRanges> {
+    parse_range_header(headers.get(RANGE)?.to_str().ok()?).ok()
 }
 
 /// Selects the part of a representation of `size` bytes that the request's `headers` ask for. A
@@ -38,14 +43,32 @@ pub(crate) fn select_range(headers: &HeaderMap, etag: &ETag, size: u64) -> Selec
     if headers.contains_key(IF_RANGE) && !headers.typed_get().is_some_and(is_unmodified) {
         return Selection::Complete;
     }
-    let ranges = headers.get(RANGE).and_then(|value| parse_range_header(value.to_str().ok()?).ok());
-    match ranges.map(|ranges| ranges.validate(size)).as_ref() {
+    match parse_ranges(headers).map(|ranges| ranges.validate(size)).as_ref() {
         Some(Ok(ranges)) if ranges.len() == 1 => {
             Selection::Partial(*ranges[0].start()..ranges[0].end() + 1)
         }
         Some(Err(RangeUnsatisfiableError::Unsatisfiable)) => Selection::Unsatisfiable,
         _ => Selection::Complete,
     }
+}
+
+/// Returns whether `headers` request a range that starts after byte 0, and name no `ETag`. The client
+/// joins it with the bytes of other responses, so only a URL whose content never changes may serve it.
+pub(crate) fn is_unconditional_continuation(headers: &HeaderMap) -> bool {
+    let has_etag = headers.contains_key(IF_RANGE)
+        || headers.typed_get::<IfMatch>().is_some_and(|tags| !tags.is_any());
+    // No file is as large, so a suffix starts after byte 0.
+    let ranges = parse_ranges(headers).and_then(|ranges| ranges.validate(u64::MAX).ok());
+    !has_etag && matches!(ranges.as_deref(), Some([range]) if *range.start() > 0)
+}
+
+/// Returns the refusal of an unconditional continuation. `selector` names the URL's current content.
+pub(crate) fn describe_unversioned_range(selector: &str) -> ApiError {
+    let message = format!(
+        "this URL may have selected another version for the earlier bytes, so a Range after byte 0 \
+         needs If-Range or If-Match; discard those bytes, and download the file with {selector}"
+    );
+    ApiError::new(ErrorCode::PreconditionFailed, message)
 }
 
 #[cfg(test)]

@@ -8,14 +8,15 @@ use axum::{
     response::Response,
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use headers::{Authorization, ContentLength, ContentRange, HeaderMapExt, authorization::Bearer};
+use headers::{ContentLength, ContentRange, HeaderMapExt};
 use mergemesh_node::Download;
 use mergemesh_types::Hash;
 
+use crate::authentication::parse_token;
+
 /// Returns a hash that identifies the token of an authenticated request.
 pub(crate) fn hash_token(headers: &HeaderMap) -> Hash {
-    let header = headers.typed_get::<Authorization<Bearer>>();
-    Hash::hash_bytes(header.as_ref().map_or("", Authorization::token).as_bytes())
+    Hash::hash_bytes(parse_token(headers).unwrap_or_default().as_bytes())
 }
 
 pub(crate) fn has_file_content(request: &Parts, response: &Response) -> bool {

@@ -23,6 +23,54 @@ fn serves_a_file_only_if_it_matches_if_match() {
 }
 
 #[test]
+fn serves_a_range_after_byte_0_only_if_the_request_identifies_its_version() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.run_json("pin chat paper");
+    let set_digest = get_text(&cluster.run_json("promote chat live")["set_digest"]).to_owned();
+    let commit = get_text(&cluster.get_json(0, "/api/models/mergemesh/chat")["sha"]).to_owned();
+    let recipe_hash = get_text(&cluster.get_json(0, "/v1/pools/chat")["recipe_hash"]).to_owned();
+    let staged_id = cluster.push_as_team("red", 2.0, "--stage");
+    let variant = format!("{set_digest}&with={staged_id}");
+    let manifest = cluster.get_json(0, &format!("/v1/pools/chat/manifest?version={variant}"));
+    let address = format!("chat@{recipe_hash}");
+    for (template, names, identifier) in [
+        (
+            "/mergemesh/chat/resolve/NAME/model.safetensors",
+            &["main", "live", "paper"][..],
+            &*commit,
+        ),
+        ("/v1/pools/chat/model?version=NAME", &["latest", "live", "paper"], &set_digest),
+        ("/v1/pools/chat/model?version=NAME", &[&variant], get_text(&manifest["set_digest"])),
+        ("/v1/pools/NAME/base", &["chat"], &address),
+    ] {
+        let build_request = |name: &str, range: &str| {
+            let request_line = format!("GET {}", template.replace("NAME", name));
+            cluster.build_request(0, &request_line).header("range", format!("bytes={range}"))
+        };
+        let assert_error =
+            if template.starts_with("/v1") { assert_error } else { assert_hub_error };
+        for name in names {
+            let first = build_request(name, "0-7").send().unwrap();
+            assert_eq!(first.status(), 206);
+            for request in [
+                build_request(name, "8-"),
+                build_request(name, "-8"),
+                build_request(name, "8-15").header("if-match", "*"),
+            ] {
+                assert_error(request, 412, "precondition_failed", identifier);
+            }
+            for request in [
+                build_request(name, "8-").header("if-range", &first.headers()["etag"]),
+                build_request(name, "8-").header("if-match", &first.headers()["etag"]),
+                build_request(identifier, "8-"),
+            ] {
+                assert_eq!(request.send().unwrap().status(), 206, "{template} {name}");
+            }
+        }
+    }
+}
+
+#[test]
 fn pull_syncs_each_directory_after_it_adds_a_name() {
     let cluster = TestCluster::start_with_pool();
     run_command(&mut cluster.build_traced_command(

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use reqwest::blocking::{RequestBuilder, Response};
+
 use crate::{
     support::*,
     weights_output::{write_module_base, write_module_delta},
@@ -192,6 +194,11 @@ fn a_refused_download_by_commit_is_retryable_if_it_follows_no_redirect() {
     }
 }
 
+fn send_without_redirects(request: RequestBuilder) -> Response {
+    let client = reqwest::blocking::Client::builder().redirect(reqwest::redirect::Policy::none());
+    client.no_proxy().build().unwrap().execute(request.build().unwrap()).unwrap()
+}
+
 /// Stands for the request with which transformers 4.57 resolves the name for all shards.
 const ALL_SHARDS: &str = "*";
 
@@ -218,10 +225,7 @@ impl HubSession {
         };
         let request = cluster.build_request(index, &format!("GET {path}"));
         let request = request.header("user-agent", agent).header("cookie", &self.cookie);
-        let client =
-            reqwest::blocking::Client::builder().redirect(reqwest::redirect::Policy::none());
-        let response =
-            client.no_proxy().build().unwrap().execute(request.build().unwrap()).unwrap();
+        let response = send_without_redirects(request);
         let get_header = |name| Some(response.headers().get(name)?.to_str().unwrap());
         if let Some(cookie) = get_header("set-cookie") {
             self.cookie = cookie.split(';').next().unwrap().to_owned();
@@ -314,4 +318,62 @@ fn modules_have_the_version_of_shards_that_are_requested_together() {
     let commit = resolve_commit(ALL_SHARDS);
     push_module_delta(&cluster, 3.0);
     assert_eq!(resolve_commit(""), commit);
+}
+
+#[test]
+fn redirects_and_cookies_keep_the_path_prefix_of_a_proxy() {
+    let cluster = start_with_module();
+    let commit = get_text(&cluster.get_json(0, REVISION_PATH)["sha"]).to_owned();
+    let build_request = |name: &str, (header, value): (&str, &str)| {
+        let request_line = format!("GET /mergemesh/chat/resolve/main/{name}");
+        cluster.build_request(0, &request_line).header(header, value)
+    };
+    for name in ["modules.json", "2_Dense/model.safetensors"] {
+        let url = format!("http://proxy/a/b/mergemesh/chat/resolve/main/{name}");
+        for (header, is_absolute) in [
+            (("user-agent", "unknown/None; hf_hub/2.9.0"), false),
+            (("sec-fetch-mode", "cors"), false),
+            (("x-forwarded-prefix", "/a/b/"), true),
+        ] {
+            let response = send_without_redirects(build_request(name, header));
+            let location = response.headers()["location"].to_str().unwrap();
+            let target = reqwest::Url::parse(&url).unwrap().join(location).unwrap();
+            let expected = format!("http://proxy/a/b/mergemesh/chat/resolve/{commit}/");
+            assert!(target.as_str().starts_with(&expected), "{target}");
+            assert_eq!(location.starts_with('/'), is_absolute);
+        }
+    }
+    let build_request = |prefix| build_request("modules.json", ("x-forwarded-prefix", prefix));
+    let response = send_without_redirects(build_request("/a").header("user-agent", MODULE_AGENT));
+    assert!(response.headers()["set-cookie"].to_str().unwrap().ends_with("; Path=/a/"));
+    for prefix in ["mesh", "//mesh", "/a; Secure"] {
+        assert_eq!(send_without_redirects(build_request(prefix)).status(), 422, "{prefix}");
+    }
+}
+
+#[test]
+fn answers_the_requests_of_the_javascript_client() {
+    let cluster = TestCluster::start_with_pool();
+    let token = format!("hf_{}", cluster.get_admin_token());
+    let build_request = |line: &str| cluster.build_anonymous_request(0, line).bearer_auth(&token);
+    let build_paths_request = |body| {
+        let request = build_request("POST /api/models/mergemesh/chat/paths-info/main");
+        request.header("content-type", "application/json").body(body)
+    };
+    let (_, entries) =
+        send_request(build_paths_request(r#"{"paths":["model.safetensors"],"expand":true}"#));
+    assert_eq!(entries[0]["path"], "model.safetensors");
+    assert_hub_error(build_paths_request("{}"), 422, "invalid_parameter", "paths");
+    for (name, expected) in [("model.safetensors", 200), ("absent/config.json", 404)] {
+        let response = build_request(&format!("HEAD /mergemesh/chat/raw/main/{name}")).send();
+        assert_eq!(response.unwrap().status(), expected);
+    }
+
+    let get_commit =
+        |name| cluster.get_json(0, &REVISION_PATH.replace("main", name))["sha"].clone();
+    let first_commit = get_commit("main");
+    assert_eq!(get_commit("HEAD"), first_commit);
+    cluster.run_json("pin chat HEAD");
+    cluster.push_as_team("red", 2.0, "");
+    assert_eq!(get_commit("HEAD"), first_commit);
 }

@@ -17,6 +17,7 @@ use crate::{
     error::HttpResult,
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
+    range::{describe_unversioned_range, is_unconditional_continuation},
     state::RequestState,
     upload::stream_upload,
 };
@@ -45,6 +46,11 @@ pub async fn get_base(
     _: EmptyQuery,
     request: Parts,
 ) -> HttpResult<Response> {
+    // A pool may be created again with another base, which changes its recipe hash.
+    if pool.recipe_hash.is_none() && is_unconditional_continuation(&request.headers) {
+        let address = state.node.get_pool(&pool).await?.get_address();
+        return Err(describe_unversioned_range(&format!("the pool {address}")).into());
+    }
     create_blob_response(&state, &request, state.node.open_base(&pool).await?)
 }
 

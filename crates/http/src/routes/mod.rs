@@ -74,12 +74,14 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(hub::access::get_hub_user))
         .routes(routes!(hub::access::check_hub_access))
         .routes(routes!(hub::get_hub_file))
+        .routes(routes!(hub::redirects::refuse_hub_range))
         // An OpenAPI path parameter is one segment, but a file's path may have several.
         .route(
             "/api/models/mergemesh/{pool}/tree/{revision}/{*path}",
             get(hub::tree::list_hub_files),
         )
         .route("/mergemesh/{pool}/resolve/{revision}/{path}/{*rest}", get(hub::get_hub_file))
+        .route("/mergemesh/{pool}/raw/{revision}/{*path}", get(hub::get_hub_file))
         .route("/v1/pools/{pool}/files/{name}/{*rest}", get(base::get_file))
         .routes(routes!(history::list_versions))
         .routes(routes!(history::get_availability))

@@ -16,7 +16,10 @@ use crate::{
     extract::{EmptyQuery, PathParameters, PoolPath, QueryParameters},
     openapi::SafetensorsFile,
     patches::create_patch_response,
-    range::{Selection, create_etag, select_range},
+    range::{
+        Selection, create_etag, describe_unversioned_range, is_unconditional_continuation,
+        select_range,
+    },
     state::RequestState,
     tracking::{has_file_content, hash_token, track_response},
 };
@@ -114,6 +117,22 @@ pub async fn get_model(
     let mut version = state.node.resolve_version(&pool, &parameters, access).await?;
     let model = version.model.get_blob();
     let selection = select_range(&request.headers, &create_etag(model.hash), model.size);
+    // The result of `with` depends on the slots, which later writes change.
+    let is_immutable = parameters.with.is_none()
+        && matches!(
+            VersionSelector::parse(parameters.version.as_deref())?,
+            VersionSelector::Digest(_)
+        );
+    if !is_immutable
+        && matches!(selection, Selection::Partial(_))
+        && is_unconditional_continuation(&request.headers)
+    {
+        let selector = match parameters.recipe == RecipeParameters::default() {
+            true => format!("version={}", version.description.set_digest),
+            false => "a set digest in version, and without the parameter with".to_owned(),
+        };
+        return Err(describe_unversioned_range(&selector).into());
+    }
     // A range that does not apply to this model continues no download of it.
     if access != Access::New && selection == Selection::Complete {
         version = state.node.resolve_version(&pool, &parameters, Access::New).await?;

@@ -3,10 +3,7 @@
 use axum::{
     Json,
     extract::{MatchedPath, Request},
-    http::{
-        HeaderValue, Method, StatusCode,
-        header::{CONTENT_LENGTH, USER_AGENT},
-    },
+    http::{HeaderValue, Method, StatusCode, header::CONTENT_LENGTH},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -14,12 +11,10 @@ use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_types::Hash;
 use serde_json::json;
 
-use super::commit::Commit;
-
-/// The query that marks the target of a name's redirect.
-pub(super) const REDIRECT_QUERY: &str = "redirected=true";
-/// The first release of huggingface_hub that is known to keep a redirect's query. 0.x drops it.
-const MIN_QUERY_PRESERVING_RELEASE: (u32, u32) = (2, 9);
+use super::{
+    commit::Commit,
+    redirects::{REDIRECT_QUERY, is_conforming_client},
+};
 
 /// How a request selects its version.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,17 +27,10 @@ enum Selector {
     Other,
 }
 
-/// Returns the major and minor version of the huggingface_hub that has sent `request`.
-fn parse_client_release(request: &Request) -> Option<(u32, u32)> {
-    let agent = request.headers().get(USER_AGENT)?.to_str().ok()?;
-    let mut parts = agent.split("; ").find_map(|field| field.strip_prefix("hf_hub/"))?.split('.');
-    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?))
-}
-
 /// A client never retries `RevisionNotFound`, so a download by commit must be told from a redirect.
 fn may_follow_redirect(request: &Request) -> bool {
     request.uri().query().is_some_and(|query| query.contains(REDIRECT_QUERY))
-        || parse_client_release(request).is_none_or(|it| it < MIN_QUERY_PRESERVING_RELEASE)
+        || !is_conforming_client(request.headers())
 }
 
 /// Returns `None` unless `request` belongs to the Hub protocol.
@@ -51,7 +39,7 @@ fn classify_request(request: &Request) -> Option<Selector> {
     match request.uri().path().split('/').skip(1).take(6).collect::<Vec<_>>()[..] {
         ["api", "models", "mergemesh", _] => Some(Selector::Repository),
         ["api", "models", "mergemesh", _, "revision", revision]
-        | ["mergemesh", _, "resolve", revision, ..]
+        | ["mergemesh", _, "resolve" | "raw", revision, ..]
             if is_name(revision) =>
         {
             Some(Selector::Name)

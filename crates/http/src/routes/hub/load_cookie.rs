@@ -176,7 +176,7 @@ impl HubPath {
         let name = format_cookie_name(&self.repository, self.revision.as_deref());
         Ok(self.compute_next_cookie(state, set_digest, files).await.map(|cookie| {
             let expiry = if cookie.has_pending_modules() { "" } else { "; Max-Age=0" };
-            [(SET_COOKIE, format!("{name}={cookie}; Path=/{expiry}"))]
+            [(SET_COOKIE, format!("{name}={cookie}; Path={}/{expiry}", self.path_prefix))]
         }))
     }
 }

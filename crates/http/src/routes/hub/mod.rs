@@ -7,6 +7,7 @@ mod errors;
 pub(super) mod history;
 mod load_cookie;
 mod loads;
+pub(super) mod redirects;
 pub(super) mod tree;
 mod weights;
 
@@ -16,10 +17,11 @@ use axum::{
     Json,
     extract::FromRequestParts,
     http::{header::RANGE, request::Parts},
-    response::{IntoResponse, Redirect, Response},
+    response::{IntoResponse, Response},
 };
 use mergemesh_api::{
-    ApiError, ErrorCode, FileEntry, MODEL_FILE_NAME, PoolAddress, VersionParameters, quote_text,
+    ApiError, ErrorCode, FileEntry, MODEL_FILE_NAME, PinState, PoolAddress, VersionParameters,
+    quote_text,
 };
 use mergemesh_node::{Access, CONFIG_NAME, Download, Node, ResolvedVersion, WeightFiles};
 use mergemesh_types::Hash;
@@ -30,9 +32,9 @@ use utoipa::ToSchema;
 pub(crate) use self::{checksums::ChecksumCache, errors::convert_hub_errors, loads::HubLoads};
 use self::{
     commit::Commit,
-    errors::REDIRECT_QUERY,
     load_cookie::{LoadCookie, format_cookie_name},
     loads::Loader,
+    redirects::{REDIRECT_QUERY, create_redirect, parse_path_prefix},
     weights::list_weight_files,
 };
 use super::{
@@ -43,6 +45,7 @@ use crate::{
     download::{create_blob_response, create_module_response},
     error::HttpError,
     extract::PathParameters,
+    range::is_unconditional_continuation,
     state::RequestState,
     tracking::{has_file_content, hash_token, track_response},
 };
@@ -65,6 +68,8 @@ pub(crate) struct HubPath {
     /// `None` is `main`, the latest version.
     revision: Option<String>,
     path: String,
+    /// The path under which a proxy serves this node.
+    path_prefix: String,
     token_hash: Hash,
     loader: Loader,
     cookie: Option<LoadCookie>,
@@ -95,6 +100,7 @@ impl<S: Send + Sync> FromRequestParts<S> for HubPath {
             repository: pool,
             revision,
             path: join_segments(path, rest),
+            path_prefix: parse_path_prefix(&parts.headers)?,
             token_hash: hash_token(&parts.headers),
             loader: Loader::from_headers(&parts.headers),
             cookie: LoadCookie::from_headers(&parts.headers, &cookie_name),
@@ -121,7 +127,16 @@ impl HubPath {
             let version = node.resolve_version(&self.pool, &parameters, Access::New).await?;
             return Ok(version.description.set_digest);
         }
-        Ok(node.describe_version(&self.pool, &parameters).await?.set_digest)
+        match node.describe_version(&self.pool, &parameters).await {
+            // `HEAD` is `main`, unless a pin or a channel has that name.
+            Err(error)
+                if error.code == ErrorCode::VersionNotFound
+                    && self.revision.as_deref() == Some("HEAD") =>
+            {
+                Ok(node.describe_version(&self.pool, &select_version(None)).await?.set_digest)
+            }
+            result => Ok(result?.set_digest),
+        }
     }
 
     async fn resolve_snapshot(&self, node: &Node) -> Result<Snapshot, ApiError> {
@@ -208,10 +223,12 @@ impl HubPath {
     }
 
     /// The other shards of a load that this node does not know may be of any version, unless the
-    /// name is a pin.
+    /// name is a pin that has had no other version.
     async fn require_pin(&self, node: &Node) -> Result<(), ApiError> {
-        let pins = node.list_pins(&self.pool).await?.pins;
-        if pins.iter().any(|pin| Some(&pin.name) == self.revision.as_ref()) {
+        let mut pins = node.list_pins(&self.pool).await?.pins;
+        pins.retain(|pin| Some(&pin.name) == self.revision.as_ref());
+        let current = pins.iter().find(|pin| pin.state != PinState::Unpinned);
+        if current.is_some_and(|it| pins.iter().all(|pin| pin.set_digest == it.set_digest)) {
             return Ok(());
         }
         let message = format!(
@@ -346,6 +363,10 @@ pub async fn get_hub_file(
         }
     };
     let is_redirected = path.revision.as_ref() != Some(&commit);
+    if is_redirected && path.is_weights() && is_unconditional_continuation(&request.headers) {
+        let target = format!("api/ranges-need-revision/{commit}");
+        return Ok(create_redirect(&request, &path.path_prefix, &target).into_response());
+    }
     if is_redirected || !path.is_weights() {
         path.track_request(&state.node, set_digest).await;
     }
@@ -353,9 +374,10 @@ pub async fn get_hub_file(
     // response's commit. Only a URL with the commit gives the same version to both requests.
     if is_redirected {
         let name = utf8_percent_encode(&path.path, NON_ALPHANUMERIC);
-        let location = format!("/mergemesh/{}/resolve/{commit}/{name}?{REDIRECT_QUERY}", path.pool);
+        let target = format!("mergemesh/{}/resolve/{commit}/{name}?{REDIRECT_QUERY}", path.pool);
         let cookie_header = path.create_cookie_header(&state, set_digest).await?;
-        return Ok((cookie_header, Redirect::temporary(&location)).into_response());
+        let redirect = create_redirect(&request, &path.path_prefix, &target);
+        return Ok((cookie_header, redirect).into_response());
     }
     let response = if path.is_weights() {
         let WeightFiles { whole_name, views } = list_weight_files(&state, &path.pool).await?;

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use axum::{Json, body::Body, extract::RawQuery};
+use axum::{
+    Json,
+    body::Body,
+    extract::RawQuery,
+    http::{HeaderMap, header::CONTENT_TYPE},
+};
 use futures::{StreamExt, future};
 use mergemesh_api::{ApiError, ErrorCode, FileEntry};
 use mergemesh_node::OpenPoolFile;
 use mergemesh_types::Hash;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{HubPath, Snapshot, weights};
@@ -130,21 +135,41 @@ pub async fn list_hub_files(
     if entries.is_empty() { Err(path.describe_absence("directory")) } else { Ok(Json(entries)) }
 }
 
-/// Hub protocol: describe the files and directories that the form's `paths` name
+#[derive(Deserialize, ToSchema)]
+struct HubPaths {
+    paths: BTreeSet<String>,
+}
+
+/// huggingface_hub sends a form, and the clients in JavaScript and Rust send JSON.
+fn parse_paths(headers: &HeaderMap, body: &[u8]) -> Result<BTreeSet<String>, ApiError> {
+    let media_type = headers.get(CONTENT_TYPE).map(|value| value.as_bytes().to_ascii_lowercase());
+    if !media_type.is_some_and(|text| text.starts_with(b"application/json")) {
+        let fields = form_urlencoded::parse(body).filter(|(name, _)| name == "paths");
+        return Ok(fields.map(|(_, value)| value.into_owned()).collect());
+    }
+    serde_json::from_slice(body).map(|HubPaths { paths }| paths).map_err(|error| {
+        let message = format!("the JSON body must have an array of strings in paths: {error}");
+        ApiError::new(ErrorCode::InvalidParameter, message)
+    })
+}
+
+/// Hub protocol: describe the files and directories that the body's `paths` name
 #[utoipa::path(
     post, path = "/api/models/mergemesh/{pool}/paths-info/{revision}",
     params(("pool" = String, Path), ("revision" = String, Path)),
-    request_body(content = String, content_type = "application/x-www-form-urlencoded"),
+    request_body(content(
+        (HubPaths = "application/json"), (HubPaths = "application/x-www-form-urlencoded"),
+    )),
     responses((status = 200, description = "Those that exist", body = Vec<HubFile>)),
 )]
 pub async fn describe_hub_paths(
     state: RequestState,
     path: HubPath,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Vec<HubFile>>, HttpError> {
     let _permit = state.acquire_permit(&state.listing_limit)?;
-    let form = read_body(body, state.limits, "a request for paths").await?;
-    let fields = form_urlencoded::parse(&form).filter(|(name, _)| name == "paths");
-    let names: BTreeSet<_> = fields.map(|(_, value)| value).collect();
+    let body = read_body(body, state.limits, "a request for paths").await?;
+    let names = parse_paths(&headers, &body)?;
     Ok(Json(describe_paths(&state, &path, |name| names.contains(name)).await?))
 }
