@@ -92,7 +92,15 @@ def test_promotes_watches_and_reports_a_channel(client, pool, tmp_path):
     path = tmp_path / "model.safetensors"
     variant = client.pull(pool, path, version="production", without=second.contribution_id)
     assert (variant.set_digest, variant.unchanged) == (promoted.set_digest, False)
-    client.retract(pool, second.contribution_id, wait="fleet")
+    with (
+        closing(client.watch(pool, channel="production")) as events,
+        closing(client.follow(pool, tmp_path / "served", channel="production")) as models,
+    ):
+        assert next(events).retracted == next(models).retracted == []
+        (kept,) = client.retract(pool, second.contribution_id, wait="fleet").kept_in
+        assert (kept.kind, kept.name) == ("channel", "production")
+        with pytest.warns(UserWarning, match="retracted"):
+            assert next(events).retracted == next(models).retracted == [second.contribution_id]
     assert client.pull(pool, path, excludes=second.contribution_id).unchanged
     (channel,) = client.list_channels(pool)
     assert (channel.previous, channel.retracted) == (

@@ -155,6 +155,9 @@ pub struct RetractResponse {
     /// The other pools, such as forks, in which the payload is live. It is not retracted there.
     #[serde(default)]
     pub live_in: Vec<String>,
+    /// The channels and pins that still have it.
+    #[serde(default)]
+    pub kept_in: Vec<crate::KeptVersion>,
     /// Names the pushes that an earlier retraction had not observed, and that the token may retract.
     #[schema(value_type = Option<String>)]
     pub conflict_id: Option<Hash>,

@@ -16,6 +16,7 @@ mod policy;
 mod pool;
 mod principal;
 mod recipe;
+mod removal;
 mod slot;
 mod status;
 mod striping;
@@ -66,6 +67,7 @@ pub use pool::{
 };
 pub use principal::{Principal, Role};
 pub use recipe::RecipeParameters;
+pub use removal::{KeptVersion, KeptVersionKind, RemovalList, RemovalParameters};
 pub use slot::{
     ActivationParameters, ActivationResponse, DeactivationParameters, HeadParameters, HeadResponse,
     RollbackParameters, RollbackPlan, RollbackPlanParameters, RollbackResponse, SlotOutcome,

@@ -63,6 +63,9 @@ pub struct TeamResponse {
     pub live_count: u64,
     /// The other pools in which one of the retracted payloads is live.
     pub live_in: Vec<String>,
+    /// The channels and pins that still have one of the retracted contributions.
+    #[serde(default)]
+    pub kept_in: Vec<crate::KeptVersion>,
     /// The `write` parameter of a wait.
     #[schema(value_type = Option<String>)]
     pub write_id: Option<Hash>,
@@ -84,6 +87,9 @@ impl TeamResponse {
         self.live_in.extend(next.live_in);
         self.live_in.sort();
         self.live_in.dedup();
+        self.kept_in.extend(next.kept_in);
+        self.kept_in.sort();
+        self.kept_in.dedup();
         self.duplicate &= next.duplicate;
         (self.omitted_count, self.live_count) = (next.omitted_count, next.live_count);
     }

@@ -1,5 +1,7 @@
 use std::str::FromStr;
 
+use std::collections::HashSet;
+
 use mergemesh_types::{Contribution, Hash, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -84,7 +86,8 @@ impl IdList {
     pub fn new(ids: Vec<Hash>) -> Result<Option<Self>, ApiError> {
         if ids.len() > Self::MAX_LENGTH {
             let (limit, length) = (Self::MAX_LENGTH, ids.len());
-            let message = format!("with and without each take at most {limit} ids, got {length}");
+            let message =
+                format!("a list of contributions takes at most {limit} ids, got {length}");
             return Err(ApiError::new(ErrorCode::InvalidParameter, message));
         }
         Ok((!ids.is_empty()).then_some(Self(ids)))
@@ -188,6 +191,12 @@ pub struct Manifest {
     pub retracted: Vec<Hash>,
 }
 
+impl Manifest {
+    pub fn list_ids(&self) -> HashSet<Hash> {
+        self.contributions.iter().map(|entry| entry.contribution_id).collect()
+    }
+}
+
 /// One published version. The first event of a stream lists the whole set under `added`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionEvent {
@@ -200,4 +209,9 @@ pub struct VersionEvent {
     pub added: Vec<Hash>,
     #[schema(value_type = Vec<String>)]
     pub removed: Vec<Hash>,
+    /// All contributions of a channel's version that have since been retracted. A further retraction
+    /// repeats the version's event, with nothing added or removed.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub retracted: Vec<Hash>,
 }

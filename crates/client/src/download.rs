@@ -1,6 +1,7 @@
 //! Downloads of models.
 
 use std::{
+    collections::HashSet,
     path::Path,
     sync::{
         OnceLock,
@@ -18,7 +19,7 @@ use reqwest::{Method, StatusCode, header::IF_NONE_MATCH};
 use serde::Serialize;
 
 use crate::{
-    Client, ClientError, StagedFile,
+    Client, ClientError, Removals, StagedFile,
     endpoint::Endpoint,
     is_transient,
     output::hash_file,
@@ -53,17 +54,25 @@ pub struct DownloadedModel {
 pub struct ModelRequest<'a> {
     pub pool: &'a PoolAddress,
     pub parameters: &'a VersionParameters,
-    /// Whether to also fetch the manifest of that same version.
-    pub needs_manifest: bool,
+    /// The contributions of the version that the download replaces. With `None`, no manifest is fetched.
+    pub old_ids: Option<&'a HashSet<Hash>>,
     /// What the caller last wrote to the output file, which saves hashing it. If the file has been
     /// edited, the patch fails and the model is downloaded.
     pub known_file: Option<BlobRef>,
 }
 
+/// What one node has said about a version before its download.
+#[derive(Clone)]
+pub struct SelectedVersion {
+    pub manifest: Manifest,
+    /// Of the request's `old_ids` that the version lacks.
+    pub removals: Removals,
+}
+
 /// A verified model that has not replaced the output file yet.
 pub struct StagedModel {
     pub model: DownloadedModel,
-    pub manifest: Option<Manifest>,
+    pub version: Option<SelectedVersion>,
     /// `None` if the output file already has the model.
     pub file: Option<StagedFile>,
 }
@@ -76,7 +85,7 @@ impl Client {
         parameters: &VersionParameters,
         output_path: &Path,
     ) -> Result<DownloadedModel, ClientError> {
-        let request = ModelRequest { pool, parameters, needs_manifest: false, known_file: None };
+        let request = ModelRequest { pool, parameters, old_ids: None, known_file: None };
         let StagedModel { model, file, .. } = self.stage_model(request, output_path).await?;
         persist_download(file, output_path).map(|()| model)
     }
@@ -98,10 +107,10 @@ struct ModelDownload<'a> {
     output_path: &'a Path,
     /// The content of the output file before the download.
     existing_file: Option<BlobRef>,
-    needs_manifest: bool,
+    old_ids: Option<&'a HashSet<Hash>>,
     /// The version of the last transfer that was cut off. The next attempt continues it, since
     /// `latest` may change more often than one download takes.
-    interrupted_version: Mutex<Option<(Hash, Option<Manifest>)>>,
+    interrupted_version: Mutex<Option<(Hash, Option<SelectedVersion>)>>,
     /// Once this is set, no attempt asks for a patch.
     patch_error: OnceLock<String>,
     received_size: AtomicU64,
@@ -113,7 +122,7 @@ fn is_version_unavailable(error: &ClientError) -> bool {
 
 impl<'a> ModelDownload<'a> {
     async fn new(request: ModelRequest<'a>, output_path: &'a Path) -> Self {
-        let ModelRequest { pool, parameters, needs_manifest, known_file } = request;
+        let ModelRequest { pool, parameters, old_ids, known_file } = request;
         Self {
             pool: pool.to_string(),
             parameters,
@@ -123,7 +132,7 @@ impl<'a> ModelDownload<'a> {
             } else {
                 hash_file(output_path).await
             },
-            needs_manifest,
+            old_ids,
             interrupted_version: Mutex::default(),
             patch_error: OnceLock::new(),
             received_size: AtomicU64::default(),
@@ -138,7 +147,7 @@ impl<'a> ModelDownload<'a> {
     async fn run_attempt(&self, endpoint: &Endpoint) -> Result<StagedModel, ClientError> {
         let mut patch_failure = None;
         loop {
-            let (transfer, manifest) = match self.start_version(endpoint).await {
+            let (transfer, version) = match self.start_version(endpoint).await {
                 // A connection error alone would be taken for a wrong URL, and not be retried.
                 Err(error @ ClientError::Connect { .. }) => {
                     return Err(patch_failure.unwrap_or(error));
@@ -146,7 +155,7 @@ impl<'a> ModelDownload<'a> {
                 result => result?,
             };
             let is_patch = transfer.response.status() == StatusCode::IM_USED;
-            match self.save_response(endpoint, transfer, manifest).await {
+            match self.save_response(endpoint, transfer, version).await {
                 Err(error) if is_patch && self.patch_error.set(error.to_string()).is_ok() => {
                     patch_failure = Some(error).filter(is_transient);
                 }
@@ -159,15 +168,15 @@ impl<'a> ModelDownload<'a> {
         &self,
         endpoint: &Endpoint,
         transfer: Transfer,
-        manifest: Option<Manifest>,
+        version: Option<SelectedVersion>,
     ) -> Result<StagedModel, ClientError> {
         let get_hash_header = |name: &str| {
             parse_header(&transfer.response, name)
                 .ok_or_else(|| endpoint.create_transport_error(format!("no valid {name} header")))
         };
         let set_digest = get_hash_header(SET_DIGEST_HEADER)?;
-        let model_hash = match &manifest {
-            Some(manifest) => manifest.model_hash,
+        let model_hash = match &version {
+            Some(version) => version.manifest.model_hash,
             None => get_hash_header(MODEL_HASH_HEADER)?,
         };
         let retracted_count = parse_header(&transfer.response, RETRACTED_COUNT_HEADER).unwrap_or(0);
@@ -188,7 +197,7 @@ impl<'a> ModelDownload<'a> {
             _ => {
                 let result = transfer.save_body(endpoint, model_hash, received_size).await;
                 if result.is_err() {
-                    *self.interrupted_version.lock() = Some((set_digest, manifest.clone()));
+                    *self.interrupted_version.lock() = Some((set_digest, version.clone()));
                 }
                 Some(result?)
             }
@@ -204,33 +213,35 @@ impl<'a> ModelDownload<'a> {
             patch_error: self.patch_error.get().cloned(),
             transferred_size: received_size.load(Ordering::Relaxed),
         };
-        Ok(StagedModel { model, manifest, file })
+        Ok(StagedModel { model, version, file })
     }
 
     async fn start_version(
         &self,
         endpoint: &Endpoint,
-    ) -> Result<(Transfer, Option<Manifest>), ClientError> {
+    ) -> Result<(Transfer, Option<SelectedVersion>), ClientError> {
         let interrupted_version = self.interrupted_version.lock().clone();
-        if let Some((set_digest, manifest)) = interrupted_version {
+        if let Some((set_digest, version)) = interrupted_version {
             match self.start_transfer(endpoint, &self.select_digest(set_digest)).await {
                 Err(error) if is_version_unavailable(&error) => {}
                 // The node serves its own version while it still fetches that one's payloads.
                 Err(error @ ClientError::Api(_))
                     if is_transient(&error) && self.is_for_moving_version() => {}
-                result => return Ok((result?, manifest)),
+                result => return Ok((result?, version)),
             }
         }
-        if !self.needs_manifest {
+        let Some(old_ids) = self.old_ids else {
             return Ok((self.start_transfer(endpoint, self.parameters).await?, None));
-        }
+        };
         for _ in 0..MAX_VERSION_RACE_COUNT {
             let request = endpoint.build_request(Method::GET, &["pools", &self.pool, "manifest"]);
             let response = endpoint.send_request(request.query(self.parameters)).await?;
             let manifest: Manifest = endpoint.read_json(response).await?;
+            let removed_ids = old_ids - &manifest.list_ids();
+            let removals = endpoint.list_removals(&self.pool, &removed_ids, true).await?;
             match self.start_transfer(endpoint, &self.select_digest(manifest.set_digest)).await {
                 Err(error) if is_version_unavailable(&error) && self.is_for_moving_version() => {}
-                result => return Ok((result?, Some(manifest))),
+                result => return Ok((result?, Some(SelectedVersion { manifest, removals }))),
             }
         }
         Err(endpoint.create_transport_error(format!(

@@ -21,6 +21,7 @@ mod operations;
 mod output;
 mod partial;
 mod patch;
+mod removals;
 mod requests;
 mod slots;
 mod striping;
@@ -36,7 +37,7 @@ use std::{
 
 pub use base::BaseReference;
 pub use directory::{FileChange, LockedDirectory};
-pub use download::{DownloadedModel, ModelRequest, StagedModel};
+pub use download::{DownloadedModel, ModelRequest, SelectedVersion, StagedModel};
 use endpoint::Endpoint;
 pub use error::ClientError;
 pub use failover::is_transient;
@@ -44,6 +45,7 @@ pub use file_lock::FileLock;
 pub use freshness::Freshness;
 pub use output::{create_file, hash_file, replace_file};
 pub use partial::StagedFile;
+pub use removals::{RETRACTION_SEQUENCE, Removals};
 pub use upload::Upload;
 
 /// Receives the transferred and the total bytes of an upload or a download. The total of an

@@ -251,12 +251,12 @@ async fn returns_the_manifest_of_the_downloaded_version() {
     let request = ModelRequest {
         pool: &get_pool(),
         parameters: &Default::default(),
-        needs_manifest: true,
+        old_ids: Some(&Default::default()),
         known_file: None,
     };
     let client = create_client(&[&server.url], Duration::ZERO);
     let staged = client.stage_model(request, &directory.path().join("model")).await.unwrap();
-    let (model, manifest) = (staged.model, staged.manifest.unwrap());
+    let (model, manifest) = (staged.model, staged.version.unwrap().manifest);
     assert_eq!(manifest.model_hash, model.model_hash);
     let last_uri = server.requests.lock().unwrap()[3].0.clone();
     assert_eq!(last_uri.query().unwrap(), format!("version={}", manifest.set_digest));
@@ -264,8 +264,8 @@ async fn returns_the_manifest_of_the_downloaded_version() {
 
 #[tokio::test]
 async fn skips_keep_alives_in_the_event_stream() {
-    let (set_digest, model_hash, added, removed) = Default::default();
-    let event = VersionEvent { set_digest, model_hash, sequence: 7, added, removed };
+    let (set_digest, model_hash, added, removed, retracted) = Default::default();
+    let event = VersionEvent { set_digest, model_hash, sequence: 7, added, removed, retracted };
     let body = format!(":\n\ndata: {}\n\n:\n\n", serde_json::to_string(&event).unwrap());
     let server = start_server([body.into_response()]).await;
     let client = create_client(&[&server.url], Duration::ZERO);

@@ -47,7 +47,7 @@ pub(crate) fn create_event(
         ids.filter(|id| !others.contains_id(id)).collect()
     };
     let (added, removed) = (list_ids(&added, previous), list_ids(&removed, current));
-    VersionEvent { set_digest, model_hash, sequence, added, removed }
+    VersionEvent { set_digest, model_hash, sequence, added, removed, retracted: Vec::new() }
 }
 
 /// The served version, then each later one.

@@ -110,7 +110,28 @@ class Policy(_Result):
 
 
 @dataclass(frozen=True)
-class Retraction(_Result):
+class KeptVersion(_Result):
+    """A version of a channel or a pin that keeps a retracted contribution."""
+
+    kind: Literal["channel", "pin", "channel_history"]
+    name: str
+    set_digest: str
+    confirmed: bool
+    """False if the node lacks its manifest, so that the version may lack the contribution."""
+
+
+@dataclass(frozen=True)
+class _Removal(_Result):
+    kept_in: list[KeptVersion]
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        versions = [KeptVersion.from_json(entry) for entry in values["kept_in"]]
+        return super().from_json({**values, "kept_in": versions})
+
+
+@dataclass(frozen=True)
+class Retraction(_Removal):
     contribution_id: str
     live_in: list[str]
     """The other pools, such as forks, in which the payload stays live."""
@@ -121,7 +142,7 @@ class Retraction(_Result):
 
 
 @dataclass(frozen=True)
-class TeamResult(_Result):
+class TeamResult(_Removal):
     """The result of `retract_team` or `deactivate_team`."""
 
     team: str
@@ -129,7 +150,7 @@ class TeamResult(_Result):
     kept_ids: list[str]
     """The contributions that another team also owns, or whose slots have later writes."""
     omitted_count: int
-    """The contributions beyond the 5,000 of one write. Repeat the call for them."""
+    """Always 0, since the call repeats its write for each 5,000 contributions."""
     live_count: int
     live_in: list[str]
     replicas: list[str]
@@ -324,6 +345,8 @@ class VersionEvent(_Result):
     model_hash: str
     added: list[str]
     removed: list[str]
+    retracted: list[str]
+    """All contributions of a channel's version that have since been retracted."""
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_api::{TeamAction, WaitParameters};
+use mergemesh_api::{KeptVersion, KeptVersionKind, TeamAction, WaitParameters};
 use mergemesh_client::Client;
 
 use super::{prefix::resolve_generation, wait::WaitArguments};
@@ -35,6 +35,21 @@ pub fn format_other_pools(pools: &[String]) -> Vec<Vec<String>> {
     pools.iter().flat_map(|pool| format_fields!("still live in" => pool)).collect()
 }
 
+pub fn format_kept_versions(versions: &[KeptVersion]) -> Vec<Vec<String>> {
+    let format_version = |KeptVersion { kind, name, set_digest, confirmed }: &KeptVersion| {
+        let text = match kind {
+            KeptVersionKind::Channel => format!("channel {name}"),
+            KeptVersionKind::Pin => format!("pin {name}"),
+            KeptVersionKind::ChannelHistory => {
+                format!("earlier version {set_digest} of channel {name}")
+            }
+        };
+        let note = if *confirmed { "" } else { " (unconfirmed: the node lacks its manifest)" };
+        format_fields!("still in" => text + note)
+    };
+    versions.iter().flat_map(format_version).collect()
+}
+
 pub async fn write_team(
     client: &Client,
     pool: &str,
@@ -60,6 +75,7 @@ pub async fn write_team(
         rows.extend(format_fields!("remaining" => format!("{count} more; repeat the command")));
     }
     rows.extend(format_other_pools(&response.live_in));
+    rows.extend(format_kept_versions(&response.kept_in));
     rows.extend(format_fields!(
         "live slots" => response.live_count,
         "replicas" => join_values(&response.replicas, " "),

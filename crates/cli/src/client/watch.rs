@@ -1,7 +1,7 @@
 //! `watch`.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -16,7 +16,7 @@ use super::{
     pull::removals::SetChange,
 };
 use crate::{
-    output::{Output, print_warning},
+    output::{Output, join_values, print_warning},
     process::wait_until_stdout_closes,
 };
 
@@ -48,6 +48,8 @@ async fn print_versions(
     let (mut printed, mut printed_ids) = (None::<(Hash, u64)>, HashSet::new());
     // The removals that earlier streams have printed. One node's own order needs no check.
     let mut removals = HashMap::new();
+    // Those of the printed set that any node has reported.
+    let mut retracted = BTreeSet::new();
     loop {
         let (node, mut stream_removals) = (client.restrict_to_preferred_node(), HashMap::new());
         // The differences add up to the set of this stream's node.
@@ -63,7 +65,9 @@ async fn print_versions(
             }
             // The channel may have moved away and back, and a lagging node still has that move.
             let previous = printed.replace((event.set_digest, event.sequence));
-            if previous.is_some_and(|(set_digest, _)| set_digest == event.set_digest) {
+            if previous.is_some_and(|(set_digest, _)| set_digest == event.set_digest)
+                && event.retracted.iter().all(|id| retracted.contains(id))
+            {
                 continue;
             }
             if parameters.channel.is_none() {
@@ -84,7 +88,14 @@ async fn print_versions(
             rebase_event(&mut event, &ids, &mut printed_ids);
             event.added.iter().for_each(|id| _ = removals.remove(id));
             let changes = format!("+{} -{}", event.added.len(), event.removed.len());
-            output.print_result(&event, vec![vec![event.set_digest.to_string(), changes]])?;
+            retracted.retain(|id| ids.contains(id));
+            retracted.extend(event.retracted);
+            event.retracted = retracted.iter().copied().collect();
+            let mut row = vec![event.set_digest.to_string(), changes];
+            if !retracted.is_empty() {
+                row.push(format!("since retracted: {}", join_values(&event.retracted, ",")));
+            }
+            output.print_result(&event, vec![row])?;
         }
         removals.extend(stream_removals);
         tokio::time::sleep(RECONNECT_DELAY).await;

@@ -152,7 +152,9 @@ fn restores_the_files_from_one_surviving_node() {
     assert_eq!(
         fs::read_dir(cluster.get_path("pulled"))
             .unwrap()
-            .filter(|entry| entry.as_ref().unwrap().file_name() != ".mergemesh-files.json")
+            .filter(|entry| !crate::pull_output::is_sidecar(
+                &entry.as_ref().unwrap().file_name().to_string_lossy()
+            ))
             .count(),
         3
     );

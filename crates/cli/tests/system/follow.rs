@@ -14,6 +14,7 @@ use std::{
     thread,
 };
 
+use mergemesh_api::RemovalList;
 use mergemesh_types::Hash;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -463,7 +464,10 @@ fn returns_to_a_predecessor_only_after_a_later_write() {
             let entries = proxy_entries.lock().unwrap();
             let entry =
                 entries.iter().find(|it| request.contains(get_text(&it["contribution_id"])));
-            entry.map(|entry| format_response("200 OK", entry))
+            let mut removals = RemovalList::default();
+            removals.add_entry(&serde_json::from_value(entry?.clone()).unwrap());
+            let body = if request.contains("/removals") { &json!(removals) } else { entry? };
+            Some(format_response("200 OK", body))
         });
         let mut follower = start_logged_follower(&first, [first.get_url(0), &url]);
         follower.read_update().unwrap();
@@ -723,24 +727,94 @@ fn keeps_a_removal_that_a_follower_of_a_channel_has_applied() {
     first.run_json(&format!("retract chat {id} --wait fleet"));
     first.run_json("promote chat live");
     update_output(&first, "--follow --version live");
-    let expected = read_visible_files(&first.get_path("served"));
-    let _follower = start_logged_follower(&first, [second.get_url(0), second.get_url(1)]);
-    wait_for_refusal(&first, &expected);
+    assert_follower_refuses_side(&first, &second);
 }
 
 #[test]
-fn keeps_a_retraction_from_a_version_that_its_node_lacks() {
-    for flags in ["", "--follow"] {
+fn keeps_a_removal_from_a_version_that_its_node_lacks() {
+    for (flags, removal, has_ids_file) in [
+        ("", "deactivate", true),
+        ("--follow", "deactivate", true),
+        ("", "retract", false),
+        ("--follow", "retract", false),
+    ] {
         let [first, second] = start_two_sides();
         let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
         second.push_as_team("blue", 4.0, "");
         first.run_json(&format!("pull chat --output served --url {}", second.get_url(0)));
-        first.run_json(&format!("retract chat {id} --wait fleet"));
+        if !has_ids_file {
+            fs::remove_file(first.get_path("served/.mergemesh-model.safetensors.ids")).unwrap();
+        }
+        first.run_json(&format!("{removal} chat {id} --wait fleet"));
         update_output(&first, flags);
-        let expected = read_visible_files(&first.get_path("served"));
-        let _follower = start_logged_follower(&first, [second.get_url(0), second.get_url(1)]);
-        wait_for_refusal(&first, &expected);
+        assert_follower_refuses_side(&first, &second);
     }
+}
+
+fn assert_follower_refuses_side(first: &TestCluster, second: &TestCluster) {
+    let expected = read_visible_files(&first.get_path("served"));
+    let _follower = start_logged_follower(first, [second.get_url(0), second.get_url(1)]);
+    wait_for_refusal(first, &expected);
+}
+
+#[test]
+fn keeps_the_removal_of_a_pull_whose_node_fails_after_the_download() {
+    for has_removals_route in [true, false] {
+        let [first, second] = start_two_sides();
+        let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+        first.run_json("pull chat --output served");
+        first.run_json(&format!("retract chat {id} --wait fleet"));
+        let download_count = Arc::new(AtomicUsize::new(0));
+        let url = start_proxy(first.get_url(0), move |request| {
+            if !has_removals_route && request.contains("/removals") {
+                let body = json!({"error": {"code": "not_found", "message": "no route matches"}});
+                return Some(format_response("404 Not Found", &body));
+            }
+            let increment = usize::from(request.contains("/model"));
+            (download_count.fetch_add(increment, Ordering::Relaxed) >= 1).then(format_outage)
+        });
+        update_output(&first, &format!("--url {url}"));
+        assert_follower_refuses_side(&first, &second);
+    }
+}
+
+#[test]
+fn a_retraction_reaches_the_followers_of_a_channel() {
+    let cluster = TestCluster::start_with_pool();
+    let ids =
+        [("red", 2.0), ("blue", 4.0)].map(|(team, value)| cluster.push_as_team(team, value, ""));
+    let set_digest = cluster.run_json("promote chat live")["set_digest"].clone();
+    let mut command =
+        cluster.build_command("pull chat --follow --version live --output served --exec");
+    let mut followers = [
+        Follower::start(command.arg("echo $MERGEMESH_RETRACTED >retracted")),
+        Follower::start(&mut cluster.build_command("watch chat --channel live")),
+    ];
+    let pids = followers.each_ref().map(|follower| follower.process.0.id());
+    let mut assert_reported = |expected: &mut [&str]| {
+        expected.sort_unstable();
+        for follower in &mut followers {
+            let update = follower.read_update().unwrap();
+            assert_eq!(update["set_digest"], set_digest);
+            assert_eq!(update.get("retracted").unwrap_or(&json!([])), &json!(expected));
+        }
+        let read_variable = || fs::read_to_string(cluster.get_path("retracted")).ok();
+        wait_until_equal(read_variable, Some(expected.join(",") + "\n"));
+    };
+    assert_reported(&mut []);
+    cluster.run_json(&format!("retract chat {}", ids[0]));
+    let is_reported =
+        || fs::read_to_string(cluster.get_path("retracted")).unwrap().contains(&ids[0]);
+    wait_until_equal(is_reported, true);
+    assert_reported(&mut [&ids[0]]);
+
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    cluster.run_json(&format!("retract chat {} --wait fleet", ids[1]));
+    cluster.kill_node(0);
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::CONT));
+    assert_reported(&mut [&ids[0], &ids[1]]);
+    let mut watcher = Follower::start(&mut cluster.build_command("watch chat --channel live"));
+    assert_eq!(watcher.read_update().unwrap()["retracted"].as_array().unwrap().len(), 2);
 }
 
 /// The other follower writes after this one has selected its version.

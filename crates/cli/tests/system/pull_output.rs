@@ -26,7 +26,12 @@ pub fn list_temporary_files(directory: &Path) -> Vec<String> {
         let name = entry.file_name().to_str().unwrap().to_owned();
         (name.starts_with('.') || entry.path_is_symlink()).then_some(name)
     });
-    names.filter(|name| name != ".mergemesh-files.json" && !name.ends_with(".follow")).collect()
+    names.filter(|name| !is_sidecar(name)).collect()
+}
+
+/// Returns whether `pull` keeps a hidden file of this name beside its output.
+pub fn is_sidecar(name: &str) -> bool {
+    name == ".mergemesh-files.json" || name.ends_with(".follow") || name.ends_with(".ids")
 }
 
 /// Starts a cluster with the pools `first` and `second`, and returns the files of each.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use crate::{
     support::*,
     versions::{Version, push_version},
@@ -82,4 +84,23 @@ fn other_reads_do_not_end_a_running_load() {
     (3..12).for_each(|value| drop(push_version(&cluster, value as f32)));
     retract_version(&cluster, &version);
     assert!(send_request("GET").bytes().unwrap() == version.model);
+}
+
+#[test]
+fn a_retraction_names_the_channels_and_pins_that_keep_its_contribution() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.run_json("pin chat before");
+    let id = cluster.push_as_team("red", 2.0, "");
+    let set_digest = cluster.run_json("pin chat paper")["set_digest"].clone();
+    for flags in ["live", "moved", "moved --version before", "clean --version before"] {
+        cluster.run_json(&format!("promote chat {flags}"));
+    }
+    let has_read_manifests = || !cluster.run_json("channels chat").to_string().contains("unknown");
+    wait_until_equal(has_read_manifests, true);
+    let expected = [("channel", "live"), ("pin", "paper"), ("channel_history", "moved")].map(|(kind, name)| {
+        json!({"kind": kind, "name": name, "set_digest": set_digest, "confirmed": true})
+    });
+    for target in ["--team red", &id] {
+        assert_eq!(cluster.run_json(&format!("retract chat {target}"))["kept_in"], json!(expected));
+    }
 }

@@ -8,7 +8,8 @@ use headers::{ContentLength, HeaderMapExt};
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, DuplicateParameters, DuplicateResponse,
     ErrorCode, PageParameters, ParentQuery, ParentResponse, Principal, PushParameters,
-    PushResponse, RetractParameters, RetractResponse, Role, parse_hash,
+    PushResponse, RemovalList, RemovalParameters, RetractParameters, RetractResponse, Role,
+    parse_hash,
 };
 
 use super::{get_creation_status, validate_page_limit};
@@ -113,6 +114,19 @@ pub async fn list_contributions(
         true => state.node.run_bulk_read(create_response).await,
         false => create_response(),
     })
+}
+
+/// List which of some contributions a write has removed
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/removals", params(PoolPath, RemovalParameters),
+    responses((status = 200, description = "The removed ones", body = RemovalList)),
+)]
+pub async fn list_removals(
+    state: RequestState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<RemovalParameters>,
+) -> HttpResult<Json<RemovalList>> {
+    Ok(Json(state.node.list_removals(&pool, &parameters).await?))
 }
 
 /// Get one contribution

@@ -54,6 +54,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(base::get_file))
         .routes(routes!(contributions::push_contribution, contributions::list_contributions))
         .routes(routes!(contributions::get_contribution, contributions::retract_contribution))
+        .routes(routes!(contributions::list_removals))
         .routes(routes!(contributions::add_upload_body))
         .routes(routes!(contributions::find_duplicate))
         .routes(routes!(contributions::find_parent))

@@ -226,6 +226,14 @@ impl Collector {
         self.pins.is_unread_manifest(payload_id)
     }
 
+    pub fn match_pinned_manifests(
+        &self,
+        pool_id: &Hash,
+        ids: &[Hash],
+    ) -> BTreeMap<PayloadId, bool> {
+        self.pins.match_manifests(pool_id, ids)
+    }
+
     pub fn list_rollback_gaps(
         &self,
         view: &CollectorView<impl BlobUsers>,

@@ -238,4 +238,10 @@ impl PinIndex {
         let versions = pins.versions.iter().filter(|(id, _)| blobs.is_held(id));
         versions.map(|(id, version)| (*id, count_gaps(version))).collect()
     }
+
+    pub fn match_manifests(&self, pool_id: &Hash, ids: &[Hash]) -> BTreeMap<PayloadId, bool> {
+        let Some(pins) = self.pools.get(pool_id) else { return BTreeMap::new() };
+        let indexes = RoaringBitmap::from_iter(ids.iter().filter_map(|id| pins.indexes.get(id)));
+        pins.versions.iter().map(|(id, version)| (*id, !version.is_disjoint(&indexes))).collect()
+    }
 }

@@ -270,6 +270,16 @@ impl Core {
         self.collector.has_readable_manifest(pool_id, &self.blobs)
     }
 
+    /// Returns whether each of the pool's pinned versions has one of the contributions `ids`, by
+    /// manifest. It leaves out the versions whose manifests this node has not read.
+    pub fn match_pinned_manifests(
+        &self,
+        pool_id: &Hash,
+        ids: &[Hash],
+    ) -> BTreeMap<PayloadId, bool> {
+        self.collector.match_pinned_manifests(pool_id, ids)
+    }
+
     /// Returns what this node lacks for a rollback to each of the pool's pinned versions, by manifest.
     /// It leaves out the versions whose manifests it lacks or has not read.
     pub fn list_rollback_gaps(&self, pool_id: &Hash) -> BTreeMap<PayloadId, RollbackGaps> {

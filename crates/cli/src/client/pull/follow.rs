@@ -1,6 +1,6 @@
 //! `pull --follow`.
 
-use std::{fs::File, io, path::Path, time::Duration};
+use std::{collections::BTreeSet, fs::File, io, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
@@ -9,27 +9,24 @@ use mergemesh_api::{
     VersionSelector,
 };
 use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
-use mergemesh_types::BlobRef;
+use mergemesh_types::{BlobRef, Hash};
 use tokio::{
     process::Command,
     time::{Instant, timeout_at},
 };
 
-use super::{
-    Pull, PullArguments,
-    progress_log::ProgressLog,
-    removals::{Removals, record_pull},
-    update::PullOutput,
-};
+use super::{Pull, PullArguments, progress_log::ProgressLog, update::PullOutput};
 use crate::{
     client::followed_pool::{FollowedPool, RETRY_DELAY},
-    output::{Output, print_warning},
+    output::{Output, join_values, print_warning},
     process::{listen_for_termination, wait_until_stdout_closes},
 };
 
 /// A failed `--exec` command is repeated after a delay that doubles within this range.
 const MIN_COMMAND_DELAY: Duration = Duration::from_secs(1);
 const MAX_COMMAND_DELAY: Duration = Duration::from_secs(60);
+/// Keeps `MERGEMESH_RETRACTED` below the 128 KiB that Linux allows for one variable.
+const MAX_RETRACTED_IN_VARIABLE: usize = 1000;
 
 struct Follower<'a> {
     pull: Pull<'a>,
@@ -39,7 +36,8 @@ struct Follower<'a> {
     current: Option<DownloadedModel>,
     /// Has the removals, and the channel's latest move that is known to have selected the output's model.
     log: ProgressLog,
-    removals: Removals,
+    /// The contributions of `current` that any node has reported as retracted.
+    retracted: BTreeSet<Hash>,
 }
 
 /// Updates the output until a signal arrives, or an error occurs that no retry can fix.
@@ -120,8 +118,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let deletion_count = pool.deletion_count.filter(|count| *count > 0);
     let key = format_deletion_key(&pool.address.name);
     log.raise_sequences(Vec::from_iter(deletion_count.map(|count| (key.clone(), count))))?;
-    let removals = Removals::default();
-    let mut follower = Follower { pull, channel, current: None, log, removals };
+    let mut follower = Follower { pull, channel, current: None, log, retracted: BTreeSet::new() };
     let mut model = match follower.channel {
         // An error such as an unknown channel is final until the first pull has succeeded.
         Some(_) => {
@@ -133,13 +130,15 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     follower.log.raise_sequences(Vec::from_iter(pool.deletion_count.map(|count| (key, count))))?;
     let mut old_file = None;
     loop {
-        let (value, rows) =
-            pool.retry_request(async || follower.pull.describe_result(&model).await).await?;
+        let retracted =
+            pool.retry_request(async || follower.pull.list_retracted(&model).await).await?;
+        follower.retracted.extend(retracted);
+        let (value, rows) = follower.pull.describe_result(&model, &follower.retracted);
         output.print_result(&value, rows)?;
         let (path, mut next_model) = (follower.pull.target.find_model_path(), None);
         let mut delay = MIN_COMMAND_DELAY;
         while let Some(command) = arguments.exec.as_ref().filter(|_| next_model.is_none())
-            && !run_shell_command(command, &model, &path, output).await?
+            && !run_shell_command(command, &model, &follower.retracted, &path, output).await?
         {
             let deadline = Some(Instant::now() + delay);
             next_model =
@@ -160,6 +159,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
 async fn run_shell_command(
     command: &str,
     model: &DownloadedModel,
+    retracted: &BTreeSet<Hash>,
     model_path: &Path,
     output: Output,
 ) -> Result<bool> {
@@ -168,6 +168,8 @@ async fn run_shell_command(
     shell.env("MERGEMESH_SET_DIGEST", model.set_digest.to_string());
     shell.env("MERGEMESH_MODEL_HASH", model.model_hash.to_string());
     shell.env("MERGEMESH_MODEL_PATH", model_path);
+    let listed_ids = Vec::from_iter(retracted.iter().take(MAX_RETRACTED_IN_VARIABLE));
+    shell.env("MERGEMESH_RETRACTED", join_values(&listed_ids, ","));
     if output.is_json {
         shell.stdout(io::stderr());
     }
@@ -198,8 +200,12 @@ fn describe_late_move(log: &ProgressLog, sequence: u64) -> String {
 }
 
 impl Follower<'_> {
-    /// Returns the next version that differs from the output's. A new stream starts with the served
-    /// version, so the versions that were superseded during the last update are skipped.
+    fn has_new_retraction(&self, event: &VersionEvent) -> bool {
+        event.retracted.iter().any(|id| !self.retracted.contains(id))
+    }
+
+    /// Returns the next event with another version than the output's, or a new retraction. A new stream
+    /// starts with the served version, so those that were superseded during the last update are skipped.
     async fn wait_for_version(&mut self) -> Result<VersionEvent> {
         let parameters = EventParameters { channel: self.channel.clone() };
         let current_digest = self.current.as_ref().map(|model| model.set_digest);
@@ -212,7 +218,9 @@ impl Follower<'_> {
                 if key.as_ref().and_then(|key| self.log.get_sequence(key)) > Some(event.sequence) {
                     print_warning(&describe_late_move(&self.log, event.sequence));
                     continue;
-                } else if Some(event.set_digest) != current_digest {
+                } else if Some(event.set_digest) != current_digest
+                    || self.has_new_retraction(&event)
+                {
                     return Ok(event);
                 }
                 // The channel may have moved away and back, and a lagging node still has that move.
@@ -222,21 +230,11 @@ impl Follower<'_> {
         }
     }
 
-    async fn pull_latest(&mut self, known_file: Option<BlobRef>) -> Result<DownloadedModel> {
-        let Self { pull, removals, log, .. } = self;
-        let next = removals.select_next_version(pull, log).await?;
-        let version = VersionParameters::for_digest(next.manifest.set_digest);
-        let record_removals = async |_: &_| removals.record_version(pull, &next, log).await;
-        let (model, ()) = pull.update_output(&version, known_file, record_removals).await?;
-        removals.set_output(&next.manifest);
-        Ok(model)
-    }
-
     async fn wait_for_update(&mut self) -> Result<DownloadedModel> {
         Ok(self.update_output(None).await?.expect("only a deadline gives no model"))
     }
 
-    /// Waits for another version, and pulls it. Returns `None` if no download has begun by `deadline`.
+    /// Pulls the version of the next event. Returns `None` if no download has begun by `deadline`.
     async fn update_output(
         &mut self,
         deadline: Option<Instant>,
@@ -256,16 +254,18 @@ impl Follower<'_> {
             let known_file = known_model.map(|it| BlobRef { hash: it.model_hash, size: it.size });
             let model = if let Some(channel) = &self.channel {
                 let version = VersionParameters::for_digest(event.set_digest);
-                let record_update = async |_: &_| {
-                    record_move(&mut self.log, channel, event.sequence)?;
-                    record_pull(&self.pull, event.set_digest).await;
-                    Ok(())
-                };
-                self.pull.update_output(&version, known_file, record_update).await?.0
+                let record_move = |_: &_| record_move(&mut self.log, channel, event.sequence);
+                self.pull.pull_version(&version, known_file, record_move).await?
             } else {
-                self.pull_latest(known_file).await?
+                self.pull.pull_latest(known_file, &mut self.log).await?
             };
-            if self.current.as_ref().is_none_or(|current| current.model_hash != model.model_hash) {
+            let is_changed =
+                self.current.as_ref().is_none_or(|it| it.model_hash != model.model_hash);
+            if is_changed {
+                self.retracted.clear();
+            }
+            if is_changed || self.has_new_retraction(&event) {
+                self.retracted.extend(event.retracted);
                 self.current = Some(model.clone());
                 return Ok(Some(model));
             }

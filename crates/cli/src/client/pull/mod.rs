@@ -1,6 +1,7 @@
 //! `pull`.
 
 mod follow;
+mod output_ids;
 mod pool_files;
 mod progress_log;
 pub(super) mod removals;
@@ -8,12 +9,15 @@ pub(crate) mod stale_files;
 mod update;
 mod weights;
 
-use std::path::PathBuf;
+use std::{
+    collections::{BTreeSet, HashSet},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use mergemesh_api::{ConflictingFiles, IdList, PoolAddress, VersionParameters};
-use mergemesh_client::{Client, ClientError, DownloadedModel, ModelRequest};
+use mergemesh_client::{Client, DownloadedModel, ModelRequest, SelectedVersion};
 use mergemesh_types::{BlobRef, Hash};
 use serde_json::{Value, json};
 
@@ -127,21 +131,19 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
                     Some((path.clone(), files)).filter(|_| pull.target.is_directory);
             }
             // A node derives a variant under another recipe again for the download.
-            let check_model = async |model: &DownloadedModel| {
-                if let Some((path, digest)) = locked {
-                    check_derived_digest(path, digest, model.set_digest)?;
-                }
-                removals::record_pull(&pull, model.set_digest).await;
-                Ok(())
+            let check_model = |model: &DownloadedModel| {
+                locked.map_or(Ok(()), |(path, digest)| {
+                    check_derived_digest(path, digest, model.set_digest)
+                })
             };
-            match pull.update_output(&version, None, check_model).await {
+            match pull.pull_version(&version, None, check_model).await {
                 Err(error) if error.is::<LockfileCreated>() => {}
-                result => return Ok((result?.0, existing_lockfile)),
+                result => return Ok((result?, existing_lockfile)),
             }
         }
     };
     let (model, existing_lockfile) = run_until_terminated(update_output).await?;
-    let (value, mut rows) = pull.describe_result(&model).await?;
+    let (value, mut rows) = pull.describe_result(&model, &pull.list_retracted(&model).await?);
     if let Some(path) = existing_lockfile {
         let note = format!("{} (--version latest updates it)", path.display());
         rows.extend(format_fields!("locked by" => note));
@@ -192,32 +194,37 @@ impl<'a> Pull<'a> {
         })
     }
 
-    /// `check` runs after the download, and its error leaves the output as it is.
-    async fn update_output<T>(
+    /// `check` runs after the download, and its error leaves the output as it is. With `old_ids`, it
+    /// gets the manifest and their removals.
+    async fn update_output(
         &self,
         parameters: &VersionParameters,
         known_file: Option<BlobRef>,
-        check: impl AsyncFnOnce(&DownloadedModel) -> Result<T>,
-    ) -> Result<(DownloadedModel, T)> {
-        let needs_manifest = self.lockfile.is_some();
-        let request = ModelRequest { pool: &self.pool, parameters, needs_manifest, known_file };
+        old_ids: Option<&HashSet<Hash>>,
+        check: impl AsyncFnOnce(&DownloadedModel, Option<&SelectedVersion>) -> Result<()>,
+    ) -> Result<DownloadedModel> {
+        let no_ids = HashSet::new();
+        let old_ids = old_ids.or(self.lockfile.is_some().then_some(&no_ids));
+        let request = ModelRequest { pool: &self.pool, parameters, old_ids, known_file };
         let mut staged_lockfile = None;
-        let prepare_lockfile = async |model: &DownloadedModel, manifest, files| {
+        let prepare_lockfile = async |model: &DownloadedModel,
+                                      version: Option<SelectedVersion>,
+                                      files| {
             if let Some((path, locked_files)) = &self.locked_files {
                 check_locked_files(path, locked_files, &files)?;
             }
-            let value = check(model).await?;
-            let Some((path, manifest)) = self.lockfile.as_ref().zip(manifest) else {
-                return Ok(value);
+            check(model, version.as_ref()).await?;
+            let Some((path, version)) = self.lockfile.as_ref().zip(version) else {
+                return Ok(());
             };
             let lockfile =
-                create_lockfile(self.client, &self.pool, manifest, parameters, files).await;
+                create_lockfile(self.client, &self.pool, version.manifest, parameters, files).await;
             if self.must_keep_lockfile {
                 ensure!(create_json_file(path, &lockfile)?, LockfileCreated);
             } else {
                 staged_lockfile = Some((model.set_digest, stage_json_file(path, &lockfile)?));
             }
-            Ok(value)
+            Ok(())
         };
         let result = self.target.update(self.client, request, prepare_lockfile).await;
         // An update can also fail after it has replaced the output.
@@ -230,7 +237,11 @@ impl<'a> Pull<'a> {
     }
 
     /// Returns the result as JSON, and as the rows of a table.
-    async fn describe_result(&self, model: &DownloadedModel) -> Result<(Value, Vec<Vec<String>>)> {
+    fn describe_result(
+        &self,
+        model: &DownloadedModel,
+        retracted: &BTreeSet<Hash>,
+    ) -> (Value, Vec<Vec<String>>) {
         let (path, mut value) = (&self.target.find_model_path(), json!(model));
         value["output"] = path.to_string_lossy().into();
         let mut rows = format_fields!(
@@ -249,17 +260,20 @@ impl<'a> Pull<'a> {
         );
         rows.extend(format_file_conflicts(&self.conflicting_files));
         value["conflicting_files"] = json!(self.conflicting_files);
-        if model.retracted_count > 0 {
-            // The model's headers list only the first ids.
-            let retracted = self.list_retracted(model.set_digest).await?;
+        if !retracted.is_empty() {
             rows.extend(retracted.iter().flat_map(|id| format_fields!("since retracted" => id)));
-            value["retracted"] = json!(retracted);
+            (value["retracted"], value["retracted_count"]) =
+                (json!(retracted), json!(retracted.len()));
         }
-        Ok((value, rows))
+        (value, rows)
     }
 
-    async fn list_retracted(&self, set_digest: Hash) -> Result<Vec<Hash>, ClientError> {
-        let version = VersionParameters::for_digest(set_digest);
-        Ok(self.client.get_manifest(&self.pool, &version).await?.retracted)
+    async fn list_retracted(&self, model: &DownloadedModel) -> Result<BTreeSet<Hash>> {
+        if model.retracted_count == 0 {
+            return Ok(BTreeSet::new());
+        }
+        // The model's headers list only the first ids.
+        let version = VersionParameters::for_digest(model.set_digest);
+        Ok(BTreeSet::from_iter(self.client.get_manifest(&self.pool, &version).await?.retracted))
     }
 }

@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use mergemesh_api::{DIFFUSERS_FILE_NAME, FileEntry, MODEL_FILE_NAME, Manifest, PoolAddress};
+use mergemesh_api::{DIFFUSERS_FILE_NAME, FileEntry, MODEL_FILE_NAME, PoolAddress};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
-    Client, DownloadedModel, FileChange, FileLock, LockedDirectory, ModelRequest, StagedFile,
-    StagedModel, hash_file,
+    Client, DownloadedModel, FileChange, FileLock, LockedDirectory, ModelRequest, SelectedVersion,
+    StagedFile, StagedModel, hash_file,
 };
 use mergemesh_types::{BlobRef, Hash};
 
@@ -100,29 +100,29 @@ impl PullOutput {
     /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. No other
     /// pull changes the output between those two steps. It does not yield after `check`, so a cancellation
     /// cannot separate the change from the caller's next step.
-    pub async fn update<T>(
+    pub async fn update(
         &self,
         client: &Client,
         mut request: ModelRequest<'_>,
-        check: impl AsyncFnOnce(&DownloadedModel, Option<Manifest>, FileHashes) -> Result<T>,
-    ) -> Result<(DownloadedModel, T)> {
+        check: impl AsyncFnOnce(&DownloadedModel, Option<SelectedVersion>, FileHashes) -> Result<()>,
+    ) -> Result<DownloadedModel> {
         let describe_failure = || format!("cannot write {:?}", self.model_path);
         // A model file with another name is no part of a model directory.
         let model_names = [MODEL_FILE_NAME, DIFFUSERS_FILE_NAME];
         let Some(mut model_name) =
             model_names.into_iter().find(|name| self.model_path.ends_with(name))
         else {
-            let StagedModel { model, manifest, file } =
+            let StagedModel { model, version, file } =
                 client.stage_model(request, &self.model_path).await?;
             // An output that stays as it is may be in a read-only directory.
             let _lock = match file {
                 Some(_) => Some(self.lock_file().await.with_context(describe_failure)?),
                 None => None,
             };
-            let value = check(&model, manifest, FileHashes::new()).await?;
+            check(&model, version, FileHashes::new()).await?;
             file.map_or(Ok(()), |file| file.persist(&self.model_path))
                 .with_context(describe_failure)?;
-            return Ok((model, value));
+            return Ok(model);
         };
         let directory = self.model_path.parent().filter(|parent| *parent != Path::new(""));
         let directory = directory.unwrap_or(Path::new("."));
@@ -145,8 +145,7 @@ impl PullOutput {
         }
         let file_hashes = pool_files.iter().map(|file| (file.name.clone(), file.hash)).collect();
         let model_path = self.model_path.with_file_name(model_name);
-        let StagedModel { model, manifest, file } =
-            client.stage_model(request, &model_path).await?;
+        let StagedModel { model, version, file } = client.stage_model(request, &model_path).await?;
         let mut changes = Vec::<FileChange>::new();
         // A pull of only the weights must not leave the mark of another version beside them.
         let marked_config = match self.is_directory {
@@ -181,7 +180,7 @@ impl PullOutput {
             inventory = update_inventory(directory, inventory).await;
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
-        let value = check(&model, manifest, file_hashes).await?;
+        check(&model, version, file_hashes).await?;
         // After a crash, the files of either version must count as pulled.
         write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
         lock.apply_changes(changes, model_name).with_context(describe_failure)?;
@@ -190,6 +189,6 @@ impl PullOutput {
                 .record_file(&model_path, BlobRef { hash: model.model_hash, size: model.size });
         }
         write_inventory(directory, &inventory)?;
-        Ok((model, value))
+        Ok(model)
     }
 }

@@ -1,5 +1,6 @@
 //! The named versions of a pool, which are channels and pins.
 
+mod kept_versions;
 mod missing_manifests;
 pub(super) mod pins;
 pub(super) mod promote;

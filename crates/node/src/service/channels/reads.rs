@@ -35,12 +35,14 @@ type RetractionKey = (Hash, usize, usize);
 /// reads no manifest.
 pub(crate) type RetractionCache = Mutex<HashMap<(Hash, String), (RetractionKey, Vec<Hash>)>>;
 
-/// The version that this node serves for a channel, then each later one that it serves.
+/// The version that this node serves for a channel, then each later one, and each retraction in it.
 pub struct ChannelSubscription {
     node: Node,
     pool_id: Hash,
     name: String,
     last: Option<(ChannelVersion, ContributionSet)>,
+    /// As in the last event.
+    retracted: Vec<Hash>,
 }
 
 pub(crate) fn find_channel<'a>(
@@ -123,22 +125,32 @@ impl Node {
         Ok(VersionParameters { version, ..Default::default() })
     }
 
-    /// Leaves `retracted` empty while this node lacks the version's manifest.
     async fn add_retractions(&self, pool_id: Hash, entry: ChannelEntry) -> ChannelEntry {
+        let retracted = self.list_channel_retractions(pool_id, &entry.name, entry.set_digest).await;
+        ChannelEntry { retracted, ..entry }
+    }
+
+    /// Returns no ids while this node lacks the manifest of `set_digest`.
+    async fn list_channel_retractions(
+        &self,
+        pool_id: Hash,
+        name: &str,
+        set_digest: Hash,
+    ) -> Vec<Hash> {
         let retraction_count = (self.read_state().core.get_pools().get_pool(&pool_id))
             .map_or(0, |pool| pool.contributions.get_counts().retracted);
         let overdue_count = self.list_overdue_retracted_ids(pool_id).len();
-        let (cache, name) = (&self.0.channel_retractions, (pool_id, entry.name.clone()));
-        let key = (entry.set_digest, retraction_count, overdue_count);
+        let (cache, name) = (&self.0.channel_retractions, (pool_id, name.to_owned()));
+        let key = (set_digest, retraction_count, overdue_count);
         if let Some((_, ids)) = cache.lock().get(&name).filter(|cached| cached.0 == key) {
-            return ChannelEntry { retracted: ids.clone(), ..entry };
+            return ids.clone();
         }
-        let Some(description) = self.find_local_description(pool_id, entry.set_digest).await else {
-            return entry;
+        let Some(description) = self.find_local_description(pool_id, set_digest).await else {
+            return Vec::new();
         };
         let retracted = self.list_retracted(&description).await;
         cache.lock().insert(name, (key, retracted.clone()));
-        ChannelEntry { retracted, ..entry }
+        retracted
     }
 
     async fn list_channel_entries(&self, pool_id: Hash) -> Vec<ChannelEntry> {
@@ -207,30 +219,36 @@ impl Node {
         validate_channel_name(&name)?;
         let pool_id = self.resolve_pool(address).await?;
         self.look_up_with_refresh(|core| find_channel(core, pool_id, &name).map(drop)).await?;
-        Ok(ChannelSubscription { node: self.clone(), pool_id, name, last: None })
+        Ok(ChannelSubscription {
+            node: self.clone(),
+            pool_id,
+            name,
+            last: None,
+            retracted: Vec::new(),
+        })
     }
 }
 
 impl ChannelSubscription {
     /// Returns `None` once the pool is deleted. Moves that follow each other quickly give one event.
     pub async fn receive_event(&mut self) -> Option<VersionEvent> {
-        let Self { node, pool_id, name, last } = self;
+        let Self { node, pool_id, name, last, retracted } = self;
         loop {
             let publication = pin!(node.0.driver.wait_for_publication());
             let selected = select_version(&node.read_state().core, *pool_id, name)?;
             let set_digest = selected.version.set_digest;
-            if last.as_ref().is_none_or(|(reported, _)| *reported != selected)
+            let ids = node.list_channel_retractions(*pool_id, name, set_digest).await;
+            if (last.as_ref().is_none_or(|(reported, _)| *reported != selected)
+                || ids != *retracted)
                 && let Some(version) = node.find_local_description(*pool_id, set_digest).await
             {
                 let previous = last.replace((selected, version.contributions.clone()));
                 let previous = previous.map(|(_, contributions)| contributions).unwrap_or_default();
                 let hashes = (set_digest, selected.version.model.hash);
-                return Some(create_event(
-                    hashes,
-                    selected.sequence,
-                    &previous,
-                    &version.contributions,
-                ));
+                let event =
+                    create_event(hashes, selected.sequence, &previous, &version.contributions);
+                retracted.clone_from(&ids);
+                return Some(VersionEvent { retracted: ids, ..event });
             }
             let _ = timeout(RECHECK_INTERVAL, publication).await;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
-    ErrorCode, PageParameters, PoolAddress,
+    ErrorCode, IdList, PageParameters, PoolAddress, RemovalList, RemovalParameters,
 };
 use mergemesh_crdt::{Add, Membership, OrSet, SlotKey, SlotOrder, Status, Tag};
 use mergemesh_protocol::{Core, WriteError};
@@ -89,6 +89,40 @@ pub(crate) fn create_entry(
     })
 }
 
+/// Returns the entry with its sequences.
+fn find_entry(
+    core: &Core,
+    set: &OrSet,
+    contribution_id: Hash,
+) -> Result<ContributionEntry, ApiError> {
+    let entry = set
+        .get_tag(&contribution_id)
+        .and_then(|tag| create_entry(core, set, &contribution_id, tag));
+    // A fork has only the last revision of a payload, which shows that the others are retracted.
+    if entry.is_none()
+        && set.is_retracted(&contribution_id)
+        && set.get_tag(&contribution_id).is_none()
+    {
+        let message = format!("contribution {contribution_id} was retracted and resubmitted");
+        return Err(ApiError::new(ErrorCode::Retracted, message));
+    }
+    let entry =
+        entry.ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))?;
+    let get_head_order = |slot| Some(set.get_head_write(&slot)?.order);
+    let get_selection_order = |slot| Some(set.get_last_selection(contribution_id, &slot)?.0.order);
+    let selection_sequence = compute_slot_sequence(set, &contribution_id, get_selection_order);
+    // A restriction can remove a contribution without a higher-ordered write. It follows the
+    // last selection if its sequence is odd.
+    let restriction_sequence = u64::from(set.get_restriction_sequence(&contribution_id));
+    let head_sequence = compute_slot_sequence(set, &contribution_id, get_head_order);
+    Ok(ContributionEntry {
+        slot_sequence: Some(head_sequence.saturating_add(restriction_sequence)),
+        selection_sequence: (selection_sequence > 0)
+            .then_some(selection_sequence.saturating_add(restriction_sequence & !1)),
+        ..entry
+    })
+}
+
 impl Node {
     pub async fn get_contribution(
         &self,
@@ -97,37 +131,38 @@ impl Node {
     ) -> Result<ContributionEntry, ApiError> {
         self.look_up_with_refresh(|core| {
             let set = &get_pool(core, address)?.1.contributions;
-            let entry = set
-                .get_tag(&contribution_id)
-                .and_then(|tag| create_entry(core, set, &contribution_id, tag));
-            // A fork has only the last revision of a payload, which shows that the others are retracted.
-            if entry.is_none()
-                && set.is_retracted(&contribution_id)
-                && set.get_tag(&contribution_id).is_none()
-            {
-                let message =
-                    format!("contribution {contribution_id} was retracted and resubmitted");
-                return Err(ApiError::new(ErrorCode::Retracted, message));
-            }
-            let entry = entry
-                .ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))?;
-            let get_head_order = |slot| Some(set.get_head_write(&slot)?.order);
-            let get_selection_order =
-                |slot| Some(set.get_last_selection(contribution_id, &slot)?.0.order);
-            let selection_sequence =
-                compute_slot_sequence(set, &contribution_id, get_selection_order);
-            // A restriction can remove a contribution without a higher-ordered write. It follows the
-            // last selection if its sequence is odd.
-            let restriction_sequence = u64::from(set.get_restriction_sequence(&contribution_id));
-            let head_sequence = compute_slot_sequence(set, &contribution_id, get_head_order);
-            Ok(ContributionEntry {
-                slot_sequence: Some(head_sequence.saturating_add(restriction_sequence)),
-                selection_sequence: (selection_sequence > 0)
-                    .then_some(selection_sequence.saturating_add(restriction_sequence & !1)),
-                ..entry
-            })
+            find_entry(core, set, contribution_id)
         })
         .await
+    }
+
+    pub async fn list_removals(
+        &self,
+        address: &PoolAddress,
+        parameters: &RemovalParameters,
+    ) -> Result<RemovalList, ApiError> {
+        // A node with a full disk applies a retraction before it has stored it.
+        let overdue_ids = self.list_overdue_retracted_ids(self.resolve_pool(address).await?);
+        let create_list = |core: &Core, skips_unobserved: bool| {
+            let (set, mut list) =
+                (&get_pool(core, address)?.1.contributions, RemovalList::default());
+            for id in IdList::get_ids(&parameters.ids) {
+                match find_entry(core, set, *id) {
+                    _ if overdue_ids.contains(id) => list.retracted.push(*id),
+                    Ok(entry) => list.add_entry(&entry),
+                    Err(_) if set.is_retracted(id) => list.retracted.push(*id),
+                    Err(error) if !skips_unobserved => return Err(error),
+                    Err(_) => {}
+                }
+            }
+            Ok(list)
+        };
+        match self.look_up_with_refresh(|core| create_list(core, parameters.local)).await {
+            Err(error) if error.code == ErrorCode::NotObserved => {
+                create_list(&self.read_state().core, true)
+            }
+            result => result,
+        }
     }
 
     pub async fn list_contributions(

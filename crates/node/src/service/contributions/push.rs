@@ -166,6 +166,7 @@ impl Node {
         Ok(RetractResponse {
             contribution_id,
             live_in,
+            kept_in: self.list_kept_versions(&pool_id, &[contribution_id]),
             conflict_id,
             replicas,
             replica_regions: ack.replica_regions,

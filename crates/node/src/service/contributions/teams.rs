@@ -172,6 +172,7 @@ impl Node {
             self.create_wait_id(&pool_id, ack.slots.write_id, Some(&team), retracted_ids);
         Ok(TeamResponse {
             team,
+            kept_in: self.list_kept_versions(&pool_id, retracted_ids),
             live_in: self.list_pools_with_payloads(&pool_id, retracted_ids),
             contribution_ids,
             kept_ids,
