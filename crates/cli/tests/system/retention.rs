@@ -41,6 +41,15 @@ fn restart_with_damage(cluster: TestCluster, damage_payloads: impl Fn(PathBuf)) 
     TestCluster::start_with_variables(directory, &VARIABLES)
 }
 
+fn restart_without_payload(cluster: TestCluster, pushed: &Value) -> TestCluster {
+    let payload_hash = get_text(&pushed["payload_hash"]);
+    restart_with_damage(cluster, |directory| {
+        let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.to_string_lossy().contains(payload_hash));
+        fs::remove_file(path.unwrap()).unwrap()
+    })
+}
+
 /// Returns whether the node could roll back to its first pin, and to its first channel.
 fn get_rollback_states(cluster: &TestCluster, node_index: usize) -> Value {
     let get_state = |kind| {
@@ -167,13 +176,26 @@ fn the_retry_of_a_saved_write_whose_payload_is_lost_has_an_unknown_outcome() {
     assert_eq!(send_writes(&cluster, &suffixes[1..]), [Value::Null, Value::Null]);
     wait_until_equal(|| count_holders(&cluster, &pushed), NODE_COUNT);
 
-    let payload_hash = get_text(&pushed["payload_hash"]);
-    let cluster = restart_with_damage(cluster, |directory| {
-        let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-        let path = paths.find(|path| path.to_string_lossy().contains(payload_hash));
-        fs::remove_file(path.unwrap()).unwrap()
-    });
+    let cluster = restart_without_payload(cluster, &pushed);
     suffixes.extend(suffixes.clone().iter().map(|suffix| suffix.replace("saved", "new")));
     let expected = [["outcome_unknown"; 3], ["version_gone"; 3]].concat();
     assert_eq!(send_writes(&cluster, &suffixes), expected);
+}
+
+#[test]
+fn the_deactivation_of_a_team_succeeds_without_a_lost_payload() {
+    let cluster = start_cluster();
+    let pushes = [2.0, 3.0].map(|value| push_delta(&cluster, value, ""));
+    let cluster = restart_without_payload(cluster, &pushes[0]);
+    let get_contribution = |push: &Value| {
+        let id = get_text(&push["contribution_id"]);
+        cluster.get_json(0, &format!("/v1/pools/chat/contributions/{id}"))
+    };
+    let team = get_text(&get_contribution(&pushes[0])["team"]).to_owned();
+    cluster.run_json(&format!("deactivate chat --team {team} --wait fleet"));
+    assert_eq!(
+        pushes.each_ref().map(|push| get_contribution(push)["state"].clone()),
+        ["inactive"; 2]
+    );
+    assert_eq!(count_holders(&cluster, &pushes[1]), NODE_COUNT);
 }

@@ -65,6 +65,11 @@ pub(super) fn is_governance_origin(request: &WriteRequest, operation: &Operation
         }
         (WriteRequest::RetractTeam(request), _)
         | (WriteRequest::DeactivateTeam(request), Operation::WriteSlots(_)) => is_listed(request),
+        (WriteRequest::DeactivateTeam(request), Operation::Keep(keep)) => {
+            keep.pool_id == request.pool_id
+                && request.contribution_ids.contains(&keep.contribution_id)
+                && matches!(&keep.heads[..], [head] if request.heads.contains(head))
+        }
         (WriteRequest::Fork(ForkRequest { definition, contributions, .. }), _) => {
             operation.get_pool_id() == Some(definition.compute_pool_id())
                 && match operation {

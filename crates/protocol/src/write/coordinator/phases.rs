@@ -72,7 +72,7 @@ impl Write {
         commits: &PendingCommits,
     ) -> Option<Result<WriteAck, WriteError>> {
         self.deadline.record_check(context.now);
-        self.omit_lost_base(context, view);
+        self.omit_lost_blobs(context, view);
         self.exempt_waiting_replicas(context, view);
         let (mut node_ids, spans_regions) = self.list_finished_nodes();
         super::defects::add_unconfirmed_replica(&mut node_ids, || {
@@ -111,14 +111,7 @@ impl Write {
         if self.deadline.is_recovering(context.now) {
             return None;
         }
-        // A failed replica holds no lease, and so fetches nothing.
-        let local = self.replicas.first().filter(|local| {
-            self.phase == Phase::Preparing
-                && matches!(local.status, ReplicaStatus::Preparing { .. })
-        });
-        if let Some(gone) = local.and_then(|local| {
-            self.plan.recalled.find_gone_blobs(view, context.now, local.selected_at)
-        }) {
+        if let Some(gone) = self.find_gone_blobs(context.now, view) {
             return Some(Err(WriteError::PayloadsGone(gone)));
         }
         let has_failed = self.deadline.has_expired(context.now)

@@ -88,7 +88,8 @@ impl Write {
             return Ok(false);
         }
         // Records that arrived during phase one may refuse the write, or make it a duplicate.
-        let mut plan = match Planner::new(view.records, context.unix_ms).plan_write(&self.request) {
+        let planner = Planner::new(view.records, context.unix_ms);
+        let mut plan = match planner.replan_write(&self.request, &self.plan) {
             Err(error)
                 if error.may_be_stale()
                     && !self.validation.reported_ids.is_empty()

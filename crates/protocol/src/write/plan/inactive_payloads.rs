@@ -44,7 +44,9 @@ impl Planner<'_> {
         // The plan that keeps a replaced contribution has leased its payload already.
         let required = (ids.iter().filter_map(|id| set.get_saved_by_id(id)))
             .filter(|saved| set.is_required(&saved.contribution.payload_hash));
-        plan.lease_retained_blobs(required.clone().map(|saved| {
+        let mut leased = Vec::from_iter(required.clone());
+        leased.retain(|saved| !plan.lost_ids.contains(&saved.contribution.get_payload_id()));
+        plan.lease_retained_blobs(leased.iter().map(|saved| {
             (saved.get_payload(), BlobOwner::Contribution(saved.contribution.contribution_id))
         }))?;
         // A replica keeps a leased blob only if it has the add. That follows the slot records, so

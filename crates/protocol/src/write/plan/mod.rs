@@ -19,8 +19,10 @@ mod slots;
 mod tests;
 mod topics;
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
-use mergemesh_types::{BlobRef, Hash, Weight};
+use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
 pub use self::slots::compute_rollback_write_id;
 use self::{contributions::check_weight, slots::SlotPlanner};
@@ -40,6 +42,8 @@ pub(super) struct Plan {
     pub base: Option<BlobRef>,
     /// Those of `blobs` that no client has uploaded, and that every node may have evicted.
     pub recalled: recall::RecalledBlobs,
+    /// The payloads without a reachable holder, which a team's deactivation does not lease.
+    pub lost_ids: BTreeSet<PayloadId>,
     /// The write's records, and those that it depends on, so that each replica is whole by itself.
     /// An existing record is reused, so retries do not grow the record set.
     pub records: Vec<Record>,
@@ -70,11 +74,18 @@ pub(super) struct Planner<'a> {
     records: &'a Records,
     /// The timestamp of new records.
     unix_ms: u64,
+    /// See [`Plan::lost_ids`].
+    lost_ids: BTreeSet<PayloadId>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(records: &'a Records, unix_ms: u64) -> Self {
-        Self { pools: records.get_pools(), records, unix_ms }
+        Self { pools: records.get_pools(), records, unix_ms, lost_ids: BTreeSet::new() }
+    }
+
+    /// Plans `request` again, without the payloads that its `previous` plan has found lost.
+    pub fn replan_write(self, request: &WriteRequest, previous: &Plan) -> Result<Plan, WriteError> {
+        Self { lost_ids: previous.lost_ids.clone(), ..self }.plan_write(request)
     }
 
     pub fn plan_write(&self, request: &WriteRequest) -> Result<Plan, WriteError> {
@@ -187,6 +198,7 @@ impl<'a> Planner<'a> {
         plan_write: impl FnOnce(SlotPlanner) -> Result<Plan, WriteError>,
     ) -> Result<Plan, WriteError> {
         let (plan, set) = self.plan_pool_copy(&pool_id)?;
+        let plan = Plan { lost_ids: self.lost_ids.clone(), ..plan };
         let is_finalized = self.records.get_fleet_facts().is_finalized(6);
         plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms, is_finalized })
     }

@@ -37,6 +37,12 @@ impl Plan {
         (blob_count <= limit).then_some(()).ok_or(PoolError::TooManyBlobs { blob_count, limit })
     }
 
+    pub fn omit_lost_payloads(&mut self, gone: GoneBlobs) {
+        self.lost_ids.extend(gone.0.into_iter().map(|(payload_id, _)| payload_id));
+        self.blobs.retain(|leased| !self.lost_ids.contains(&leased.blob.get_payload_id()));
+        self.recalled.owners.retain(|(payload_id, _)| !self.lost_ids.contains(payload_id));
+    }
+
     /// Protects `blobs` from eviction on each replica, as far as a `Prepare` has room for them.
     pub(super) fn retain_blobs(&mut self, blobs: impl Iterator<Item = BlobRef>) {
         for blob in blobs.take((MAX_RECALLED_BLOBS / 2).saturating_sub(self.blobs.len())) {

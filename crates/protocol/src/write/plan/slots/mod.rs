@@ -185,9 +185,9 @@ impl SlotPlanner<'_> {
         details: impl Serialize,
     ) -> Vec<Record> {
         let parts = split_batch(self.pool_id, write_id, writes).into_iter();
-        parts
-            .map(|part| Record::with_details(self.unix_ms, &Operation::WriteSlots(part), &details))
-            .collect()
+        let is_leased = self.plan.lost_ids.is_empty();
+        let kind = if is_leased { Operation::WriteSlots } else { Operation::WriteUnleasedSlots };
+        parts.map(|part| Record::with_details(self.unix_ms, &kind(part), &details)).collect()
     }
 
     fn list_add_records(&self, contribution_id: &Hash) -> Vec<Record> {

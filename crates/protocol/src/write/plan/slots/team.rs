@@ -58,6 +58,14 @@ impl SlotPlanner<'_> {
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
             self.add_restriction(payload_hash, write_id, (!writes.is_empty()).then_some(write_id));
         }
+        // With a lost payload the batch is unleased, so each of the others needs a `Keep`.
+        for write in &writes {
+            let (id, lost_ids) = (write.contribution_id, &self.plan.lost_ids);
+            let payload_id = set.get_saved_by_id(&id).map(|it| it.contribution.get_payload_id());
+            if !lost_ids.is_empty() && payload_id.is_some_and(|it| !lost_ids.contains(&it)) {
+                self.plan.records.push(self.create_keep(id, &[write.observed_head], ()));
+            }
+        }
         if !writes.is_empty() {
             self.add_batch(write_id, writes, INACTIVE, ());
         }

@@ -240,3 +240,34 @@ fn one_team_cannot_take_the_channels_of_other_teams_and_admins() {
     });
     assert_eq!(channel_counts, [300, 5, 295, 0].map(Some));
 }
+
+#[test]
+fn the_deactivation_of_a_team_keeps_all_but_its_lost_payloads_beside_concurrent_replacements() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let plain_id = commit_write(&mut node, create_push(pool_id, 0, "vision")).0;
+    let id = commit_slot_push(&mut node, pool_id, 2, false);
+    let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+    let mut request = create_team_deactivation(pool_id, id);
+    if let WriteRequest::DeactivateTeam(request) = &mut request {
+        request.contribution_ids.insert(plain_id);
+        request.heads = [id, plain_id].map(|id| set.get_contribution_head(&id)).into();
+    }
+    let plans = [id, plain_id].map(|lost_id| {
+        let payload = set.get_saved_by_id(&lost_id).unwrap().get_payload();
+        let previous = Plan { lost_ids: [payload.get_payload_id()].into(), ..Plan::default() };
+        let plan = Planner::new(&node.records, 0).replan_write(&request, &previous).unwrap();
+        let leased_ids = Vec::from_iter(plan.recalled.iter_payload_ids());
+        assert!(matches!(leased_ids[..], [leased_id] if *leased_id != payload.get_payload_id()));
+        plan
+    });
+    commit_slot_push(&mut node, pool_id, 3, false);
+    let are_required = plans.map(|plan| {
+        let mut pools = node.records.get_pools().clone();
+        plan.records.iter().for_each(|record| _ = pools.apply(record));
+        let set = &pools.get_pool(&pool_id).unwrap().contributions;
+        assert_eq!(set.get_live_count(), 1);
+        [id, plain_id].map(|id| set.get_status(&id).unwrap().is_required())
+    });
+    assert_eq!(are_required, [[false, true], [true, true]]);
+}
