@@ -8,4 +8,4 @@
   their ids decide whether the rollback's hides the deactivation. The deactivation's `Keep` has no request id, so `hash_deactivations` misses it too.
 - **Fix:** That part of `9306a550` is undone, so every deselection counts again.
 - **Test:** The script of this name, which fails on `7a5f7431`.
-- **Cost:** [A delayed rollback can empty a slot](bug-delayed-rollback-empties-slot-without-deactivation.md) again.
+- **Cost:** A delayed rollback could empty a slot again, until [a later fix](bug-delayed-rollback-empties-slot-without-deactivation.md).

@@ -5,4 +5,4 @@
 - **Cause:** The rollback's plan named only the deactivations that write to no slot, and the heads of the slots that it fills.
 - **Fix:** It also names each slot's last deselection of the contributions that it brings back, as a push's head does.
 - **Test:** `a_delayed_rollback_keeps_a_deactivation_in_another_slot` in `write/plan/slots/tests.rs`, and the script of this name.
-- **Cost:** One hash in the plan for each such deselection. One by a concurrent rollback or a second owner also keeps the contribution out, and counts as concurrent.
+- **Cost:** One hash in the plan for each such deselection. One by a concurrent rollback or a second owner [gives `conflict`](bug-delayed-rollback-empties-slot-without-deactivation.md).

@@ -9,4 +9,4 @@
   for a slot that a rollback has emptied, and the concurrent replacement makes it `replaced` there.
 - **Fix:** That part of `9306a550` is undone, so every deselection counts again.
 - **Test:** The script of this name, which fails on `7a5f7431`.
-- **Cost:** [A delayed rollback can empty a slot](bug-delayed-rollback-empties-slot-without-deactivation.md) again.
+- **Cost:** A delayed rollback could empty a slot again, until [a later fix](bug-delayed-rollback-empties-slot-without-deactivation.md).

@@ -8,4 +8,4 @@
   retraction as the alternative. Going on after a failed fetch would acknowledge the same loss.
 - **Test:** `a_deactivation_and_its_repetition_lease_the_payload_and_carry_its_add` in `write/plan/tests/governance.rs`, and `testing/cases/bugs/partitioned_deactivation_keeps_no_payload.py`.
 - **Cost:** A deactivation waits until [one replica](bug-slow-or-full-replica-blocks-deactivation.md) has its payloads, and replicas read back those that they have not verified since their start. One unavailable payload
-  [refuses a team's whole deactivation](bug-lost-payload-blocks-team-deactivation.md) until it is retracted.
+  [refuses a team's whole deactivation](bug-lost-payload-blocks-team-deactivation.md) until the fleet is finalized.

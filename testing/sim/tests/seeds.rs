@@ -297,8 +297,13 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
 /// seed's schedule, so a seed that passes is no evidence of a fix.
 #[test]
 fn the_seeds_of_fixed_bugs_keep_every_promise() {
-    let cases =
-        [(184_005_438, false), (184_006_787, false), (185_009_895, true), (908_277_212, false)];
+    let cases = [
+        (184_005_438, false),
+        (184_006_729, false),
+        (184_006_787, false),
+        (185_009_895, true),
+        (908_277_212, false),
+    ];
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let mut scenario = Scenario::generate_from_seed(seed);
         if is_sharing {

@@ -3,7 +3,7 @@
 mod deadline;
 mod defects;
 mod exemptions;
-mod lost_base;
+mod lost_blobs;
 mod phases;
 mod progress;
 mod selection;
