@@ -27,7 +27,7 @@ pub struct SuiteOptions {
     /// The product [default: `mergemesh` beside this program].
     #[arg(long, env = "MERGEMESH_BINARY")]
     binary: Option<PathBuf>,
-    /// The previous release, for `rolling-upgrade` [default: built from the git history].
+    /// The previous release, for the upgrade scenarios [default: built from the git history].
     #[arg(long, env = PREVIOUS_BINARY_VARIABLE)]
     previous_binary: Option<PathBuf>,
     /// Cases that run at once [default: half the core count, from 3 to 16].

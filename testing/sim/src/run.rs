@@ -44,6 +44,7 @@ pub struct Report {
     pub eviction_count: u64,
     /// Encoded payloads that a node fetched and decoded.
     pub decoding_count: u64,
+    pub finalization_count: u64,
     pub dial_count: u64,
     pub fault_counts: BTreeMap<Fault, u64>,
     pub max_link_count: usize,
@@ -157,6 +158,9 @@ impl World {
     pub fn run_phases(&mut self) -> Result<(), Violation> {
         self.report.has_long_merges = self.scenario.merge_time >= LONG_MERGE_TIME;
         self.store_history();
+        if self.scenario.has_upgrade {
+            self.start_upgrade();
+        }
         if self.scenario.is_scale_test {
             self.start_scale_test()?;
         } else {

@@ -57,6 +57,8 @@ pub struct Scenario {
     pub encoded_upload_share: f64,
     pub faults: Vec<Fault>,
     pub mean_fault_gap: Duration,
+    /// Whether the nodes start with the previous release, and are upgraded during the workload.
+    pub has_upgrade: bool,
     /// Whether the nodes start at once, regions are partitioned, and 5% of the nodes are killed.
     pub is_scale_test: bool,
     pub defect: Option<Defect>,
@@ -266,6 +268,7 @@ impl Scenario {
                 max_size: choose_option(rng, &[2_000_000, u64::MAX, u64::MAX]),
             },
             encoded_upload_share: choose_option(rng, &[0.0, 0.5, 0.9]),
+            has_upgrade: seed % 7 == 6,
             is_scale_test: false,
             defect: None,
         }
@@ -300,6 +303,7 @@ impl Scenario {
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),
             retention: RetentionConfig::default(),
+            has_upgrade: false,
             is_scale_test: true,
             defect: None,
         }

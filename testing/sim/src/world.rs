@@ -9,8 +9,14 @@ use mergemesh_types::Hash;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
-    Check, Report, Scenario, Violation, disk::Disk, driver::Process, faults::Faults, meter::Meter,
-    network::Network, oracle::Oracle, workload::Workload,
+    Check, Report, Scenario, Violation,
+    disk::Disk,
+    driver::{Process, Upgrade},
+    faults::Faults,
+    meter::Meter,
+    network::Network,
+    oracle::Oracle,
+    workload::Workload,
 };
 
 /// The wall clock at the start of a run.
@@ -80,6 +86,7 @@ pub(crate) struct World {
     pub network: Network,
     pub faults: Faults,
     pub workload: Workload,
+    pub upgrade: Upgrade,
     pub oracle: Oracle,
     pub report: Report,
     pub meter: Meter,
@@ -115,6 +122,7 @@ impl World {
             network,
             faults: Faults::default(),
             workload: Workload::default(),
+            upgrade: Upgrade::default(),
             oracle: Oracle::default(),
             report: Report::default(),
             meter: Meter::default(),

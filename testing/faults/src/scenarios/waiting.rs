@@ -31,7 +31,11 @@ async fn read_conditionally(context: &Context, write: &PreparedWrite, node: usiz
 }
 
 /// Waits for the fleet through `node`. Every node must then serve `write`.
-async fn wait_for_fleet(context: &Context, write: &PreparedWrite, node: usize) -> Result<()> {
+pub(super) async fn wait_for_fleet(
+    context: &Context,
+    write: &PreparedWrite,
+    node: usize,
+) -> Result<()> {
     let fleet = &context.get_client().fleet;
     let path = fleet.format_pool_path(&format!("/wait?scope=fleet&{}", format_condition(write)));
     context.wait_for_replies(&[node], &path, |r| r.body["complete"] == true).await?;

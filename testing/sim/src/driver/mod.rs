@@ -10,6 +10,7 @@ mod sharing;
 mod slot_defects;
 mod storage;
 mod transport;
+mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,8 +22,8 @@ use mergemesh_protocol::{Config, Core, Effect, Event, LinkId, Message, Now, Rete
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 use rand::RngExt;
 
-pub(crate) use self::merger::Version;
 use self::{merger::PoolState, transport::LinkEnd};
+pub(crate) use self::{merger::Version, upgrade::Upgrade};
 use crate::{
     Defect,
     oracle::Observation,
@@ -259,7 +260,10 @@ impl World {
             Effect::SendChunk { link, file, index, requested_name, deadline } => {
                 self.queue_chunk(node, link, file, index, requested_name, deadline);
             }
-            Effect::StoreRecords(records) => self.queue_records(node, records),
+            Effect::StoreRecords(records) => {
+                self.check_record_kinds(node, &records);
+                self.queue_records(node, records);
+            }
             Effect::SaveMembers(members) => self.save_members(node, members),
             Effect::SaveRetentionAges(ages) => self.save_retention_ages(node, ages),
             Effect::ReadManifest(manifest_id) => self.read_manifest(node, manifest_id),

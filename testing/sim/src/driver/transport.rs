@@ -22,6 +22,7 @@ pub(super) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// One end of a link. Both ends have the same [`LinkId`].
 pub(crate) struct LinkEnd {
     pub peer: usize,
+    has_previous_wire: bool,
     /// When the last frame that was sent in order arrives.
     last_arrival: Duration,
     /// Frames from the peer that wait for a retransmission.
@@ -68,6 +69,8 @@ impl World {
             let link = LinkId(world.allocate_id());
             world.network.transmit_message(world.now, node, peer, HANDSHAKE_SIZE);
             world.network.transmit_message(world.now, peer, node, HANDSHAKE_SIZE);
+            let release = world.get_link_release([node, peer]);
+            let (dialer, acceptor) = ((dialer, release.clone()), (acceptor, release));
             // The dialer opens its end before the acceptor's first message can arrive.
             world.schedule_work(node, round_trip / 2, move |world| {
                 world.open_link(node, link, peer, acceptor, Some(address));
@@ -88,11 +91,12 @@ impl World {
         node: usize,
         link: LinkId,
         peer: usize,
-        identity: Identity,
+        (identity, release): (Identity, Release),
         dialed_address: Option<Arc<str>>,
     ) {
         let end = LinkEnd {
             peer,
+            has_previous_wire: release == Release::get_previous(),
             last_arrival: self.now,
             stalled_frames: VecDeque::new(),
             bulk: BulkLane::default(),
@@ -101,12 +105,7 @@ impl World {
         self.observe_link(node, peer);
         self.deliver_event(
             node,
-            Event::LinkOpened {
-                link,
-                peer: identity,
-                release: Release::get_current(),
-                dialed_address,
-            },
+            Event::LinkOpened { link, peer: identity, release, dialed_address },
         );
     }
 
@@ -140,6 +139,9 @@ impl World {
 
     pub(super) fn send_message(&mut self, node: usize, link: LinkId, mut message: Message) {
         let Some(peer) = self.get_link(node, link).map(|end| end.peer) else { return };
+        if self.get_link(node, link).is_some_and(|end| end.has_previous_wire) {
+            self.convert_to_previous_wire(node, &mut message);
+        }
         self.observe_message(node, &message);
         self.observe_replica_answer(node, peer, link, &message);
         if self.faults.uninformed_node == Some(peer)

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Far above every kind that a release has.
-const UNKNOWN_RECORD_KIND: u32 = 1000;
+pub(crate) const UNKNOWN_RECORD_KIND: u32 = 1000;
 
 impl World {
     pub(super) fn inject_disk_fault(&mut self, fault: Fault, node: usize, duration: Duration) {

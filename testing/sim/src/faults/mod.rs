@@ -16,6 +16,7 @@ use mergemesh_protocol::REPLICA_COUNT;
 use mergemesh_types::Hash;
 use rand::{RngExt, seq::IndexedRandom};
 
+pub(crate) use self::disk::UNKNOWN_RECORD_KIND;
 use crate::{
     driver::{Crash, CrashPoint},
     world::World,

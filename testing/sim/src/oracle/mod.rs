@@ -98,6 +98,7 @@ pub enum Check {
     BoundedLinks,
     BoundedIdleTraffic,
     ValidMessage,
+    PreviousRelease,
     NoStall,
     NoPanic,
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::{Operation, Purge, Record, SlotAction, Stage};
+use mergemesh_crdt::{FleetFact, Operation, Purge, Record, SlotAction, Stage};
 use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{Hash, derive_contribution_id};
 
@@ -133,7 +133,10 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         }
         (WriteRequest::SetFiles(files), Operation::SetFiles(stored)) => files == stored,
         (WriteRequest::Revoke(revocation), Operation::Revoke(stored)) => revocation == stored,
-        (WriteRequest::AddFleetFacts(facts), Operation::Fleet { fact, .. }) => facts.contains(fact),
+        (WriteRequest::AddFleetFacts(facts), Operation::Fleet { fact, .. }) => {
+            let is_finalization = facts.iter().any(|it| matches!(it, FleetFact::Finalized { .. }));
+            facts.contains(fact) || is_finalization && matches!(fact, FleetFact::Identified { .. })
+        }
         (WriteRequest::Pin { pin, .. }, Operation::Pin(stored)) => {
             (pin.pool_id, &pin.name, pin.set_digest, &pin.team)
                 == (stored.pool_id, &stored.name, stored.set_digest, &stored.team)

@@ -1,0 +1,145 @@
+//! A rolling upgrade, in which nodes also go back, and its finalization.
+//!
+//! A node of the previous release runs this release's state machine, but all its links have wire 5
+//! and its member entry says so.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use mergemesh_crdt::Record;
+use mergemesh_protocol::{Message, Release, WriteRequest};
+use rand::seq::IteratorRandom;
+
+use super::Crash;
+use crate::{Check, faults::UNKNOWN_RECORD_KIND, world::World};
+
+/// The previous release decodes the variant indexes below these.
+const PREVIOUS_MESSAGE_KIND_COUNT: u8 = 27;
+const PREVIOUS_RECORD_KIND_COUNT: u32 = 18;
+const DOWNGRADE_PROBABILITY: f64 = 0.15;
+
+#[derive(Default)]
+pub(crate) struct Upgrade {
+    /// The hosts on which the previous release is installed. It changes only while they are stopped.
+    previous_nodes: BTreeSet<usize>,
+    /// True from the start of the run until a finalization is sent.
+    may_go_back: bool,
+    has_stored_record: bool,
+}
+
+impl World {
+    /// Must precede the start of the nodes.
+    pub fn start_upgrade(&mut self) {
+        self.upgrade.previous_nodes = self.list_nodes().collect();
+        self.upgrade.may_go_back = true;
+        self.schedule_upgrade_step();
+    }
+
+    /// Some runs end before the last step, and so converge with both releases.
+    fn schedule_upgrade_step(&mut self) {
+        let gap = self.draw_gap(self.scenario.duration / (3 * self.hosts.len() as u32));
+        if self.now + gap < self.scenario.duration {
+            self.schedule_task(gap, |world| {
+                world.try_finalization();
+                world.replace_release();
+                world.schedule_upgrade_step();
+            });
+        }
+    }
+
+    fn replace_release(&mut self) {
+        let is_downgrade = self.upgrade.may_go_back && self.draw_bool(DOWNGRADE_PROBABILITY);
+        let candidates = self.list_nodes().filter(|node| {
+            self.hosts[*node].process.is_some()
+                && self.upgrade.previous_nodes.contains(node) != is_downgrade
+        });
+        let Some(node) = candidates.choose(&mut self.rng) else { return };
+        self.write_trace(Some(node), format_args!("replace release, is_downgrade: {is_downgrade}"));
+        let downtime = self.draw_duration(0.01..2.0);
+        self.crash_process(node, Crash { is_power_loss: false, downtime });
+        match is_downgrade {
+            true => self.upgrade.previous_nodes.insert(node),
+            false => self.upgrade.previous_nodes.remove(&node),
+        };
+    }
+
+    fn iter_previous_nodes(&self) -> impl Iterator<Item = usize> {
+        self.upgrade.previous_nodes.iter().copied().filter(|node| !self.hosts[*node].is_destroyed)
+    }
+
+    /// Plans a finalization at a random node, which removes the members whose disks are gone.
+    fn try_finalization(&mut self) {
+        let node = self.draw_node();
+        let Some(core) = self.hosts[node].process.as_ref().map(|it| &it.core) else { return };
+        if !core.is_caught_up() || core.is_finalized() {
+            return;
+        }
+        let answering = self.iter_processes().filter(|(peer, _)| {
+            !self.upgrade.previous_nodes.contains(peer)
+                && !self.network.is_blocked_either_way(node, *peer)
+        });
+        let reports = Vec::from_iter(answering.map(|(_, it)| it.core.create_release_report()));
+        let count_disks = |node_id| {
+            self.hosts.iter().filter(|it| !it.is_destroyed && it.disk.node_id == node_id).count()
+        };
+        let member_ids = BTreeSet::from_iter(core.iter_members().map(|(it, _)| it.node_id));
+        let removed_ids = member_ids.iter().filter(|node_id| count_disks(**node_id) == 0);
+        let removed_ids = Vec::from_iter(removed_ids.map(ToString::to_string));
+        let Ok(facts) = core.plan_finalization(&reports, &removed_ids) else { return };
+        // A clone that does not answer looks like an earlier address of the one that does.
+        let blocking_node = self.iter_previous_nodes().find(|peer| {
+            let node_id = self.hosts[*peer].disk.node_id;
+            member_ids.contains(&node_id) && count_disks(node_id) == 1
+        });
+        if let Some(peer) = blocking_node {
+            let message = format!("node{node} would finalize while node{peer} is not upgraded");
+            self.report_violation(Check::PreviousRelease, message);
+        } else if self.iter_previous_nodes().next().is_none() {
+            self.upgrade.may_go_back = false;
+            self.report.finalization_count += 1;
+            self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
+        }
+    }
+
+    pub(super) fn get_link_release(&self, nodes: [usize; 2]) -> Release {
+        let is_previous = nodes.iter().any(|node| self.upgrade.previous_nodes.contains(node));
+        if is_previous { Release::get_previous() } else { Release::get_current() }
+    }
+
+    /// Checks a message that `node` sends on a link with wire 5, and corrects its own member entry.
+    pub(super) fn convert_to_previous_wire(&mut self, node: usize, message: &mut Message) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        if bytes[0] >= PREVIOUS_MESSAGE_KIND_COUNT {
+            let description = format!("node{node} sent {message:?} on a link with wire 5");
+            self.report_violation(Check::PreviousRelease, description);
+        } else if let Message::Members(members) = message
+            && self.upgrade.previous_nodes.contains(&node)
+        {
+            let identity = self.hosts[node].get_identity();
+            for member in members.iter_mut().filter(|member| member.identity == identity) {
+                Arc::make_mut(member).wire_version = Release::get_previous().wire_version;
+            }
+        }
+    }
+
+    /// Checks the records that `node` is about to store.
+    pub(super) fn check_record_kinds(&mut self, node: usize, records: &[Record]) {
+        if !self.upgrade.may_go_back {
+            return;
+        }
+        let is_first_write = !std::mem::replace(&mut self.upgrade.has_stored_record, true);
+        let Some(record) = records.iter().find(|record| {
+            postcard::from_bytes::<(u64, u32)>(record.as_bytes()).is_ok_and(|(_, kind)| {
+                kind >= PREVIOUS_RECORD_KIND_COUNT && kind != UNKNOWN_RECORD_KIND
+            })
+        }) else {
+            return;
+        };
+        if is_first_write && self.iter_previous_nodes().next().is_none() {
+            self.upgrade.may_go_back = false;
+        } else {
+            let message = format!("node{node} stores {record:?} before the finalization");
+            self.report_violation(Check::PreviousRelease, message);
+        }
+    }
+}
