@@ -57,6 +57,45 @@ fn a_directory_of_format_3_gives_the_responses_of_the_release_that_wrote_it() {
     check_archived_directory(3, "");
 }
 
+#[test]
+fn a_directory_of_format_4_keeps_its_responses_and_its_format_until_the_finalization() {
+    let cluster = check_archived_directory(4, "");
+    assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    // The directory remembers two members of the cluster that wrote it.
+    let mut down_ids = Vec::new();
+    let count_down_members = || {
+        let status = cluster.get_json(0, "/v1/fleet");
+        let down = status["nodes"].as_array().unwrap().iter().filter(|it| it["state"] == "down");
+        let other_ids = down.map(|node| &node["node_id"]).filter(|id| **id != status["queried_by"]);
+        down_ids = other_ids.map(|id| get_text(id)[..12].to_owned()).collect();
+        down_ids.len()
+    };
+    wait_until_equal(count_down_members, 2);
+    let arguments = format!("fleet finalize --remove {}", down_ids[0]);
+    assert_command_fails(&mut cluster.build_command(&arguments), &down_ids[1]);
+    assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    for is_repeated in [false, true] {
+        let response = cluster.run_json(&format!("{arguments} {}", down_ids[1]));
+        assert_eq!(response["duplicate"], is_repeated);
+    }
+    wait_until_equal(|| read_formats(&cluster), [5; NODE_COUNT]);
+}
+
+#[test]
+fn the_first_write_finalizes_a_new_fleet() {
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap());
+    assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    cluster.run_json("token revoke --team former");
+    wait_until_equal(|| read_formats(&cluster), [5; NODE_COUNT]);
+}
+
+fn read_formats(cluster: &TestCluster) -> [u32; NODE_COUNT] {
+    std::array::from_fn(|index| {
+        let line = fs::read_to_string(cluster.get_path(&format!("data/node-{index}/format")));
+        line.unwrap().split_whitespace().last().unwrap().parse().unwrap()
+    })
+}
+
 /// Node 0 has the old directory, and restores two empty nodes. `merge_flags` select the old release's
 /// defaults for an offline merge.
 fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestCluster {
