@@ -5,5 +5,4 @@
 - **Cause:** Only a follower wrote the `.follow` file.
 - **Fix:** A plain pull adds its removals to that file under the output's lock. It checks none, so it still gives any version.
 - **Test:** `keeps_a_removal_that_a_plain_pull_has_applied` in the system tests.
-- **Cost:** A pull that replaces a version requests two manifests, and the entry of each contribution that leaves. If its node
-  [fails](bug-follower-undoes-pull-at-failed-node.md), or the file cannot be written, it records nothing and continues, since a refusal would keep the retracted delta in the output.
+- **Cost:** See [the design](follower-removals.md#cost-and-limits).

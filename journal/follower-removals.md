@@ -23,9 +23,25 @@ A node that lacks a winner's payload serves the predecessor. If that version als
 has both removals. The retraction prevails, provided that the node has the replacement's record, and also if the predecessor was deactivated since. Deriving a variant without the predecessor was
 rejected, since no other reader has that model. Admitting a predecessor while the pool has an alarm was rejected, since a partition raises one too.
 
+## Every writer logs first
+
+A plain pull and a channel's follower asked for their removals after the download, and only warned if that failed. They also needed their node
+to have the manifest of the output's version. Either gap let a follower undo the removal (`follower_undoes_pull_at_failed_node`).
+
+| Option | Result |
+|---|---|
+| Log an unresolved step for the follower | Not built: a lagging node cannot tell a contribution that a write removed from one that the pull's node had not received. Refusing both blocks the follower for good |
+| Send all removals with the model | Not built: that grows with the history |
+| Ask before the download, about ids that are stored beside the output (chosen) | A failure is a failed attempt, which fails over and leaves the output as it is. Nothing is needed from a node after the download, unless another process has written the output meanwhile |
+
+The per-contribution route could not serve this: for an unknown id it asks the peers, so a plain pull at a cut-off node would have failed. `GET /removals` can answer
+locally, and takes 100 ids. The `.ids` file has the old and the new version, since a crash leaves either. For an output without that file, the ids come from its manifest, or else are all that the node lists.
+
 ## Cost and limits
 
-- One request for each contribution that leaves or returns, and about 50 bytes of memory for each removal. A node that publishes again during these
+- Every pull fetches the manifest, and one that changes the output syncs one more file. That was not timed.
+- A pull of a digest or a channel logs only the removals that its node has.
+- One request for each 100 contributions that leave and for each one that returns, and about 50 bytes of memory for each removal. A node that publishes again during these
   requests may have to derive the selected version.
 - On a node that lags, the follower keeps its output, also past that side's own retractions, until the heal.
 - If a winner in the output is lost for good, the output gets only versions with a retraction until that slot is written.

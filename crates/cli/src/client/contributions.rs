@@ -21,7 +21,7 @@ use strum::VariantNames;
 use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
-    teams::format_other_pools,
+    teams::{format_kept_versions, format_other_pools},
     upload::{PushInput, PushedInput, format_report, push_input},
     versions::{create_table, format_time},
     wait::WaitArguments,
@@ -173,6 +173,7 @@ pub async fn retract_contribution(
         rows.extend(format_fields!("conflict" => text));
     }
     rows.extend(format_other_pools(&retracted.live_in));
+    rows.extend(format_kept_versions(&retracted.kept_in));
     rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " "), "regions" => join_values(&retracted.replica_regions, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };
     wait.finish_write(client, &pool, write, (retracted, rows), output).await
