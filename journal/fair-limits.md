@@ -39,3 +39,13 @@ some intervals later, and the third gets 10 of 10.
 
 The same 500 uploads and 500 downloads: the retraction takes 0.02 s and the revocation 0.07 s. Node memory during the load
 was 186 MB before and 194 MB after.
+
+## The buffers of uploads
+
+120 concurrent pushes of 12 MB aborted a node with a limit of 512 MiB, since only their count was limited. Each upload now reserves its buffers from a budget.
+
+| Option | Peak data size | Result of 3 rounds of 120 pushes over 500 Mbit/s, one run each |
+|---|---|---|
+| No budget (`d9e2014f`) | 511 MiB | The node aborted in the first round |
+| Refuse at once | 168 MiB | 68 pushes ended with `overloaded`. Inferred: the node discards each refused body, which occupies the link |
+| Wait up to 10 s without reading the body (chosen) | 184 MiB | All succeeded |

@@ -30,3 +30,9 @@ one page of 5 from the id before the prefix has its matches.
 
 Resident memory after a restart was 1,216 bytes for each replacement with the first three, and 1,060 with the last and with boxed histories, norms
 included. Sort keys that point to their records would save 64 more, but anti-entropy would then follow a pointer for every key that it hashes.
+
+## The wait of a rollback
+
+Each round of `rollback --wait fleet` decoded every record under the node's lock. The record set now keeps each pool's root and latest key, and subtracts only the
+records after the cutoff. After 300,000 replacements on 3 nodes, in one run each on a busy machine, the command took 0.5 s in an unoptimized build against 1.8 s in `d9e2014f`.
+The other nodes took 0.0 CPU s against 0.3 to 0.4, and another pool's push 8 ms against 220 ms. The entry node's remaining 0.5 CPU s has not been profiled.

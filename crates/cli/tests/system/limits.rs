@@ -75,6 +75,26 @@ fn refuses_writes_past_the_limit_until_one_ends() {
 }
 
 #[test]
+fn refuses_uploads_whose_buffers_exceed_the_memory_budget() {
+    let variables = [("MERGEMESH_MERGE_MEMORY", "64")];
+    let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), &variables);
+    cluster.write_checkpoint("base.safetensors", 1.0);
+    cluster.run_json("pool create chat --base base.safetensors --strategy average");
+    let push = "POST /v1/pools/chat/contributions";
+    let build_push = || cluster.build_request(0, push).body(create_checkpoint(2.0));
+    let mut uploads = start_stalled_requests(&cluster, push, 2 << 20, 8);
+    let probe_limit = || {
+        uploads.extend(start_stalled_requests(&cluster, push, 2 << 20, 1));
+        let (status, response) = send_request(build_push());
+        (status, response.to_string().contains("bytes of upload buffers"))
+    };
+    wait_until_equal(probe_limit, (429, true));
+    cluster.push_as_team("other", 3.0, "");
+    drop(uploads);
+    wait_until_equal(|| send_request(build_push()).0, 200);
+}
+
+#[test]
 fn refuses_event_streams_past_the_limit_until_one_ends() {
     let cluster = TestCluster::start_with_pool();
     let subscribe = "GET /v1/pools/chat/events";

@@ -14,9 +14,14 @@ const HEADER_BUDGET: usize = 64 << 20;
 const MAX_ARCHIVE_COUNT: usize = 2;
 /// A download without a segment reads its chunks itself, so no team can block another.
 const MAX_SEGMENT_MEMORY: usize = 256 << 20;
+/// One upload's batches, its writer's buffers, and the read buffers of its four connections.
+pub(super) const MAX_UPLOAD_MEMORY: usize = 5 << 20;
+/// A team's concurrent uploads, however small `--merge-memory` is.
+const MIN_UPLOAD_COUNT: usize = 8;
 
 pub(crate) struct ServiceLimits {
     pub header_memory: FairLimit,
+    pub upload_memory: FairLimit,
     pub upload_space: SpaceLimit,
     pub archives: FairQueue,
     pub bulk_reads: BulkReads,
@@ -24,10 +29,13 @@ pub(crate) struct ServiceLimits {
 }
 
 impl ServiceLimits {
+    /// One team's uploads get as much memory as all downloads.
     pub fn new(download_memory: usize) -> Self {
         let segment_count = download_memory.min(MAX_SEGMENT_MEMORY) / SEGMENT_SIZE as usize;
+        let upload_memory = download_memory.max(MIN_UPLOAD_COUNT * MAX_UPLOAD_MEMORY);
         Self {
             header_memory: FairLimit::new(HEADER_BUDGET, "bytes of safetensors headers in uploads"),
+            upload_memory: FairLimit::new(upload_memory, "bytes of upload buffers"),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),
             bulk_reads: BulkReads::default(),

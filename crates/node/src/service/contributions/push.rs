@@ -50,6 +50,8 @@ impl Node {
             Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
             None => None,
         };
+        let buffered_size = if duplicate.is_some() { Some(0) } else { body_size };
+        let memory_permit = self.reserve_upload_memory(buffered_size).await?;
         // A known payload may be that of a retry, which only the write's plan recognizes.
         let mut body = pin!(body);
         // A client that encodes its body has offered the hash of a duplicate before.
@@ -91,6 +93,7 @@ impl Node {
                 ((upload.file.blob.get_payload(), upload.norm), Some(upload))
             }
         };
+        drop(memory_permit);
         let details = AddDetails { norm, parent: parameters.parent, staging_id: None };
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),

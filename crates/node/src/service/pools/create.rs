@@ -27,6 +27,7 @@ impl Node {
         check_caught_up(&self.read_state().core)?;
         let is_new =
             self.read_state().core.get_pools().iter_existing().all(|pool| pool.1.name != name);
+        let _memory_permit = self.reserve_upload_memory(None).await?;
         let upload =
             self.receive_upload(Ingest::for_base(IngestLimits::default()), is_new, body).await?;
         let base = upload.file.blob.get_payload();

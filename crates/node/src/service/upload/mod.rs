@@ -28,7 +28,7 @@ use mergemesh_types::{BlobFile, BlobRef, Hash, Norm, UploadKey, Weight};
 use tokio::sync::mpsc;
 
 use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
-use super::convert_write_error;
+use super::{convert_write_error, limits::MAX_UPLOAD_MEMORY};
 use crate::{
     Node, blob::is_caused_by_base, events::EventSink, space::SpaceLoan, storage,
     threads::run_and_wait,
@@ -38,6 +38,9 @@ use crate::{
 const BATCH_SIZE: usize = 512 * 1024;
 /// Bounds an upload's memory: one batch arrives, one waits, and one is processed.
 const BATCH_COUNT: usize = 3;
+/// An upload waits for memory before it is refused, since a refused body still occupies the link.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A complete upload that the state machine does not know yet. Dropping it removes the file.
@@ -276,6 +279,24 @@ async fn write_body(
 }
 
 impl Node {
+    /// A request holds the permit from before it reads its body, so that a waiting one allocates nothing.
+    pub(super) async fn reserve_upload_memory(
+        &self,
+        body_size: Option<u64>,
+    ) -> Result<Permit, ApiError> {
+        let size = body_size.unwrap_or(u64::MAX).saturating_mul(BATCH_COUNT as u64);
+        let size = size.min(MAX_UPLOAD_MEMORY as u64) as usize;
+        let deadline = Instant::now() + MEMORY_TIMEOUT;
+        loop {
+            match self.0.limits.upload_memory.acquire_amount(self.get_account(), size) {
+                Err(_) if Instant::now() < deadline => {
+                    tokio::time::sleep(MEMORY_POLL_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Stores a safetensors file in its canonical form. With `is_new_base`, the pool's first two
     /// models must fit too.
     pub(super) async fn receive_upload(
