@@ -11,6 +11,12 @@ pub struct FleetStatus {
     pub queried_at: String,
     #[schema(value_type = String)]
     pub queried_by: Hash,
+    /// False during an upgrade, and before a new fleet's first write.
+    #[serde(default)]
+    pub finalized: bool,
+    /// The addresses of the peers that some node has refused in the last 2 minutes for their release.
+    #[serde(default)]
+    pub outdated_peers: Vec<String>,
     /// Ordered by region and address.
     pub nodes: Vec<FleetNode>,
     pub pools: Vec<FleetPool>,
@@ -38,6 +44,9 @@ pub struct FleetNode {
     #[serde(flatten)]
     pub identity: NodeIdentity,
     pub state: NodeState,
+    /// The version that the node's `mergemesh --version` prints. Null if it is unknown.
+    #[serde(default)]
+    pub release: Option<String>,
     /// The cause that the node's `/readyz` gives. Null if it is ready or did not answer.
     #[serde(default)]
     pub unready_cause: Option<String>,

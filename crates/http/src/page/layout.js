@@ -18,6 +18,7 @@ import { createHistoryView } from "./history.js";
 import { createOverview } from "./overview.js";
 import { createPinView } from "./pins.js";
 import { createHealthView } from "./pool.js";
+import { listReleaseAlarms } from "./releases.js";
 
 // A write needs this many nodes, so fewer silent ones cannot have accepted one by themselves.
 const REPLICA_COUNT = 3;
@@ -32,6 +33,7 @@ const POOL_VIEWS = [
 const OWN_NODE_COLUMNS = [
   defineColumn("Node id", (status) => createHash(status.node_id)),
   defineColumn("Region", (status) => status.region),
+  defineColumn("Release", (status) => status.release),
   defineNumericColumn("Other nodes up", (status) => status.member_count - 1),
   defineNumericColumn("Records", (status) => status.record_count),
   defineNumericColumn("Payloads received", (status) => formatSize(status.bytes_received.payload)),
@@ -86,10 +88,11 @@ function createFleetContent(poller, route, fleet) {
   const poolView = POOL_VIEWS.find((entry) => entry.view === route.view) ?? POOL_VIEWS[0];
   const createAlarm = (alarm) => createElement("p", { class: "alarm" }, alarm);
   const createView = pool ? poolView.createView : createOverview;
+  const alarms = [...listAlarms(fleet), ...listReleaseAlarms(fleet)];
   const isMissing = route.pool !== "" && !pool;
   return [
     createNavigation(fleet, route, poolView),
-    createElement("div", { id: "alarms", role: "alert" }, listAlarms(fleet).map(createAlarm)),
+    createElement("div", { id: "alarms", role: "alert" }, alarms.map(createAlarm)),
     createPartitionNotice(fleet),
     isMissing
       ? createSection(

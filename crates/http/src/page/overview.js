@@ -11,6 +11,7 @@ import {
 import { formatCount, formatSeconds } from "./format.js";
 import { describeNodes, sumValues } from "./health.js";
 import { createNodeSections, createSummary } from "./nodes.js";
+import { createReleaseSection } from "./releases.js";
 
 const COLUMNS = [
   defineColumn("Pool", ({ pool }) => createLink({ pool }, pool, { class: "name" })),
@@ -48,5 +49,6 @@ export function createOverview({ fleet, route }) {
       createTable(COLUMNS, pools, ({ pool }) => pool, emptyText),
     ),
     createNodeSections(nodes, route),
+    createReleaseSection(fleet),
   ];
 }

@@ -29,6 +29,7 @@ const FILES: &[(&str, &str)] = include_files![
     "pins.js",
     "polling.js",
     "pool.js",
+    "releases.js",
     "route.js",
     "style.css",
 ];

@@ -16,7 +16,11 @@ impl Core {
     }
 
     pub fn create_release_report(&self) -> ReleaseReport {
-        ReleaseReport { identity: self.get_identity().clone(), release: Release::get_current() }
+        ReleaseReport {
+            identity: self.get_identity().clone(),
+            release: Release::get_current(),
+            outdated_peers: self.list_outdated_peers(),
+        }
     }
 
     /// Returns the facts that end an upgrade, and that remove the members whose node ids start with

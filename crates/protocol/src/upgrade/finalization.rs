@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    sync::Arc,
 };
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
@@ -20,6 +21,8 @@ const MAX_NAMED_MEMBER_COUNT: usize = 20;
 pub struct ReleaseReport {
     pub identity: Identity,
     pub release: Release,
+    /// The addresses of some peers that the node has recently refused for their release.
+    pub outdated_peers: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

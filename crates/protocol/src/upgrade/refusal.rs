@@ -8,7 +8,8 @@ use crate::{Identity, Message, PROTOCOL_VERSION, peers::Peers, records::Records}
 
 /// A refused peer keeps dialing, so the alarm lasts on some node for as long as it runs.
 const ALARM_DURATION: Duration = Duration::from_secs(120);
-const MAX_REFUSED_PEER_COUNT: usize = 100;
+/// Keeps the reports of 1,000 nodes within the size of one answer.
+const MAX_REFUSED_PEER_COUNT: usize = 16;
 const MAX_STOP_RECORDS_PER_MESSAGE: usize = 1024;
 
 /// By address, when each outdated peer was last refused.

@@ -6,7 +6,9 @@ use std::{
 };
 
 use mergemesh_crdt::{FleetFact, Operation, Purge, Record, SlotAction, Stage};
-use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest};
+use mergemesh_protocol::{
+    REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest, is_finalization,
+};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{
@@ -217,6 +219,13 @@ impl World {
     /// Finds the writes behind a record that `node` is the first to send or store.
     pub(super) fn attribute_record(&mut self, node: usize, record: &Record) {
         let operation = record.decode_operation();
+        // A finalized node repeats that fact under each pool's id to a peer that it refuses.
+        if is_finalization(record)
+            && record.decode_envelope().is_some()
+            && self.get_process(node).is_some_and(|it| it.core.is_finalized())
+        {
+            return;
+        }
         if matches!(operation, Some(Operation::Fleet { .. }))
             && self.get_process(node).is_some_and(|it| it.core.get_records().get_count() == 0)
         {

@@ -29,3 +29,9 @@ pub async fn finalize_fleet(
     rows.extend(response.removed.iter().flat_map(|node_id| format_fields!("removed" => node_id)));
     output.print_result(&response, rows)
 }
+
+pub fn describe_outdated_peers(addresses: &[String]) -> Option<String> {
+    let instruction =
+        "the fleet refuses these nodes for their outdated release; upgrade or stop them";
+    (!addresses.is_empty()).then(|| format!("{instruction}: {}", addresses.join(", ")))
+}

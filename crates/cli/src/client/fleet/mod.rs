@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use mergemesh_client::Client;
 
-pub use self::status::show_fleet_status;
+pub use self::{finalize::describe_outdated_peers, status::show_fleet_status};
 use crate::output::Output;
 
 #[derive(Subcommand)]

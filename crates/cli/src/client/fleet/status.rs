@@ -1,14 +1,16 @@
 //! `status --fleet`.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::Result;
 use mergemesh_api::{FleetNode, FleetStatus, NodeState};
 use mergemesh_client::Client;
 
+use super::describe_outdated_peers;
 use crate::output::Output;
 
 const MAX_NODE_ROW_COUNT: usize = 15;
+const MAX_RELEASE_ADDRESS_COUNT: usize = 4;
 
 type Rows = Vec<Vec<String>>;
 
@@ -22,12 +24,15 @@ pub async fn show_fleet_status(client: &Client, output: Output) -> Result<()> {
     let tables = [
         vec![vec![source]],
         format_regions(&status),
+        format_releases(&status),
         format_versions(&status),
         format_problems(&status),
     ];
     let mut rows = tables.join(&Vec::new());
     rows.extend(status.channel_warnings.iter().map(|text| format_row![format!("Warning: {text}")]));
     rows.extend(status.foreign_fleets.iter().map(|text| format_row![format!("Alarm: {text}")]));
+    let alarm = describe_outdated_peers(&status.outdated_peers);
+    rows.extend(alarm.map(|text| format_row![format!("Alarm: {text}")]));
     output.print_result(&status, rows)
 }
 
@@ -56,6 +61,30 @@ fn format_regions(status: &FleetStatus) -> Rows {
             nodes.iter().map(count_pending_payloads).sum::<u64>(),
         ]);
     }
+    rows
+}
+
+fn format_releases(status: &FleetStatus) -> Rows {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for node in &status.nodes {
+        let release = node.release.as_deref().unwrap_or("unknown");
+        groups.entry(release).or_default().push(node.identity.address.as_str());
+    }
+    let mut rows = vec![format_row!["RELEASE", "NODES", "ADDRESSES"]];
+    for (release, mut addresses) in groups {
+        let node_count = addresses.len();
+        if node_count > MAX_RELEASE_ADDRESS_COUNT {
+            addresses.splice(MAX_RELEASE_ADDRESS_COUNT.., ["..."]);
+        }
+        rows.push(format_row![release, node_count, addresses.join(" ")]);
+    }
+    rows.push(format_row![if status.finalized {
+        "The fleet is finalized."
+    } else if status.nodes.iter().any(|node| node.record_count > Some(0)) {
+        "The fleet is not finalized. Run `mergemesh fleet finalize` once every node is upgraded."
+    } else {
+        "The fleet is not finalized, and has no write yet."
+    }]);
     rows
 }
 

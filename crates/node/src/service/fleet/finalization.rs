@@ -1,11 +1,14 @@
 //! Asks the nodes for their releases, and ends an upgrade.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
-use mergemesh_api::{ApiError, ErrorCode, FinalizeRequest, FinalizeResponse};
+use mergemesh_api::{ApiError, ErrorCode, FinalizeRequest, FinalizeResponse, FleetStatus};
 use mergemesh_crdt::FleetFact;
 use mergemesh_protocol::{
-    FinalizationError, PROTOCOL_VERSION, QueryScope, ReleaseReport, WriteRequest,
+    FinalizationError, PROTOCOL_VERSION, QueryScope, Release, ReleaseReport, WriteRequest,
 };
 
 use super::{Question, decode_rows};
@@ -27,6 +30,20 @@ impl Node {
         let result =
             self.query_fleet(QueryScope::EveryNode, &Question::Release, QUERY_TIMEOUT).await;
         decode_rows(&result).map(|(_, report)| report).collect()
+    }
+
+    /// Adds the answers of [`Self::query_releases`] to `status`.
+    pub(super) fn add_releases(&self, status: &mut FleetStatus, reports: Vec<ReleaseReport>) {
+        let addresses = BTreeSet::from_iter(reports.iter().flat_map(|it| &it.outdated_peers));
+        status.outdated_peers = addresses.into_iter().map(ToString::to_string).collect();
+        let mut releases = HashMap::new();
+        for member in self.read_state().core.iter_previous_release_members() {
+            releases.insert(member.address.clone(), Release::get_previous());
+        }
+        releases.extend(reports.into_iter().map(|it| (it.identity.address, it.release)));
+        for node in &mut status.nodes {
+            node.release = releases.get(&*node.identity.address).map(|it| it.name.to_string());
+        }
     }
 
     pub async fn finalize_fleet(

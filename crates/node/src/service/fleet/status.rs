@@ -68,6 +68,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
         } else {
             NodeState::CatchingUp
         },
+        release: None,
         unready_cause: report.unready_cause.clone(),
         record_count: Some(report.record_count),
         divergence_alarm_count: report.divergence_alarm_count,
@@ -82,6 +83,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
     let silent_nodes = fleet.silent.into_iter().map(|(identity, is_live)| FleetNode {
         identity: convert_identity(identity),
         state: if is_live { NodeState::Silent } else { NodeState::Down },
+        release: None,
         unready_cause: None,
         record_count: None,
         divergence_alarm_count: 0,
@@ -124,6 +126,13 @@ fn list_recent_pushes(set: &OrSet) -> Vec<RecentPush> {
 
 impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
+        let (status, reports) = tokio::join!(self.collect_fleet_status(), self.query_releases());
+        let mut status = status?;
+        self.add_releases(&mut status, reports);
+        Ok(status)
+    }
+
+    async fn collect_fleet_status(&self) -> Result<FleetStatus, ApiError> {
         let (fleet, foreign_fleets) =
             tokio::join!(self.query_fleet_status(), self.query_foreign_fleets());
         let (mut fleet, node) = (fleet?, self.clone());
@@ -154,6 +163,7 @@ impl Node {
         channel_warnings: Vec<ChannelWarning>,
         foreign_fleets: Vec<ForeignFleet>,
     ) -> FleetStatus {
+        let finalized = self.read_state().core.is_finalized();
         let addresses = list_pool_addresses(&self.read_state().core);
         let summarize_pool = |(pool, pool_id)| {
             let reports = fleet.answers.iter().filter_map(|node| find_pool_report(node, &pool_id));
@@ -168,6 +178,8 @@ impl Node {
         let pools: Vec<_> = addresses.into_iter().map(summarize_pool).collect();
         FleetStatus {
             queried_at: format_time(get_unix_time_ms()),
+            finalized,
+            outdated_peers: Vec::new(),
             queried_by: self.0.identity.node_id,
             channel_warnings,
             foreign_fleets: convert_foreign_fleets(foreign_fleets),

@@ -30,7 +30,13 @@ fn create_finalization_record() -> Record {
 
 fn create_reports(indexes: &[u64]) -> Vec<ReleaseReport> {
     let identities = indexes.iter().copied().map(create_identity);
-    identities.map(|identity| ReleaseReport { identity, release: Release::get_current() }).collect()
+    identities
+        .map(|identity| ReleaseReport {
+            identity,
+            release: Release::get_current(),
+            outdated_peers: Vec::new(),
+        })
+        .collect()
 }
 
 fn open_previous_wire_link(core: &mut Core, index: u64) {
