@@ -6,3 +6,4 @@
 - **Fix:** It counts only while the directory lists it as up.
 - **Test:** `an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none` in `crates/protocol/src/records/cold_start.rs`.
 - **Cost:** A cold start also waits for the refutations of stale marks.
+- **Superseded:** [Releases now link](upgrades.md), so this fix and its tests are deleted.

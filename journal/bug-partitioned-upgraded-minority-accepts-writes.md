@@ -6,3 +6,4 @@
 - **Fix:** They count again.
 - **Test:** `an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none` in `crates/protocol/src/records/cold_start.rs`.
 - **Cost:** See [bug-upgrade-after-replacements-stops-fleet.md](bug-upgrade-after-replacements-stops-fleet.md).
+- **Superseded:** [Releases now link](upgrades.md), so this fix and its tests are deleted.

@@ -9,3 +9,4 @@
   and [lost a write](bug-partitioned-upgraded-minority-accepts-writes.md): a disk cannot tell a replacement from a partition.
 - **Test:** `an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none` in `crates/protocol/src/records/cold_start.rs`.
 - **Cost:** Such an upgrade needs `--whole-fleet-start`.
+- **Superseded:** [Releases now link](upgrades.md), so this fix and its tests are deleted.

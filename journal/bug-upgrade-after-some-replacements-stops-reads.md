@@ -6,3 +6,4 @@
 - **Fix:** The check leaves one node out, unless only 3 are up.
 - **Test:** `an_upgrade_needs_a_running_majority_and_says_early_that_it_has_none`, and the script of this name.
 - **Cost:** Such an upgrade now stops at its first node, and needs `--whole-fleet-start`.
+- **Superseded:** [Releases now link](upgrades.md), so this fix and its tests are deleted.

@@ -6,3 +6,4 @@
 - **Fix.** The report needs the outdated peers to outnumber the upgraded ones together with those that have not answered yet.
 - **Test.** `a_starting_node_reports_outdated_peers_only_once_they_are_a_certain_majority`.
 - **Cost.** Each step of the first half of an upgrade waits for dials to half of the fleet.
+- **Superseded:** [Releases now link](upgrades.md), so this fix and its tests are deleted.

@@ -1,35 +1,42 @@
-# Upgrades: wire 2 and disk format 2
+# Rolling upgrades
 
 ## Problem
 
-`fe223f3` ignores a record that it cannot decode, so it would serve a wrong set beside nodes that write new record kinds.
-The releases therefore don't link, and a rolling upgrade is a partition that moves. If the first 3 upgraded nodes became
-ready, they would serve a frozen state to their share of the clients for the whole upgrade.
+Up to d9e2014f, a release did not link with the one before it, so an upgrade was a partition that moved. In the last one, a canary
+served nothing, 16 of 32 nodes were ready at the midpoint, 12 served a retracted delta, and going back needed a wiped disk.
 
-## Which side serves
+## What failed: letting the larger side serve
 
-Old nodes cannot be told to stop, so they accept writes while they have 3 nodes. Upgraded nodes don't end their catch-up
-while they are the minority: they serve nothing, accept no write and are no replicas. Once they are the majority, both sides
-accept writes, and each later node brings the old side's writes with its disk. Failing only `/readyz` was rejected, because
-clients with a list of URLs don't consult it.
+Upgraded nodes stayed unready while they were the minority. Their links were no fair sample, since the overlay routes around members
+that it cannot link with. So the directory stored each member's wire version, and a survey dialed the outdated members, 16 a second.
+Partitions, replaced members, nodes that went back, empty nodes and slow regions each made that count wrong, and each got a special case. No count could bring a
+retraction to the other side. The survey is deleted, with its reproductions. One rule remains: empty nodes start no fleet beside a peer that they can't link with.
 
-## Counting the peers
+## Chosen: link, and finalize
 
-Only the last option was built; the others were rejected on paper.
+Wire 6 only appends, and new record kinds wait for a `Finalized` record.
 
-| Option | Objection |
+- **One filter.** `Context::emit_effect` drops appended messages on links with wire 5. A filter in `Links::send_message` would have missed the
+  transfer code, which emits its messages directly. The filter lists the old kinds, so a new kind is safe without an entry.
+- **Who blocks the finalization.** The directory's wire versions would need no query. But a member that is down or cut off may have
+  gone back since its entry was written, so every member must answer a query that only this release knows, or be removed. A node that goes back between
+  its answer and the record's arrival is refused like any other outdated node.
+- **The record precedes format 5.** In the other order, a crash would lock in a node of a fleet that was never finalized. The state machine gets the record
+  only after both, and a start completes the change, which also covers a record that d9e2014f has stored and ignored.
+- **The release name is the Cargo version.** A commit hash is missing in a source archive, and a hash of the sources has no order.
+
+## An outdated node that returns
+
+A restarted one never catches up. One that was only partitioned stays ready, and would serve retracted deltas for good. Its code is fixed, so only its inputs can stop it.
+
+| Option | Result |
 |---|---|
-| Count links and rejected dials | The overlay routes around members that it cannot link with, so upgraded nodes soon see only each other |
-| Dial a random sample of 32 | Each of hundreds of nodes draws its own sample, so some pass well before the majority |
-| Dial every member | Hundreds of full links from each node, also in the second half of the upgrade |
-| Store each member's wire version in the directory (chosen) | It changes the file `members`, so it needs a migration |
+| Refuse it in the greeting | It logs a warning, and serves on |
+| Keep sending it records | It would be a replica and a source for catch-ups without knowing the new kinds |
+| Send the finalization under each pool's id, and close (chosen) | d9e2014f withdraws a pool at a record of an unknown kind. This release ignores the id, so the same disk serves again after the upgrade |
 
-The directory counts the upgraded members without a dial. A node dials the outdated ones, 16 a second, only while they could
-be the majority, and those dials end at the greeting. Upgraded seeds with empty disks know no outdated member, so a peer that
-dials in with an old greeting counts too.
-
-In `rolling-upgrade`, with 8 nodes, the upgraded nodes were ready 6.5 s after the fifth started. That is a cold start's wait,
-which restarts when the majority is reached, so that the latest node's records spread first. The sixth took 4.5 s.
+Only former members get those records, since another fleet with the same key may have equal pool ids. d9e2014f still answers 200 on `/readyz` with withdrawn pools,
+which no message can change. The scenario `outdated-node` runs this against the real binary.
 
 ## The migration
 

@@ -27,7 +27,10 @@ def check_upgrade(is_control):
             assert wait_until(
                 lambda: (
                     cluster.is_ready(node)
-                    or "older wire version" in str(cluster.send_request(node, "GET", "/readyz").body)
+                    or (
+                        "MERGEMESH_PREVIOUS_BIN" in os.environ
+                        and "not caught up" in str(cluster.send_request(node, "GET", "/readyz").body)
+                    )
                 ),
                 60,
                 1,

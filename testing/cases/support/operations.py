@@ -64,11 +64,12 @@ class OperatedCluster(EncodedCluster):
         self.wait_until_ready([node], timeout)
 
     def upgrade_node(self, node):
-        """Performs one iteration of the script in "Upgrading"."""
+        """Restarts a node with this release. Beside one that it cannot link with, it waits for a majority."""
         self.stop_nodes([node])
         self.binary_by_node[node] = CURRENT_BINARY
         self.start_nodes([node])
-        is_finished = lambda: (text := self.get_readiness(node)) == "ok" or "older wire version" in text
+        is_waiting = lambda text: PREVIOUS_BINARY and "not caught up" in text
+        is_finished = lambda: (text := self.get_readiness(node)) == "ok" or is_waiting(text)
         assert wait_until(is_finished, 60, 0.2), f"node {node} answers /readyz with: {self.get_readiness(node)}"
 
 
