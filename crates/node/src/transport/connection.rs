@@ -97,6 +97,15 @@ async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     .await
 }
 
+/// A seed name may list many nodes, and the resolver puts this node's own address first. So each link starts
+/// at another address of the preferred family. Its two connections have one `nonce`, and reach one node.
+fn order_targets(targets: &mut [SocketAddr], nonce: u64) {
+    let Some(prefers_ipv4) = targets.first().map(SocketAddr::is_ipv4) else { return };
+    targets.sort_unstable_by_key(|target| (target.is_ipv4() != prefers_ipv4, *target));
+    let preferred_count = targets.partition_point(|target| target.is_ipv4() == prefers_ipv4);
+    targets[..preferred_count].rotate_left(nonce as usize % preferred_count);
+}
+
 /// Starts the attempts for a name's addresses at intervals, so that a silent one hides no other.
 async fn connect_socket(
     source_ip: Option<IpAddr>,
@@ -128,7 +137,9 @@ pub(super) async fn dial(
     nonce: u64,
 ) -> io::Result<Connection> {
     let tls = &transport.tls;
-    let socket = connect_socket(transport.source_ip, &resolve_address(address).await?).await?;
+    let mut targets = resolve_address(address).await?;
+    order_targets(&mut targets, nonce);
+    let socket = connect_socket(transport.source_ip, &targets).await?;
     let session = UnbufferedClientConnection::new(tls.client.clone(), tls.server_name.clone());
     let session = Session::Client(session.map_err(io::Error::other)?);
     open_connection(transport, socket, session, Some((lane, nonce)))
@@ -207,5 +218,17 @@ mod tests {
         let targets = [closed_socket.local_addr().unwrap(), listener.local_addr().unwrap()];
         let stream = connect_socket(None, &targets).await.unwrap();
         assert_eq!(stream.peer_addr().unwrap(), targets[1]);
+    }
+
+    #[test]
+    fn the_nonce_alone_selects_the_first_address_of_the_preferred_family() {
+        let [first, second, other]: [SocketAddr; 3] =
+            ["127.0.0.1:1", "127.0.0.2:1", "[::1]:1"].map(|it| it.parse().unwrap());
+        for mut targets in [[first, other, second], [second, first, other]] {
+            for (nonce, expected) in [(6, [first, second, other]), (7, [second, first, other])] {
+                order_targets(&mut targets, nonce);
+                assert_eq!(targets, expected);
+            }
+        }
     }
 }
