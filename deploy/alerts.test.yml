@@ -156,6 +156,10 @@ tests:
     input_series:
       - {series: 'mergemesh_members{instance="a"}', values: 100 89x10}
       - {series: 'mergemesh_members{instance="b"}', values: 100 91x10}
+      - {series: 'mergemesh_members{instance="after-removal"}', values: 100 40x10}
+      - {series: 'mergemesh_down_members{instance="a"}', values: 0 11x10}
+      - {series: 'mergemesh_down_members{instance="b"}', values: 0 9x10}
+      - {series: 'mergemesh_down_members{instance="after-removal"}', values: 0 60x3 0x6}
     alert_rule_test:
       - {eval_time: 5m, alertname: MergemeshMembersDown, exp_alerts: []}
       - eval_time: 6m
@@ -164,6 +168,22 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: This node considers over 10% of the fleet down, as in a partition.
+  - name: a removal of a running node fires, also if the node was not scraped before it rejoined
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_removal_alarms_total{instance="a"}', values: 0x19 1x30}
+      - {series: 'mergemesh_removal_alarms_total{instance="b"}', values: _x20 1x30}
+      - {series: 'mergemesh_removal_alarms_total{instance="c"}', values: 0x50}
+    alert_rule_test:
+      - eval_time: 21m
+        alertname: MergemeshRemovedWhileServing
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: &removed_while_serving
+              summary: This node was removed while it was only cut off, so waits did not cover it. It has rejoined.
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: *removed_while_serving
+      - {eval_time: 40m, alertname: MergemeshRemovedWhileServing, exp_alerts: []}
   - name: an unready or unreachable node fires, and a restart does not
     interval: 1m
     input_series:

@@ -88,11 +88,18 @@ groups:
         annotations:
           summary: This node cannot publish the pool. `status --fleet` gives the cause.
       - alert: MergemeshMembersDown
-        expr: mergemesh_members < 0.9 * max_over_time(mergemesh_members[1d])
+        expr: mergemesh_down_members > 0.1 * (mergemesh_members + mergemesh_down_members)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: This node considers over 10% of the fleet down, as in a partition.
+      - alert: MergemeshRemovedWhileServing
+        expr: |
+          increase(mergemesh_removal_alarms_total[15m]) > 0
+          or (mergemesh_removal_alarms_total > 0 unless mergemesh_removal_alarms_total offset 15m)
+        labels: {severity: critical}
+        annotations:
+          summary: This node was removed while it was only cut off, so waits did not cover it. It has rejoined.
       - alert: MergemeshNotReady
         expr: mergemesh_ready == 0 or up{job="mergemesh"} == 0
         for: 10m

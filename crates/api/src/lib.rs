@@ -10,6 +10,7 @@ mod fleet_identity;
 mod fork;
 mod history;
 mod lineage;
+mod member_removal;
 mod name;
 mod pin;
 mod policy;
@@ -51,6 +52,9 @@ pub use history::{
     VersionAvailability, VersionDetails, VersionDiff, VersionEntry, VersionPage,
 };
 pub use lineage::{ParentQuery, ParentResponse};
+pub use member_removal::{
+    DownMember, DownMemberList, DownMemberParameters, RemoveMembersRequest, RemoveMembersResponse,
+};
 pub use name::{
     MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_channel_name,
     validate_label, validate_pin_name, validate_pool_name, validate_region_name,

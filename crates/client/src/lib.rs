@@ -16,6 +16,7 @@ mod finalization;
 mod freshness;
 mod governance;
 mod health;
+mod member_removal;
 mod node_selection;
 mod operations;
 mod output;

@@ -42,6 +42,18 @@ impl FleetFacts {
         self.0.get(fact)
     }
 
+    pub fn count_facts(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Iterates over the node id and the incarnation of each removal.
+    pub fn iter_removals(&self) -> impl Iterator<Item = (Hash, u64)> {
+        self.0.keys().filter_map(|fact| match *fact {
+            FleetFact::MemberRemoved { node_id, incarnation } => Some((node_id, incarnation)),
+            _ => None,
+        })
+    }
+
     /// Returns whether nodes may use the formats of the release that introduced `wire_version`.
     pub fn is_finalized(&self, wire_version: u32) -> bool {
         let create_key = |wire_version| FleetFact::Finalized { wire_version };

@@ -186,6 +186,11 @@ impl Metrics {
         );
         for (name, help, value) in [
             ("members", "Members that are considered up", status.member_count),
+            (
+                "down_members",
+                "Members that are down and not removed",
+                internals.down_member_count as u64,
+            ),
             ("records", "Stored records", status.record_count),
             ("links", "Links to other nodes", internals.link_count as u64),
             ("payloads", "Verified bases and deltas on disk", internals.held_blob_count as u64),
@@ -226,6 +231,11 @@ impl Metrics {
                 "divergence_alarms",
                 "Model hashes that a peer contradicted",
                 counters.divergence_alarms,
+            ),
+            (
+                "removal_alarms",
+                "Removals of this node from the fleet while it served",
+                counters.removal_alarms,
             ),
             ("rebuilds", "Models merged again from verified payloads", counters.rebuilds),
             ("merges", "Finished merges", merge_counters.merges),

@@ -8,9 +8,8 @@ use mergemesh_protocol::{RestoredState, is_finalization};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
-use crate::{member_file::decode_members, threads::run_and_wait};
+use crate::{member_file::read_members, threads::run_and_wait};
 
-pub(crate) const MEMBERS_FILE: &str = "members";
 pub(crate) const RETENTION_FILE: &str = "retention";
 pub(crate) const HISTORY_DIRECTORY: &str = "history";
 const SUBDIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -66,7 +65,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
-    let members = directory.read_checked_file(MEMBERS_FILE)?;
+    let members = read_members(&directory)?;
     let ages = directory.read_checked_file(RETENTION_FILE)?;
     let disk = Disk { directory, reserve, blobs };
     // The previous release may have stored the finalization, or a process that then crashed.
@@ -74,7 +73,8 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     disk.delete_summaries(files.durable.iter());
     let restored = RestoredState {
         records,
-        members: members.and_then(|bytes| decode_members(&bytes)).unwrap_or_default(),
+        members,
+        former_addresses: Vec::new(),
         retention_ages: ages
             .and_then(|bytes| postcard::from_bytes(&bytes).ok())
             .unwrap_or_default(),

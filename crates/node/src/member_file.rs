@@ -1,32 +1,108 @@
-//! The encoding of the file `members`: the list that every release has, and then which of its
-//! members have announced their shutdown.
+//! The file `members`: the list that every release has, which of its members have announced their
+//! shutdown, and a [`Trailer`]. A release ignores the parts after those that it knows.
 
-use std::sync::Arc;
+use std::{fs, io, os::unix::fs::MetadataExt, sync::Arc, time::SystemTime};
 
 use mergemesh_protocol::{Identity, Member};
+use mergemesh_store::DataDirectory;
+use serde::{Deserialize, Serialize};
+
+const FILE_NAME: &str = "members";
 
 /// The identity, incarnation, down mark and wire version.
 type Entry = (Identity, u64, Option<u64>, u32);
 
-pub(crate) fn encode_members(members: &[Arc<Member>]) -> postcard::Result<Vec<u8>> {
-    let split_member = |member: &Arc<Member>| {
-        let Member { identity, incarnation, down_at_ms, wire_version, has_stopped } =
-            Member::clone(member);
-        ((identity, incarnation, down_at_ms, wire_version), has_stopped)
-    };
-    let lists: (Vec<Entry>, Vec<bool>) = members.iter().map(split_member).unzip();
-    postcard::to_stdvec(&lists)
+/// The inode number and creation time of the file `node-id`. They move with a disk, but differ in a copy.
+type Fingerprint = (u64, Option<SystemTime>);
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct AddressHistory {
+    fingerprint: Fingerprint,
+    /// Where the directory has run since it last saved its members.
+    addresses: Vec<Arc<str>>,
 }
 
-pub(crate) fn decode_members(bytes: &[u8]) -> Option<Vec<Arc<Member>>> {
-    let (entries, trailing_bytes) = postcard::take_from_bytes::<Vec<Entry>>(bytes).ok()?;
-    let mut stop_flags =
-        postcard::from_bytes::<Vec<bool>>(trailing_bytes).unwrap_or_default().into_iter();
+#[derive(Default, Serialize, Deserialize)]
+struct Trailer {
+    superseded: Vec<Member>,
+    history: AddressHistory,
+}
+
+fn encode_file(members: &[Arc<Member>], history: AddressHistory) -> io::Result<Vec<u8>> {
+    let (superseded, mut others): (Vec<_>, Vec<_>) =
+        members.iter().map(|it| Member::clone(it)).partition(|it| it.is_superseded);
+    // The previous release keeps the last entry of each address.
+    others.sort_by_key(|member| member.incarnation);
+    let split_member = |it: Member| {
+        ((it.identity, it.incarnation, it.down_at_ms, it.wire_version), it.has_stopped)
+    };
+    let lists: (Vec<Entry>, Vec<bool>) = others.into_iter().map(split_member).unzip();
+    postcard::to_stdvec(&(lists, Trailer { superseded, history })).map_err(io::Error::other)
+}
+
+fn decode_file(bytes: &[u8]) -> Option<(Vec<Arc<Member>>, AddressHistory)> {
+    let (entries, bytes) = postcard::take_from_bytes::<Vec<Entry>>(bytes).ok()?;
+    let (stop_flags, bytes) = postcard::take_from_bytes::<Vec<bool>>(bytes).unwrap_or_default();
+    let Trailer { superseded, history } = postcard::from_bytes(bytes).unwrap_or_default();
+    let mut stop_flags = stop_flags.into_iter();
     let create_member = |(identity, incarnation, down_at_ms, wire_version)| {
         let has_stopped = stop_flags.next().unwrap_or(false);
-        Arc::new(Member { identity, incarnation, down_at_ms, wire_version, has_stopped })
+        Member { down_at_ms, wire_version, has_stopped, ..Member::new(identity, incarnation) }
     };
-    Some(entries.into_iter().map(create_member).collect())
+    let superseded = superseded.into_iter().map(|member| Member { is_superseded: true, ..member });
+    Some((
+        entries.into_iter().map(create_member).chain(superseded).map(Arc::new).collect(),
+        history,
+    ))
+}
+
+fn read_fingerprint(directory: &DataDirectory) -> io::Result<Fingerprint> {
+    let metadata = fs::metadata(directory.get_path("node-id"))?;
+    Ok((metadata.ino(), metadata.created().ok()))
+}
+
+fn read_file(directory: &DataDirectory) -> io::Result<(Vec<Arc<Member>>, AddressHistory)> {
+    let bytes = directory.read_checked_file(FILE_NAME)?;
+    Ok(bytes.and_then(|bytes| decode_file(&bytes)).unwrap_or_default())
+}
+
+fn write_file(
+    directory: &DataDirectory,
+    members: &[Arc<Member>],
+    addresses: Vec<Arc<str>>,
+) -> io::Result<()> {
+    let history = AddressHistory { fingerprint: read_fingerprint(directory)?, addresses };
+    directory.write_checked_file(FILE_NAME, &encode_file(members, history)?)
+}
+
+pub(crate) fn read_members(directory: &DataDirectory) -> io::Result<Vec<Arc<Member>>> {
+    Ok(read_file(directory)?.0)
+}
+
+/// The first of `members` must be this node.
+pub(crate) fn write_members(directory: &DataDirectory, members: &[Arc<Member>]) -> io::Result<()> {
+    let addresses = Vec::from_iter(members.first().map(|own| own.identity.address.clone()));
+    write_file(directory, members, addresses)
+}
+
+/// Records a start at `address`, and returns the directory's former addresses. Its lock proves that those
+/// processes have ended. A copy has none, since its original may still run.
+pub(crate) fn record_address(
+    directory: &DataDirectory,
+    address: &str,
+) -> io::Result<Vec<Arc<str>>> {
+    let (members, AddressHistory { fingerprint, mut addresses }) = read_file(directory)?;
+    if fingerprint != read_fingerprint(directory)? {
+        addresses.clear();
+    }
+    // A node must also start on a full disk.
+    if !addresses.contains(&address.into())
+        && let Err(error) =
+            write_file(directory, &members, [&addresses[..], &[address.into()]].concat())
+    {
+        tracing::warn!(%error, address, "cannot save the advertised address");
+    }
+    Ok(addresses)
 }
 
 #[cfg(test)]
@@ -36,16 +112,37 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keeps_announced_shutdowns_and_reads_a_file_without_them() {
+    fn keeps_every_flag_and_shares_its_first_parts_with_earlier_releases() {
         let identity =
             Identity { node_id: Hash([7; 32]), address: "a:1".into(), region: "eu".into() };
         let running = Member { wire_version: 4, ..Member::new(identity, 5) };
         let stopped = Member { down_at_ms: Some(9), has_stopped: true, ..running.clone() };
-        let members = [running, stopped].map(Arc::new);
-        assert_eq!(decode_members(&encode_members(&members).unwrap()).unwrap(), members);
+        let superseded = Member { is_superseded: true, ..stopped.clone() };
+        let members = [running, stopped, superseded].map(Arc::new);
+        let bytes = encode_file(&members, AddressHistory::default()).unwrap();
+        assert_eq!(decode_file(&bytes).unwrap().0, members);
+        let (entries, stop_flags): (Vec<Entry>, Vec<bool>) = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!((entries.len(), stop_flags), (2, vec![false, true]));
 
         let earlier_file = vec![(Hash([7; 32]), "a:1", "eu", 5_u64, None::<u64>, 4_u32)];
         let bytes = postcard::to_stdvec(&earlier_file).unwrap();
-        assert_eq!(decode_members(&bytes).unwrap(), members[..1]);
+        assert_eq!(decode_file(&bytes).unwrap().0, members[..1]);
+    }
+
+    #[test]
+    fn a_moved_directory_has_former_addresses_and_a_copy_has_none() {
+        let root = tempfile::tempdir().unwrap();
+        let [original, moved, copy] = ["original", "moved", "copy"].map(|it| root.path().join(it));
+        let start_node =
+            |path, address| record_address(&DataDirectory::open(path).unwrap(), address).unwrap();
+        assert_eq!(start_node(&original, "a:1"), []);
+        fs::rename(&original, &moved).unwrap();
+        assert_eq!(start_node(&moved, "b:1"), ["a:1".into()]);
+        assert_eq!(start_node(&moved, "c:1"), ["a:1".into(), "b:1".into()]);
+        fs::create_dir(&copy).unwrap();
+        for name in ["format", "node-id", FILE_NAME] {
+            fs::copy(moved.join(name), copy.join(name)).unwrap();
+        }
+        assert_eq!(start_node(&copy, "d:1"), []);
     }
 }

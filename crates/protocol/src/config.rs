@@ -23,6 +23,8 @@ pub struct Config {
 pub struct RestoredState {
     pub records: Vec<Record>,
     pub members: Vec<Arc<Member>>,
+    /// Where this data directory, and not a copy of it, has run before.
+    pub former_addresses: Vec<Arc<str>>,
     pub retention_ages: Vec<RetentionAge>,
     /// Files that were verified and fsynced.
     pub durable_files: Vec<BlobFile>,

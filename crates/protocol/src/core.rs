@@ -93,6 +93,8 @@ impl Core {
             peers,
         };
         core.records.restore_records(&restored.records);
+        core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
+        core.peers.supersede_former_processes(&restored.former_addresses, now);
         core.restore_files(restored.durable_files, restored.partial_files);
         restored.damaged_files.into_iter().for_each(|file| core.handle_file_unreadable(file));
         core.handle_event(now, Event::Timeout);
@@ -272,6 +274,9 @@ impl Core {
             Message::Summary(summary) => self.handle_summary(link, &summary),
             Message::Probe { number } => self.send_summary(link, number),
             Message::Members(members) => self.peers.merge_members(context, link, members),
+            Message::SupersededMembers(members) => {
+                self.peers.merge_superseded_members(context, link, members)
+            }
             Message::MemberBuckets(hashes) => {
                 self.peers.handle_member_buckets(context, link, &hashes)
             }

@@ -14,6 +14,8 @@ pub struct Counters {
     pub evicted_blobs: u64,
     pub discarded_merges: u64,
     pub divergence_alarms: u64,
+    /// Removals of this node from the fleet that it learned of while it served.
+    pub removal_alarms: u64,
     pub rebuilds: u64,
     pub published_versions: u64,
     /// From storing a push or a retraction until publishing a version that reflects it.

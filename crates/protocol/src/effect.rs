@@ -37,6 +37,7 @@ pub enum Effect {
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.
     StoreRecords(Vec<Record>),
     /// Replace the stored member list, which the next start reads.
+    /// The first member is this node.
     SaveMembers(Vec<Arc<Member>>),
     /// Replace the stored ages, which the next start reads. A failure only prolongs retention.
     SaveRetentionAges(Vec<RetentionAge>),

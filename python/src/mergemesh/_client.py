@@ -536,6 +536,10 @@ class Client:
     def get_fleet_status(self) -> FleetStatus:
         return FleetStatus.from_json(self._run_command("status", fleet=True))
 
+    def remove_members(self, *node_ids: str) -> None:
+        """State that nodes have stopped, so that waits and starts omit them. Needs admin."""
+        self._run_command("fleet remove", *node_ids)
+
     def revoke_token(self, token_id: str) -> None:
         """Revoke one token permanently, on every node. Needs the admin role."""
         self._run_command("token revoke", token_id)

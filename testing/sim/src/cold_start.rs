@@ -94,7 +94,7 @@ pub fn measure_survivor_recovery(node_count: usize, seed: u64) -> Result<Duratio
 
 impl World {
     /// Lists the first `node_count` hosts as members on each of their disks.
-    fn store_members(&mut self, node_count: usize) {
+    pub(crate) fn store_members(&mut self, node_count: usize) {
         let hosts = &mut self.hosts[..node_count];
         let create_member = |identity| Arc::new(Member::new(identity, START_UNIX_MS - 1));
         let members: Arc<[_]> =

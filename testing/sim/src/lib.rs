@@ -31,6 +31,8 @@ mod fleet_identity_tests;
 mod fuzz;
 #[cfg(test)]
 mod isolation_tests;
+#[cfg(test)]
+mod membership_tests;
 mod meter;
 mod network;
 mod oracle;

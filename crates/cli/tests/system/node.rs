@@ -112,6 +112,10 @@ fn rejects_unsafe_or_incomplete_settings() {
         ("token create --cluster-key-file text --team a --role read", "not a cluster key"),
         ("node --cluster-key-file cluster.key", "--data-dir is required"),
         ("NODE --http-listen 0.0.0.0:0", "--allow-plaintext-http"),
+        (
+            "NODE --listen 127.0.0.1:0 --advertise 0.0.0.0:7400 --http-listen 127.0.0.1:0",
+            "is a wildcard",
+        ),
         ("NODE --listen 0.0.0.0:0 --http-listen 127.0.0.1:0", "--advertise"),
         ("NODE --seed localhost", "HOST:PORT"),
         ("NODE --region eu/west", "region name"),

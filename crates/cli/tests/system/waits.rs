@@ -147,3 +147,41 @@ fn a_repeated_request_does_not_wait_for_the_other_contributions_of_a_fork() {
     }
     cluster.run_json(fork);
 }
+
+#[test]
+fn a_crashed_node_that_returns_at_another_address_is_one_member() {
+    let cluster = TestCluster::start_with_pool();
+    start_fourth_node(&cluster).0.stop(Signal::KILL);
+    let _process = start_fourth_node(&cluster);
+    cluster.write_checkpoint("delta.safetensors", 2.0);
+    let pushed = cluster.run_json("push chat delta.safetensors --wait fleet");
+    assert_eq!(pushed["wait"]["serving_count"], 4);
+}
+
+#[test]
+fn a_removed_member_is_not_awaited_until_it_starts_again() {
+    let cluster = TestCluster::start_with_pool();
+    let (mut process, address) = start_fourth_node(&cluster);
+    let id = cluster.push_as_team("a", 2.0, "");
+    let status = cluster.run_json("status --fleet");
+    let node = status["nodes"].as_array().unwrap().iter().find(|it| it["address"] == address);
+    let removal = format!("fleet remove {:.12}", get_text(&node.unwrap()["node_id"]));
+    assert_command_fails(&mut cluster.build_command(&removal), "answers at");
+    process.stop(Signal::KILL);
+    let select_address =
+        || cluster.run_json("fleet remove --down-for 0s")["members"][0]["address"].clone();
+    wait_until_equal(select_address, json!(address));
+    assert_eq!(cluster.run_json("fleet remove --down-for 1h")["members"], json!([]));
+    assert_wait_names_node(&cluster, &format!("retract chat {id}"), &address);
+    assert_command_fails(&mut cluster.build_team_command("a", &removal), "admin");
+    for is_duplicate in [false, true] {
+        assert_eq!(cluster.run_json(&removal)["duplicate"], is_duplicate);
+    }
+    let count_serving_nodes = || {
+        cluster.run_json(&format!("retract chat {id} --wait fleet"))["wait"]["serving_count"].take()
+    };
+    assert_eq!(count_serving_nodes(), 3);
+    wait_until_equal(|| count_members(&cluster), 3);
+    let _process = start_fourth_node(&cluster);
+    assert_eq!(count_serving_nodes(), 4);
+}

@@ -9,6 +9,7 @@ mod finalization;
 mod fleet;
 mod history;
 mod hub;
+mod member_removal;
 mod page;
 mod pins;
 mod policy;
@@ -97,6 +98,8 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(fleet::get_fleet_status))
         .routes(routes!(finalization::finalize_fleet))
         .routes(routes!(union::unite_fleets))
+        .routes(routes!(member_removal::list_down_members))
+        .routes(routes!(member_removal::remove_members))
         .routes(routes!(page::get_fleet_page))
         .routes(routes!(page::get_page_file))
         .routes(routes!(status::get_status))

@@ -16,6 +16,7 @@ use crate::{
     config::NodeConfig,
     disk::open_disk,
     driver::{Components, Driver},
+    member_file::record_address,
     merger,
     storage::{DecodeOwner, Decoding},
     transport,
@@ -54,15 +55,20 @@ impl Node {
             config.listen
         );
         let address = config.advertise.clone().unwrap_or(listener.local_addr()?.to_string());
+        ensure!(
+            !address.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_unspecified()),
+            "--advertise {address} is a wildcard; it must give the HOST:PORT that peers dial"
+        );
         let open_data_directory = || {
             let directory = DataDirectory::open(&config.data_directory)?;
             merger::delete_incomplete_snapshots(&directory)?;
-            let (disk, record_log, restored) = open_disk(directory)?;
+            let (disk, record_log, mut restored) = open_disk(directory)?;
             disk.directory.bind_cluster_key(
                 &config.cluster_key.compute_fingerprint(),
                 config.previous_key_fingerprint.as_deref(),
                 !restored.records.is_empty() || !restored.members.is_empty(),
             )?;
+            restored.former_addresses = record_address(&disk.directory, &address)?;
             anyhow::Ok((disk, record_log, restored))
         };
         let (disk, record_log, restored) = open_data_directory().with_context(|| {

@@ -36,9 +36,9 @@ pub(crate) use self::{
 use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 use crate::{
     blob::OpenBlob,
-    disk::{Disk, MEMBERS_FILE, RETENTION_FILE},
+    disk::{Disk, RETENTION_FILE},
     events::EventSink,
-    member_file::encode_members,
+    member_file::write_members,
     space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_wakeup},
 };
@@ -160,10 +160,7 @@ impl Storage {
 
     pub fn save_members(&self, members: Vec<Arc<Member>>) {
         self.tasks.run_blocking(&self.disk, move |disk| {
-            let bytes = encode_members(&members).map_err(io::Error::other);
-            let result =
-                bytes.and_then(|bytes| disk.directory.write_checked_file(MEMBERS_FILE, &bytes));
-            report_result("save the member list", result);
+            report_result("save the member list", write_members(&disk.directory, &members));
         });
     }
 

@@ -53,29 +53,36 @@ impl Core {
         }
     }
 
-    fn create_summary(&self, probe_number: u64) -> Message {
+    fn create_summary(&self, probe_number: u64) -> Summary {
         let record_count = self.records.get_stored().get_count();
         let report = self.catch_up.create_start_report(self.context.now, &self.peers, record_count);
-        Message::Summary(Summary {
+        Summary {
             start_report: report.map(Box::new),
             probe_number,
             record_root: self.records.get_stored().get_root(),
-            member_root: self.peers.get_membership().get_root(),
+            member_root: 0,
             is_caught_up: self.catch_up.is_complete(),
             caught_up_age_ms: self.catch_up.get_caught_up_age_ms(self.context.now),
             delegate_key: self.peers.get_delegate_key(),
             versions: self.publishers.list_version_reports(self.context.now),
-        })
+        }
+    }
+
+    fn send_summaries(&mut self, links: &[LinkId], probe_number: u64) {
+        let summary = self.create_summary(probe_number);
+        for &link in links {
+            let member_root = self.peers.get_membership().compute_root(&self.context, link);
+            let message = Message::Summary(Summary { member_root, ..summary.clone() });
+            self.peers.get_links().send_message(&mut self.context, link, message);
+        }
     }
 
     pub(super) fn send_summary(&mut self, link: LinkId, probe_number: u64) {
-        let message = self.create_summary(probe_number);
-        self.peers.get_links().send_message(&mut self.context, link, message);
+        self.send_summaries(&[link], probe_number);
     }
 
     pub(super) fn broadcast_summary(&mut self) {
-        let message = self.create_summary(0);
-        self.peers.get_links().broadcast_message(&mut self.context, LinkId::LOCAL, &message);
+        self.send_summaries(&self.peers.get_links().get_ids(), 0);
     }
 
     pub(super) fn handle_summary(&mut self, link: LinkId, summary: &Summary) {

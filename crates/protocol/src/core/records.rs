@@ -48,6 +48,7 @@ impl Core {
             }
         }
         self.close_outdated_links();
+        self.peers.apply_removals(&mut self.context, self.records.get_fleet_facts(), is_caught_up);
         self.update_pins();
         let may_need_backlog = !self.records.get_backlog().is_empty()
             && records.iter().any(|record| !record.decode_prerequisites().is_empty());
@@ -201,7 +202,7 @@ impl Core {
                 self.peers.dial_random_member(&mut self.context, &filter)
             }
             Some(CatchUpOutput::Completed) => {
-                self.peers.start_expiring_members();
+                self.peers.start_saving_members();
                 self.broadcast_summary();
                 self.new_pools.awaits_first_pool = record_count == 0;
                 self.start_existing_pools();

@@ -1,6 +1,6 @@
 //! What a driver may read.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{
     AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
@@ -9,7 +9,8 @@ use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId, StoredBlob};
 
 use super::Core;
 use crate::{
-    BaseProblem, Counters, Identity, NotReady, PoolProblem, RollbackGaps, WriteError,
+    BaseProblem, Counters, Identity, Member, MemberSelection, NotReady, PoolProblem, RemovalError,
+    RollbackGaps, SilentMember, WriteError,
     write::{GONE_TIMEOUT, check_upload},
 };
 
@@ -36,14 +37,34 @@ impl Core {
         self.peers.get_membership().count_members()
     }
 
-    /// Iterates over every known node, with whether it is believed to be up.
+    /// Iterates over one member for each address, with whether it is believed to be up.
     pub fn iter_members(&self) -> impl Iterator<Item = (&Identity, bool)> {
         self.peers.get_membership().iter_members().map(|(_, identity, is_live)| (identity, is_live))
     }
 
-    /// Returns whether the last known process at `address` has announced its shutdown.
-    pub fn has_member_stopped(&self, address: &str) -> bool {
-        self.peers.get_membership().has_member_stopped(address)
+    pub fn count_down_members(&self) -> usize {
+        self.peers.get_membership().count_down_members()
+    }
+
+    /// Lists the processes other than `answered` that a fleet-wide answer must cover.
+    pub fn list_silent_members<'a>(
+        &self,
+        answered: impl Iterator<Item = &'a Identity>,
+    ) -> Vec<SilentMember> {
+        self.peers.get_membership().list_silent_members(answered)
+    }
+
+    /// `answered` are the nodes that have just answered a query.
+    pub fn select_removable_members(
+        &self,
+        selection: &MemberSelection,
+        answered: &[Identity],
+    ) -> Result<Vec<Arc<Member>>, RemovalError> {
+        self.peers.get_membership().select_removable_members(
+            selection,
+            answered,
+            self.context.unix_ms,
+        )
     }
 
     /// Returns whether this node has stored the records that one of `node_ids` had when it answered a

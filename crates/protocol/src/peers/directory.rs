@@ -1,21 +1,31 @@
-//! The storage of the members, with indexes that keep a change of the view cheap in a large fleet.
+//! The storage of the members, by node id.
+//!
+//! A member has an entry for each address at which a process has had its id, since copies of a data
+//! directory may run side by side. No entry displaces another one, and none is deleted.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use indexmap::IndexMap;
-use rand::{Rng, seq::index};
-use rustc_hash::FxBuildHasher;
+use mergemesh_types::Hash;
 
-use super::tuning::BUCKET_COUNT;
-use crate::Member;
+use super::{dial_table::DialTable, tuning::BUCKET_COUNT};
+use crate::{Identity, Member, wire::hash_address};
 
-/// A map by address key. It iterates in an order that does not depend on the hasher.
-pub(super) type KeyMap<V> = IndexMap<u64, V, FxBuildHasher>;
+pub(crate) type BucketHashes = [u64; BUCKET_COUNT];
 
-fn compute_checksum(member: &Member, key: u64) -> u64 {
+pub(crate) fn get_bucket_index(address_key: u64) -> usize {
+    address_key as usize % BUCKET_COUNT
+}
+
+/// Adds `member` to `hashes`, or removes it again.
+pub(crate) fn toggle_checksum(hashes: &mut BucketHashes, address_key: u64, member: &Member) {
     let flags = u64::from(member.down_at_ms.is_some()) | u64::from(member.has_stopped) << 1;
     let state = member.incarnation.wrapping_mul(4) | flags;
-    mix_bits(mix_bits(key ^ member.identity.node_id.get_prefix()) ^ state)
+    let checksum = mix_bits(mix_bits(address_key ^ member.identity.node_id.get_prefix()) ^ state);
+    hashes[get_bucket_index(address_key)] ^=
+        if member.is_superseded { mix_bits(checksum) } else { checksum };
 }
 
 /// The SplitMix64 finalizer. Nodes must agree on it, so it cannot be a library's default hasher.
@@ -25,147 +35,107 @@ pub(crate) fn mix_bits(value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct EntryKey {
+    pub id_prefix: u64,
+    pub address_key: u64,
+}
+
+impl EntryKey {
+    pub fn new(identity: &Identity) -> Self {
+        Self {
+            id_prefix: identity.node_id.get_prefix(),
+            address_key: hash_address(&identity.address),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum State {
+    /// See [`Member::is_superseded`].
+    Superseded,
+    /// A record has removed this incarnation.
+    Removed,
+    Down,
+    /// A member that is marked down stays live while it may refute the mark.
+    Live,
+}
+
 pub(super) struct Entry {
     pub member: Arc<Member>,
-    /// A member that is marked down stays live while it may refute the mark.
-    pub is_live: bool,
-    /// The index of the member's key in its region's list.
-    region_index: u32,
+    pub state: State,
 }
 
-/// The keys of a region's members, in no particular order. A region has at least one.
-#[derive(Default)]
-pub(super) struct Region {
-    pub live_keys: Vec<u64>,
-    pub down_keys: Vec<u64>,
-}
-
-impl Region {
-    fn get_keys(&mut self, is_live: bool) -> &mut Vec<u64> {
-        if is_live { &mut self.live_keys } else { &mut self.down_keys }
+impl Entry {
+    /// Returns whether waits and majorities count this entry.
+    pub fn is_current(&self) -> bool {
+        self.state >= State::Down
     }
 }
 
 pub(super) struct Directory {
-    entries: KeyMap<Entry>,
-    regions: BTreeMap<Arc<str>, Region>,
-    bucket_hashes: [u64; BUCKET_COUNT],
-}
-
-impl Default for Directory {
-    fn default() -> Self {
-        let (entries, regions) = Default::default();
-        Self { entries, regions, bucket_hashes: [0; BUCKET_COUNT] }
-    }
+    pub own_key: EntryKey,
+    entries: BTreeMap<EntryKey, Entry>,
+    /// The address key and the id prefix of each entry.
+    address_index: BTreeSet<(u64, u64)>,
+    dial_table: DialTable,
+    /// They ignore [`State`], so they don't depend on a node's records or timers.
+    bucket_hashes: BucketHashes,
 }
 
 impl Directory {
-    pub fn get_entry(&self, key: u64) -> Option<&Entry> {
+    pub fn new(own_key: EntryKey) -> Self {
+        let (entries, address_index, dial_table) = Default::default();
+        Self { own_key, entries, address_index, dial_table, bucket_hashes: [0; BUCKET_COUNT] }
+    }
+
+    pub fn get_entry(&self, key: EntryKey) -> Option<&Entry> {
         self.entries.get(&key)
     }
 
-    /// `key` must be from [`Self::get_regions`].
-    pub fn get_address(&self, key: u64) -> &Arc<str> {
-        &self.entries[&key].member.identity.address
+    pub fn get_dial_table(&self) -> &DialTable {
+        &self.dial_table
     }
 
-    pub fn get_regions(&self) -> &BTreeMap<Arc<str>, Region> {
-        &self.regions
-    }
-
-    pub fn get_bucket_hashes(&self) -> &[u64] {
+    pub fn get_bucket_hashes(&self) -> &BucketHashes {
         &self.bucket_hashes
     }
 
-    pub fn count_entries(&self) -> usize {
-        self.entries.len()
+    pub fn iter_entries(&self) -> impl Iterator<Item = (&EntryKey, &Entry)> {
+        self.entries.iter()
     }
 
-    pub fn iter_entries(&self) -> impl Iterator<Item = (u64, &Entry)> {
-        self.entries.iter().map(|(key, entry)| (*key, entry))
+    pub fn iter_node_entries(&self, node_id: Hash) -> impl Iterator<Item = &Entry> {
+        let create_key = |address_key| EntryKey { id_prefix: node_id.get_prefix(), address_key };
+        self.entries.range(create_key(0)..=create_key(u64::MAX)).map(|(_, entry)| entry)
     }
 
-    pub fn insert_member(&mut self, key: u64, member: Arc<Member>, is_live: bool) {
-        self.remove_member(key);
-        self.bucket_hashes[key as usize % BUCKET_COUNT] ^= compute_checksum(&member, key);
-        let region = self.regions.entry(member.identity.region.clone()).or_default();
-        let keys = region.get_keys(is_live);
-        self.entries.insert(key, Entry { member, is_live, region_index: keys.len() as u32 });
-        keys.push(key);
+    pub fn iter_address_entries(&self, address_key: u64) -> impl Iterator<Item = &Entry> {
+        let keys = self.address_index.range((address_key, 0)..=(address_key, u64::MAX));
+        keys.map(|&(address_key, id_prefix)| &self.entries[&EntryKey { id_prefix, address_key }])
     }
 
-    pub fn remove_member(&mut self, key: u64) {
-        let Some(Entry { member, is_live, region_index }) = self.entries.swap_remove(&key) else {
-            return;
-        };
-        self.bucket_hashes[key as usize % BUCKET_COUNT] ^= compute_checksum(&member, key);
-        let Some(region) = self.regions.get_mut(&member.identity.region) else { return };
-        let keys = region.get_keys(is_live);
-        keys.swap_remove(region_index as usize);
-        if let Some(moved_key) = keys.get(region_index as usize) {
-            self.entries[moved_key].region_index = region_index;
-        }
-        if region.live_keys.is_empty() && region.down_keys.is_empty() {
-            self.regions.remove(&member.identity.region);
-        }
-    }
-
-    /// Returns the members of the buckets whose hashes differ from `peer_hashes`.
-    pub fn list_differing_members(&self, peer_hashes: &[u64]) -> Vec<Arc<Member>> {
-        let differs = |bucket: usize| peer_hashes.get(bucket) != Some(&self.bucket_hashes[bucket]);
-        let selected = self.iter_entries().filter(|(key, _)| differs(*key as usize % BUCKET_COUNT));
-        selected.map(|(_, entry)| entry.member.clone()).collect()
-    }
-
-    /// Returns up to `count` random live members.
-    pub fn sample_members(&self, count: usize, rng: &mut impl Rng) -> Vec<Arc<Member>> {
-        let lists = || self.regions.values().map(|region| &region.live_keys);
-        let live_count = lists().map(Vec::len).sum();
-        let find_member = |index| {
-            let key = lists().flatten().nth(index)?;
-            Some(self.entries[key].member.clone())
-        };
-        let indexes = index::sample(rng, live_count, count.min(live_count));
-        indexes.into_iter().filter_map(find_member).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use mergemesh_types::Hash;
-    use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-
-    use super::*;
-    use crate::Identity;
-
-    #[test]
-    fn the_indexes_match_the_entries_after_random_changes() {
-        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
-        let (mut directory, mut expected) = (Directory::default(), BTreeMap::new());
-        for incarnation in 0..2000 {
-            let key = rng.random_range(0..12);
-            if rng.random_bool(0.4) {
-                directory.remove_member(key);
-                expected.remove(&key);
-            } else {
-                let region: Arc<str> = rng.random_range(0..4).to_string().into();
-                let (node_id, address, is_live) = (Hash::default(), "host".into(), rng.random());
-                let identity = Identity { node_id, address, region: region.clone() };
-                let member = Arc::new(Member::new(identity, incarnation));
-                expected.insert(key, (region, is_live, compute_checksum(&member, key)));
-                directory.insert_member(key, member, is_live);
+    /// Returns the previous entry of `key`.
+    pub fn insert_entry(&mut self, key: EntryKey, entry: Entry) -> Option<Entry> {
+        let EntryKey { id_prefix, address_key } = key;
+        toggle_checksum(&mut self.bucket_hashes, address_key, &entry.member);
+        let previous = self.entries.insert(key, entry);
+        match &previous {
+            Some(previous) => {
+                toggle_checksum(&mut self.bucket_hashes, address_key, &previous.member)
             }
-            let mut actual = BTreeMap::new();
-            for (name, Region { live_keys, down_keys }) in directory.get_regions() {
-                assert!(live_keys.len() + down_keys.len() > 0);
-                for (keys, is_live) in [(live_keys, true), (down_keys, false)] {
-                    for &key in keys {
-                        let state = (name.clone(), is_live, directory.bucket_hashes[key as usize]);
-                        assert_eq!(actual.insert(key, state), None);
-                    }
-                }
-            }
-            assert_eq!(actual, expected);
+            None => _ = self.address_index.insert((address_key, id_prefix)),
         }
+        let target = if address_key == self.own_key.address_key {
+            self.get_entry(self.own_key)
+        } else {
+            let current = self.iter_address_entries(address_key).filter(|it| it.is_current());
+            current.max_by_key(|it| (it.state, it.member.is_up(), it.member.get_precedence()))
+        };
+        match target.map(|entry| (entry.member.clone(), entry.state == State::Live)) {
+            Some((member, is_live)) => self.dial_table.insert_target(address_key, member, is_live),
+            None => self.dial_table.remove_target(address_key),
+        }
+        previous
     }
 }

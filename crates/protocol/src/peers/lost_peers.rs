@@ -10,7 +10,7 @@ use super::{
     membership::Membership,
     tuning::{LOST_PEER_TIMEOUT, MIN_LOST_LINK_AGE},
 };
-use crate::wire::hash_address;
+use crate::Member;
 
 /// By address, until when a peer is dialed.
 #[derive(Default)]
@@ -35,10 +35,9 @@ impl LostPeers {
         links: &Links,
     ) -> Vec<Arc<str>> {
         self.0.retain(|address, end| {
-            let entry = membership.directory.get_entry(hash_address(address));
             now < *end
                 && !links.is_linked(address)
-                && entry.is_some_and(|entry| entry.member.down_at_ms.is_none())
+                && membership.find_dial_target(address).is_some_and(Member::is_up)
         });
         self.0.keys().cloned().collect()
     }

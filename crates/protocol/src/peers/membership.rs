@@ -1,9 +1,12 @@
-//! The directory of nodes: one last-writer-wins entry per advertised address.
+//! The members of the fleet. A member is a node id, and an address only says where to dial.
 //!
-//! A node that fails two dials is marked down, and refutes that with a higher incarnation, as in
-//! SWIM. Changes are flooded in batches, and repaired by comparing bucket hashes. A node that is
-//! shutting down marks itself as stopped, which tells a wait for the fleet that it serves nothing.
+//! A node that fails two dials is marked down, and refutes that with a higher incarnation, as in SWIM. A
+//! node that is shutting down marks itself as stopped, which tells a wait for the fleet that it serves
+//! nothing. Neither ends a membership: only a [`removal`] or a [`succession`] does.
 
+mod exchange;
+mod removal;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -16,83 +19,113 @@ use std::{
 use mergemesh_types::Hash;
 use rand::Rng;
 
+pub use self::removal::{MemberSelection, RemovalError, create_removal_facts};
+use self::succession::Succession;
 use super::{
-    directory::{Directory, KeyMap},
+    dial_table::DialTable,
+    directory::{Directory, Entry, EntryKey, State},
     links::Links,
     tuning::{
-        DOWN_MEMBER_RETENTION_MS, MAX_FLOOD_LINKS, MAX_INCARNATION_STEP, MAX_MARK_SKEW_MS,
-        MAX_MEMBERS_PER_MESSAGE, MEMBER_FLUSH_INTERVAL, MEMBER_SAMPLE_SIZE, MEMBER_SAVE_INTERVAL,
-        REFUTATION_INTERVAL, REPAIR_INTERVAL, REPEATED_REPAIR_INTERVAL, SUSPICION_TIMEOUT,
+        MAX_MARK_SKEW_MS, MEMBER_SAMPLE_SIZE, MEMBER_SAVE_INTERVAL, REFUTATION_INTERVAL,
+        SUSPICION_TIMEOUT,
     },
 };
 use crate::{Effect, Identity, LinkId, Member, Message, Now, context::Context, wire::hash_address};
 
-impl Member {
-    fn is_expired(&self, unix_ms: u64) -> bool {
-        self.down_at_ms.is_some_and(|time| unix_ms.saturating_sub(time) > DOWN_MEMBER_RETENTION_MS)
-    }
+/// A process that a fleet-wide answer must cover, and that has not answered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SilentMember {
+    pub identity: Identity,
+    pub is_live: bool,
+    pub has_stopped: bool,
 }
 
 pub(crate) struct Membership {
     pub(super) identity: Identity,
+    /// The key of this node's address.
     pub(super) own_key: u64,
-    pub(super) directory: Directory,
+    directory: Directory,
+    /// The members that the disk listed at the start, this node included. It is empty on a new node.
+    remembered: Vec<Arc<Member>>,
     /// Members that are marked down but still within [`SUSPICION_TIMEOUT`], with its end.
-    suspects: BTreeMap<u64, Duration>,
+    suspects: BTreeMap<EntryKey, Duration>,
     /// Changes to flood, with the links that each has arrived on.
-    updates: KeyMap<(Arc<Member>, Vec<LinkId>)>,
+    updates: BTreeMap<EntryKey, (Arc<Member>, Vec<LinkId>)>,
     refuted_incarnation: Option<u64>,
-    /// Until the first tick, the member that the disk listed at this node's address. It may be another node.
-    pub previous_member_at_address: Option<Arc<Member>>,
+    /// By node id, the highest incarnation that a stored record has removed.
+    removed_incarnations: BTreeMap<Hash, u64>,
+    applied_fact_count: usize,
+    succession: Succession,
     /// Grows whenever the set of live members changes.
     pub(super) view_number: u64,
-    saved_view_number: u64,
-    may_expire_members: bool,
+    is_saved: bool,
+    /// A member that was saved before the catch-up would count as remembered after a restart.
+    may_save: bool,
     next_flush: Duration,
     next_refutation: Duration,
     next_repair: Duration,
     next_save: Duration,
-    next_expiry: Duration,
 }
 
 impl Membership {
     pub(super) fn new(identity: &Identity, restored: Vec<Arc<Member>>, now: Now) -> Self {
+        let own_key = EntryKey::new(identity);
+        let remembered = Vec::from_iter(restored.iter().filter(|it| !it.is_superseded).cloned());
         let mut membership = Self {
             identity: identity.clone(),
-            own_key: hash_address(&identity.address),
-            directory: Directory::default(),
+            own_key: own_key.address_key,
+            directory: Directory::new(own_key),
+            remembered: if remembered.len() > 1 { remembered } else { Vec::new() },
             suspects: BTreeMap::new(),
-            updates: KeyMap::default(),
+            updates: BTreeMap::new(),
             refuted_incarnation: None,
-            previous_member_at_address: None,
+            removed_incarnations: BTreeMap::new(),
+            applied_fact_count: 0,
+            succession: Succession::default(),
             view_number: 1,
-            saved_view_number: 1,
-            may_expire_members: false,
+            is_saved: false,
+            may_save: false,
             next_flush: now.elapsed,
             next_refutation: now.elapsed,
             next_repair: now.elapsed,
             next_save: now.elapsed,
-            next_expiry: now.elapsed,
         };
-        // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
-        let own = Member::new(identity.clone(), now.unix_ms);
         for mut member in restored {
-            let key = hash_address(&member.identity.address);
             // It may have started again since the save. Its peers repeat an announcement that holds.
-            if member.has_stopped && member.identity.node_id != identity.node_id {
+            if member.has_stopped
+                && !member.is_superseded
+                && member.identity.node_id != identity.node_id
+            {
                 Arc::make_mut(&mut member).has_stopped = false;
             }
-            let is_live = member.down_at_ms.is_none();
-            membership.directory.insert_member(key, member, is_live);
+            let is_live = member.is_up();
+            membership.store_member(member, is_live);
         }
-        let previous = membership.directory.get_entry(membership.own_key);
-        membership.previous_member_at_address = previous.map(|entry| entry.member.clone());
-        membership.directory.insert_member(membership.own_key, Arc::new(own), true);
+        // The clock usually exceeds every earlier incarnation; otherwise refutation corrects it.
+        membership.store_member(Arc::new(Member::new(identity.clone(), now.unix_ms)), true);
         membership
     }
 
-    pub(super) fn merge_member(&mut self, mut member: Arc<Member>, source: LinkId, now: Now) {
-        let key = hash_address(&member.identity.address);
+    fn store_member(&mut self, member: Arc<Member>, is_live: bool) {
+        let key = EntryKey::new(&member.identity);
+        let state = match is_live {
+            _ if key == self.directory.own_key => State::Live,
+            _ if member.is_superseded => State::Superseded,
+            _ if self.is_removed(&member) => State::Removed,
+            true => State::Live,
+            false => State::Down,
+        };
+        let previous = self.directory.insert_entry(key, Entry { member: member.clone(), state });
+        let unchanged =
+            previous.filter(|it| it.state == state && it.member.identity == member.identity);
+        self.view_number += u64::from(unchanged.is_none());
+        self.is_saved &= unchanged.is_some_and(|previous| {
+            previous.member.has_stopped == member.has_stopped && !self.is_removed(&previous.member)
+        });
+    }
+
+    pub fn merge_member(&mut self, mut member: Arc<Member>, source: LinkId, now: Now) {
+        let key = EntryKey::new(&member.identity);
         let current = self.directory.get_entry(key);
         if let Some(current) = current
             && current.member.get_precedence() >= member.get_precedence()
@@ -104,90 +137,45 @@ impl Membership {
             }
             return;
         }
-        if key == self.own_key {
-            self.refuted_incarnation = self.refuted_incarnation.max(Some(member.incarnation));
-            return;
+        if key == self.directory.own_key {
+            return self.refute_incarnation(member.incarnation);
         }
-        // Clocks may differ by more than the retention, so this node's own clock times a new mark.
+        // A selection by time down must not depend on the clock of the node that has marked the member.
         let is_skewed = |time: u64| time.abs_diff(now.unix_ms) > MAX_MARK_SKEW_MS;
         if current.is_some() && member.down_at_ms.is_some_and(is_skewed) {
             Arc::make_mut(&mut member).down_at_ms = Some(now.unix_ms);
-        } else if self.may_expire_members && member.is_expired(now.unix_ms) {
-            return;
         }
-        let was_live = current.is_some_and(|current| current.is_live);
-        let is_same_node =
-            current.is_some_and(|current| current.member.identity == member.identity);
-        let is_live = was_live || member.down_at_ms.is_none();
-        if member.down_at_ms.is_none() {
+        let was_live = current.is_some_and(|current| current.state == State::Live);
+        if member.is_up() {
             self.suspects.remove(&key);
         } else if was_live {
             self.suspects.entry(key).or_insert(now.elapsed + SUSPICION_TIMEOUT);
         }
-        let has_stopped = current.is_some_and(|current| current.member.has_stopped);
-        if has_stopped != member.has_stopped {
-            self.saved_view_number = 0;
-        }
-        self.view_number += u64::from(!is_same_node || was_live != is_live);
-        let node_id = member.identity.node_id;
-        let displaced =
-            current.map(|it| it.member.clone()).filter(|it| it.identity.node_id != node_id);
-        self.directory.insert_member(key, member.clone(), is_live);
-        self.updates.insert(key, (member.clone(), vec![source]));
-        let Some(displaced) = displaced else { return };
-        let is_new_process = member.incarnation - displaced.incarnation > MAX_INCARNATION_STEP;
-        // A process that has already ended may have replaced the member for good, and moved on later.
-        if !is_new_process || member.down_at_ms.is_none() {
-            self.keep_displaced_member(&displaced, &member, is_new_process, now);
+        self.store_member(member.clone(), was_live || member.is_up());
+        self.outrank_for_previous_wire(&member);
+        self.updates.insert(key, (member, vec![source]));
+    }
+
+    /// Raises this node's incarnation above `incarnation` at the next tick that allows it.
+    pub fn refute_incarnation(&mut self, incarnation: u64) {
+        if incarnation >= self.get_own_member().incarnation {
+            self.refuted_incarnation = self.refuted_incarnation.max(Some(incarnation));
         }
     }
 
-    /// Lists a member whose address `moved` has taken at an address that `moved` has left. It may return
-    /// with later writes, so a cold start must still count it.
-    ///
-    /// After a crash, that address is not marked down yet. A clone that still runs there refutes the entry.
-    /// Without `is_new_process` only a marked address qualifies, or two clones would do that forever.
-    fn keep_displaced_member(
-        &mut self,
-        displaced: &Member,
-        moved: &Member,
-        is_new_process: bool,
-        now: Now,
-    ) {
-        let iter_entries_of = |node_id: Hash| {
-            let members = self.directory.iter_entries().map(|(_, entry)| &entry.member);
-            members.filter(move |it| it.identity.node_id == node_id)
-        };
-        let (node_id, moved_id) = (displaced.identity.node_id, moved.identity.node_id);
-        if iter_entries_of(node_id).next().is_some() || iter_entries_of(moved_id).count() < 2 {
+    fn mark_member_down(&mut self, member: &Member, now: Now) {
+        let member = Member { down_at_ms: Some(now.unix_ms), ..member.clone() };
+        self.merge_member(Arc::new(member), LinkId::LOCAL, now);
+    }
+
+    pub(super) fn mark_address_down(&mut self, address: &str, now: Now) {
+        // Behind a NAT, a node may be unable to dial itself.
+        if *address == *self.identity.address {
             return;
         }
-        let is_vacated = |it: &&Arc<Member>| {
-            let is_running = [moved, &self.get_own_member()]
-                .iter()
-                .any(|running| running.identity.address == it.identity.address);
-            it.down_at_ms.is_some() || is_new_process && !is_running
-        };
-        let vacated = (iter_entries_of(moved_id).filter(is_vacated))
-            .min_by_key(|it| (it.down_at_ms.is_none(), it.incarnation, &it.identity.address));
-        if let Some(vacated) = vacated {
-            let member = Member {
-                identity: Identity { node_id, ..vacated.identity.clone() },
-                incarnation: vacated.incarnation.saturating_add(1),
-                down_at_ms: displaced.down_at_ms.or(Some(now.unix_ms)),
-                // A stopped member is not awaited, and a clone may still run at that address.
-                has_stopped: displaced.has_stopped && vacated.has_stopped,
-                ..displaced.clone()
-            };
-            self.merge_member(Arc::new(member), LinkId::LOCAL, now);
-        }
-    }
-
-    pub(super) fn mark_down(&mut self, address: &str, now: Now) {
-        if let Some(entry) = self.directory.get_entry(hash_address(address)) {
-            let member = Member { down_at_ms: Some(now.unix_ms), ..Member::clone(&entry.member) };
-            self.merge_member(Arc::new(member), LinkId::LOCAL, now);
-        }
+        let entries = self.directory.iter_address_entries(hash_address(address));
+        let members = entries.filter(|entry| entry.is_current()).map(|entry| entry.member.clone());
+        Vec::from_iter(members).iter().for_each(|member| self.mark_member_down(member, now));
     }
 
     /// Tells every linked peer that this process serves nothing from now on.
@@ -199,199 +187,154 @@ impl Membership {
             has_stopped: true,
             ..Member::clone(&own)
         });
-        self.directory.insert_member(self.own_key, own.clone(), true);
+        self.store_member(own.clone(), true);
         links.broadcast_message(context, LinkId::LOCAL, &Message::Members(vec![own]));
-        // If its peers stop too, this node spreads the announcement after a start at another address.
-        if self.may_expire_members {
+        // A copy of the directory that starts at another address then supersedes this process.
+        if self.may_save {
             self.save_members(context);
-        }
-    }
-
-    fn expire_suspects(&mut self, now: Duration) {
-        for (key, _) in self.suspects.extract_if(.., |_, end| *end <= now) {
-            if let Some(entry) = self.directory.get_entry(key) {
-                self.directory.insert_member(key, entry.member.clone(), false);
-                self.view_number += 1;
-            }
-        }
-    }
-
-    pub(super) fn get_incarnation(&self, address: &str) -> Option<u64> {
-        self.directory.get_entry(hash_address(address)).map(|entry| entry.member.incarnation)
-    }
-
-    pub fn has_live_member_outside(&self, region: &str) -> bool {
-        let mut regions = self.directory.get_regions().iter();
-        regions.any(|(name, other)| **name != *region && !other.live_keys.is_empty())
-    }
-
-    pub(super) fn get_own_member(&self) -> Arc<Member> {
-        self.directory
-            .get_entry(self.own_key)
-            .expect("the own entry is never removed")
-            .member
-            .clone()
-    }
-
-    pub(super) fn sample_members(&self, rng: &mut impl Rng) -> Vec<Arc<Member>> {
-        self.directory.sample_members(MEMBER_SAMPLE_SIZE, rng)
-    }
-
-    pub fn get_root(&self) -> u64 {
-        self.directory.get_bucket_hashes().iter().fold(0, |root, hash| root ^ hash)
-    }
-
-    pub fn has_updates(&self) -> bool {
-        !self.updates.is_empty() || self.refuted_incarnation.is_some()
-    }
-
-    /// Asks the peer of `link` for the differing members, if `peer_root` is not this node's.
-    pub(super) fn compare_roots(
-        &mut self,
-        context: &mut Context,
-        links: &mut Links,
-        link: LinkId,
-        peer_root: u64,
-    ) {
-        let Some(state) = links.open.get_mut(&link) else { return };
-        let (now, difference) = (context.now, peer_root ^ self.get_root());
-        // A difference persists while two clocks disagree on whether a member has expired.
-        let is_repeated = state.member_repair.0 == difference
-            && now < state.member_repair.1 + REPEATED_REPAIR_INTERVAL;
-        if difference != 0 && !is_repeated && now >= self.next_repair {
-            state.member_repair = (difference, now);
-            self.next_repair = now + REPAIR_INTERVAL;
-            links.send_message(
-                context,
-                link,
-                Message::MemberBuckets(self.directory.get_bucket_hashes().to_vec()),
-            );
-        }
-    }
-
-    pub fn handle_member_buckets(
-        &self,
-        context: &mut Context,
-        links: &Links,
-        link: LinkId,
-        peer_hashes: &[u64],
-    ) {
-        self.send_members(context, links, link, self.directory.list_differing_members(peer_hashes));
-    }
-
-    fn send_members(
-        &self,
-        context: &mut Context,
-        links: &Links,
-        link: LinkId,
-        members: Vec<Arc<Member>>,
-    ) {
-        for batch in members.chunks(MAX_MEMBERS_PER_MESSAGE) {
-            links.send_message(context, link, Message::Members(batch.to_vec()));
         }
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context, links: &Links) {
         let now = context.now;
-        if let Some(displaced) = self.previous_member_at_address.take() {
-            let own = self.get_own_member();
-            self.keep_displaced_member(&displaced, &own, true, context.get_time());
+        self.check_own_address(context.get_time());
+        for (key, _) in Vec::from_iter(self.suspects.extract_if(.., |_, end| *end <= now)) {
+            if let Some(entry) = self.directory.get_entry(key) {
+                self.store_member(entry.member.clone(), false);
+            }
         }
-        self.expire_suspects(now);
         if now >= self.next_refutation
             && let Some(refuted) = self.refuted_incarnation.take()
         {
             self.next_refutation = now + REFUTATION_INTERVAL;
             let own = self.get_own_member();
-            let own = Member { incarnation: refuted.saturating_add(1), ..Member::clone(&own) };
-            let own = Arc::new(own);
-            self.directory.insert_member(self.own_key, own.clone(), true);
-            self.updates.insert(self.own_key, (own, Vec::new()));
+            let own =
+                Arc::new(Member { incarnation: refuted.saturating_add(1), ..Member::clone(&own) });
+            self.store_member(own.clone(), true);
+            self.updates.insert(self.directory.own_key, (own, Vec::new()));
         }
         if now >= self.next_flush && !self.updates.is_empty() {
             self.flush_member_updates(context, links);
         }
-        if now >= self.next_expiry {
-            self.next_expiry = now + MEMBER_SAVE_INTERVAL;
-            self.remove_expired_members(context.unix_ms);
-        }
-        // A member that was saved before the catch-up would count as remembered after a restart.
-        if self.may_expire_members
-            && now >= self.next_save
-            && self.saved_view_number != self.view_number
-        {
+        if self.may_save && now >= self.next_save && !self.is_saved {
             self.save_members(context);
         }
     }
 
-    fn flush_member_updates(&mut self, context: &mut Context, links: &Links) {
-        self.next_flush = context.now + MEMBER_FLUSH_INTERVAL;
-        let updates = std::mem::take(&mut self.updates);
-        // Dialed links come first, since they alone connect the fleet; then the oldest accepted.
-        let mut link_ids = links.get_ids();
-        link_ids.sort_by_key(|link| !links.open[link].is_dialer);
-        for link in link_ids.into_iter().take(MAX_FLOOD_LINKS) {
-            let unknown = updates.values().filter(|(_, sources)| !sources.contains(&link));
-            self.send_members(
-                context,
-                links,
-                link,
-                unknown.map(|(member, _)| member.clone()).collect(),
-            );
-        }
-    }
-
-    pub(super) fn start_expiring_members(&mut self) {
-        (self.may_expire_members, self.saved_view_number) = (true, 0);
-        self.next_expiry = Duration::ZERO;
-    }
-
-    fn remove_expired_members(&mut self, unix_ms: u64) {
-        let expired = self.directory.iter_entries().filter(|(key, entry)| {
-            self.may_expire_members && *key != self.own_key && entry.member.is_expired(unix_ms)
-        });
-        for key in Vec::from_iter(expired.map(|(key, _)| key)) {
-            self.directory.remove_member(key);
-            self.saved_view_number = 0;
-        }
+    pub(super) fn start_saving_members(&mut self) {
+        self.may_save = true;
     }
 
     fn save_members(&mut self, context: &mut Context) {
-        self.next_save = context.now + MEMBER_SAVE_INTERVAL;
-        self.saved_view_number = self.view_number;
-        let members = self.directory.iter_entries().map(|(_, entry)| entry.member.clone());
+        (self.next_save, self.is_saved) = (context.now + MEMBER_SAVE_INTERVAL, true);
+        let others =
+            self.directory.iter_entries().filter(|(key, _)| **key != self.directory.own_key);
+        let members =
+            [self.get_own_member()].into_iter().chain(others.map(|it| it.1.member.clone()));
         context.emit_effect(Effect::SaveMembers(members.collect()));
+    }
+
+    pub fn has_updates(&self) -> bool {
+        !self.updates.is_empty() || self.refuted_incarnation.is_some()
+    }
+}
+
+/// Who the members are.
+impl Membership {
+    pub fn get_own_member(&self) -> Arc<Member> {
+        let entry = self.directory.get_entry(self.directory.own_key);
+        entry.expect("the own entry is never removed").member.clone()
+    }
+
+    pub fn get_remembered_members(&self) -> &[Arc<Member>] {
+        &self.remembered
+    }
+
+    /// Returns whether the directory has any entry of `node_id`, even a removed or superseded one.
+    pub fn is_node_known(&self, node_id: Hash) -> bool {
+        self.directory.iter_node_entries(node_id).next().is_some()
+    }
+
+    /// Iterates over the members, this node included. Copies of a data directory each have an entry.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &Member> {
+        let entries = self.directory.iter_entries().filter(|(_, entry)| entry.is_current());
+        entries.map(|(_, entry)| &*entry.member)
+    }
+
+    /// Iterates over those of [`Self::iter_entries`] that are not known to be down, with their address keys.
+    pub fn iter_live_entries(&self) -> impl Iterator<Item = (u64, &Member)> {
+        let entries = self.directory.iter_entries().filter(|(_, entry)| entry.state == State::Live);
+        entries.map(|(key, entry)| (key.address_key, &*entry.member))
     }
 
     /// Returns the number of distinct node ids that are not known to be down, this node included.
     pub fn count_members(&self) -> usize {
-        let live = self.iter_members().filter(|(_, _, is_live)| *is_live);
-        live.map(|(_, identity, _)| identity.node_id).collect::<BTreeSet<_>>().len()
+        BTreeSet::from_iter(self.iter_live_entries().map(|(_, it)| it.identity.node_id)).len()
+    }
+
+    /// Counts the node ids whose entries are all down.
+    pub fn count_down_members(&self) -> usize {
+        self.count_silent_nodes(
+            &self.iter_live_entries().map(|(_, it)| it.identity.node_id).collect(),
+        )
     }
 
     /// Counts the other node ids that are not in `answered_ids`, whether they are marked down or not.
     pub fn count_silent_nodes(&self, answered_ids: &BTreeSet<Hash>) -> usize {
-        let node_ids = self.iter_members().map(|(_, identity, _)| identity.node_id);
+        let node_ids = self.iter_entries().map(|member| member.identity.node_id);
         let silent =
             node_ids.filter(|id| *id != self.identity.node_id && !answered_ids.contains(id));
         silent.collect::<BTreeSet<_>>().len()
     }
 
-    /// Returns whether the last known process at `address` has announced its shutdown.
-    pub fn has_member_stopped(&self, address: &str) -> bool {
-        let entry = self.directory.get_entry(hash_address(address));
-        entry.is_some_and(|entry| entry.member.has_stopped)
+    /// Lists the members that are not in `answered`, and the copies of the others that may still run.
+    pub fn list_silent_members<'a>(
+        &self,
+        answered: impl Iterator<Item = &'a Identity>,
+    ) -> Vec<SilentMember> {
+        let (id_prefixes, keys): (BTreeSet<_>, BTreeSet<_>) =
+            answered.map(EntryKey::new).map(|key| (key.id_prefix, key)).unzip();
+        let silent = self.directory.iter_entries().filter(|(key, entry)| {
+            let is_covered = entry.member.has_stopped && id_prefixes.contains(&key.id_prefix);
+            entry.is_current() && !is_covered && !keys.contains(key)
+        });
+        let convert_entry = |(_, Entry { member, state }): (_, &Entry)| SilentMember {
+            identity: member.identity.clone(),
+            is_live: *state == State::Live,
+            has_stopped: member.has_stopped,
+        };
+        silent.map(convert_entry).collect()
+    }
+}
+
+/// Where to dial.
+impl Membership {
+    pub(super) fn get_dial_table(&self) -> &DialTable {
+        self.directory.get_dial_table()
     }
 
-    /// Iterates over the latest entry of every member, this node included.
-    pub fn iter_entries(&self) -> impl Iterator<Item = &Member> {
-        self.directory.iter_entries().map(|(_, entry)| &*entry.member)
+    /// Returns the member that a dial to `address` most likely reaches.
+    pub(super) fn find_dial_target(&self, address: &str) -> Option<&Member> {
+        self.get_dial_table().get_member(hash_address(address))
     }
 
-    /// Iterates over (key, identity, whether live), this node included.
+    pub(super) fn get_incarnation(&self, address: &str) -> Option<u64> {
+        self.find_dial_target(address).map(|member| member.incarnation)
+    }
+
+    pub fn has_live_member_outside(&self, region: &str) -> bool {
+        let mut regions = self.get_dial_table().get_regions().iter();
+        regions.any(|(name, other)| **name != *region && !other.live_keys.is_empty())
+    }
+
+    pub(super) fn sample_members(&self, rng: &mut impl Rng) -> Vec<Arc<Member>> {
+        self.get_dial_table().sample_members(MEMBER_SAMPLE_SIZE, rng)
+    }
+
+    /// Iterates over (address key, identity, whether live) of one member for each address, this node
+    /// included. Whatever counts or awaits members needs [`Self::iter_entries`] instead.
     pub fn iter_members(&self) -> impl Iterator<Item = (u64, &Identity, bool)> {
-        self.directory
-            .iter_entries()
-            .map(|(key, entry)| (key, &entry.member.identity, entry.is_live))
+        let targets = self.get_dial_table().iter_targets();
+        targets.map(|(key, target)| (key, &target.member.identity, target.is_live))
     }
 }

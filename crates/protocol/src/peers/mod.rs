@@ -1,5 +1,6 @@
 //! The other nodes: which exist, which to connect to, and what is known of each open link.
 
+mod dial_table;
 mod directory;
 mod importers;
 mod links;
@@ -13,8 +14,11 @@ mod tuning;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use mergemesh_crdt::FleetFacts;
+
+pub use self::membership::{MemberSelection, RemovalError, SilentMember, create_removal_facts};
 pub(crate) use self::{
-    directory::mix_bits,
+    directory::{BucketHashes, mix_bits, toggle_checksum},
     links::{Link, LinkHealth, Links},
     membership::Membership,
     overlay::MemberFilter,
@@ -63,7 +67,7 @@ impl Peers {
 
     pub fn has_link_to_every_region(&self) -> bool {
         let linked: BTreeSet<_> = self.links.open.values().map(|link| &link.peer.region).collect();
-        self.membership.directory.get_regions().iter().all(|(name, region)| {
+        self.membership.get_dial_table().get_regions().iter().all(|(name, region)| {
             let has_only_this_node =
                 region.live_keys == [self.membership.own_key] && region.down_keys.is_empty();
             has_only_this_node || linked.contains(name)
@@ -108,9 +112,21 @@ impl Peers {
         }
     }
 
-    /// Lets members that are down expire. Before the catch-up, that would let time alone make a majority.
-    pub fn start_expiring_members(&mut self) {
-        self.membership.start_expiring_members();
+    pub fn supersede_former_processes(&mut self, former_addresses: &[Arc<str>], now: Now) {
+        self.membership.supersede_former_processes(former_addresses, now);
+    }
+
+    pub fn apply_removals(
+        &mut self,
+        context: &mut Context,
+        facts: &FleetFacts,
+        is_caught_up: bool,
+    ) {
+        self.membership.apply_removals(context, facts, is_caught_up);
+    }
+
+    pub fn start_saving_members(&mut self) {
+        self.membership.start_saving_members();
     }
 
     pub fn announce_shutdown(&mut self, context: &mut Context) {
@@ -134,6 +150,9 @@ impl Peers {
             self.overlay.handle_dial_succeeded(address, &peer.address);
         }
         self.lost_peers.forget_peer(&peer.address);
+        if dialed_address.is_none() || peer == *self.get_identity() {
+            self.membership.confirm_own_address();
+        }
         let own = self.get_identity();
         if peer.address == own.address {
             context.emit_effect(Effect::CloseLink { link });
@@ -205,14 +224,28 @@ impl Peers {
 
     pub fn handle_dial_failed(&mut self, context: &mut Context, address: &Arc<str>) {
         if self.overlay.handle_dial_failed(context, &self.membership, &self.links, address) {
-            self.membership.mark_down(address, context.get_time());
+            self.membership.mark_address_down(address, context.get_time());
         }
     }
 
     pub fn merge_members(&mut self, context: &Context, source: LinkId, members: Vec<Arc<Member>>) {
         for member in members {
+            if context.previous_wire_links.contains_link(source) {
+                self.membership.infer_replacement(&member, context.get_time());
+            }
             self.membership.merge_member(member, source, context.get_time());
         }
+    }
+
+    pub fn merge_superseded_members(
+        &mut self,
+        context: &Context,
+        source: LinkId,
+        members: Vec<Arc<Member>>,
+    ) {
+        let members =
+            members.into_iter().map(|it| Arc::unwrap_or_clone(it).into_superseded(context.unix_ms));
+        self.merge_members(context, source, members.map(Arc::new).collect());
     }
 
     pub fn compare_member_roots(&mut self, context: &mut Context, link: LinkId, peer_root: u64) {

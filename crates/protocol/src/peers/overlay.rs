@@ -5,7 +5,7 @@
 //! and closes around a failed member. In each other region, it dials the member whose
 //! key is nearest to its own. A member that joins or leaves thus moves only the links next to it.
 //!
-//! Seeds, silent regions and members marked down are probed as well, so every partition heals.
+//! Seeds, silent regions and members that are down or removed are probed as well, so every partition heals.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,19 +17,20 @@ use mergemesh_types::Hash;
 use rand::{Rng, RngExt, seq::IteratorRandom};
 
 use super::{
-    directory::{Region, mix_bits},
+    dial_table::Region,
+    directory::mix_bits,
     links::{Link, Links},
     membership::Membership,
     tuning::{
         DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
         MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_QUORUM_PROBE_DIALS,
-        MAX_REMOTE_REGIONS, MAX_SEED_PROBES, MIN_BACKOFF, MIN_KEPT_LINKS,
-        MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
+        MAX_REMOTE_REGIONS, MAX_REMOVED_MEMBER_PROBES, MAX_SEED_PROBES, MIN_BACKOFF,
+        MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
         OVERLAY_UPDATE_INTERVAL, QUORUM_PROBE_COUNT, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER,
         SEED_PROBE_INTERVALS,
     },
 };
-use crate::{Effect, Identity, LinkId, REPLICA_COUNT, context::Context, wire::hash_address};
+use crate::{Effect, Identity, LinkId, REPLICA_COUNT, context::Context};
 
 #[derive(Default)]
 pub(super) struct Overlay {
@@ -103,11 +104,21 @@ fn measure_distance(left: u64, right: u64) -> u64 {
 /// Each member of the other regions needs links into this one for its writes, so a small region accepts
 /// more. The factor of two allows for members that have failed, and for uneven distances between keys.
 pub(super) fn compute_inbound_limit(membership: &Membership, is_remote_region: bool) -> usize {
-    let regions = membership.directory.get_regions();
+    let regions = membership.get_dial_table().get_regions();
     let local_count = regions[&membership.identity.region].live_keys.len();
     let live_count: usize = regions.values().map(|region| region.live_keys.len()).sum();
     let dialer_count = if is_remote_region { live_count - local_count } else { 0 };
     MAX_INBOUND_LINKS.max(2 * MIN_REMOTE_LINKS * dialer_count / local_count.max(1))
+}
+
+/// Lists the node ids of this node and of the peers of all links but `excluded_links`.
+fn list_reached_ids(
+    membership: &Membership,
+    links: &Links,
+    excluded_links: &[LinkId],
+) -> BTreeSet<Hash> {
+    let included = links.open.iter().filter(|(id, _)| !excluded_links.contains(id));
+    included.map(|(_, link)| link.peer.node_id).chain([membership.identity.node_id]).collect()
 }
 
 impl Overlay {
@@ -180,7 +191,7 @@ impl Overlay {
             failure.mark_delay = if failure.mark_delay.is_zero() {
                 FIRST_MARK_DELAY
             } else {
-                let member_count = membership.directory.count_entries() as u32;
+                let member_count = membership.get_dial_table().count_targets() as u32;
                 MIN_REPEATED_MARK_DELAY.max(MARK_DELAY_PER_MEMBER * member_count)
             };
             failure.next_mark = context.now + failure.mark_delay;
@@ -220,7 +231,7 @@ impl Overlay {
     ) {
         let outbound_count = links.open.values().filter(|link| link.is_dialer).count();
         let is_allowed = self.dialing.len() + outbound_count < MAX_OUTBOUND_LINKS
-            && *address != membership.identity.address
+            && (*address != membership.identity.address || membership.needs_address_confirmation())
             && !links.is_linked(address);
         if is_allowed && !self.dialing.contains_key(address) {
             self.dialing.insert(address.clone(), membership.get_incarnation(address));
@@ -266,7 +277,7 @@ impl Overlay {
         if self.view_number != membership.view_number && now >= self.next_update {
             self.view_number = membership.view_number;
             self.next_update = now + OVERLAY_UPDATE_INTERVAL;
-            let regions = membership.directory.get_regions();
+            let regions = membership.get_dial_table().get_regions();
             self.local_keys.clone_from(&regions[&membership.identity.region].live_keys);
             self.local_keys.sort_unstable();
             self.neighbors = self.select_neighbors(membership);
@@ -288,13 +299,16 @@ impl Overlay {
         if links.open.is_empty() {
             self.dial_random_seed(context, membership, links);
         }
+        if membership.needs_address_confirmation() {
+            self.dial_address(context, membership, links, &membership.identity.address);
+        }
         // The first probe waits, so that a joining node loads only one seed.
         if self.next_seed_probe.is_some_and(|time| now >= time) {
             self.next_seed_probe = None;
-            self.probe_seeds(context, membership, links);
+            self.probe_seeds(context, membership, links, is_caught_up);
         }
         if self.next_seed_probe.is_none() {
-            let member_count = membership.directory.count_entries() as u32;
+            let member_count = membership.get_dial_table().count_targets() as u32;
             let interval = (SEED_PROBE_INTERVAL_PER_MEMBER * member_count)
                 .clamp(*SEED_PROBE_INTERVALS.start(), *SEED_PROBE_INTERVALS.end());
             self.next_seed_probe = Some(now + interval.mul_f64(context.rng.random_range(0.5..1.0)));
@@ -313,8 +327,7 @@ impl Overlay {
     /// Dials the next members in key order, if `links` lead to too few nodes for a write. Live ones are
     /// included: through a single link, every member refutes its mark, although few may be reachable.
     fn probe_for_quorum(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
-        let mut node_ids = BTreeSet::from_iter(links.open.values().map(|link| link.peer.node_id));
-        node_ids.insert(membership.identity.node_id);
+        let node_ids = list_reached_ids(membership, links, &[]);
         if node_ids.len() >= REPLICA_COUNT {
             return;
         }
@@ -322,7 +335,7 @@ impl Overlay {
         let cursor = self.quorum_cursor.unwrap_or(membership.own_key);
         let mut members = Vec::from_iter(membership.iter_members().filter(|(key, identity, _)| {
             *key != membership.own_key
-                && !links.is_linked(&identity.address)
+                && !node_ids.contains(&identity.node_id)
                 && !self.dialing.contains_key(&identity.address)
         }));
         members.sort_unstable_by_key(|(key, ..)| (*key <= cursor, *key));
@@ -345,7 +358,7 @@ impl Overlay {
         for &key in keys {
             let distance = get_distance(key);
             if nearest.is_none_or(|(best, _)| distance < best) && key != membership.own_key {
-                let address = membership.directory.get_address(key);
+                let address = membership.get_dial_table().get_address(key);
                 if !neighbors.contains(address) && !self.is_backing_off(address) {
                     nearest = Some((distance, address));
                 }
@@ -356,7 +369,7 @@ impl Overlay {
 
     fn select_neighbors(&self, membership: &Membership) -> BTreeSet<Arc<str>> {
         let (own_key, own_region) = (membership.own_key, &membership.identity.region);
-        let regions = membership.directory.get_regions();
+        let regions = membership.get_dial_table().get_regions();
         let mut neighbors = BTreeSet::new();
         for ring in 0..RING_COUNT {
             // The first ring is in key order, so an importer's first backup is its neighbor.
@@ -411,7 +424,17 @@ impl Overlay {
             context.now >= link.retained_until
                 && (is_duplicate || is_replaced && !self.neighbors.contains(address))
         });
-        unneeded.map(|(id, _)| *id).collect()
+        // If the neighbors are clones, a quorum needs other links, which would only be dialed again.
+        let count_replicas =
+            |closed: &[_]| list_reached_ids(membership, links, closed).len().min(REPLICA_COUNT);
+        let mut closed = Vec::new();
+        for (id, _) in unneeded {
+            closed.push(*id);
+            if count_replicas(&closed) < count_replicas(&[]) {
+                closed.pop();
+            }
+        }
+        closed
     }
 
     /// Returns the address that `seed` advertises, as far as it is known.
@@ -419,10 +442,12 @@ impl Overlay {
         self.seed_members.get(seed).unwrap_or(seed)
     }
 
+    /// A seed that has led to this node is dialed too, since a name may have further addresses.
     fn dial_random_seed(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
-        let seeds = Vec::from_iter(self.seeds.iter().filter(|seed| {
-            *self.get_seed_member(seed) != membership.identity.address && !self.is_backing_off(seed)
-        }));
+        let seeds =
+            Vec::from_iter(self.seeds.iter().filter(|seed| {
+                **seed != membership.identity.address && !self.is_backing_off(seed)
+            }));
         if let Some(seed) = seeds.into_iter().choose(&mut context.rng).cloned() {
             self.dial_address(context, membership, links, &seed);
         }
@@ -439,8 +464,7 @@ impl Overlay {
         if *address == membership.identity.address || links.is_linked(address) {
             return false;
         }
-        let entry = membership.directory.get_entry(hash_address(address));
-        let Some(member) = entry.map(|entry| &entry.member) else { return true };
+        let Some(member) = membership.find_dial_target(address) else { return true };
         // If most of a region has failed, the seed's neighbors are not there to mark it down.
         let is_region_lost = !self.failures.is_empty()
             && !self.is_complete(membership, links)
@@ -450,9 +474,18 @@ impl Overlay {
         member.down_at_ms.is_some() || has_failed || is_region_lost
     }
 
-    fn probe_seeds(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
+    fn probe_seeds(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+        is_caught_up: bool,
+    ) {
         let seeds = self.seeds.iter().filter(|seed| {
-            !self.dialing.contains_key(*seed) && self.may_seed_be_detached(membership, links, seed)
+            // Starting nodes that share a name with many addresses would otherwise form separate groups.
+            let may_have_other_nodes = !is_caught_up && self.get_seed_member(seed) != *seed;
+            !self.dialing.contains_key(*seed)
+                && (may_have_other_nodes || self.may_seed_be_detached(membership, links, seed))
         });
         let seeds = Vec::from_iter(seeds.cloned());
         for seed in seeds.into_iter().sample(&mut context.rng, MAX_SEED_PROBES) {
@@ -468,7 +501,7 @@ impl Overlay {
     ) {
         let (mut live_count, mut down_count) = (0, 0);
         let mut unlinked_regions = BTreeSet::new();
-        for (name, region) in membership.directory.get_regions() {
+        for (name, region) in membership.get_dial_table().get_regions() {
             live_count += region.live_keys.len() as u32;
             down_count += region.down_keys.len() as u32;
             if !region.down_keys.is_empty()
@@ -482,13 +515,20 @@ impl Overlay {
         if context.rng.random_ratio(fleet_probe_count, live_count) {
             self.dial_random_member(context, membership, links, &MemberFilter::Down);
         }
+        let removed_addresses = Vec::from_iter(membership.iter_removed_addresses());
+        let removed_probe_count = removed_addresses.len().min(MAX_REMOVED_MEMBER_PROBES) as u32;
+        if let Some(address) = removed_addresses.into_iter().choose(&mut context.rng)
+            && context.rng.random_ratio(removed_probe_count.min(live_count), live_count)
+        {
+            self.dial_address(context, membership, links, address);
+        }
         // Probing the nearest key restores the overlay's link as soon as the path works.
         for region in unlinked_regions.into_iter().sample(&mut context.rng, MAX_REMOTE_REGIONS) {
-            let (directory, own_key) = (&membership.directory, membership.own_key);
-            let Region { live_keys, down_keys } = &directory.get_regions()[&region];
+            let (table, own_key) = (membership.get_dial_table(), membership.own_key);
+            let Region { live_keys, down_keys } = &table.get_regions()[&region];
             let keys = live_keys.iter().chain(down_keys);
             let nearest = keys.min_by_key(|key| measure_distance(**key, own_key));
-            if let Some(address) = nearest.map(|key| directory.get_address(*key).clone()) {
+            if let Some(address) = nearest.map(|key| table.get_address(*key).clone()) {
                 self.dial_address(context, membership, links, &address);
             }
         }

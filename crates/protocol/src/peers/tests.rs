@@ -146,7 +146,7 @@ fn refutes_a_mark_of_this_node_with_a_higher_incarnation() {
 
 #[test]
 fn closes_a_link_outside_the_overlay_once_no_component_retains_it() {
-    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    let (context, mut peers) = (&mut create_context(), create_peers(&[2, 3]));
     peers.open_link(context, LinkId(1), create_identity(1), Some(create_identity(1).address));
     context.now += LINK_IDLE_TIMEOUT;
     context.retain_link(LinkId(1));

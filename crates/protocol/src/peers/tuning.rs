@@ -35,20 +35,14 @@ pub const MEMBER_SAMPLE_SIZE: usize = 32;
 pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The changes of a mass join share messages, and each hop adds little delay.
 pub const MEMBER_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
-/// Several refutations fit in the suspicion timeout. It also limits the traffic of two nodes that
-/// advertise one address.
+/// Several refutations fit in the suspicion timeout.
 pub const REFUTATION_INTERVAL: Duration = Duration::from_millis(500);
-/// A refutation adds 1 to an address's incarnation, and a start sets it to the Unix time in milliseconds.
-/// So a larger increase shows a new process.
-pub const MAX_INCARNATION_STEP: u64 = 100;
 /// Roots differ on every link while a change is flooded, and one repair is enough for all.
 pub const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 /// A difference that a repair has left unchanged is retried rarely, since it may be permanent.
 pub const REPEATED_REPAIR_INTERVAL: Duration = Duration::from_secs(20);
 /// Each save rewrites the whole list, which only the next start reads.
 pub const MEMBER_SAVE_INTERVAL: Duration = Duration::from_secs(5);
-/// Seeds are probed forever, so a partition that outlasts this still heals.
-pub const DOWN_MEMBER_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 /// Far above the time of a flood, so a larger difference comes from a wrong clock.
 pub const MAX_MARK_SKEW_MS: u64 = 60_000;
 /// A repair costs 512 bytes of hashes, and 1/64 of the members for each difference. It is part of
@@ -88,6 +82,9 @@ pub const MAX_SEED_PROBES: usize = 8;
 /// How many random members that are down the whole fleet probes in each interval. The limit keeps a
 /// returning member from being flooded with dials.
 pub const MAX_FLEET_PROBES: u32 = 32;
+/// The same for removed members. One that was only cut off dials the fleet itself, unless its side has
+/// removed the fleet too.
+pub const MAX_REMOVED_MEMBER_PROBES: usize = 4;
 /// How many further members a node without a quorum probes in each interval. With one
 /// probe, it needs about 20 s to find 2 reachable members among 40.
 pub const QUORUM_PROBE_COUNT: usize = 8;

@@ -1,46 +1,42 @@
 //! What starting nodes tell each other while none of them has caught up: which nodes run, and how many
 //! records the best informed one has.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::Hash;
 
 use super::tuning::{MAX_RECORD_COUNT_AGE, REPORT_HOP_AGE, START_REPORT_INTERVAL};
 use crate::{
-    NotReady, StartReport,
-    peers::{Membership, Peers},
+    Member, NotReady, StartReport,
+    peers::{Membership, Peers, mix_bits},
     wire::hash_address,
 };
 
-/// Fails unless more than half of `members` are `running`. Both are address keys with node ids. A member
-/// whose address has a new node is gone, and so cannot be a part of a later fleet. If another member runs
-/// there, the two may only have swapped their addresses.
-fn check_running_count(
-    members: impl Iterator<Item = (u64, Hash)>,
-    running: &BTreeMap<u64, Hash>,
+/// Fails unless more than half of the node ids of `members` have an entry that `is_represented`.
+fn check_running_count<'a>(
+    members: impl Iterator<Item = &'a Member>,
+    is_represented: impl Fn(&Member) -> bool,
 ) -> Result<(), NotReady> {
-    let running_ids = BTreeSet::from_iter(running.values());
-    let members = Vec::from_iter(members);
-    let known_ids = BTreeSet::from_iter(members.iter().map(|(_, node_id)| *node_id));
-    let mut heard_ids = BTreeSet::new();
-    for (key, node_id) in members {
-        let is_replaced = running.get(&key).is_some_and(|id| !known_ids.contains(id));
-        heard_ids.extend((is_replaced || running_ids.contains(&node_id)).then_some(node_id));
+    let (mut known_ids, mut heard_ids) = (BTreeSet::new(), BTreeSet::new());
+    for member in members {
+        known_ids.insert(member.identity.node_id);
+        heard_ids.extend(is_represented(member).then_some(member.identity.node_id));
     }
     let (heard_count, known_count) = (heard_ids.len(), known_ids.len());
     let has_majority = heard_count * 2 > known_count;
     has_majority.then_some(()).ok_or(NotReady::NoMajority { heard_count, known_count })
 }
 
+/// Returns the value of [`StartReport::remembering_ids`] that withdraws a node's id for one incarnation.
+fn compute_withdrawal(member: &Member) -> u64 {
+    mix_bits(member.identity.node_id.get_prefix() ^ member.incarnation)
+}
+
 #[derive(Default)]
 pub(super) struct ColdStart {
-    /// By address key, the node ids of the members that the disk listed. It is empty on a new node.
-    remembered_ids: BTreeMap<u64, Hash>,
-    /// Those of `heard_ids` that are not new.
+    /// See [`StartReport::remembering_ids`].
     remembering_ids: BTreeSet<u64>,
+    is_new: bool,
     /// The address keys at which a new node has heard an earlier release, which cannot report its members.
     outdated_keys: BTreeSet<u64>,
     /// Prefixes of the node ids that this process has heard from, directly or not.
@@ -53,17 +49,21 @@ pub(super) struct ColdStart {
 }
 
 impl ColdStart {
-    /// `peers` must know only what the disk listed, and this node.
     pub fn new(peers: &Peers) -> Self {
-        let membership = peers.get_membership();
-        let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
-        let previous = membership.previous_member_at_address.iter();
-        let members = members.chain(previous.map(|it| (peers.get_own_key(), it.identity.node_id)));
-        let remembered_ids = Some(BTreeMap::from_iter(members)).filter(|ids| ids.len() > 1);
+        let is_new = peers.get_membership().get_remembered_members().is_empty();
         let own_id = peers.get_identity().node_id.get_prefix();
-        let remembering_ids = remembered_ids.iter().map(|_| own_id).collect();
-        let remembered_ids = remembered_ids.unwrap_or_default();
-        Self { remembered_ids, remembering_ids, ..Self::default() }
+        Self {
+            is_new,
+            remembering_ids: BTreeSet::from_iter((!is_new).then_some(own_id)),
+            ..Self::default()
+        }
+    }
+
+    /// An earlier process may have reported members, which this one's disk has lost.
+    pub fn correct_own_report(&mut self, own: &Member) {
+        if self.is_new && self.remembering_ids.contains(&own.identity.node_id.get_prefix()) {
+            self.has_changed |= self.remembering_ids.insert(compute_withdrawal(own));
+        }
     }
 
     pub fn add_heard_node(&mut self, node_id: Hash) {
@@ -72,7 +72,7 @@ impl ColdStart {
 
     /// A node that remembers members waits for a majority of them instead.
     pub fn add_outdated_peer(&mut self, address: &str) {
-        if self.remembered_ids.is_empty() {
+        if self.is_new {
             self.has_changed |= self.outdated_keys.insert(hash_address(address));
         }
     }
@@ -134,22 +134,33 @@ impl ColdStart {
     /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
     /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
     pub fn check_majority(&self, membership: &Membership) -> Result<(), NotReady> {
-        // A node that was heard may have stopped since, or have gone back to an earlier release.
-        let running: BTreeMap<_, _> = (membership.iter_members())
-            .filter(|(_, identity, is_live)| *is_live && self.has_heard_node(identity.node_id))
-            .map(|(key, identity, _)| (key, identity.node_id))
-            .collect();
-        let members = membership.iter_members().map(|(key, identity, _)| (key, identity.node_id));
-        check_running_count(members, &running)?;
-        if self.remembered_ids.is_empty() {
+        // A node that was heard may have stopped since.
+        let live = membership.iter_live_entries().map(|(key, it)| (key, it.identity.node_id));
+        let running = Vec::from_iter(live.filter(|(_, node_id)| self.has_heard_node(*node_id)));
+        let running_ids = BTreeSet::from_iter(running.iter().map(|(_, node_id)| node_id));
+        let is_running = |member: &Member| running_ids.contains(&member.identity.node_id);
+        check_running_count(membership.iter_entries(), is_running)?;
+        let remembered = membership.get_remembered_members();
+        let remembered_ids = BTreeSet::from_iter(remembered.iter().map(|it| it.identity.node_id));
+        let new_nodes = running.iter().filter(|(_, node_id)| !remembered_ids.contains(node_id));
+        let new_keys = BTreeSet::from_iter(new_nodes.map(|(key, _)| *key));
+        if self.is_new {
             // One that is down may have handed over stale records. One that was wiped is not listed.
-            let is_new = |node_id: &Hash| !self.remembering_ids.contains(&node_id.get_prefix());
-            let are_all_new = membership.iter_members().all(|(_, identity, _)| is_new(&identity.node_id))
-                // An outdated peer may belong to a fleet of any size, until this release runs at its address.
-                && self.outdated_keys.iter().all(|key| running.contains_key(key));
+            let is_new = |member: &Member| {
+                !self.remembering_ids.contains(&member.identity.node_id.get_prefix())
+                    || self.remembering_ids.contains(&compute_withdrawal(member))
+            };
+            // An outdated peer may belong to a fleet of any size, until this release runs at its address.
+            let are_all_new =
+                membership.iter_entries().all(is_new) && self.outdated_keys.is_subset(&new_keys);
             return are_all_new.then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
-        check_running_count(self.remembered_ids.clone().into_iter(), &running)
+        // A removed node that has started again lacks the later writes, so it must not add to a majority.
+        let members = remembered.iter().map(|it| &**it).filter(|it| !membership.is_removed(it));
+        // A member whose address has a new node is gone, and so cannot be a part of a later fleet.
+        let is_replaced =
+            |member: &Member| new_keys.contains(&hash_address(&member.identity.address));
+        check_running_count(members, |member| is_running(member) || is_replaced(member))
     }
 }
 
@@ -220,8 +231,8 @@ mod tests {
             Peers::new(&create_identity(0), Vec::new(), members.collect(), Now::default());
         let moved = crate::Identity { node_id: create_identity(2).node_id, ..create_identity(3) };
         merge_member(&mut peers, Member::new(moved, 1));
-        let down = peers.get_membership().iter_members().filter(|(.., is_live)| !is_live);
-        assert_eq!(Vec::from_iter(down.map(|it| it.1.node_id)), [create_identity(3).node_id]);
+        let mut members = peers.get_membership().iter_entries();
+        assert!(members.any(|member| member.identity == create_identity(3)));
     }
 
     #[test]
@@ -231,7 +242,7 @@ mod tests {
             peers.announce_shutdown(context);
             let mut effects = std::iter::from_fn(|| context.poll_effect());
             assert_eq!(effects.any(|it| matches!(it, crate::Effect::SaveMembers(_))), is_caught_up);
-            peers.start_expiring_members();
+            peers.start_saving_members();
         }
     }
 
@@ -249,7 +260,7 @@ mod tests {
             Err(NotReady::NewInStoppedFleet)
         );
         let stopped = Member { down_at_ms: Some(0), ..Member::new(create_identity(2), 1) };
-        merge_member(&mut peers, stopped);
+        merge_member(&mut peers, stopped.clone());
         crate::test_support::advance_time(context, 60_000);
         peers.update_overlay(context, Duration::ZERO);
         assert_eq!(
@@ -258,6 +269,7 @@ mod tests {
         );
         let wiped = crate::Identity { node_id: create_identity(3).node_id, ..create_identity(2) };
         merge_member(&mut peers, Member::new(wiped, 2));
+        merge_member(&mut peers, stopped.into_superseded(0));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
     }
 }

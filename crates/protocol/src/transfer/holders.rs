@@ -99,10 +99,10 @@ fn decode_answers(rows: &[QueryRow]) -> Vec<(Hash, SearchAnswer)> {
 fn is_search_complete(view: TransferView, answers: &[(Hash, SearchAnswer)]) -> bool {
     let own_id = view.peers.get_identity().node_id;
     let peers = answers.iter().filter(|(id, answer)| *id != own_id && answer.is_caught_up);
-    let keys: BTreeSet<_> = answers.iter().map(|(_, answer)| answer.member_key).collect();
-    let mut members = view.peers.get_membership().iter_members();
+    let keys: BTreeSet<_> = answers.iter().map(|(id, answer)| (*id, answer.member_key)).collect();
+    let mut members = view.peers.get_membership().iter_live_entries();
     BTreeSet::from_iter(peers.map(|(id, _)| id)).len() >= REPLICA_COUNT - 1
-        && members.all(|(key, _, is_live)| !is_live || keys.contains(&key))
+        && members.all(|(key, member)| keys.contains(&(member.identity.node_id, key)))
 }
 
 fn create_holder_filter(view: TransferView, holder_id: Hash) -> MemberFilter {

@@ -1,17 +1,13 @@
 //! Plans the facts that finalize a fleet.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
-use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Identity, Member, PROTOCOL_VERSION, Release, context::Context, peers::Peers, records::Records,
+    Identity, Member, MemberSelection, PROTOCOL_VERSION, Release, RemovalError, context::Context,
+    create_removal_facts, peers::Peers, records::Records,
 };
 
 const MAX_NAMED_MEMBER_COUNT: usize = 20;
@@ -27,13 +23,8 @@ pub struct ReleaseReport {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FinalizationError {
-    #[error("node id {prefix:?} matches {match_count} members instead of 1")]
-    UnmatchedNodeId { prefix: String, match_count: usize },
-    #[error(
-        "member {:.12} at {} is not down, so it cannot be removed; stop it or upgrade it",
-        .0.node_id, .0.address
-    )]
-    MemberRunning(Identity),
+    #[error(transparent)]
+    Removal(#[from] RemovalError),
     #[error("the fleet was not finalized{0}")]
     Blocked(BlockingMembers),
 }
@@ -95,14 +86,6 @@ pub(crate) fn list_founding_facts(
     if is_new_fleet { list_finalization_facts() } else { Vec::new() }
 }
 
-fn resolve_node_id(members: &[&Member], prefix: &str) -> Result<Hash, FinalizationError> {
-    let node_ids = members.iter().map(|member| member.identity.node_id);
-    let matches = BTreeSet::from_iter(node_ids.filter(|id| id.to_string().starts_with(prefix)));
-    let match_count = matches.len();
-    let node_id = matches.first().copied().filter(|_| match_count == 1);
-    node_id.ok_or_else(|| FinalizationError::UnmatchedNodeId { prefix: prefix.into(), match_count })
-}
-
 /// Only a current answer in `reports` shows a member's release: the directory cannot know that a
 /// member has gone back behind a partition.
 pub(crate) fn plan_finalization(
@@ -111,29 +94,21 @@ pub(crate) fn plan_finalization(
     reports: &[ReleaseReport],
     removed_prefixes: &[String],
 ) -> Result<Vec<FleetFact>, FinalizationError> {
-    let members = Vec::from_iter(peers.get_membership().iter_entries());
-    let answers =
-        BTreeMap::from_iter(reports.iter().map(|it| (&it.identity.address, &it.identity)));
-    let has_answered = |it: &Member| answers.get(&it.identity.address) == Some(&&it.identity);
-    let mut removals = BTreeMap::new();
-    for prefix in removed_prefixes {
-        let node_id = resolve_node_id(&members, prefix)?;
-        for member in members.iter().filter(|member| member.identity.node_id == node_id) {
-            if member.down_at_ms.is_none() || has_answered(member) {
-                return Err(FinalizationError::MemberRunning(member.identity.clone()));
-            }
-            let incarnation = removals.entry(node_id).or_default();
-            *incarnation = member.incarnation.max(*incarnation);
-        }
-    }
+    let membership = peers.get_membership();
+    let answered = Vec::from_iter(reports.iter().map(|report| report.identity.clone()));
+    let has_answered = |member: &Member| answered.contains(&member.identity);
+    let node_id_prefixes = Some(removed_prefixes.to_vec());
+    let selection = MemberSelection { node_id_prefixes, ..MemberSelection::default() };
+    let removed = membership.select_removable_members(&selection, &answered, 0)?;
+    let removed_ids = BTreeSet::from_iter(removed.iter().map(|member| member.identity.node_id));
     let answered_ids = BTreeSet::from_iter(reports.iter().map(|report| report.identity.node_id));
     let mut blocking = BlockingMembers::default();
-    for member in members {
+    for member in membership.iter_entries() {
         let (node_id, is_up) = (member.identity.node_id, member.down_at_ms.is_none());
         let has_moved = !is_up && answered_ids.contains(&node_id);
         if is_up && member.wire_version < PROTOCOL_VERSION && !has_answered(member) {
             blocking.outdated.push(member.identity.clone());
-        } else if !has_answered(member) && !has_moved && !removals.contains_key(&node_id) {
+        } else if !has_answered(member) && !has_moved && !removed_ids.contains(&node_id) {
             blocking.silent.push(member.identity.clone());
         }
     }
@@ -141,7 +116,6 @@ pub(crate) fn plan_finalization(
     if !is_finalized && blocking != BlockingMembers::default() {
         return Err(FinalizationError::Blocked(blocking));
     }
-    let removals = (removals.into_iter())
-        .map(|(node_id, incarnation)| FleetFact::MemberRemoved { node_id, incarnation });
+    let removals = create_removal_facts(&removed);
     Ok(list_finalization_facts().into_iter().chain(removals).collect())
 }

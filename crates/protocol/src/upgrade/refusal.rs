@@ -47,8 +47,7 @@ pub(crate) fn list_stop_messages(
 ) -> Vec<Message> {
     let (facts, fact) =
         (records.get_fleet_facts(), FleetFact::Finalized { wire_version: PROTOCOL_VERSION });
-    let was_member =
-        peers.get_membership().iter_entries().any(|it| it.identity.node_id == peer.node_id);
+    let was_member = peers.get_membership().is_node_known(peer.node_id);
     let Some(finalization) = facts.get_record(&fact).filter(|_| was_member) else {
         return Vec::new();
     };

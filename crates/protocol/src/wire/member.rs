@@ -27,21 +27,47 @@ pub struct Member {
     pub wire_version: u32,
     /// Whether this incarnation has announced its shutdown. A mark alone may come from a partition.
     pub has_stopped: bool,
+    /// Whether another process has taken over this incarnation's data directory, or has replaced its disk.
+    /// The encoding has no room for it, so the kind of the message carries it.
+    #[serde(skip)]
+    pub is_superseded: bool,
 }
 
 impl Member {
     /// Returns a member that is up and runs this release.
     pub fn new(identity: Identity, incarnation: u64) -> Self {
         let wire_version = PROTOCOL_VERSION;
-        Self { identity, incarnation, down_at_ms: None, wire_version, has_stopped: false }
+        Self {
+            identity,
+            incarnation,
+            down_at_ms: None,
+            wire_version,
+            has_stopped: false,
+            is_superseded: false,
+        }
     }
 
-    pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash) {
-        (self.incarnation, self.down_at_ms.is_some(), self.has_stopped, self.identity.node_id)
+    pub(crate) fn is_up(&self) -> bool {
+        self.down_at_ms.is_none()
+    }
+
+    pub(crate) fn into_superseded(self, unix_ms: u64) -> Self {
+        let down_at_ms = self.down_at_ms.or(Some(unix_ms));
+        Self { down_at_ms, has_stopped: true, is_superseded: true, ..self }
+    }
+
+    pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash, bool) {
+        (
+            self.incarnation,
+            !self.is_up(),
+            self.has_stopped,
+            self.identity.node_id,
+            self.is_superseded,
+        )
     }
 }
 
-/// Returns the key of an address in the directory, which also orders members pseudo-randomly.
+/// Returns the key of an address, which orders the overlay's rings pseudo-randomly.
 pub fn hash_address(address: &str) -> u64 {
     Hash::hash_bytes(address.as_bytes()).get_prefix()
 }

@@ -42,7 +42,8 @@ pub struct StartReport {
     /// The highest record count that the sender has heard of, and the age of that report.
     pub max_record_count: u64,
     pub count_age_ms: u32,
-    /// Those of `running_ids` whose disks list other members.
+    /// Those of `running_ids` whose disks list other members. The set only grows, so a later process
+    /// withdraws its id by adding a hash of the id and its incarnation.
     pub remembering_ids: Vec<u64>,
     /// The keys of the addresses that have answered a new node with an outdated wire version.
     pub outdated_keys: Vec<u64>,
@@ -216,6 +217,9 @@ pub enum Message {
     },
 
     FleetHello(Box<FleetHello>),
+
+    /// Members that have [`Member::is_superseded`].
+    SupersededMembers(Vec<Arc<Member>>),
 }
 
 impl Message {

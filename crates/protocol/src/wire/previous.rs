@@ -3,6 +3,8 @@
 //! Wire 6 only appends: message kinds, fleet questions and a tail of the greeting. A node of wire 5
 //! skips the last two, but closes the link at a message that it cannot decode.
 
+mod members;
+
 use std::collections::BTreeSet;
 
 use super::{LinkId, MIN_PROTOCOL_VERSION, Message, PROTOCOL_VERSION, Release};

@@ -11,6 +11,7 @@ mod errors;
 mod governance;
 mod guards;
 mod ledger;
+mod members;
 mod omissions;
 mod outpacing;
 mod pinned_payloads;

@@ -248,6 +248,7 @@ impl World {
     pub fn check_cleanup(&self) -> Result<(), String> {
         let (_, state) = self.find_final_state()?;
         self.check_readiness()?;
+        self.check_members()?;
         let mut total_link_count = 0;
         for (node, process) in self.iter_processes() {
             self.check_files(node, process, &state)

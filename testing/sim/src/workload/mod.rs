@@ -3,6 +3,7 @@
 mod admin;
 mod channels;
 mod governance;
+mod members;
 mod pools;
 mod slots;
 
@@ -227,6 +228,10 @@ impl World {
                 }
             }
             (52, _) if !self.scenario.is_scale_test => self.start_retraction_stream(pool_id),
+            (67..70, _) if !self.scenario.is_scale_test => {
+                let node = self.draw_node();
+                self.remove_down_members(node);
+            }
             (53..65, _) => self.draw_admin_request(pool_id),
             _ => drop(self.push_new_payload(pool_id)),
         }

@@ -1,6 +1,7 @@
 //! The commands that concern the whole fleet.
 
 mod finalize;
+mod remove;
 mod status;
 mod unite;
 
@@ -20,11 +21,14 @@ pub enum FleetCommand {
     /// Use it for a region that was wiped and cut off, and then accepted a write. Each fleet gets every
     /// pool, push, retraction and purge of the other, which cannot be undone.
     Unite(unite::UniteArguments),
+    /// State that members have stopped, so that waits and starts no longer count them (admin)
+    Remove(remove::RemoveArguments),
 }
 
 pub async fn run_command(client: &Client, command: FleetCommand, output: Output) -> Result<()> {
     match command {
         FleetCommand::Unite(arguments) => unite::unite_fleets(client, arguments, output).await,
+        FleetCommand::Remove(arguments) => remove::remove_members(client, arguments, output).await,
         FleetCommand::Finalize(arguments) => {
             finalize::finalize_fleet(client, arguments, output).await
         }

@@ -11,17 +11,16 @@ use mergemesh_protocol::{
     FinalizationError, PROTOCOL_VERSION, QueryScope, Release, ReleaseReport, WriteRequest,
 };
 
-use super::{Question, decode_rows};
+use super::{Question, decode_rows, member_removal::convert_removal_error};
 use crate::{Node, service::check_caught_up};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn convert_finalization_error(error: FinalizationError) -> ApiError {
-    let code = match error {
-        FinalizationError::UnmatchedNodeId { .. } => ErrorCode::InvalidParameter,
-        FinalizationError::MemberRunning(_) | FinalizationError::Blocked(_) => ErrorCode::Conflict,
-    };
-    ApiError::new(code, error)
+    match error {
+        FinalizationError::Removal(error) => convert_removal_error(error),
+        FinalizationError::Blocked(_) => ApiError::new(ErrorCode::Conflict, error),
+    }
 }
 
 impl Node {

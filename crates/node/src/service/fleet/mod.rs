@@ -8,6 +8,7 @@ mod digest_search;
 mod finalization;
 mod history_copy;
 mod manifest;
+mod member_removal;
 mod members;
 mod model_confirmation;
 mod report;

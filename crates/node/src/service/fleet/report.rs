@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use mergemesh_api::{ApiError, ErrorCode};
-use mergemesh_protocol::{Identity, MAX_ANSWER_SIZE, QueryScope};
+use mergemesh_protocol::{Identity, MAX_ANSWER_SIZE, QueryScope, SilentMember};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -26,8 +26,8 @@ type Reports = BTreeMap<ProcessKey, NodeReport>;
 pub struct FleetAnswers {
     /// In node id order.
     pub answers: Vec<NodeReport>,
-    /// The known members that did not answer, with whether each is considered up.
-    pub silent: Vec<(Identity, bool)>,
+    /// The known members that did not answer.
+    pub silent: Vec<SilentMember>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,8 +114,11 @@ impl Node {
             }
             let rows = decode_rows::<NodeReport>(&result).map(|(_, report)| report);
             reports.extend(rows.map(|report| (get_process_key(&report.identity), report)));
-            let silent = self.list_other_members(reports.values().map(|report| &report.identity));
-            if !result.is_partial || silent.iter().all(|(_, is_live)| !is_live) {
+            let silent = self
+                .read_state()
+                .core
+                .list_silent_members(reports.values().map(|report| &report.identity));
+            if !result.is_partial || silent.iter().all(|member| !member.is_live) {
                 break;
             }
             sleep(RETRY_DELAY).await;
@@ -143,7 +146,10 @@ impl Node {
             self.query_reports(&prefixes).await
         };
         let answers = Vec::from_iter(join_pages(collect_pages(query_page).await?).into_values());
-        let silent = self.list_other_members(answers.iter().map(|report| &report.identity));
+        let silent = self
+            .read_state()
+            .core
+            .list_silent_members(answers.iter().map(|report| &report.identity));
         Ok(FleetAnswers { answers, silent })
     }
 }

@@ -7,7 +7,7 @@ use mergemesh_api::{
     NodeState, RecentPush, TeamContributions, format_time, get_unix_time_ms,
 };
 use mergemesh_crdt::OrSet;
-use mergemesh_protocol::ForeignFleet;
+use mergemesh_protocol::{ForeignFleet, SilentMember};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, sleep};
 
@@ -80,16 +80,17 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
             .collect(),
         identity: convert_identity(report.identity),
     });
-    let silent_nodes = fleet.silent.into_iter().map(|(identity, is_live)| FleetNode {
-        identity: convert_identity(identity),
-        state: if is_live { NodeState::Silent } else { NodeState::Down },
-        release: None,
-        unready_cause: None,
-        record_count: None,
-        divergence_alarm_count: 0,
-        deleted_pending_count: 0,
-        pools: vec![None; pools.len()],
-    });
+    let silent_nodes =
+        fleet.silent.into_iter().map(|SilentMember { identity, is_live, .. }| FleetNode {
+            identity: convert_identity(identity),
+            state: if is_live { NodeState::Silent } else { NodeState::Down },
+            release: None,
+            unready_cause: None,
+            record_count: None,
+            divergence_alarm_count: 0,
+            deleted_pending_count: 0,
+            pools: vec![None; pools.len()],
+        });
     let mut nodes: Vec<_> = answering_nodes.chain(silent_nodes).collect();
     nodes.sort_by_cached_key(|node| (node.identity.region.clone(), node.identity.address.clone()));
     nodes

@@ -6,7 +6,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, MAX_WAIT_SECONDS, NodeIdentity, PoolAddress, WaitParameters, WaitResult,
     WaitScope,
 };
-use mergemesh_protocol::{Identity, QueryScope};
+use mergemesh_protocol::{Identity, QueryScope, SilentMember};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -279,15 +279,14 @@ impl Node {
         let behind = answers.values().filter(|(_, is_served)| !is_served);
         let mut lagging = Vec::from_iter(behind.map(|(it, _)| convert_identity(it.clone())));
         let (serving_count, mut unreachable) = ((answers.len() - lagging.len()) as u64, Vec::new());
-        let silent = self.list_other_members(answers.values().map(|(it, _)| it));
-        let state = self.read_state();
+        let silent = self.read_state().core.list_silent_members(answers.values().map(|(it, _)| it));
         let (stopped, silent): (Vec<_>, Vec<_>) =
-            silent.into_iter().partition(|(it, _)| state.core.has_member_stopped(&it.address));
+            silent.into_iter().partition(|member| member.has_stopped);
         // A majority can restart behind a partition, and then serves without the other members.
         if stopped.len() > answers.len() + silent.len() {
-            unreachable.extend(stopped.into_iter().map(|(identity, _)| convert_identity(identity)));
+            unreachable.extend(stopped.into_iter().map(|member| convert_identity(member.identity)));
         }
-        for (identity, is_live) in silent {
+        for SilentMember { identity, is_live, .. } in silent {
             if is_live { &mut lagging } else { &mut unreachable }.push(convert_identity(identity));
         }
         let complete = lagging.is_empty() && (allow_unreachable || unreachable.is_empty());

@@ -1,26 +1,201 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use mergemesh_crdt::{FleetFact, FleetFacts, Record};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
-use super::{Links, Membership};
+use super::{Links, MemberSelection, Membership, RemovalError};
 use crate::{
-    Identity, LinkId, Member, Message, Now,
-    peers::tuning::{DOWN_MEMBER_RETENTION_MS, MEMBER_SAVE_INTERVAL, REFUTATION_INTERVAL},
-    test_support::{create_context, create_identity, create_peers, take_messages},
+    Effect, Identity, LinkId, MIN_PROTOCOL_VERSION, Member, Message, Now,
+    context::Context,
+    peers::{
+        Peers,
+        tuning::{FIRST_MARK_DELAY, REFUTATION_INTERVAL},
+    },
+    test_support::{create_context, create_identity, create_peers, take_effects, take_messages},
 };
 
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+fn create_member(id_index: u64, address_index: u64, incarnation: u64) -> Member {
+    let node_id = create_identity(id_index).node_id;
+    Member::new(Identity { node_id, ..create_identity(address_index) }, incarnation)
+}
+
+fn create_mark(index: u64, incarnation: u64) -> Member {
+    Member { down_at_ms: Some(0), ..create_member(index, index, incarnation) }
+}
+
+fn merge_members<const N: usize>(context: &Context, peers: &mut Peers, members: [Member; N]) {
+    peers.merge_members(context, LinkId(1), members.map(Arc::new).to_vec());
+}
+
+/// Lists the members other than this node.
+fn list_identities(peers: &Peers) -> Vec<Identity> {
+    let silent = peers.membership.list_silent_members([peers.get_identity()].into_iter());
+    silent.into_iter().map(|member| member.identity).collect()
+}
+
+fn run_tick(context: &mut Context, peers: &mut Peers) {
+    context.now += FIRST_MARK_DELAY;
+    peers.update_overlay(context, Duration::ZERO);
+    peers.probe_members(context, true);
+}
+
+fn has_dialed(context: &mut Context, index: u64) -> bool {
+    let expected = create_identity(index).address;
+    take_effects(context)
+        .iter()
+        .any(|it| matches!(it, Effect::Dial { address } if *address == expected))
+}
+
+fn create_removal(index: u64, incarnation: u64) -> FleetFacts {
+    let fact = FleetFact::MemberRemoved { node_id: create_identity(index).node_id, incarnation };
+    let mut facts = FleetFacts::default();
+    facts.apply(&Record::new(0, &fact.into_operation()));
+    facts
+}
+
 #[test]
-fn forgets_a_member_that_is_down_although_no_other_one_changes() {
+fn no_clock_removes_a_member() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[]));
-    let member = Member { down_at_ms: Some(context.unix_ms), ..Member::new(create_identity(1), 1) };
-    peers.merge_members(context, LinkId::LOCAL, vec![Arc::new(member)]);
-    peers.start_expiring_members();
-    for (elapsed_ms, expected_count) in [(0, 2), (DOWN_MEMBER_RETENTION_MS, 2), (1, 1)] {
-        context.now += MEMBER_SAVE_INTERVAL;
-        context.unix_ms += elapsed_ms;
-        peers.update_overlay(context, Duration::ZERO);
-        assert_eq!(peers.get_membership().iter_members().count(), expected_count);
+    merge_members(context, &mut peers, [create_mark(1, 1)]);
+    peers.start_saving_members();
+    context.unix_ms += 1000 * DAY_MS;
+    run_tick(context, &mut peers);
+    assert_eq!(list_identities(&peers), [create_identity(1)]);
+}
+
+#[test]
+fn members_that_advertise_one_address_are_awaited_separately() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    let members = [create_member(1, 1, 5), create_member(2, 1, 9)];
+    merge_members(context, &mut peers, members.clone());
+    let answered = [peers.get_identity(), &members[1].identity];
+    let silent = peers.membership.list_silent_members(answered.into_iter());
+    assert_eq!(Vec::from_iter(silent.iter().map(|it| &it.identity)), [&members[0].identity]);
+}
+
+#[test]
+fn a_new_node_replaces_the_member_at_its_address_once_and_only_if_dials_reach_it() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    merge_members(context, &mut peers, [create_member(1, 0, 5)]);
+    run_tick(context, &mut peers);
+    assert!(has_dialed(context, 0));
+    assert_eq!(list_identities(&peers).len(), 1);
+    peers.open_link(context, LinkId(1), create_identity(0), Some(create_identity(0).address));
+    run_tick(context, &mut peers);
+    // An old directory does not bring it back, but its refutation does.
+    for (incarnation, expected_count) in [(5, 0), (6, 1)] {
+        merge_members(context, &mut peers, [create_member(1, 0, incarnation)]);
+        run_tick(context, &mut peers);
+        assert_eq!(list_identities(&peers).len(), expected_count);
     }
+}
+
+#[test]
+fn a_moved_directory_supersedes_its_crashed_process_and_a_copy_does_not() {
+    let saved = [create_member(0, 7, 5), create_member(1, 1, 5)].map(Arc::new).to_vec();
+    for (former_addresses, expected_count) in [(vec!["7".into()], 1), (Vec::new(), 2)] {
+        let (context, now) = (&mut create_context(), Now { unix_ms: 100, ..Now::default() });
+        let [mut peers, mut other] =
+            [0, 1].map(|it| Peers::new(&create_identity(it), Vec::new(), saved.clone(), now));
+        merge_members(context, &mut other, [create_member(0, 7, 6)]);
+        peers.supersede_former_processes(&former_addresses, now);
+        peers.open_link(context, LinkId(1), create_identity(1), None);
+        run_tick(context, &mut peers);
+        for (_, message) in take_messages(context) {
+            match message {
+                Message::Members(members) => other.merge_members(context, LinkId(1), members),
+                Message::SupersededMembers(members) => {
+                    other.merge_superseded_members(context, LinkId(1), members)
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(list_identities(&other).len(), expected_count);
+    }
+}
+
+#[test]
+fn a_removed_member_is_dialed_but_not_awaited_until_a_later_incarnation() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    merge_members(context, &mut peers, [create_mark(1, 4)]);
+    peers.apply_removals(context, &create_removal(1, 5), true);
+    run_tick(context, &mut peers);
+    assert!(has_dialed(context, 1));
+    for (incarnation, expected_count) in [(4, 0), (5, 0), (6, 1)] {
+        merge_members(context, &mut peers, [create_member(1, 1, incarnation)]);
+        assert_eq!(list_identities(&peers).len(), expected_count);
+    }
+    assert_eq!(context.counters.removal_alarms, 0);
+}
+
+#[test]
+fn a_removed_node_rejoins_whatever_its_clock_and_raises_an_alarm_if_it_has_served() {
+    for is_caught_up in [false, true] {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        peers.apply_removals(context, &create_removal(0, DAY_MS), is_caught_up);
+        run_tick(context, &mut peers);
+        assert_eq!(peers.membership.get_own_member().incarnation, DAY_MS + 1);
+        assert_eq!(context.counters.removal_alarms, u64::from(is_caught_up));
+    }
+}
+
+#[test]
+fn a_selection_has_only_members_that_are_down_and_silent() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    let recent = Member { down_at_ms: Some(DAY_MS), ..create_mark(2, 1) };
+    let members =
+        [create_mark(1, 1), recent, create_mark(3, 1), create_member(4, 4, 1), create_mark(100, 1)];
+    merge_members(context, &mut peers, members);
+    let select_indexes = |peers: &Peers, selection| {
+        let members =
+            peers.membership.select_removable_members(&selection, &[create_identity(3)], DAY_MS)?;
+        Ok(BTreeSet::<u64>::from_iter(
+            members.iter().map(|it| it.identity.address.parse().unwrap()),
+        ))
+    };
+    let select_region =
+        |name: &str| MemberSelection { region: Some(name.into()), ..Default::default() };
+    let select_id = |index| {
+        let node_id_prefixes = Some(vec![format!("{:.12}", create_identity(index).node_id)]);
+        MemberSelection { node_id_prefixes, ..Default::default() }
+    };
+    let min_down_time = Some(Duration::from_secs(3600));
+    for (selection, expected) in [
+        (select_region("local"), Ok([1, 2].into())),
+        (select_region("other"), Err(RemovalError::UnknownRegion("other".into()))),
+        (MemberSelection { min_down_time, ..Default::default() }, Ok([1, 100].into())),
+        (select_id(0), Err(RemovalError::Answering(create_identity(0)))),
+        (select_id(3), Err(RemovalError::Answering(create_identity(3)))),
+        (select_id(4), Err(RemovalError::NotDown(create_identity(4)))),
+    ] {
+        assert_eq!(select_indexes(&peers, selection), expected);
+    }
+    peers.apply_removals(context, &create_removal(1, 1), true);
+    assert_eq!(select_indexes(&peers, select_region("local")), Ok([2].into()));
+    assert_eq!(select_indexes(&peers, select_id(1)), Ok([1].into()), "a retry must succeed");
+    merge_members(context, &mut peers, [Member { down_at_ms: Some(0), ..create_member(3, 9, 1) }]);
+    assert_eq!(select_indexes(&peers, select_id(3)), Ok([9].into()), "only the copy is down");
+}
+
+#[test]
+fn a_link_of_wire_5_compares_one_unexpired_member_for_each_address() {
+    let (context, [mut peers, mut previous]) =
+        (&mut create_context(), [(); 2].map(|()| create_peers(&[])));
+    context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);
+    context.unix_ms = 8 * DAY_MS;
+    let replacement = create_member(3, 2, 9);
+    merge_members(
+        context,
+        &mut peers,
+        [create_mark(1, 1), create_member(2, 2, 1), replacement.clone()],
+    );
+    merge_members(context, &mut previous, [replacement]);
+    let expected_root = previous.membership.compute_root(context, LinkId(2));
+    assert_eq!(peers.membership.compute_root(context, LinkId(1)), expected_root);
+    assert_ne!(peers.membership.compute_root(context, LinkId(2)), expected_root);
+    assert!(!list_identities(&peers).contains(&create_identity(2)), "node 3 has replaced node 2");
 }
 
 #[test]
@@ -38,8 +213,8 @@ fn an_announced_shutdown_outranks_a_mark_until_the_node_restarts() {
         [(mark.clone(), false), (announcement, true), (mark, true), (restarted, false)]
     {
         peers.merge_members(context, LinkId(1), vec![Arc::new(member)]);
-        assert_eq!(peers.get_membership().has_member_stopped(&address), expected);
-        roots.push(peers.get_membership().get_root());
+        assert_eq!(peers.membership.find_dial_target(&address).unwrap().has_stopped, expected);
+        roots.push(peers.membership.compute_root(context, LinkId(1)));
     }
     assert_ne!(roots[0], roots[1], "a repair would not spread the announcement");
 }
@@ -53,7 +228,7 @@ fn a_start_trusts_only_its_own_saved_shutdown() {
     let membership =
         super::Membership::new(&create_identity(0), members.to_vec(), Default::default());
     assert_eq!(
-        members.map(|it| membership.has_member_stopped(&it.identity.address)),
+        members.map(|it| membership.find_dial_target(&it.identity.address).unwrap().has_stopped),
         [true, false]
     );
 }
@@ -72,7 +247,9 @@ fn restart_crashed_fleet(placements: &[(u64, u64)], seed: u64) -> Vec<Membership
     for _ in 0..100 {
         context.now += REFUTATION_INTERVAL;
         nodes.iter_mut().for_each(|node| node.handle_tick(context, &Links::default()));
-        if nodes.iter().all(|node| node.get_root() == nodes[0].get_root()) {
+        if BTreeSet::from_iter(nodes.iter().map(|it| it.compute_root(context, LinkId(1)))).len()
+            == 1
+        {
             return nodes;
         }
         let entries = nodes.iter().flat_map(|node| node.directory.iter_entries());
@@ -89,7 +266,7 @@ fn restart_crashed_fleet(placements: &[(u64, u64)], seed: u64) -> Vec<Membership
 }
 
 fn count_node_ids(node: &Membership) -> usize {
-    BTreeSet::from_iter(node.iter_members().map(|(_, identity, _)| identity.node_id)).len()
+    BTreeSet::from_iter(node.iter_entries().map(|member| member.identity.node_id)).len()
 }
 
 #[test]
@@ -110,21 +287,8 @@ fn running_clones_stop_displacing_each_other() {
         let placements = [(0, 0), (1, 1), (2, 2), (2, 3), (2, 4)];
         let nodes = restart_crashed_fleet(&placements[..4 + seed as usize % 2], seed);
         for node in &nodes {
-            let entry = nodes[0].directory.get_entry(node.own_key).unwrap();
+            let entry = nodes[0].directory.get_entry(node.directory.own_key).unwrap();
             assert_eq!((&entry.member.identity, entry.member.down_at_ms), (&node.identity, None));
         }
     }
-}
-
-#[test]
-fn a_replaced_member_does_not_return_with_an_old_directory() {
-    let saved = (0..2).map(|index| Arc::new(Member::new(create_identity(index), 0)));
-    let mut node = Membership::new(&create_identity(0), saved.collect(), Now::default());
-    // Node 2 has replaced node 1, and has then moved to its own address.
-    let earlier = Identity { node_id: create_identity(2).node_id, ..create_identity(1) };
-    let earlier = Member { down_at_ms: Some(0), ..Member::new(earlier, 1000) };
-    for member in [Member::new(create_identity(2), 2000), earlier] {
-        node.merge_member(Arc::new(member), LinkId(1), Now::default());
-    }
-    assert_eq!(count_node_ids(&node), 2);
 }

@@ -1,0 +1,46 @@
+# A member is a node id, and leaves by a record
+
+## Problem
+
+The directory had one entry for each address, and forgot a member after 7 days. Model-run tests showed `--wait fleet` succeeding while a cut-off node served a
+retracted delta: once because two nodes advertised one address, and once because a clock stepped. Three earlier bugs had the first cause too, and their
+fix listed a displaced member at an address that it had never had. One dead machine failed every wait for 7 days, and a crashed node that returned at another address stayed listed as down.
+
+## The key
+
+| Option | Result |
+|---|---|
+| One entry for each node id | Rejected: copies of a directory would displace each other, and one would [hide the other](bug-clone-hides-lagging-node.md) |
+| A record for each join | Rejected: the previous release cannot store it, and a join would need 3 replicas |
+| Entries by node id and address, none of which displaces another (chosen) | Majorities count node ids, and waits cover every entry |
+
+The overlay still has one target for each address, in a table that is derived from the entries. Its ring keys stay address hashes, since wire 5 sends them.
+
+## Moves and replacements
+
+To a peer, a node that has crashed and moved looks like a copy whose original is cut off. So the new process states whom it supersedes, once, and one that still runs refutes that.
+
+- **A move.** The file `members` has the directory's addresses, with the inode number and creation time of `node-id`. If those match, the directory's lock proves that the earlier
+  process has ended. Treating every down entry of an answering node id as moved was simpler, but hides a cut-off original. A block-level snapshot passes for a move: if it starts while
+  its original is cut off, waits omit the original until the heal.
+- **A replacement.** A node with an empty disk supersedes the members at its address, but only after a dial to it has arrived, its own if necessary. A copied `--advertise` therefore replaces nobody.
+
+`Member` has no room for the flag, so wire 6 has a message kind for superseded entries, and the file has a trailer. They are kept, or an old disk would bring the process back. That costs one entry for each move.
+
+## Removal
+
+`MemberRemoved` covers a node's incarnations up to one value. A node that runs outranks it as it refutes a mark, so it needs no write to rejoin, and no clock. A removal for good was
+rejected: the admin cannot tell a dead node from one that is cut off, and that node may have the only copy of a write.
+
+A cold start counts the incarnations that its disk lists, less the removed ones. Counting the current ones would let 60 restarted nodes outvote the 40 that have the later writes.
+Removed nodes that reach no disk with the record cannot know of it, and start as any stale majority does.
+
+## Wire 5
+
+Roots and buckets on its links cover its own view: the highest entry of each address, without those that it has expired. Comparing the whole directory would repeat a repair every 20 s on each link.
+Its nodes cannot announce a replacement, so the receiver infers one from an unknown node id at a known address.
+
+## Two causes of failing seeds
+
+- A node's report that it remembers members outlived its process, since the set only grows. A later process without members now adds a withdrawal for its incarnation. An expiry needs ages, which the message has no room for.
+- A node whose neighbors were all clones dialed others for a quorum, closed those links as unneeded, and dialed again. It now keeps the links that its quorum needs, and dials only node ids that it lacks.
