@@ -23,6 +23,7 @@ pub struct Hosts {
     pub cores: Option<CoreAssignment>,
     regions: Vec<usize>,
     node_count: usize,
+    link_rate: u64,
 }
 
 impl Hosts {
@@ -32,13 +33,17 @@ impl Hosts {
         let assign_cores =
             || CoreAssignment::new(&list_available_cores()?, node_count, cores_per_host);
         let cores = (cores_per_host > 0).then(assign_cores).transpose()?;
-        let create_network = |rate| {
-            let network = Network::create(&regions)?;
-            (0..regions.len()).try_for_each(|host| network.set_link_rate(host, rate))?;
-            anyhow::Ok(network)
-        };
-        let network = options.link_rate.map(create_network).transpose()?;
-        Ok(Self { network, cores, regions, node_count })
+        let network = options.link_rate.map(|_| Network::create(&regions)).transpose()?;
+        let link_rate = options.link_rate.unwrap_or_default();
+        let hosts = Self { network, cores, regions, node_count, link_rate };
+        hosts.scale_link_rates(1).map(|()| hosts)
+    }
+
+    /// Sets every link to `factor` times `--link-rate`.
+    pub fn scale_link_rates(&self, factor: u64) -> Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        (0..self.regions.len())
+            .try_for_each(|host| network.set_link_rate(host, factor * self.link_rate))
     }
 
     pub fn assign_node_command(&self, node: usize, command: &mut Command) {

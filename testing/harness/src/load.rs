@@ -26,7 +26,7 @@ const PREPARED_BYTE_LIMIT: u64 = 1 << 30;
 /// The same limit for checkpoints, which are files. Adapters are small, and do not count.
 const PREPARED_FILE_LIMIT: u64 = 12 << 30;
 /// Commands that preload at once, so that one's generation and another's upload overlap.
-pub(crate) const PRELOAD_COMMAND_COUNT: usize = 4;
+const PRELOAD_COMMAND_COUNT: usize = 4;
 pub(crate) const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
 const POOL_CREATION_ATTEMPT_LIMIT: usize = 3;
 

@@ -37,6 +37,8 @@ use crate::{
 
 /// For nodes to join, and for the preload to reach all of them. No promise covers either.
 pub const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
+/// Emulated links are this many times faster during most of a training load's set-up.
+const SETUP_LINK_FACTOR: u64 = 20;
 
 #[derive(Args, Clone, Debug, Default)]
 pub struct RunOptions {
@@ -165,21 +167,35 @@ impl Run {
     pub async fn set_up(&mut self) -> Result<()> {
         let node_count = self.client.fleet.nodes.len();
         let preload_limit = self.options.preload.get_node_limit(node_count)?;
+        let is_training = self.client.workload.training.is_enabled;
+        if is_training {
+            self.client.hosts.scale_link_rates(SETUP_LINK_FACTOR)?;
+        }
         self.add_nodes(0..preload_limit).await?;
         let ready_nodes = Vec::from_iter(0..preload_limit);
         preload_pool(&self.client, &self.options.preload, &ready_nodes, None).await?;
         self.add_nodes(preload_limit..node_count).await?;
         self.client.discover_node_ids(node_count).await;
-        if self.client.workload.training.is_enabled {
-            // A run's entry node may be any node, and needs the base.
-            self.wait_until_converged(SETUP_TIMEOUT)
-                .await
-                .context("the base did not reach all nodes")?;
-            self.client.preload_runs(0..self.client.workload.slot_count).await?;
+        if is_training {
+            self.preload_runs().await?;
         }
         self.wait_until_converged(SETUP_TIMEOUT)
             .await
             .context("the preload did not reach all nodes")
+    }
+
+    /// The last runs use links at their own rate, so that the nodes have measured it before the load.
+    async fn preload_runs(&self) -> Result<()> {
+        // A run's entry node may be any node, and needs the base.
+        self.wait_until_converged(SETUP_TIMEOUT)
+            .await
+            .context("the base did not reach all nodes")?;
+        eprintln!("every node has the base and the history; preloading the runs");
+        let slot_count = self.client.workload.slot_count;
+        let fast_count = slot_count - slot_count.div_ceil(10);
+        self.client.preload_runs(0..fast_count).await?;
+        self.client.hosts.scale_link_rates(1)?;
+        self.client.preload_runs(fast_count..slot_count).await
     }
 
     async fn add_nodes(&mut self, nodes: Range<usize>) -> Result<()> {

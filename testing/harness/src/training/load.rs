@@ -9,10 +9,13 @@ use super::select_entry_node;
 use crate::{
     client::{Client, Delivery},
     clock::{Micros, get_time},
-    load::{PRELOAD_ATTEMPT_LIMIT, PRELOAD_COMMAND_COUNT},
+    load::PRELOAD_ATTEMPT_LIMIT,
     record::Record,
     schedule::Action,
 };
+
+/// The size of the checkpoints that a client preloads at once.
+const PRELOAD_INPUT_SIZE: u64 = 8 << 30;
 
 /// Why a write's command started after its scheduled time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,9 +36,10 @@ impl Client {
                 Delivery { max_attempts: PRELOAD_ATTEMPT_LIMIT, ..self.build_delivery(node) };
             self.preload_slot(prepared, delivery).await
         };
+        let command_count = PRELOAD_INPUT_SIZE / self.workload.compute_model_size();
         stream::iter(slots)
             .map(Ok)
-            .try_for_each_concurrent(PRELOAD_COMMAND_COUNT, preload_run)
+            .try_for_each_concurrent(command_count.clamp(2, 8) as usize, preload_run)
             .await
     }
 

@@ -101,8 +101,8 @@ impl TrainingRun {
                 let rank_count = options.max_rank.ilog2() + 1;
                 RunKind::Adapter { rank: 1 << (position * f64::from(rank_count)) as u32 }
             }
-            3 | 5 => RunKind::Partial { layer_fraction: rng.random_range(0.25..0.5) },
-            7 => RunKind::Unrelated,
+            3 | 5 | 7 => RunKind::Partial { layer_fraction: rng.random_range(0.1..0.5) },
+            6 => RunKind::Unrelated,
             _ => RunKind::Full,
         };
         let has_small_steps =
@@ -113,7 +113,7 @@ impl TrainingRun {
             step_ratio: if has_small_steps { SMALL_STEP_RATIO } else { rng.random_range(0.1..0.3) },
             is_f32: is_checkpoint && ordinal < options.f32_run_count,
             has_small_steps,
-            write_rate: if ordinal % 3 == 1 { 3 } else { 1 },
+            write_rate: if ordinal % 3 == 1 && kind != RunKind::Unrelated { 3 } else { 1 },
         }
     }
 }

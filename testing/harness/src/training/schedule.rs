@@ -15,6 +15,8 @@ use crate::{
 };
 
 const BURST_LENGTH: Micros = 3 * SECOND;
+/// Draws of a burst's start. The last one is used in any case.
+const BURST_DRAW_LIMIT: usize = 64;
 const SWEEP_SIZE: usize = 8;
 const SWEEP_LENGTH: Micros = 10 * SECOND;
 
@@ -48,16 +50,26 @@ pub fn list_sweeps(workload: &Workload) -> Vec<Vec<Micros>> {
     (0..sweep_count).map(draw_sweep).collect()
 }
 
-/// Returns `count` offsets, of which about `burst_write_count` are in bursts.
+/// Returns `count` offsets, of which about `burst_write_count` are in bursts. A burst avoids the other
+/// bursts and `sweep_offsets`, since their union would be a larger burst than the load specifies.
 fn draw_arrivals(
     rng: &mut Xoshiro256PlusPlus,
     count: usize,
     burst_write_count: usize,
+    sweep_offsets: &[Micros],
     duration: Micros,
 ) -> Vec<Micros> {
     let (mut offsets, length) = (Vec::new(), BURST_LENGTH.min(duration));
     while offsets.len() + 1 < burst_write_count {
-        let (start, size) = (rng.random_range(0..=duration - length), rng.random_range(3..=5));
+        let mut start = 0;
+        for _ in 0..BURST_DRAW_LIMIT {
+            start = rng.random_range(0..=duration - length);
+            let neighborhood = start - length..start + 2 * length;
+            if !offsets.iter().chain(sweep_offsets).any(|offset| neighborhood.contains(offset)) {
+                break;
+            }
+        }
+        let size = rng.random_range(3..=5);
         offsets.extend(draw_offsets(rng, size, start..start + length));
     }
     offsets.resize_with(count, || rng.random_range(0..duration));
@@ -74,8 +86,13 @@ fn draw_writes(rng: &mut Xoshiro256PlusPlus, workload: &Workload) -> Vec<(Micros
     classes.extend(vec![WriteClass::SmallStep; count_share(workload.training.small_step_fraction)]);
     classes.resize(other_count, WriteClass::Push);
     classes.shuffle(rng);
-    let offsets =
-        draw_arrivals(rng, other_count, count_share(0.5), to_micros(workload.duration).max(1));
+    let offsets = draw_arrivals(
+        rng,
+        other_count,
+        count_share(0.5),
+        &sweeps,
+        to_micros(workload.duration).max(1),
+    );
     let mut writes: Vec<_> = offsets.into_iter().zip(classes).collect();
     writes.extend(sweeps.into_iter().map(|offset| (offset, WriteClass::Push)));
     writes.sort_by_key(|&(offset, _)| offset);

@@ -26,8 +26,8 @@ fn every_seed_has_each_kind_of_run_and_covers_the_scales_and_ranks() {
         let runs = list_runs(&workload);
         let count_runs =
             |predicate: fn(RunKind) -> bool| runs.iter().filter(|r| predicate(r.kind)).count();
-        assert_eq!(count_runs(|kind| kind == RunKind::Full), 15);
-        assert_eq!(count_runs(|kind| matches!(kind, RunKind::Partial { .. })), 6);
+        assert_eq!(count_runs(|kind| kind == RunKind::Full), 12);
+        assert_eq!(count_runs(|kind| matches!(kind, RunKind::Partial { .. })), 9);
         assert_eq!(count_runs(|kind| kind == RunKind::Unrelated), 3);
         assert!(runs.iter().all(|run| (0.1..0.3).contains(&run.step_ratio) && !run.is_f32));
 
