@@ -26,3 +26,8 @@ Three of 10,000 further seeds failed on `d9e2014f`: 908277212, 908272443 and 908
 - **185009895:** The oracle does not advance a slot's history past a value that the deferring job keeps.
 - **184006729:** `prune_backfill` drops a listed blob once its age reaches its period (`a_backfill_waits_for_a_listed_blob_only_until_its_period_ends`).
   The table's inference was wrong in one point: the first wait was the catch-up, and only the second the timeout of 087ee461a05d.
+- **184005272:** A node withdraws a report of remembered members that its disk has lost (`ColdStart::correct_own_report`).
+- **184005931 and 185008411:** A node keeps the links that its quorum needs. 908272443 and 908278943 also exceeded the idle traffic, and now pass.
+
+In 2,400 further runs with lost payloads, partitions and many writes to slots, `NoSlotGap` failed once, wrongly. A node stored a winner's cancellation, its retraction and a
+later push at once, and the oracle demanded a predecessor from before that deactivation. It now treats a cancelled winner like a deactivated one.

@@ -298,11 +298,16 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
 #[test]
 fn the_seeds_of_fixed_bugs_keep_every_promise() {
     let cases = [
+        (184_005_272, false),
         (184_005_438, false),
+        (184_005_931, false),
         (184_006_729, false),
         (184_006_787, false),
+        (185_008_411, true),
         (185_009_895, true),
+        (908_272_443, false),
         (908_277_212, false),
+        (908_278_943, false),
     ];
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let mut scenario = Scenario::generate_from_seed(seed);
