@@ -63,15 +63,8 @@ fn measure_quorum_search() -> Duration {
     world.now - start_time
 }
 
+/// The oracle allows a recovery 20 s.
 #[test]
-fn a_node_without_a_quorum_dials_every_member_in_turn() {
-    let duration = measure_quorum_search();
-    assert!(duration <= Duration::from_secs(120), "{duration:?}");
-}
-
-/// This is an expected failure; see the README's known issues. The oracle allows a recovery 20 s.
-#[test]
-#[should_panic(expected = "the search for a quorum took")]
 fn a_node_finds_2_reachable_members_among_300_within_20_seconds() {
     let duration = measure_quorum_search();
     assert!(duration <= Duration::from_secs(20), "the search for a quorum took {duration:?}");

@@ -26,8 +26,8 @@ use super::{
         MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_QUORUM_PROBE_DIALS,
         MAX_REMOTE_REGIONS, MAX_REMOVED_MEMBER_PROBES, MAX_SEED_PROBES, MIN_BACKOFF,
         MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
-        OVERLAY_UPDATE_INTERVAL, QUORUM_PROBE_COUNT, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER,
-        SEED_PROBE_INTERVALS,
+        NARROW_QUORUM_ROUND_COUNT, OVERLAY_UPDATE_INTERVAL, QUORUM_PROBE_COUNT, RING_COUNT,
+        SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS, WIDE_QUORUM_SEARCH_FACTOR,
     },
 };
 use crate::{Effect, Identity, LinkId, REPLICA_COUNT, context::Context};
@@ -52,6 +52,8 @@ pub(super) struct Overlay {
     next_probe: Duration,
     /// The key of the last member that was dialed for a quorum.
     quorum_cursor: Option<u64>,
+    /// The consecutive rounds of that search.
+    quorum_round_count: u32,
     /// `None` until the first tick.
     next_seed_probe: Option<Duration>,
 }
@@ -230,7 +232,8 @@ impl Overlay {
         address: &Arc<str>,
     ) {
         let outbound_count = links.open.values().filter(|link| link.is_dialer).count();
-        let is_allowed = self.dialing.len() + outbound_count < MAX_OUTBOUND_LINKS
+        let is_allowed = self.dialing.len() + outbound_count
+            < self.get_dial_limit_factor() * MAX_OUTBOUND_LINKS
             && (*address != membership.identity.address || membership.needs_address_confirmation())
             && !links.is_linked(address);
         if is_allowed && !self.dialing.contains_key(address) {
@@ -324,14 +327,27 @@ impl Overlay {
         }
     }
 
+    /// A search for a quorum widens once its first rounds have failed.
+    fn get_dial_limit_factor(&self) -> usize {
+        if self.quorum_round_count > NARROW_QUORUM_ROUND_COUNT {
+            WIDE_QUORUM_SEARCH_FACTOR
+        } else {
+            1
+        }
+    }
+
     /// Dials the next members in key order, if `links` lead to too few nodes for a write. Live ones are
     /// included: through a single link, every member refutes its mark, although few may be reachable.
     fn probe_for_quorum(&mut self, context: &mut Context, membership: &Membership, links: &Links) {
         let node_ids = list_reached_ids(membership, links, &[]);
         if node_ids.len() >= REPLICA_COUNT {
+            self.quorum_round_count = 0;
             return;
         }
-        let free_dial_count = MAX_QUORUM_PROBE_DIALS.saturating_sub(self.dialing.len());
+        self.quorum_round_count += 1;
+        let factor = self.get_dial_limit_factor();
+        let free_dial_count = (factor * MAX_QUORUM_PROBE_DIALS).saturating_sub(self.dialing.len());
+        let probe_count = free_dial_count.min(factor * QUORUM_PROBE_COUNT);
         let cursor = self.quorum_cursor.unwrap_or(membership.own_key);
         let mut members = Vec::from_iter(membership.iter_members().filter(|(key, identity, _)| {
             *key != membership.own_key
@@ -339,8 +355,7 @@ impl Overlay {
                 && !self.dialing.contains_key(&identity.address)
         }));
         members.sort_unstable_by_key(|(key, ..)| (*key <= cursor, *key));
-        for (key, identity, _) in members.into_iter().take(QUORUM_PROBE_COUNT.min(free_dial_count))
-        {
+        for (key, identity, _) in members.into_iter().take(probe_count) {
             self.quorum_cursor = Some(key);
             self.dial_address(context, membership, links, &identity.address);
         }

@@ -91,6 +91,10 @@ pub const QUORUM_PROBE_COUNT: usize = 8;
 /// Those probes stop at this many pending dials of any kind. That leaves outbound links to the seeds and
 /// the overlay, whose own failing dials would stop the probes at a lower limit.
 pub const MAX_QUORUM_PROBE_DIALS: usize = 24;
+/// These rounds outlast a short stall of the network, in which every node lacks a quorum.
+pub const NARROW_QUORUM_ROUND_COUNT: u32 = 3;
+/// Later rounds multiply the probes and both limits of dials by this, and cover 300 members in about 10 s.
+pub const WIDE_QUORUM_SEARCH_FACTOR: usize = 8;
 /// Short, since a first failure is often a node that is still starting.
 pub const MIN_BACKOFF: Duration = Duration::from_millis(100);
 /// Bounds how long a member that has returned waits for a dial.
