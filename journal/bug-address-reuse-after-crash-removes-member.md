@@ -8,3 +8,4 @@
 - **Test.** `every_member_stays_listed_after_crashed_nodes_have_permuted_their_addresses` and `running_clones_stop_displacing_each_other`; the script of this name
   and `address_reuse_after_fleet_crash_removes_member`.
 - **Cost.** If a clone starts at a member's address, its original is marked down once and refutes that. That member is then dropped, as before.
+- **Later.** [Members by node id](members-by-node-id.md) replaced the entries by address, and their expiry.

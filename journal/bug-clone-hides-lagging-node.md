@@ -7,3 +7,4 @@
   [the design](bug-fleet-wait-succeeds-in-partition.md).
 - **Test:** `a_copy_of_a_data_directory_is_awaited_beside_its_original` in `crates/cli/tests/system/waits.rs`.
 - **Cost:** Each answer to a wait has about 60 more bytes. A node that crashes and returns at another address leaves an unreachable member.
+- **Later.** [Members by node id](members-by-node-id.md) replaced the entries by address, and their expiry.

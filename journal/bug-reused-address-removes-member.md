@@ -6,3 +6,4 @@
 - **Fix.** The displaced member is listed as down at the address that the other has left.
 - **Test.** `a_member_stays_listed_after_another_has_moved_to_its_address`.
 - **Cost.** None. [A move after a crash](bug-address-reuse-after-crash-removes-member.md) needed a further fix.
+- **Later.** [Members by node id](members-by-node-id.md) replaced the entries by address, and their expiry.

@@ -44,3 +44,7 @@ Its nodes cannot announce a replacement, so the receiver infers one from an unkn
 
 - A node's report that it remembers members outlived its process, since the set only grows. A later process without members now adds a withdrawal for its incarnation. An expiry needs ages, which the message has no room for.
 - A node whose neighbors were all clones dialed others for a quorum, closed those links as unneeded, and dialed again. It now keeps the links that its quorum needs, and dials only node ids that it lacks.
+
+## Dials
+
+- A seed name that once led to the node itself was never dialed again, and the resolver puts that address first. Each link now starts at an address that its nonce selects, so its two connections still reach one node.
