@@ -29,6 +29,20 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: This node stopped serving a pool, because two peers contradict its model.
+  - name: a write that stays in one region fires, and new writes or a short partition do not
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_single_region_age_seconds{instance="a"}', values: 0+60x8}
+      - {series: 'mergemesh_single_region_age_seconds{instance="b"}', values: 9x8}
+      - {series: 'mergemesh_single_region_age_seconds{instance="c"}', values: 0+60x4 0x4}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MergemeshWritesInOneRegion, exp_alerts: []}
+      - eval_time: 6m
+        alertname: MergemeshWritesInOneRegion
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: This node has writes that no other region is known to hold.
   - name: writes that keep failing fire, and one failure or invalid requests do not
     interval: 1m
     input_series:

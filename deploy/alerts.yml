@@ -35,6 +35,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: This node cannot make writes durable on 3 nodes.
+      # A node's restart resets its age, but not that of the other replicas.
+      - alert: MergemeshWritesInOneRegion
+        expr: mergemesh_single_region_age_seconds > 180
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: This node has writes that no other region is known to hold.
       - alert: MergemeshPublishLag
         expr: mergemesh_publish_lag_seconds > 60
         for: 2m

@@ -59,7 +59,7 @@ async fn acquire_connection_permit(
 
 /// Spawns a task on `tasks` for each connection, until the shutdown.
 pub(crate) async fn accept_connections(
-    listener: TcpListener,
+    listener: &TcpListener,
     context: ConnectionContext,
     tasks: &TaskTracker,
 ) {
@@ -170,7 +170,9 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let router = Router::new().fallback(async || "ok");
         let context = ConnectionContext { router, tls: None, limits, shutdown: Default::default() };
-        tokio::spawn(async { accept_connections(listener, context, &TaskTracker::new()).await });
+        tokio::spawn(
+            async move { accept_connections(&listener, context, &TaskTracker::new()).await },
+        );
         address
     }
 

@@ -18,6 +18,7 @@ mod range;
 mod response_memory;
 mod routes;
 mod sendfile;
+mod shutdown;
 mod state;
 mod striping;
 mod synchronization;
@@ -27,21 +28,17 @@ mod upload;
 mod write_counting;
 mod write_timeout;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use connection::{ConnectionContext, accept_connections};
 pub use limits::Limits;
 use mergemesh_auth::TokenAuthority;
 use mergemesh_node::Node;
+use shutdown::{create_stopping_router, drain_requests};
 use state::ServerState;
 pub use tls::load_tls_config;
 use tokio::net::TcpListener;
-use tokio_util::sync::CancellationToken;
-
-/// How long requests in progress may take after the shutdown has begun.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// For the error responses of the writes that exceeded `DRAIN_TIMEOUT`.
-const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub struct HttpConfig {
     pub token_authority: TokenAuthority,
@@ -53,7 +50,8 @@ pub struct HttpConfig {
     pub has_early_diagnostics: bool,
 }
 
-/// Serves until `shutdown` is cancelled and the requests in progress have ended.
+/// Serves until `shutdown` is cancelled. It then refuses new requests, until those in progress have
+/// ended and the node has handed over its data.
 pub async fn serve_http(
     listener: TcpListener,
     node: Node,
@@ -64,12 +62,12 @@ pub async fn serve_http(
     let state = Arc::new(ServerState::new(node, config, shutdown.clone()));
     let router = routes::create_router(state.clone());
     let context = ConnectionContext { router, tls: tls.map(Into::into), limits, shutdown };
-    accept_connections(listener, context, &state.tasks).await;
+    accept_connections(&listener, context.clone(), &state.tasks).await;
     tracing::info!("shutting down");
-    state.tasks.close();
-    if tokio::time::timeout(DRAIN_TIMEOUT, state.tasks.wait()).await.is_err() {
-        tracing::warn!("aborting requests that did not end within {DRAIN_TIMEOUT:?}");
-        state.drain_deadline.cancel();
-        let _ = tokio::time::timeout(ABORT_TIMEOUT, state.tasks.wait()).await;
+    let (router, shutdown) = (create_stopping_router(), CancellationToken::new());
+    let (context, tasks) = (ConnectionContext { router, shutdown, ..context }, TaskTracker::new());
+    tokio::select! {
+        () = state.node.hand_over_data(drain_requests(&state)) => {}
+        () = accept_connections(&listener, context, &tasks) => {}
     }
 }

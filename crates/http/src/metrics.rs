@@ -207,6 +207,21 @@ impl Metrics {
                 "Pools not served because peers contradict the model",
                 internals.withdrawn_pool_count as u64,
             ),
+            (
+                "single_region_records",
+                "Stored records that no other region is known to hold",
+                internals.single_region.record_count,
+            ),
+            (
+                "single_region_payloads",
+                "Needed payloads and files that no other region is known to hold",
+                internals.single_region.payload_count,
+            ),
+            (
+                "single_region_age_seconds",
+                "How long the oldest such record or payload has been unconfirmed",
+                internals.single_region.max_age.as_secs(),
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

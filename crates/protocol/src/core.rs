@@ -11,6 +11,7 @@ mod encodings;
 mod peers;
 mod publish;
 mod records;
+mod replication;
 mod retention;
 mod searches;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use crate::{
     publish::{Publishers, ServedChannels},
     query::Queries,
     records::{AntiEntropy, CatchUp, NewPools, Records, RefreshPurpose, Refreshes},
+    replication::Replication,
     transfer::Transfers,
     upgrade::RefusedPeers,
     write::{Coordinator, Leases, select_intended_replicas},
@@ -63,6 +65,7 @@ pub struct Core {
     transfers: Transfers,
     coordinator: Coordinator,
     leases: Leases,
+    replication: Replication,
     publishers: Publishers,
     channels: ServedChannels,
 }
@@ -87,6 +90,7 @@ impl Core {
             transfers: Transfers::default(),
             coordinator: Coordinator::default(),
             leases: Leases::default(),
+            replication: Replication::default(),
             publishers: Publishers::new(restored.last_versions),
             channels: ServedChannels::default(),
             admission,
@@ -120,6 +124,7 @@ impl Core {
             || self.queries.is_busy()
             || self.transfers.is_busy()
             || self.is_recovering()
+            || self.is_stopping()
             || self.peers.get_membership().has_updates();
         self.last_tick + if is_busy { BUSY_TICK } else { IDLE_TICK }
     }
@@ -158,7 +163,11 @@ impl Core {
                 self.refused_peers.add_peer(&address, context.now);
                 self.catch_up.handle_peer_outdated(&address);
             }
-            Event::ShutdownStarted => self.peers.announce_shutdown(context),
+            Event::HandoverStarted => self.start_handover(),
+            Event::ShutdownStarted => {
+                self.replication.log_owed_items();
+                self.peers.announce_shutdown(context);
+            }
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {
                 let is_awaited_hello =
@@ -351,6 +360,11 @@ impl Core {
                 self.advance_backfill();
             }
 
+            Message::HoldingRequest(request) => self.handle_holding_request(link, &request),
+            Message::HoldingReport(report) => {
+                self.replication.handle_report(context.now, replication_view!(self), link, report)
+            }
+
             Message::Prepare { write_id, poll_ms, blobs, guard } => {
                 self.handle_prepare((link, write_id), poll_ms, &blobs, guard)
             }
@@ -383,6 +397,7 @@ impl Core {
         self.tick_writes();
         self.tick_blobs();
         self.tick_backlog();
+        self.tick_replication();
         let sync_time = self.anti_entropy.get_sync_time(self.peers.get_links(), self.context.now);
         self.publishers.handle_tick(&mut self.context, publish_view!(self), sync_time);
     }

@@ -176,6 +176,8 @@ pub enum Event {
     Refresh {
         request_id: RequestId,
     },
+    /// The node will stop, once [`Core::is_handover_finished`](crate::Core::is_handover_finished) or at a timeout.
+    HandoverStarted,
     /// The node has stopped answering clients, and its process will exit.
     ShutdownStarted,
 }

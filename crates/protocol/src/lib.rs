@@ -17,6 +17,7 @@
 //! | `blobs` | Verified files: fsync, scrubbing, retention and deletion | |
 //! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
 //! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
+//! | `replication` | Which peers hold what durably: for a stopping node, and for the metrics | `peers`, `records`, `blobs`, `transfer`, `write` |
 //! | `publish` | Which set to merge and serve | `records`, `blobs`, `transfer` |
 //! | `share` | Dividing one merge among nodes. The driver's merge job runs it | |
 //!
@@ -43,6 +44,7 @@ mod publish;
 mod query;
 mod readiness;
 mod records;
+mod replication;
 mod share;
 mod transfer;
 mod upgrade;
@@ -64,6 +66,7 @@ pub use self::{
     query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},
     records::RefreshOutcome,
+    replication::SingleRegionCounts,
     share::{
         BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode,
         MergeSize, OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeReply,

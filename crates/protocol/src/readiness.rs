@@ -25,6 +25,8 @@ pub enum NotReady {
     /// The driver keeps the history, and adds this reason.
     #[error("this node is copying the version history from its peers")]
     CopyingHistory,
+    #[error("this node is shutting down")]
+    Stopping,
     #[error(
         "the disk is full, so this node cannot store {record_count} records that it has received"
     )]

@@ -37,6 +37,8 @@ mod meter;
 mod network;
 mod oracle;
 mod replacement;
+#[cfg(test)]
+mod replication_tests;
 mod run;
 mod scenario;
 mod seed_recovery;

@@ -38,7 +38,11 @@ fn finishes_a_write_in_progress_and_answers_a_stalled_one() {
     let events = cluster.build_request(0, "GET /v1/pools/chat/events").send().unwrap();
 
     send_signal(cluster.description["nodes"][0]["pid"].as_u64().unwrap() as u32, Signal::TERM);
-    wait_until_equal(|| TcpStream::connect(address).is_ok(), false);
+    let get_status =
+        |request| Some(cluster.build_request(0, request).send().ok()?.status().as_u16());
+    wait_until_equal(|| get_status("GET /readyz"), Some(503));
+    assert_eq!(get_status("GET /v1/pools"), Some(503));
+    assert_eq!(get_status("GET /healthz"), Some(200));
     assert_eq!(events.text().unwrap().matches("data: ").count(), 1);
     upload.write_all(&delta).unwrap();
     let response = read_response(upload);
@@ -48,6 +52,7 @@ fn finishes_a_write_in_progress_and_answers_a_stalled_one() {
         response.starts_with("HTTP/1.1 504") && response.contains("shutting down"),
         "{response}"
     );
+    wait_until_equal(|| TcpStream::connect(address).is_ok(), false);
     let get_count = || cluster.get_json(1, "/v1/pools/chat/version")["contribution_count"].as_u64();
     wait_until_equal(get_count, Some(1));
 }

@@ -16,6 +16,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum StateCondition {
     CaughtUp,
+    HandoverFinished,
     InitialPoolsPublished,
     NoWriteLacksSpace,
     BlobHeld(PayloadId),
@@ -41,6 +42,7 @@ impl StateCondition {
     pub(super) fn is_met(&self, core: &Core, pools: &HashMap<Hash, PoolVersions>) -> bool {
         match self {
             Self::CaughtUp => core.is_caught_up(),
+            Self::HandoverFinished => core.is_handover_finished(),
             Self::InitialPoolsPublished => core.has_published_initial_pools(),
             Self::NoWriteLacksSpace => !core.is_write_waiting_for_space(),
             Self::BlobHeld(payload_id) => core.get_file(payload_id).is_some(),

@@ -10,6 +10,7 @@ mod limits;
 mod node;
 mod pools;
 mod revocations;
+mod shutdown;
 mod status;
 mod unserved_writes;
 mod upload;

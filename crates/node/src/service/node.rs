@@ -1,4 +1,4 @@
-//! Starts and stops a node.
+//! Starts a node.
 
 use std::{sync::Arc, time::Instant};
 
@@ -150,12 +150,5 @@ impl Node {
         let decoding =
             Decoding { owner: self.create_decode_owner(), payload_size, is_complete: true };
         self.0.components.storage.decode_queue.run_decoding(decoding, decode).await
-    }
-
-    /// Closes all links and event streams. Acknowledged writes are durable already.
-    pub async fn shutdown(&self) {
-        self.hand_over_history().await;
-        self.announce_shutdown().await;
-        self.0.driver.shut_down().await;
     }
 }

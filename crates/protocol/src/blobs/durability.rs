@@ -59,6 +59,13 @@ impl Blobs {
         })
     }
 
+    /// Returns whether the blob and its base are held and fsynced.
+    pub fn is_durable(&self, payload_id: &PayloadId) -> bool {
+        self.is_held(payload_id)
+            && !self.is_unsynced(payload_id)
+            && self.get_base_id(payload_id).is_none_or(|base_id| self.is_durable(&base_id))
+    }
+
     /// Returns whether the blob is held, and has not been read back since the start.
     pub fn is_unverified(&self, payload_id: &PayloadId) -> bool {
         self.held.get(payload_id).is_some_and(|held| held.verified_at.is_none())
@@ -89,7 +96,8 @@ impl Blobs {
         }
     }
 
-    fn sync_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
+    /// Starts the fsyncs of the blob and its base, if they are held.
+    pub fn sync_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
         self.get_base_id(payload_id).inspect(|base_id| self.sync_blob(context, base_id));
         if let Some(held) = self.held.get_mut(payload_id)
             && held.durability == Durability::Unsynced

@@ -47,6 +47,7 @@ impl Core {
             self.transfers.add_alternate_copy(other);
         }
         self.collector.observe_new_file(payload_id);
+        self.replication.observe_new_file(context.now, payload_id);
         self.transfers.finish_transfer(context, transfer_view!(self), file);
         self.publishers.update_blob(self.context.now, publish_view!(self), payload_id);
         let (pools, is_held) =

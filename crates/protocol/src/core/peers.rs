@@ -97,6 +97,12 @@ impl Core {
         }
         self.peers.compare_member_roots(&mut self.context, link, summary.member_root);
         self.publishers.compare_versions(&mut self.context, &address, &summary.versions);
+        self.replication.observe_record_root(
+            now,
+            replication_view!(self),
+            link,
+            summary.record_root,
+        );
         self.anti_entropy.compare_record_roots(&self.context, &self.records, link, summary);
         self.advance_anti_entropy();
     }

@@ -38,6 +38,20 @@ macro_rules! write_view {
     };
 }
 
+macro_rules! replication_view {
+    ($core:ident) => {
+        $crate::replication::ReplicationView {
+            peers: &$core.peers,
+            records: &$core.records,
+            blobs: &$core.blobs,
+            collector: &$core.collector,
+            transfers: &$core.transfers,
+            leases: &$core.leases,
+            is_caught_up: $core.catch_up.is_complete(),
+        }
+    };
+}
+
 macro_rules! publish_view {
     ($core:ident) => {
         $crate::publish::PublishView {

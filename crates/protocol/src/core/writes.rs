@@ -110,6 +110,8 @@ impl Core {
     ) {
         if let Err(status) = self.leases.check_prepare(write_view!(self), blobs) {
             return self.end_lease(key, status);
+        } else if self.replication.declines_lease(key.0) {
+            return self.end_lease(key, ReplicaStatus::Failed);
         }
         self.leases.handle_prepare(&mut self.context, key, poll_ms, blobs);
         self.leases.set_guard(key, guard);
@@ -125,6 +127,7 @@ impl Core {
     pub(super) fn handle_commit(&mut self, key: LeaseKey, poll_ms: u64, records: Vec<Record>) {
         match self.leases.handle_commit(&mut self.context, key, poll_ms, &records) {
             CommitOutcome::Started => {
+                self.replication.observe_commit();
                 let unsynced = self.records.list_unsynced(&records);
                 self.receive_broadcast(key.0, records);
                 self.store_records(unsynced);

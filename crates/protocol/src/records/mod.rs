@@ -39,6 +39,8 @@ use crate::{LinkId, Message, context::Context, peers::Links};
 #[derive(Default)]
 pub(crate) struct Records {
     stored: RecordSet,
+    /// The same records, in the order in which this process has restored or stored them.
+    ordered: Vec<Record>,
     pools: Pools,
     fleet_facts: FleetFacts,
     fleet_identity: FleetIdentity,
@@ -56,6 +58,18 @@ pub(crate) struct Records {
 impl Records {
     pub fn get_stored(&self) -> &RecordSet {
         &self.stored
+    }
+
+    /// Returns the id of the record that this process has stored after `index` others.
+    pub fn get_id_by_index(&self, index: u32) -> Option<Hash> {
+        self.ordered.get(index as usize).map(|record| *record.get_id())
+    }
+
+    /// Returns how many records were stored when their root was `root`, if that was recently.
+    pub fn find_count_at_root(&self, root: RecordRoot) -> Option<usize> {
+        let later_count =
+            self.recent_roots.iter().position(|prefix| *prefix == root.get_prefix())?;
+        Some(self.ordered.len() - later_count)
     }
 
     pub fn get_pools(&self) -> &Pools {
@@ -107,6 +121,7 @@ impl Records {
     pub fn restore_records(&mut self, records: &[Record]) {
         for record in records {
             if self.stored.insert(record) {
+                self.ordered.push(record.clone());
                 self.pools.apply(record);
                 self.revocations.apply(record);
                 self.fleet_facts.apply(record);
@@ -192,6 +207,7 @@ impl Records {
         if !self.stored.insert(record) {
             return Vec::new();
         }
+        self.ordered.push(record.clone());
         self.record_own_root();
         self.revocations.apply(record);
         self.fleet_facts.apply(record);

@@ -11,6 +11,7 @@ use super::{
     blob::{Availability, LeasedBlob, Offer, StripeSet},
     guard::Guard,
     hello::FleetHello,
+    holdings::{HoldingReport, HoldingRequest},
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
 };
@@ -220,6 +221,10 @@ pub enum Message {
 
     /// Members that have [`Member::is_superseded`].
     SupersededMembers(Vec<Arc<Member>>),
+
+    /// Asks which of some records and blobs are durable.
+    HoldingRequest(HoldingRequest),
+    HoldingReport(HoldingReport),
 }
 
 impl Message {

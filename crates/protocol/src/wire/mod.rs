@@ -3,6 +3,7 @@
 mod blob;
 mod guard;
 mod hello;
+mod holdings;
 mod member;
 mod message;
 mod previous;
@@ -16,6 +17,7 @@ pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
     guard::{Guard, Topic},
     hello::FleetHello,
+    holdings::{HolderStatus, HoldingPurpose, HoldingReport, HoldingRequest, ItemSet},
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},

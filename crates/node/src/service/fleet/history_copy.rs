@@ -36,7 +36,6 @@ const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(crate) struct HistoryCopyState {
     is_complete: AtomicBool,
-    is_stopping: AtomicBool,
     /// One copy runs at a time, so that no manifest is stored twice.
     lock: tokio::sync::Mutex<()>,
 }
@@ -161,7 +160,7 @@ impl Node {
                 encode_value(&&rest[..rest.len().min(MAX_PAGE_SIZE)])
             }
             HistoryQuestion::CopyFrom { node_id } => {
-                let is_stopping = node.0.history_copy.is_stopping.load(Ordering::Relaxed);
+                let is_stopping = node.read_state().core.is_stopping();
                 if is_stopping || !node.read_state().core.is_caught_up() {
                     return None;
                 }
@@ -305,7 +304,6 @@ impl Node {
 
     /// Returns once a peer has every manifest of this node, or none can take them.
     pub(crate) async fn hand_over_history(&self) {
-        self.0.history_copy.is_stopping.store(true, Ordering::Relaxed);
         let node = self.clone_for_history();
         let ask_peers = async {
             for peer_id in node.list_peer_ids().into_iter().take(MAX_ATTEMPT_COUNT) {

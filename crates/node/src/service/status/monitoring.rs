@@ -32,6 +32,9 @@ impl Node {
     }
 
     pub(crate) fn check_core_readiness(&self, core: &Core) -> Result<(), NotReady> {
+        if core.is_stopping() {
+            return Err(NotReady::Stopping);
+        }
         core.check_readiness()?;
         self.0.history_copy.is_complete().then_some(()).ok_or(NotReady::CopyingHistory)
     }

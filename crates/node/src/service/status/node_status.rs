@@ -22,6 +22,7 @@ pub struct NodeMetrics {
     pub retained_size: u64,
     /// Pools that are not served because peers contradict this node's model.
     pub withdrawn_pool_count: usize,
+    pub single_region: mergemesh_protocol::SingleRegionCounts,
 }
 
 impl Node {
@@ -77,6 +78,7 @@ impl Node {
             held_blob_count,
             transfer_count,
             retained_size: core.get_retained_size(),
+            single_region: core.count_single_region_items(),
             withdrawn_pool_count: core.list_withdrawn_pools().len(),
         }
     }

@@ -1,0 +1,61 @@
+//! Routes the questions about durable copies, and starts the handover of a stopping node.
+
+use super::Core;
+use crate::{
+    LinkId, SingleRegionCounts,
+    wire::{HoldingPurpose, HoldingRequest, ReplicaStatus},
+};
+
+impl Core {
+    pub(super) fn start_handover(&mut self) {
+        self.replication.start_handover();
+        for link in self.peers.get_links().get_ids() {
+            for key in self.leases.list_preparing(link) {
+                self.end_lease(key, ReplicaStatus::Failed);
+            }
+        }
+        self.tick_replication();
+        self.broadcast_summary();
+        self.peers.probe_links(&mut self.context);
+    }
+
+    pub(super) fn handle_holding_request(&mut self, link: LinkId, request: &HoldingRequest) {
+        self.replication.answer_request(&mut self.context, replication_view!(self), link, request);
+        if request.purpose != HoldingPurpose::UrgentHandover || self.is_stopping() {
+            return;
+        }
+        self.context.retain_link(link);
+        for payload_id in &request.payload_ids {
+            self.blobs.sync_blob(&mut self.context, payload_id);
+            if let Some(blob) = self.transfers.get_blob(payload_id) {
+                self.transfers.fetch_leased_blob(
+                    &self.context,
+                    transfer_view!(self),
+                    blob.get_payload(),
+                );
+            }
+        }
+    }
+
+    pub(super) fn tick_replication(&mut self) {
+        if let Some(filter) =
+            self.replication.handle_tick(&mut self.context, replication_view!(self))
+        {
+            self.peers.dial_random_member(&mut self.context, &filter);
+        }
+    }
+
+    /// Returns whether [`Event::HandoverStarted`](crate::Event::HandoverStarted) has occurred.
+    pub fn is_stopping(&self) -> bool {
+        self.replication.is_stopping()
+    }
+
+    /// Returns whether a stopping node has no reason to delay its exit.
+    pub fn is_handover_finished(&self) -> bool {
+        self.replication.is_handover_finished()
+    }
+
+    pub fn count_single_region_items(&self) -> SingleRegionCounts {
+        self.replication.count_single_region_items(self.context.now, replication_view!(self))
+    }
+}

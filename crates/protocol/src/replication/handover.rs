@@ -1,0 +1,228 @@
+//! A stopping node waits until 3 nodes that stay have each of its records and needed blobs durably.
+//!
+//! It owes what it had when it began to stop, and the writes that it has confirmed as a replica since.
+//! A peer that confirms an item and stops later owes that item itself. Peers fetch as they always do,
+//! so the node only asks them, and ends its wait once no peer is left that could take a copy.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use mergemesh_types::Hash;
+use roaring::RoaringBitmap;
+
+use super::{
+    ReplicationView, send_request,
+    tuning::{
+        HANDOVER_DIAL_INTERVAL, HANDOVER_POLL_INTERVAL, HANDOVER_REQUEST_TIMEOUT,
+        HANDOVER_SEARCH_TIMEOUT,
+    },
+};
+use crate::{
+    REPLICA_COUNT,
+    context::Context,
+    peers::MemberFilter,
+    wire::{HolderStatus, HoldingPurpose, HoldingReport, ItemSet},
+};
+
+/// Keeps the log line short.
+const MAX_LOGGED_PAYLOADS: usize = 20;
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// The items that fewer than 3 peers have confirmed.
+    owed: ItemSet,
+    /// Whether `owed` may lack items.
+    is_outdated: bool,
+    /// By node id, so that clones count once.
+    holders: BTreeMap<Hash, Holder>,
+    /// Since when fewer than 3 linked peers accept copies.
+    search_start: Option<Duration>,
+    next_dial: Duration,
+    is_waiting: bool,
+}
+
+#[derive(Default)]
+struct Holder {
+    status: HolderStatus,
+    has_reported: bool,
+    confirmed: ItemSet,
+    next_request: Duration,
+    /// Whether the last request has confirmed nothing so far.
+    is_stalled: bool,
+}
+
+impl Holder {
+    fn list_missing_items(&self, owed: &ItemSet) -> ItemSet {
+        ItemSet {
+            record_indexes: &owed.record_indexes - &self.confirmed.record_indexes,
+            payload_ids: &owed.payload_ids - &self.confirmed.payload_ids,
+        }
+    }
+}
+
+fn iter_staying_sets(holders: &BTreeMap<Hash, Holder>) -> impl Iterator<Item = &ItemSet> {
+    let staying = holders.values().filter(|holder| holder.status != HolderStatus::Stopping);
+    staying.map(|holder| &holder.confirmed)
+}
+
+/// Removes the items that at least `copy_count` staying holders have confirmed.
+fn remove_copied_items(items: &mut ItemSet, holders: &BTreeMap<Hash, Holder>, copy_count: usize) {
+    // Entry `i` has the records with at least `i` copies.
+    let mut records_by_count = vec![RoaringBitmap::new(); copy_count + 1];
+    records_by_count[0] = items.record_indexes.clone();
+    for confirmed in iter_staying_sets(holders) {
+        for count in (0..copy_count).rev() {
+            let promoted = &records_by_count[count] & &confirmed.record_indexes;
+            records_by_count[count + 1] |= promoted;
+        }
+    }
+    items.record_indexes -= &records_by_count[copy_count];
+    items.payload_ids.retain(|id| {
+        iter_staying_sets(holders).filter(|confirmed| confirmed.payload_ids.contains(id)).count()
+            < copy_count
+    });
+}
+
+impl Handover {
+    pub fn new() -> Self {
+        Self { is_outdated: true, ..Self::default() }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        !self.is_outdated && !self.is_waiting
+    }
+
+    pub fn observe_commit(&mut self) {
+        self.is_outdated = true;
+    }
+
+    /// Ignores a peer that has not reported yet, since it may be stopping too.
+    pub fn confirm_items(&mut self, node_id: Hash, items: ItemSet) {
+        if let Some(holder) = self.holders.get_mut(&node_id).filter(|holder| holder.has_reported) {
+            holder.confirmed.record_indexes |= items.record_indexes;
+            holder.confirmed.payload_ids.extend(items.payload_ids);
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Duration, node_id: Hash, report: HoldingReport) {
+        let holder = self.holders.entry(node_id).or_default();
+        (holder.status, holder.is_stalled) = (report.status, report.confirmed.is_empty());
+        holder.has_reported = true;
+        let has_progress = !holder.is_stalled && holder.status == HolderStatus::Accepting;
+        holder.next_request = now + HANDOVER_POLL_INTERVAL * u32::from(!has_progress);
+        self.confirm_items(node_id, report.confirmed);
+    }
+
+    /// Returns the members of which one must be dialed.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        view: ReplicationView,
+    ) -> Option<MemberFilter> {
+        if self.is_outdated {
+            self.is_outdated = view.leases.iter_commits().next().is_some();
+            self.owed.record_indexes.insert_range(..view.count_records());
+            self.owed.payload_ids = view.blobs.iter_payload_ids().collect();
+        }
+        remove_copied_items(&mut self.owed, &self.holders, REPLICA_COUNT);
+        // A file that is being scanned or repaired still has chunks to give.
+        self.owed
+            .payload_ids
+            .retain(|id| view.transfers.has_any_file(view.blobs, id) && view.is_needed(id));
+        self.is_waiting = false;
+        if self.owed.is_empty() {
+            return None;
+        }
+        if self.ask_peers(context, view) >= REPLICA_COUNT {
+            self.search_start = None;
+            return None;
+        }
+        self.search_members(context.now, view)
+    }
+
+    /// Asks each linked peer about the items that it lacks, and returns how many accept copies.
+    fn ask_peers(&mut self, context: &mut Context, view: ReplicationView) -> usize {
+        let (own_id, mut accepting_ids) = (view.peers.get_identity().node_id, BTreeSet::new());
+        for (&link, state) in
+            view.peers.get_links().iter().filter(|(_, it)| it.get_peer().node_id != own_id)
+        {
+            let holder = self.holders.entry(state.get_peer().node_id).or_default();
+            let missing = holder.list_missing_items(&self.owed);
+            if context.previous_wire_links.contains_link(link) {
+                holder.status = HolderStatus::Refusing;
+            } else if context.now >= holder.next_request {
+                let is_retry = std::mem::replace(&mut holder.is_stalled, true);
+                let is_urgent = is_retry && holder.status == HolderStatus::Accepting;
+                let purpose = if is_urgent {
+                    HoldingPurpose::UrgentHandover
+                } else {
+                    HoldingPurpose::Handover
+                };
+                holder.next_request = context.now + HANDOVER_REQUEST_TIMEOUT;
+                send_request(context, view, link, purpose, &missing, is_retry);
+            }
+            // A node fetches no blob before its catch-up, which may never end in a fleet that is starting.
+            if holder.status == HolderStatus::Accepting
+                && (view.is_caught_up || state.is_peer_caught_up())
+            {
+                accepting_ids.insert(state.get_peer().node_id);
+                context.retain_link(link);
+                self.is_waiting |= !missing.is_empty();
+            }
+        }
+        accepting_ids.len()
+    }
+
+    /// Looks for further holders among the members that are up and have no link.
+    fn search_members(&mut self, now: Duration, view: ReplicationView) -> Option<MemberFilter> {
+        let linked = view.peers.get_links().iter().map(|(_, state)| state.get_peer());
+        let linked_ids =
+            BTreeSet::from_iter(linked.chain([view.peers.get_identity()]).map(|it| it.node_id));
+        let is_candidate = |node_id: &Hash| {
+            !linked_ids.contains(node_id)
+                && self
+                    .holders
+                    .get(node_id)
+                    .is_none_or(|holder| holder.status == HolderStatus::Accepting)
+        };
+        let members =
+            view.peers.get_membership().iter_entries().filter(|member| member.down_at_ms.is_none());
+        let candidate_ids =
+            BTreeSet::from_iter(members.map(|member| member.identity.node_id).filter(is_candidate));
+        // The timeout starts once no peer is copying, so a lost link to the only one is dialed again.
+        self.search_start.take_if(|_| self.is_waiting);
+        if now >= *self.search_start.get_or_insert(now) + HANDOVER_SEARCH_TIMEOUT
+            || candidate_ids.is_empty()
+        {
+            return None;
+        }
+        self.is_waiting = true;
+        (now >= self.next_dial).then(|| {
+            self.next_dial = now + HANDOVER_DIAL_INTERVAL;
+            MemberFilter::NodeIds(candidate_ids)
+        })
+    }
+
+    pub fn log_owed_items(&self) {
+        let mut uncopied = self.owed.clone();
+        remove_copied_items(&mut uncopied, &self.holders, 1);
+        if !self.owed.is_empty() {
+            let payload_ids = uncopied
+                .payload_ids
+                .iter()
+                .chain(self.owed.payload_ids.difference(&uncopied.payload_ids));
+            let payload_hashes =
+                Vec::from_iter(payload_ids.take(MAX_LOGGED_PAYLOADS).map(ToString::to_string));
+            tracing::warn!(
+                record_count = self.owed.record_indexes.len(),
+                payload_count = self.owed.payload_ids.len(),
+                records_without_copy = uncopied.record_indexes.len(),
+                payloads_without_copy = uncopied.payload_ids.len(),
+                payload_hashes = payload_hashes.join(","),
+                "fewer than {REPLICA_COUNT} running nodes have confirmed a copy of some data; keep the data directory"
+            );
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Learns from peers which of this node's records and blobs they hold durably.
+//!
+//! [`Handover`] delays a stopping node until 3 others have each item, and [`RegionGaps`] lists the items
+//! that no other region is known to have. Nothing is saved: after a start, every item is unconfirmed.
+
+mod handover;
+mod regions;
+mod tuning;
+
+use std::time::Duration;
+
+use mergemesh_crdt::{BlobUse, RecordRoot};
+use mergemesh_types::PayloadId;
+use rand::RngExt;
+
+pub use self::regions::SingleRegionCounts;
+use self::{
+    handover::Handover,
+    regions::RegionGaps,
+    tuning::{MAX_PAGE_LENGTH, REGION_CHECK_INTERVAL, RETRY_PAGE_LENGTH},
+};
+use crate::{
+    LinkId, Message, PROTOCOL_VERSION,
+    blobs::{Blobs, Collector},
+    context::Context,
+    peers::{MemberFilter, Peers},
+    records::Records,
+    transfer::Transfers,
+    wire::{HolderStatus, HoldingPurpose, HoldingReport, HoldingRequest, ItemSet},
+    write::Leases,
+};
+
+#[derive(Default)]
+pub(crate) struct Replication {
+    /// Present once the node is stopping.
+    handover: Option<Handover>,
+    /// Present while another region has a member, up or down, whose release can answer.
+    region_gaps: Option<RegionGaps>,
+    next_region_check: Duration,
+}
+
+/// What this component reads.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicationView<'a> {
+    pub peers: &'a Peers,
+    pub records: &'a Records,
+    pub blobs: &'a Blobs,
+    pub collector: &'a Collector,
+    pub transfers: &'a Transfers,
+    pub leases: &'a Leases,
+    pub is_caught_up: bool,
+}
+
+impl ReplicationView<'_> {
+    /// Returns whether every node must keep the blob.
+    fn is_needed(&self, payload_id: &PayloadId) -> bool {
+        let pools = self.records.get_pools();
+        pools.get_blob_use(payload_id) >= BlobUse::Kept
+            || self.collector.is_pinned(pools, payload_id)
+    }
+
+    fn count_records(&self) -> u32 {
+        self.records.get_stored().get_count() as u32
+    }
+}
+
+/// Asks about one page of `items`. It starts at a random offset, so that every item gets a turn.
+fn send_request(
+    context: &mut Context,
+    view: ReplicationView,
+    link: LinkId,
+    purpose: HoldingPurpose,
+    items: &ItemSet,
+    is_retry: bool,
+) {
+    fn select_page<T>(
+        items: impl ExactSizeIterator<Item = T> + Clone,
+        offset: u32,
+        length: usize,
+    ) -> impl Iterator<Item = T> {
+        let item_count = items.len();
+        items.cycle().skip(offset as usize % item_count.max(1)).take(length.min(item_count))
+    }
+    let (offset, length) =
+        (context.rng.random(), if is_retry { RETRY_PAGE_LENGTH } else { MAX_PAGE_LENGTH });
+    let records = select_page(items.record_indexes.iter(), offset, length)
+        .filter_map(|index| Some((index, view.records.get_id_by_index(index)?)));
+    let payload_ids = select_page(items.payload_ids.iter().copied(), offset, length).collect();
+    let request = HoldingRequest { purpose, records: records.collect(), payload_ids };
+    view.peers.get_links().send_message(context, link, Message::HoldingRequest(request));
+}
+
+/// What other components may read.
+impl Replication {
+    pub fn is_stopping(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    /// A stopping node is a replica only of the writes that its own clients have in progress.
+    pub fn declines_lease(&self, coordinator_link: LinkId) -> bool {
+        self.is_stopping() && coordinator_link != LinkId::LOCAL
+    }
+
+    /// Returns whether the node is stopping, and waiting would give no item another copy that it needs.
+    pub fn is_handover_finished(&self) -> bool {
+        self.handover.as_ref().is_some_and(Handover::is_finished)
+    }
+
+    pub fn count_single_region_items(
+        &self,
+        now: Duration,
+        view: ReplicationView,
+    ) -> SingleRegionCounts {
+        self.region_gaps.as_ref().map(|gaps| gaps.count_items(now, view)).unwrap_or_default()
+    }
+
+    pub fn log_owed_items(&self) {
+        self.handover.iter().for_each(Handover::log_owed_items);
+    }
+
+    pub fn answer_request(
+        &self,
+        context: &mut Context,
+        view: ReplicationView,
+        link: LinkId,
+        request: &HoldingRequest,
+    ) {
+        let (HoldingRequest { purpose, records, payload_ids }, links) =
+            (request, view.peers.get_links());
+        let is_handover = *purpose != HoldingPurpose::SecondRegion;
+        let stored =
+            records.iter().filter(|(_, id)| view.records.get_stored().get_record(id).is_some());
+        // A blob whose record has not arrived may still be deleted.
+        let is_kept =
+            |id: &PayloadId| view.blobs.is_durable(id) && (!is_handover || view.is_needed(id));
+        let mut confirmed = ItemSet {
+            record_indexes: stored.map(|(index, _)| index).collect(),
+            payload_ids: payload_ids.iter().copied().filter(is_kept).collect(),
+        };
+        if !is_handover && !links.is_remote_region(link) {
+            let Some(gaps) = &self.region_gaps else { return };
+            gaps.remove_unconfirmed(view, records, &mut confirmed);
+        }
+        let status = if self.is_stopping() {
+            HolderStatus::Stopping
+        } else if !view.records.get_backlog().is_empty()
+            || payload_ids.iter().any(|id| view.transfers.is_disk_the_cause(id))
+        {
+            HolderStatus::Refusing
+        } else {
+            HolderStatus::Accepting
+        };
+        let report = HoldingReport { purpose: *purpose, status, confirmed };
+        links.send_message(context, link, Message::HoldingReport(report));
+    }
+}
+
+impl Replication {
+    pub fn start_handover(&mut self) {
+        self.handover.get_or_insert_with(Handover::new);
+    }
+
+    /// Notes that this node is a replica of a write that has reached phase two.
+    pub fn observe_commit(&mut self) {
+        self.handover.iter_mut().for_each(Handover::observe_commit);
+    }
+
+    pub fn observe_new_file(&mut self, now: Duration, payload_id: PayloadId) {
+        self.region_gaps.iter_mut().for_each(|gaps| gaps.add_blob(now, payload_id));
+    }
+
+    /// A peer that has one of this node's recent roots has every record up to it, so no id is sent.
+    pub fn observe_record_root(
+        &mut self,
+        now: Duration,
+        view: ReplicationView,
+        link: LinkId,
+        root: RecordRoot,
+    ) {
+        let Some(state) = view.peers.get_links().get_link(link) else { return };
+        let gaps = self.region_gaps.as_mut().filter(|_| state.is_remote_region());
+        if (gaps.is_some() || self.handover.is_some())
+            && let Some(record_count) = view.records.find_count_at_root(root)
+        {
+            let mut confirmed = ItemSet::default();
+            confirmed.record_indexes.insert_range(..record_count as u32);
+            gaps.into_iter().for_each(|gaps| gaps.confirm_items(now, view, &confirmed));
+            if let Some(handover) = &mut self.handover {
+                handover.confirm_items(state.get_peer().node_id, confirmed);
+            }
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        view: ReplicationView,
+        link: LinkId,
+        report: HoldingReport,
+    ) {
+        if report.purpose == HoldingPurpose::SecondRegion {
+            self.region_gaps
+                .iter_mut()
+                .for_each(|gaps| gaps.handle_report(now, view, &report.confirmed));
+        } else if let Some((handover, state)) =
+            self.handover.as_mut().zip(view.peers.get_links().get_link(link))
+        {
+            handover.handle_report(now, state.get_peer().node_id, report);
+        }
+    }
+
+    /// Returns the members of which one must be dialed.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        view: ReplicationView,
+    ) -> Option<MemberFilter> {
+        if context.now >= self.next_region_check {
+            self.next_region_check = context.now + REGION_CHECK_INTERVAL;
+            let has_other_region = view.peers.get_membership().iter_entries().any(|member| {
+                member.identity.region != view.peers.get_identity().region
+                    && member.wire_version >= PROTOCOL_VERSION
+            });
+            if has_other_region {
+                let gaps =
+                    self.region_gaps.get_or_insert_with(|| RegionGaps::new(context.now, view));
+                gaps.ask_peer(context, view);
+            } else {
+                self.region_gaps = None;
+            }
+        }
+        self.handover.as_mut()?.handle_tick(context, view)
+    }
+}
