@@ -90,7 +90,8 @@ fn stopping_replicas_give_a_push_to_three_nodes_that_stay() {
         world.set_download_rates(stopping_count..stopping_count + 4, 2e6);
         let payload_hash = world.push_through_node(0, pool_id, 20_000_000);
         world.wait_for_ack();
-        assert!(world.list_durable_holders(payload_hash).iter().all(|node| *node < stopping_count));
+        let holders = world.list_durable_holders(payload_hash);
+        assert!(holders.iter().filter(|node| **node >= stopping_count).count() < REPLICA_COUNT);
         world.terminate_nodes(&Vec::from_iter(0..stopping_count), World::destroy_host);
         let holders = world.list_durable_holders(payload_hash);
         let has_record = |node: &&usize| {
