@@ -15,7 +15,7 @@ timeout follows the round trip, so a slow path gets more time, and a full receiv
 The rule replaces the 15 s write timeout of frames, which progress did not restart, and the silence check of stripe connections.
 
 **Paths that drop only large packets.** The guess was that reopened links would keep a node from other holders. They do not: with all 6 neighbors of one
-of 16 nodes affected, it served a push after 36 s (one run of `path_that_drops_large_packets_stops_transfers`). The transfer code is unchanged.
+of 16 nodes affected, it served a push after 36 s, and with d9e2014f after 40 s (one run each of `path_that_drops_large_packets_stops_transfers`). The transfer code is unchanged.
 
 **Clients.** reqwest does not expose its sockets, so the client keeps its own idle timeout and reqwest's `TCP_USER_TIMEOUT`, both 30 s. It thus also leaves a
 node that reads nothing of an upload for that long.

@@ -1,5 +1,6 @@
-"""A node whose paths to all its neighbors drop only large packets keeps asking them for chunks.
+"""A node whose paths to all its neighbors drop only large packets must get its payloads from other members.
 
+d9e2014f passes too. The script checks that replacing stalled links does not keep a node on those paths.
 Promise: 36 and 37: connected nodes converge within 60 s, without an operator.
 Trigger: the paths between the last node and each of its neighbors drop packets above 4 KB for good, as with a wrong MTU.
 Handshakes and heartbeats pass. One delta is then pushed through the first node, and one through the last.
