@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use mergemesh_harness::{client::PreparedWrite, faults::FaultKind, load::wait_until};
 use reqwest::Method;
 use serde_json::json;
@@ -156,7 +156,7 @@ impl Rollout<'_> {
                 reply.is_success() && (!is_repeated || reply.body["duplicate"] == true);
             ensure!(is_expected, "the finalization gave {reply:?}");
         }
-        context.wait_for_replies(&nodes, "/v1/status", |it| it.body["finalized"] == true).await?;
+        context.wait_for_replies(&nodes, "/v1/fleet", |it| it.body["finalized"] == true).await?;
         self.restarting_node.set(Some(canary));
         context.kill_nodes(&[canary])?;
         require_refused_downgrade(context, canary).await?;
@@ -203,8 +203,8 @@ pub async fn return_outdated_node(context: &Context) -> Result<()> {
     firewall.heal_network()?;
     let path = context.get_client().fleet.format_pool_path("/manifest");
     context.wait_for_replies(&[outdated], &path, |reply| reply.status == 503).await?;
-    let counts = join_all(upgraded.iter().map(|&node| context.get_metric(node, "outdated_peers")));
-    ensure!(counts.await.into_iter().sum::<Result<f64>>()? > 0.0, "no node raises the alarm");
+    let has_alarm = |reply: &Reply| reply.body["outdated_peers"][0].is_string();
+    context.wait_for_replies(upgraded, "/v1/fleet", has_alarm).await?;
     stop_node(context, outdated).await?;
     drop(refusal);
     let full_disk = context.fill_disk(outdated);
