@@ -331,28 +331,17 @@ tests:
           - exp_labels: {severity: critical, fleet: first}
             exp_annotations:
               summary: Nodes disagree on writes that are several minutes old.
-  - name: a node that the upgrade has missed fires for as long as it runs
+  - name: a refused node fires while it dials any member
     interval: 1m
     input_series:
-      - {series: 'mergemesh_fleet_info{instance="a", fleet="first"}', values: 1x20}
-      - {series: 'mergemesh_members{instance="a"}', values: 10x20}
-      - {series: 'mergemesh_fleet_info{instance="b", fleet="second"}', values: 1x20}
-      - {series: 'mergemesh_members{instance="b"}', values: 3x20}
-      - {series: 'mergemesh_members{instance="c"}', values: 1x20}
+      - {series: 'mergemesh_outdated_peers{instance="a"}', values: 0 0 1 1 0x20}
+      - {series: 'mergemesh_outdated_peers{instance="b"}', values: 0x5 1 1 0x16}
     alert_rule_test:
-      - {eval_time: 9m, alertname: MergemeshNodeNotUpgraded, exp_alerts: []}
-      - eval_time: 20m
-        alertname: MergemeshNodeNotUpgraded
+      - {eval_time: 1m, alertname: MergemeshOutdatedPeer, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshOutdatedPeer
         exp_alerts:
-          - exp_labels: {severity: critical, instance: c}
+          - exp_labels: {severity: critical}
             exp_annotations:
-              summary: This node runs an earlier release than the majority, and misses its writes.
-  - name: a fleet of the earlier release is silent, also beside a smaller upgraded one
-    interval: 1m
-    input_series:
-      - {series: 'mergemesh_members{instance="a"}', values: 10x40}
-      - {series: 'mergemesh_fleet_info{instance="b", fleet="second"}', values: _x20 1x20}
-      - {series: 'mergemesh_members{instance="b"}', values: 3x40}
-    alert_rule_test:
-      - {eval_time: 15m, alertname: MergemeshNodeNotUpgraded, exp_alerts: []}
-      - {eval_time: 35m, alertname: MergemeshNodeNotUpgraded, exp_alerts: []}
+              summary: The fleet refuses a node for its outdated release. `status --fleet` names it.
+      - {eval_time: 20m, alertname: MergemeshOutdatedPeer, exp_alerts: []}

@@ -62,15 +62,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Nodes disagree on writes that are several minutes old.
-      # A node of an earlier release has no fleet id, so the previous rule does not compare it.
-      - alert: MergemeshNodeNotUpgraded
-        expr: |
-          (mergemesh_members unless on (job, instance) mergemesh_fleet_info)
-          < scalar(max(mergemesh_members and on (job, instance) mergemesh_fleet_info))
-        for: 10m
+      # The refused node dials a few members at a time, so one node's value may return to 0.
+      - alert: MergemeshOutdatedPeer
+        expr: max by (job) (max_over_time(mergemesh_outdated_peers[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: This node runs an earlier release than the majority, and misses its writes.
+          summary: The fleet refuses a node for its outdated release. `status --fleet` names it.
       - alert: MergemeshPayloadUnavailable
         expr: count by (pool, payload_hash) (mergemesh_unavailable_payload) > 0
         for: 1m

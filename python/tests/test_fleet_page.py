@@ -550,3 +550,17 @@ def test_history_pairs_a_slot_with_its_own_team(cluster, open_page):
         push_delta(node, "page-owners", create_checkpoint(value), token, slot=slot)
     page = open_page(node, "#page-owners/history")
     expect(get_cells(page, "history", "Changes").first).to_contain_text("speech/night")
+
+
+def test_shows_the_releases_and_a_refused_node(fleet, open_page):
+    status = get_fleet_status(fleet)
+    for index, node in enumerate(status["nodes"]):
+        node["release"] = "1.0.0" if index < 2 else "2.0.0"
+    status |= {"finalized": False, "outdated_peers": ["old-host:7400"]}
+    page = open_page(fleet.nodes[0], is_signed_in=False)
+    page.route("**/v1/fleet", lambda route: route.fulfill(json=status))
+    submit_token(page, fleet.admin_token)
+    expect(get_cells(page, "releases", "Release")).to_have_text(["1.0.0", "2.0.0"])
+    expect(get_cells(page, "releases", "Nodes")).to_have_text(["2", "4"])
+    expect(page.locator("#releases")).to_contain_text("not finalized")
+    expect(page.locator("#alarms p")).to_contain_text(["refuses old-host:7400"])

@@ -9,6 +9,15 @@ pub struct NodeStatus {
     #[schema(value_type = String)]
     pub node_id: Hash,
     pub region: String,
+    /// The version that the node's `mergemesh --version` prints.
+    #[serde(default)]
+    pub release: Option<String>,
+    /// Whether the node has stored its fleet's finalization.
+    #[serde(default)]
+    pub finalized: bool,
+    /// The addresses of the peers that the node has refused in the last 2 minutes for their release.
+    #[serde(default)]
+    pub outdated_peers: Vec<String>,
     /// True once the node has caught up.
     pub ready: bool,
     /// Members that are considered up, this node included.

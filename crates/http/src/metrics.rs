@@ -174,6 +174,8 @@ impl Metrics {
         let mut registry = create_registry(status.ready);
         let fleet_info = Info::new([("fleet", self.fleet_id.clone())]);
         registry.register("fleet", "An id that the nodes with one cluster key share", fleet_info);
+        let release_info = Info::new([("release", status.release.clone().unwrap_or_default())]);
+        registry.register("release", "The version of the node's binary", release_info);
         // `increase` misses what a counter has counted before that scrape, so the alerts need its age.
         let age = self.first_scrape_time.get_or_init(Instant::now).elapsed().as_secs_f64();
         let help = "Time since this process first exported its counters";
@@ -192,6 +194,16 @@ impl Metrics {
                 internals.down_member_count as u64,
             ),
             ("records", "Stored records", status.record_count),
+            (
+                "finalized",
+                "1 once the node has stored its fleet's finalization",
+                status.finalized.into(),
+            ),
+            (
+                "outdated_peers",
+                "Peers recently refused for their release",
+                status.outdated_peers.len() as u64,
+            ),
             ("links", "Links to other nodes", internals.link_count as u64),
             ("payloads", "Verified bases and deltas on disk", internals.held_blob_count as u64),
             ("transfers", "Payloads being fetched", internals.transfer_count as u64),

@@ -85,3 +85,24 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     };
     Ok((disk, record_log, restored))
 }
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::FleetFact;
+
+    use super::*;
+
+    #[test]
+    fn a_start_writes_format_5_if_the_log_has_the_finalization() {
+        let root = tempfile::tempdir().unwrap();
+        let start_disk = || open_disk(DataDirectory::open(root.path()).unwrap()).unwrap();
+        let read_format = || fs::read_to_string(root.path().join("format")).unwrap();
+        let (disk, mut log, _) = start_disk();
+        let record = Record::new(1, &FleetFact::Finalized { wire_version: 6 }.into_operation());
+        log.append(&[record], &disk.reserve).unwrap();
+        drop((disk, log));
+        assert!(read_format().ends_with("format 4\n"));
+        start_disk();
+        assert!(read_format().ends_with("format 5\n"));
+    }
+}

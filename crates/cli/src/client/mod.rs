@@ -173,6 +173,8 @@ async fn show_status(client: &Client, output: Output) -> Result<()> {
     let mut rows = format_fields!(
         "node id" => status.node_id,
         "region" => status.region,
+        "release" => status.release.as_deref().unwrap_or("unknown"),
+        "finalized" => status.finalized,
         "ready" => status.ready,
         "members" => status.member_count,
         "records" => status.record_count,
@@ -181,5 +183,7 @@ async fn show_status(client: &Client, output: Output) -> Result<()> {
         "bytes received" => format_counts(status.bytes_received),
     );
     rows.extend(status.channel_warnings.iter().flat_map(|text| format_fields!("warning" => text)));
+    let alarm = fleet::describe_outdated_peers(&status.outdated_peers);
+    rows.extend(alarm.iter().flat_map(|text| format_fields!("alarm" => text)));
     output.print_result(&status, rows)
 }

@@ -85,8 +85,23 @@ fn a_directory_of_format_4_keeps_its_responses_and_its_format_until_the_finaliza
 fn the_first_write_finalizes_a_new_fleet() {
     let cluster = TestCluster::start_in(tempfile::tempdir().unwrap());
     assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    assert_eq!(cluster.run_json("status")["finalized"], false);
     cluster.run_json("token revoke --team former");
     wait_until_equal(|| read_formats(&cluster), [5; NODE_COUNT]);
+    wait_until_equal(|| cluster.get_json(0, "/v1/status")["finalized"].as_bool(), Some(true));
+    let release = env!("CARGO_PKG_VERSION");
+    assert_eq!(cluster.run_json("status")["release"], release);
+    let list_releases = || {
+        let status = cluster.run_json("status --fleet");
+        Vec::from_iter(status["nodes"].as_array().unwrap().iter().map(|it| it["release"].clone()))
+    };
+    wait_until_equal(list_releases, vec![Value::from(release); NODE_COUNT]);
+    let request = cluster.build_anonymous_request(0, "GET /metrics");
+    let metrics = request.bearer_auth(cluster.get_admin_token()).send().unwrap().text().unwrap();
+    let release_line = format!("mergemesh_release_info{{release=\"{release}\"}} 1");
+    for expected in [&release_line, "mergemesh_finalized 1", "mergemesh_outdated_peers 0"] {
+        assert!(metrics.lines().any(|line| line == expected), "{expected}");
+    }
 }
 
 fn read_formats(cluster: &TestCluster) -> [u32; NODE_COUNT] {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use mergemesh_api::{ByteCounts, NodeStatus};
-use mergemesh_protocol::Counters;
+use mergemesh_protocol::{Counters, Release};
 
 use crate::Node;
 
@@ -37,6 +37,9 @@ impl Node {
         NodeStatus {
             node_id: self.0.identity.node_id,
             region: self.0.identity.region.to_string(),
+            release: Some(Release::get_current().name.to_string()),
+            finalized: core.is_finalized(),
+            outdated_peers: core.list_outdated_peers().iter().map(ToString::to_string).collect(),
             ready: self.check_core_readiness(core).is_ok(),
             member_count: core.count_members() as u64,
             record_count: core.get_records().get_count() as u64,
