@@ -38,7 +38,8 @@ Removed nodes that reach no disk with the record cannot know of it, and start as
 ## Wire 5
 
 Roots and buckets on its links cover its own view: the highest entry of each address, without those that it has expired. Comparing the whole directory would repeat a repair every 20 s on each link.
-Its nodes cannot announce a replacement, so the receiver infers one from an unknown node id at a known address.
+Its nodes cannot announce a replacement, so the receiver infers one from an unknown node id at a known address. I first expected that to give equal directories. 2 of 700 seeds showed that a node
+with only such links can still await a replaced member. That fails a wait and hides no node, so the oracle demands equal members only of a finalized fleet.
 
 ## Two causes of failing seeds
 

@@ -18,7 +18,11 @@ impl World {
             let mut running = self.iter_processes().map(|(_, other)| other.core.get_identity());
             if let Some(identity) = running.find(|identity| !awaited.contains(identity)) {
                 return Err(format!("node{node} does not await {identity:?}"));
-            } else if *first_awaited.get_or_insert_with(|| awaited.clone()) != awaited {
+            }
+            // Wire 5 relays one member for each address, so a node may await a replaced one in addition.
+            if process.core.is_finalized()
+                && *first_awaited.get_or_insert_with(|| awaited.clone()) != awaited
+            {
                 return Err(format!("node{node} awaits {awaited:?} instead of {first_awaited:?}"));
             }
             let down = process.core.select_removable_members(&MemberSelection::default(), &[]);

@@ -55,6 +55,12 @@ impl Membership {
         }
     }
 
+    pub(crate) fn is_superseded(&self, identity: &Identity) -> bool {
+        self.directory
+            .get_entry(EntryKey::new(identity))
+            .is_some_and(|entry| entry.member.is_superseded)
+    }
+
     pub(in crate::peers) fn confirm_own_address(&mut self) {
         self.succession.is_address_confirmed = true;
     }

@@ -195,6 +195,7 @@ fn a_link_of_wire_5_compares_one_unexpired_member_for_each_address() {
     let expected_root = previous.membership.compute_root(context, LinkId(2));
     assert_eq!(peers.membership.compute_root(context, LinkId(1)), expected_root);
     assert_ne!(peers.membership.compute_root(context, LinkId(2)), expected_root);
+    merge_members(context, &mut peers, [Member { has_stopped: true, ..create_mark(2, 20) }]);
     assert!(!list_identities(&peers).contains(&create_identity(2)), "node 3 has replaced node 2");
 }
 

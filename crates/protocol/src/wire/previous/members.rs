@@ -42,7 +42,10 @@ impl Membership {
 
     /// Wire 5 cannot say that a new node has replaced the member at its address, so this node infers it.
     pub fn infer_replacement(&mut self, member: &Member, now: Now) {
-        if !self.is_node_known(member.identity.node_id) {
+        // It also relays a superseded member as a stopped one, possibly with a higher incarnation.
+        if member.has_stopped && self.is_superseded(&member.identity) {
+            self.supersede_member(member, 0, now);
+        } else if !self.is_node_known(member.identity.node_id) {
             let others = self.list_other_members_at_address(&member.identity);
             for other in others.iter().filter(|other| other.incarnation < member.incarnation) {
                 self.supersede_member(other, member.incarnation - 1, now);
