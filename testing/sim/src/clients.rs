@@ -95,8 +95,13 @@ impl World {
             }
             (
                 Some(Defect::IgnorePolicy),
-                WriteRequest::Push { requester, revision: Some(0), .. },
-            ) => requester.is_admin = true,
+                WriteRequest::Push { pool_id, requester, revision: Some(0), .. },
+            ) => {
+                // A push that the policy permits would violate `TeamRights` instead, and end the run.
+                let policies = self.hosts[node].disk.log.ledger.get_policies(pool_id);
+                requester.is_admin |= (policies.and_then(|policies| policies.get_policy()))
+                    .is_some_and(|policy| policy.freeze || policy.block.contains(&requester.team));
+            }
             (Some(Defect::GrantTeamRights), WriteRequest::DeactivateTeam(request)) => {
                 request.requester.is_admin = true
             }
