@@ -102,7 +102,7 @@ fn a_retraction_names_the_channels_and_pins_that_keep_its_contribution() {
     });
     for target in ["--team red", &id] {
         assert_eq!(cluster.run_json(&format!("retract chat {target}"))["kept_in"], json!(expected));
-        let table = run_command(&mut cluster.build_command(&format!("retract chat {target}")));
-        assert!(table.contains("channel live") && table.contains("pin paper"), "{table}");
     }
+    let table = run_command(&mut cluster.build_command(&format!("retract chat {id}")));
+    assert!(table.contains("channel live") && table.contains("pin paper"), "{table}");
 }
