@@ -25,6 +25,9 @@ Wire 6 only appends, and new record kinds wait for a `Finalized` record.
   only after both, and a start completes the change, which also covers a record that d9e2014f has stored and ignored.
 - **The release name is the Cargo version.** A commit hash is missing in a source archive, and a hash of the sources has no order.
 
+In `rolling-upgrade-32`, 32 nodes of d9e2014f were upgraded one at a time under writes, and the first went back at the midpoint. No running node failed `/readyz`,
+which was polled every 0.2 s. All 123 writes were acknowledged, and a wait for the fleet completed for a retraction and a push after each restart.
+
 ## An outdated node that returns
 
 A restarted one never catches up. One that was only partitioned stays ready, and would serve retracted deltas for good. Its code is fixed, so only its inputs can stop it.
