@@ -1,9 +1,9 @@
-# `--wait fleet` misses nodes that were forced to start behind a partition (open)
+# `--wait fleet` misses nodes that were forced to start behind a partition (a limit)
 
 - **Found by:** an independent model-run test of the fixes.
 - **Symptom:** Three nodes announce their shutdown, and restart behind a partition with `--whole-fleet-start`. A retraction's wait succeeds while they serve the delta.
 - **Cause:** The flag asserts that no other node runs, and here that is false.
-- **Test:** The script of this name and `fleet_wait_misses_forced_restore`, which are expected to fail.
+- **Test:** The script of this name and `fleet_wait_misses_forced_restore`, at `d9e2014f`. Promise 49 states the limit.
 
 ## Why no fix is possible
 
