@@ -345,3 +345,17 @@ tests:
             exp_annotations:
               summary: The fleet refuses a node for its outdated release. `status --fleet` names it.
       - {eval_time: 20m, alertname: MergemeshOutdatedPeer, exp_alerts: []}
+  - name: a foreign fleet fires once, whichever node has refused it, and ends with the union
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_foreign_fleets{job="first", instance="a"}', values: 0 1 0 0}
+      - {series: 'mergemesh_foreign_fleets{job="first", instance="b"}', values: 0 0 1 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MergemeshForeignFleet, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MergemeshForeignFleet
+        exp_alerts:
+          - exp_labels: {severity: critical, job: first}
+            exp_annotations:
+              summary: Nodes refuse another fleet that has their cluster key.
+      - {eval_time: 3m, alertname: MergemeshForeignFleet, exp_alerts: []}

@@ -68,6 +68,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The fleet refuses a node for its outdated release. `status --fleet` names it.
+      - alert: MergemeshForeignFleet
+        expr: max by (job) (mergemesh_foreign_fleets) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes refuse another fleet that has their cluster key.
       - alert: MergemeshPayloadUnavailable
         expr: count by (pool, payload_hash) (mergemesh_unavailable_payload) > 0
         for: 1m

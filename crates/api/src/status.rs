@@ -2,7 +2,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ChannelWarning;
+use crate::{ChannelWarning, ForeignFleet};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
@@ -33,6 +33,12 @@ pub struct NodeStatus {
     pub bytes_received: ByteCounts,
     #[serde(default)]
     pub channel_warnings: Vec<ChannelWarning>,
+    /// Null until the fleet's first write.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub fleet_id: Option<Hash>,
+    #[serde(default)]
+    pub foreign_fleets: Vec<ForeignFleet>,
 }
 
 /// Traffic between nodes, framing included.

@@ -193,6 +193,11 @@ impl Metrics {
                 "Members that are down and not removed",
                 internals.down_member_count as u64,
             ),
+            (
+                "foreign_fleets",
+                "Other fleets with this cluster key that were recently refused",
+                status.foreign_fleets.len() as u64,
+            ),
             ("records", "Stored records", status.record_count),
             (
                 "finalized",

@@ -182,6 +182,8 @@ async fn show_status(client: &Client, output: Output) -> Result<()> {
         "bytes sent" => format_counts(status.bytes_sent),
         "bytes received" => format_counts(status.bytes_received),
     );
+    rows.extend(status.fleet_id.iter().flat_map(|id| format_fields!("fleet id" => id)));
+    rows.extend(status.foreign_fleets.iter().flat_map(|text| format_fields!("alarm" => text)));
     rows.extend(status.channel_warnings.iter().flat_map(|text| format_fields!("warning" => text)));
     let alarm = fleet::describe_outdated_peers(&status.outdated_peers);
     rows.extend(alarm.iter().flat_map(|text| format_fields!("alarm" => text)));

@@ -9,6 +9,7 @@ mod commands;
 mod decode_queue;
 mod downloads;
 mod encodings;
+mod fleet_identity;
 mod follow;
 mod forks;
 mod history_copies;

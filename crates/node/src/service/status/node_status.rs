@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use mergemesh_api::{ByteCounts, NodeStatus};
 use mergemesh_protocol::{Counters, Release};
 
-use crate::Node;
+use crate::{Node, service::fleet::convert_foreign_fleets};
 
 /// Internal state that the API's status leaves out.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +46,8 @@ impl Node {
             record_root: core.get_records().get_root(),
             running_write_count: core.count_writes() as u64,
             channel_warnings,
+            fleet_id: core.get_fleet_id(),
+            foreign_fleets: convert_foreign_fleets(core.list_foreign_fleets()),
             bytes_sent: ByteCounts {
                 control: control.sent.load(Ordering::Relaxed),
                 payload: bulk.sent.load(Ordering::Relaxed) + remote_sent,
