@@ -70,9 +70,11 @@ impl RecordSet {
         self.root
     }
 
-    /// Returns the root of the records whose timestamp is below `timestamp_ms`.
+    /// Returns the root of the records whose timestamp is below `timestamp_ms`. It omits those with the
+    /// timestamp 0, such as a fleet id's, whose age is unknown.
     pub fn compute_root_before(&self, timestamp_ms: u64) -> RecordRoot {
-        self.iter_ids_since(timestamp_ms).fold(self.root, toggle_id)
+        let undated_ids = self.sort_keys.iter().filter(|(time, _)| *time == 0).map(|(_, id)| id);
+        self.iter_ids_since(timestamp_ms.max(1)).chain(undated_ids).fold(self.root, toggle_id)
     }
 
     /// Like [`Self::compute_root_before`], for a pool's records other than its creation.
@@ -149,7 +151,7 @@ mod tests {
     #[test]
     fn computes_the_root_of_the_earlier_records_in_any_order() {
         let expected = create_set(&[1, 2]).get_root();
-        assert_eq!(create_set(&[9, 2, 3, 1]).compute_root_before(3), expected);
+        assert_eq!(create_set(&[9, 2, 0, 3, 1]).compute_root_before(3), expected);
         assert_ne!(create_set(&[9, 2, 3]).compute_root_before(3), expected);
     }
 
