@@ -284,7 +284,9 @@ impl World {
             }
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
-            Effect::ServeChannel { .. } => {}
+            Effect::ServeChannel { pool_id, name, version } => {
+                self.observe_channel_move(node, pool_id, &name, version.sequence)
+            }
             Effect::Withdraw { pool_id } => self.withdraw_pool(node, pool_id),
             Effect::RemovePool { pool_id } => self.remove_pool(node, pool_id),
             Effect::AnswerQuery { query_id, question } => {

@@ -120,6 +120,18 @@ impl World {
         }
     }
 
+    /// `check_channels` misses a move if the same event deletes the pool.
+    pub fn observe_channel_move(&mut self, node: usize, pool_id: Hash, name: &str, sequence: u64) {
+        if let Some(process) = self.get_process(node) {
+            let last = process
+                .observation
+                .channel_sequences
+                .entry((pool_id, hash_name(name)))
+                .or_default();
+            *last = sequence.max(*last);
+        }
+    }
+
     /// Resolves each channel through the node, as a reader does.
     pub fn check_channels(&mut self, node: usize) {
         let process = self.hosts[node].process.as_deref();
