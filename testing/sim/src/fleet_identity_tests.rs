@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use mergemesh_crdt::FleetFact;
 use mergemesh_protocol::{Core, WriteRequest};
 use mergemesh_types::{BlobRef, Hash};
 use rand::RngExt;
@@ -175,13 +174,7 @@ fn a_wiped_and_cut_off_region_with_a_write_is_a_second_fleet_until_a_union() {
         world.create_pool_at(5);
         world.run_for(2 * PHASE_DURATION).unwrap();
         world.assert_two_fleets([&Vec::from_iter(FIRST_NODES), &Vec::from_iter(SECOND_NODES)]);
-        let (node, other_node) = if seed % 2 == 0 { (0, 5) } else { (5, 0) };
-        let fleet_id = world.get_core(other_node).get_fleet_id().unwrap();
-        world.send_request(
-            node,
-            WriteRequest::AddFleetFacts(vec![FleetFact::Identified { fleet_id }]),
-            0,
-        );
+        world.unite_separate_fleets();
         world.wait_for_one_fleet(2);
     }
 }

@@ -145,6 +145,7 @@ impl World {
             if elapsed >= self.get_convergence_timeout() || idle_time >= CONVERGENCE_TIMEOUT {
                 self.report_violation(Check::Convergence, format!("after {elapsed:?}, {reason}"));
             }
+            self.unite_separate_fleets();
             let is_merging = self.iter_processes().any(|(_, process)| {
                 process.pools.values().any(|pool| pool.uncancelled_set.is_some())
             });

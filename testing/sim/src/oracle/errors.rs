@@ -46,7 +46,7 @@ impl World {
     }
 
     /// A node that has lost its directory in a partition learns of the others only from a seed.
-    fn knows_address(&self, node: usize, other: usize) -> bool {
+    pub(super) fn knows_address(&self, node: usize, other: usize) -> bool {
         let time = self.now.saturating_sub(RECOVERY_TIME);
         let mut members = self.hosts[node].process.iter().flat_map(|it| it.core.iter_members());
         members.any(|(identity, _)| self.find_node(&identity.address) == Some(other))

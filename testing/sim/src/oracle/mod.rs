@@ -8,6 +8,7 @@ mod channels;
 mod deletions;
 mod durability;
 mod errors;
+mod foundings;
 mod governance;
 mod guards;
 mod ledger;
@@ -134,6 +135,8 @@ pub(crate) struct Oracle {
     whole_writes: WholeWrites,
     writes: Writes,
     pub versions: Versions,
+    /// By fleet id, when its fleet was founded out of reach of every other.
+    founding_times: BTreeMap<Hash, Duration>,
     /// While fuzzing, every message sent. Forged messages void every check but `NoStall`.
     pub captured_messages: Option<Vec<Message>>,
 }
@@ -323,6 +326,9 @@ impl World {
     pub fn observe_message(&mut self, node: usize, message: &Message) {
         if let Some(messages) = &mut self.oracle.captured_messages {
             messages.push(message.clone());
+        }
+        if let Message::Commit { records, .. } = message {
+            self.observe_founding(node, records);
         }
         if let Message::Records(records) | Message::Commit { records, .. } = message {
             self.observe_records(node, records);

@@ -140,5 +140,6 @@ impl World {
         self.is_healthy_since(supplier, time)
             && *last_degradation < Some(start_time)
             && !partitions.values().any(is_separating)
+            && !self.are_in_separate_fleets(node, supplier)
     }
 }

@@ -150,6 +150,7 @@ impl World {
             let mut informed_peers = observation.contacts.iter().filter(|contact| {
                 is_known(&contact.ledger)
                     && self.is_node_healthy(contact.node)
+                    && !self.are_in_separate_fleets(node, contact.node)
                     && process.links.values().any(|end| end.peer == contact.node)
             });
             let informed_peer = informed_peers.clone().next();

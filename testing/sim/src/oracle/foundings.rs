@@ -1,0 +1,69 @@
+//! Which fleets were founded in isolation from each other. Only those may need an operator's union.
+
+use std::time::Duration;
+
+use mergemesh_crdt::{FleetFact, Operation, Record};
+use mergemesh_protocol::WriteRequest;
+use mergemesh_types::Hash;
+
+use super::versions::RECOVERY_TIME;
+use crate::world::World;
+
+impl World {
+    fn get_fleet_id(&self, node: usize) -> Option<Hash> {
+        self.hosts[node].process.as_ref()?.core.get_fleet_id()
+    }
+
+    /// Notes the fleet ids of a commit, if they are new and `node` had no way to learn of an earlier fleet.
+    pub(super) fn observe_founding(&mut self, node: usize, records: &[Record]) {
+        let fleet_ids =
+            Vec::from_iter(records.iter().filter_map(|it| match it.decode_operation()? {
+                Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. } => Some(fleet_id),
+                _ => None,
+            }));
+        let founding_times = &self.oracle.founding_times;
+        let start_time = self.now.saturating_sub(RECOVERY_TIME);
+        let is_isolated = || {
+            !self.list_nodes().any(|other| {
+                self.get_fleet_id(other).is_some_and(|id| !fleet_ids.contains(&id))
+                    && self.is_reachable_since(node, other, start_time)
+                    && self.knows_address(node, other)
+            })
+        };
+        if fleet_ids.iter().all(|id| founding_times.contains_key(id)) {
+            return;
+        }
+        let earlier_time = fleet_ids.iter().find_map(|id| founding_times.get(id)).copied();
+        if let Some(time) = earlier_time.or_else(|| is_isolated().then_some(self.now)) {
+            self.oracle.founding_times.extend(fleet_ids.iter().map(|id| (*id, time)));
+        }
+    }
+
+    fn get_founding_time(&self, node: usize) -> Option<Duration> {
+        self.oracle.founding_times.get(&self.get_fleet_id(node)?).copied()
+    }
+
+    pub(super) fn are_in_separate_fleets(&self, node: usize, other: usize) -> bool {
+        let times = self.get_founding_time(node).zip(self.get_founding_time(other));
+        times.is_some_and(|(time, other_time)| time != other_time)
+    }
+
+    /// The operator answers each alarm for a fleet that was founded in isolation.
+    pub fn unite_separate_fleets(&mut self) {
+        for node in self.list_nodes() {
+            let others =
+                self.list_nodes().filter(|other| self.are_in_separate_fleets(node, *other));
+            let separate_ids = Vec::from_iter(others.filter_map(|other| self.get_fleet_id(other)));
+            let Some(process) = self.get_process(node).filter(|_| !separate_ids.is_empty()) else {
+                continue;
+            };
+            let mut alarm_ids =
+                process.core.list_foreign_fleets().into_iter().map(|it| it.fleet_id);
+            self.observe_disturbance();
+            if let Some(fleet_id) = alarm_ids.find(|id| separate_ids.contains(id)) {
+                let facts = vec![FleetFact::Identified { fleet_id }];
+                self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
+            }
+        }
+    }
+}
