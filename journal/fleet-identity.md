@@ -29,7 +29,7 @@ Options that were rejected on paper:
 |---|---|
 | The identity is in the greeting | It is stale by the time the state machine sees it, if the node was empty. The simulation would not run the decision either |
 | Two nodes link if their few oldest records intersect | A log that has lost its first block shares none of them, and its node would be foreign for good. So the receiver looks the named ids up among all its records, and its reply names the match |
-| A random id with the first write | A new fleet that is partitioned before that write, and written to on both sides, becomes two. So does an upgraded fleet that is finalized on both sides. The id is derived instead: from the lowest node id, or from the oldest record |
+| A random id with the first write | A new fleet that is partitioned before that write, and written to on both sides, becomes two. So does an upgraded fleet that is finalized on both sides. The id is derived instead: from the lowest node ids, or from the oldest record |
 | An id at the end of the first cold start | A wiped region would be a second fleet after 6 s of isolation, without any write |
 | An empty node adopts only from its own seeds | A wiped node whose seeds are dead would never rejoin. A peer that lists one of the same seeds shows the same intent |
 | It also adopts from any node that lists it as a seed, once its own seeds fail | A staging node at production's former seed address would join production during an outage of staging's seeds. So that needs all its seeds to answer as empty |
@@ -45,6 +45,9 @@ The connections of shared merges are no links. Each end accepts only a node id f
 - The first version held every accepted link until its hello. In a simulated mass join the seed then had 178 links, against a limit of 128. With at most 16 such links,
   1,000 nodes join through one seed in 9 s, and the seed has at most 113 links.
 - 2 of the first 100 seeds ended in two fleets. The fault `UnknownRecord` had written one record into an empty log, which no release can do. It now needs a log with a record.
+- One derived id was not enough. In seed 771000122, a fleet was partitioned while its nodes were still starting, and the two sides derived different ids. A first write now has
+  3 ids. Sides that have hardly met still found two fleets, which the simulation's operator unites.
+- The identity record's timestamp of 0 put it into `mergemesh_settled_root` at once. That root now omits it.
 
 ## Limits
 

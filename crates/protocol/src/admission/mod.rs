@@ -13,7 +13,11 @@ mod seeds;
 mod tests;
 mod tuning;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
 use mergemesh_types::Hash;
@@ -23,7 +27,10 @@ pub use self::foreign_fleets::{ForeignFleet, UnionError};
 use self::{
     foreign_fleets::ForeignFleets,
     seeds::{Adoption, SeedStatus, Seeds},
-    tuning::{ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, HELLO_INTERVAL, MAX_ACCEPTED_PENDING_LINKS},
+    tuning::{
+        ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, FOUNDING_ID_COUNT, HELLO_INTERVAL,
+        MAX_ACCEPTED_PENDING_LINKS,
+    },
 };
 use crate::{
     Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION,
@@ -59,15 +66,15 @@ fn find_shared_id(records: &Records, hello: &FleetHello) -> Option<Hash> {
     hello.identity.iter_ids().chain(hello.shared_id).find(|id| records.has_fleet_id(id))
 }
 
-/// Returns the identity record that the replicas of a write with `planned` records must store too.
+/// Lists the identity records that the replicas of a write with `planned` records must store too.
 ///
-/// An upgraded fleet keeps the id of its oldest record, and a new one derives its id from its lowest
-/// node id. So two sides of a partition that each write the first such record choose the same id.
-pub(crate) fn plan_identity_record(
+/// An upgraded fleet keeps the id of its oldest record, and a new one derives its ids from its lowest
+/// node ids. So two sides of a partition that each write the first such records share an id.
+pub(crate) fn plan_identity_records(
     peers: &Peers,
     records: &Records,
     planned: &[Record],
-) -> Option<Record> {
+) -> Vec<Record> {
     let is_finalization = |record: &Record| {
         matches!(
             record.decode_operation(),
@@ -78,12 +85,16 @@ pub(crate) fn plan_identity_record(
     let is_finalized = identity.is_identified()
         || records.get_fleet_facts().is_finalized(PROTOCOL_VERSION)
         || planned.iter().any(is_finalization);
-    let derive_fleet_id = || {
-        let node_ids = peers.get_membership().iter_members().map(|(_, member, _)| member.node_id);
-        Some(Hash::hash_bytes(&node_ids.min()?.0))
+    let fleet_ids = match identity.get_fleet_id() {
+        _ if !is_finalized => Vec::new(),
+        Some(fleet_id) => vec![fleet_id],
+        None => {
+            let members = peers.get_membership().iter_members();
+            let node_ids = BTreeSet::from_iter(members.map(|(_, member, _)| member.node_id));
+            node_ids.iter().take(FOUNDING_ID_COUNT).map(|id| Hash::hash_bytes(&id.0)).collect()
+        }
     };
-    let fleet_id = identity.get_fleet_id().or_else(derive_fleet_id);
-    fleet_id.filter(|_| is_finalized).map(create_identity_record)
+    fleet_ids.into_iter().map(create_identity_record).filter(|it| !planned.contains(it)).collect()
 }
 
 impl Admission {

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use mergemesh_crdt::{FleetFact, Record};
 use mergemesh_types::Hash;
 
-use super::{UnionError, plan_identity_record};
+use super::{UnionError, plan_identity_records};
 use crate::{
-    Config, Core, Effect, Event, LinkId, Now, PROTOCOL_VERSION, Release, RestoredState,
+    Config, Core, Effect, Event, LinkId, Member, Now, PROTOCOL_VERSION, Release, RestoredState,
     records::create_identity_record,
     test_support::{
-        create_identity, create_payload, create_peers, create_pool_record, create_records,
+        create_context, create_identity, create_payload, create_peers, create_pool_record,
+        create_records,
     },
 };
 
@@ -188,14 +189,27 @@ fn a_link_between_empty_nodes_does_not_bridge_the_fleets_that_they_join() {
 #[test]
 fn only_the_writes_of_a_finalized_fleet_have_an_identity_record() {
     let plan_record = |stored: &[Record], planned: &[Record]| {
-        plan_identity_record(&create_peers(&[]), &create_records(stored), planned)
+        plan_identity_records(&create_peers(&[]), &create_records(stored), planned)
     };
     let upgraded = [create_record(2), create_record(1)];
-    assert_eq!(plan_record(&upgraded, &[create_record(3)]), None);
+    assert_eq!(plan_record(&upgraded, &[create_record(3)]), []);
     let expected = create_identity_record(*upgraded[1].get_id());
-    assert_eq!(plan_record(&upgraded, &[create_finalization(3)]), Some(expected));
+    assert_eq!(plan_record(&upgraded, &[create_finalization(3)]), [expected]);
     let finalized = create_fleet_records(1);
-    assert_eq!(plan_record(&finalized, &[create_record(3)]).as_ref(), finalized.first());
+    assert_eq!(plan_record(&finalized, &[create_record(3)]), finalized[..1]);
+}
+
+#[test]
+fn two_founders_share_an_id_although_each_lacks_one_member() {
+    let plan_without = |missing_index: u64| {
+        let (mut peers, indexes) =
+            (create_peers(&[]), (1..8).filter(|index| *index != missing_index));
+        let members = indexes.map(|index| Member::new(create_identity(index), 1).into());
+        peers.merge_members(&create_context(), LinkId(1), members.collect());
+        plan_identity_records(&peers, &create_records(&[]), &[create_finalization(1)])
+    };
+    let plans = Vec::from_iter((1..8).map(plan_without));
+    assert!(plans.windows(2).all(|pair| pair[0].iter().any(|record| pair[1].contains(record))));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use mergemesh_types::Hash;
 use super::Write;
 use crate::{
     REPLICA_COUNT,
-    admission::plan_identity_record,
+    admission::plan_identity_records,
     context::Context,
     upgrade::list_founding_facts,
     wire::Guard,
@@ -118,8 +118,7 @@ impl Write {
         let facts = list_founding_facts(context, view.peers, view.records).into_iter();
         plan.records
             .splice(..0, facts.map(|it| Record::new(context.unix_ms, &it.into_operation())));
-        let identity_record = plan_identity_record(view.peers, view.records, &plan.records);
-        plan.records.splice(..0, identity_record.filter(|record| !plan.records.contains(record)));
+        plan.records.splice(..0, plan_identity_records(view.peers, view.records, &plan.records));
         self.plan = plan;
         self.plan.guard = Guard::default();
         Ok(true)
