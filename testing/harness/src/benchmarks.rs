@@ -20,7 +20,7 @@ const BENCHMARKS: [(&str, &[&str]); 11] = [
             LLAMA,
             TRAIN,
             "model-shape=1024x17 link-rate=30MB cores-per-host=1 merge-memory=1340 \
-             replaced-retention=60s input-directory=/dev/shm preload-clients=1536",
+             replaced-retention=60s input-directory=/dev/shm",
         ],
     ),
     (

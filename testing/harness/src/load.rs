@@ -28,6 +28,8 @@ const PREPARED_FILE_LIMIT: u64 = 12 << 30;
 /// Commands that preload at once, so that one's generation and another's upload overlap.
 const PRELOAD_COMMAND_COUNT: usize = 4;
 pub(crate) const PRELOAD_ATTEMPT_LIMIT: u32 = 60;
+/// A node refuses more than 128 concurrent writes, and a refused one may then lose every retry.
+const NODE_WRITE_LIMIT: usize = 120;
 const POOL_CREATION_ATTEMPT_LIMIT: usize = 3;
 
 #[derive(Args, Clone, Debug)]
@@ -35,7 +37,7 @@ pub struct PreloadOptions {
     /// Preload through the first N nodes only. `run` starts the other nodes afterwards.
     #[arg(long)]
     pub preload_nodes: Option<usize>,
-    /// Concurrent clients that write the history.
+    /// Concurrent clients that write the history, at most 120 for each node.
     #[arg(long, default_value_t = 64)]
     pub preload_clients: usize,
 }
@@ -99,7 +101,8 @@ pub async fn preload_pool(
         tokio::try_join!(create_pool, client.cache_base(&entry_nodes), discover_ids)?;
         client.fleet.wait_for_pool(&entry_nodes).await?;
         let history = (0..workload.history_records / 2).filter(is_own).map(DeltaKey::Small);
-        preload_deltas(client, history, build_delivery, options.preload_clients.max(1)).await?;
+        let client_count = options.preload_clients.clamp(1, NODE_WRITE_LIMIT * entry_nodes.len());
+        preload_deltas(client, history, build_delivery, client_count).await?;
         Ok(history_written.set(())?)
     };
     if workload.training.is_enabled {
