@@ -182,6 +182,7 @@ fn a_link_between_empty_nodes_does_not_bridge_the_fleets_that_they_join() {
         assert!(network.dial_node(nodes[0], nodes[1]));
         assert!(network.dial_node(nodes[0], fleets[0]) && network.dial_node(nodes[1], fleets[1]));
         assert!(!network.dial_node(nodes[0], nodes[1]));
+        assert!(network.open_links.values().all(|ends| *ends != nodes));
         assert_eq!(network.list_record_counts(), [create_records(0).len(); 4]);
     }
 }
