@@ -47,5 +47,7 @@ pub async fn stream_events(
         let _permit = &permit;
         Event::default().json_data(event)
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)).into_response())
+    let stream = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL));
+    // By default nginx buffers a response, and a follower behind it would miss retractions.
+    Ok(([("x-accel-buffering", "no")], stream).into_response())
 }
