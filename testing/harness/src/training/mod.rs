@@ -20,7 +20,7 @@ use crate::{
 const UPDATE_SCALES: (f64, f64) = (1e-5, 3e-4);
 /// The runs that share `--small-step-fraction`.
 const SMALL_STEP_RUN_COUNT: usize = 3;
-/// Such a step has about a tenth of a checkpoint's entropy, as one optimizer step of a real run has.
+/// The standard deviation of their steps, as a share of the first update's.
 const SMALL_STEP_RATIO: f32 = 0.03;
 
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
