@@ -178,3 +178,29 @@ fn a_wiped_and_cut_off_region_with_a_write_is_a_second_fleet_until_a_union() {
         world.wait_for_one_fleet(2);
     }
 }
+
+#[test]
+fn fleets_that_the_previous_release_has_founded_in_isolation_unite_after_their_finalization() {
+    for seed in SEEDS {
+        let mut world = World::new(Scenario::create_scale_test(seed, NODE_COUNT), None);
+        world.install_previous_release();
+        world.partition_groups(4 * PHASE_DURATION);
+        for node in world.list_nodes() {
+            world.hosts[node].seed_nodes = 4..6;
+            world.start_process(node);
+        }
+        world.run_for(PHASE_DURATION).unwrap();
+        [0, 5].into_iter().for_each(|node| world.create_pool_at(node));
+        for _ in 0..NODE_COUNT {
+            world.run_for(PHASE_DURATION / 4).unwrap();
+            world.replace_release(false);
+        }
+        world.run_for(3 * PHASE_DURATION).unwrap();
+        world.assert_two_fleets([&Vec::from_iter(FIRST_NODES), &Vec::from_iter(SECOND_NODES)]);
+        for _ in 0..TIMEOUT.as_secs() {
+            world.unite_separate_fleets();
+            world.run_for(Duration::from_secs(1)).unwrap();
+        }
+        world.wait_for_one_fleet(2);
+    }
+}

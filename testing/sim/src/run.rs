@@ -198,6 +198,7 @@ impl World {
         };
         let records: Vec<_> = (0..self.scenario.history_size).map(create_record).collect();
         self.observe_history(&records);
+        self.observe_founding_by_history(&records);
         for host in self.hosts.iter_mut().take(REPLICA_COUNT) {
             host.disk.log.replace_records(&records);
         }

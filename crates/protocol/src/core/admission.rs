@@ -16,6 +16,11 @@ impl Core {
         self.records.get_fleet_identity().get_fleet_id()
     }
 
+    /// Returns whether this node admits a peer that names `fleet_id`.
+    pub fn has_fleet_id(&self, fleet_id: &Hash) -> bool {
+        self.records.has_fleet_id(fleet_id)
+    }
+
     pub fn list_foreign_fleets(&self) -> Vec<ForeignFleet> {
         self.admission.list_foreign_fleets()
     }

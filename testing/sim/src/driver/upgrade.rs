@@ -28,9 +28,13 @@ pub(crate) struct Upgrade {
 
 impl World {
     /// Must precede the start of the nodes.
-    pub fn start_upgrade(&mut self) {
+    pub fn install_previous_release(&mut self) {
         self.upgrade.previous_nodes = self.list_nodes().collect();
         self.upgrade.may_go_back = true;
+    }
+
+    pub fn start_upgrade(&mut self) {
+        self.install_previous_release();
         self.schedule_upgrade_step();
     }
 
@@ -39,15 +43,23 @@ impl World {
         let gap = self.draw_gap(self.scenario.duration / (3 * self.hosts.len() as u32));
         if self.now + gap < self.scenario.duration {
             self.schedule_task(gap, |world| {
-                world.try_finalization();
-                world.replace_release();
+                let node = world.draw_node();
+                world.try_finalization(node);
+                let is_downgrade =
+                    world.upgrade.may_go_back && world.draw_bool(DOWNGRADE_PROBABILITY);
+                world.replace_release(is_downgrade);
                 world.schedule_upgrade_step();
             });
         }
     }
 
-    fn replace_release(&mut self) {
-        let is_downgrade = self.upgrade.may_go_back && self.draw_bool(DOWNGRADE_PROBABILITY);
+    /// Takes one step toward the finalization of the fleet of `node`.
+    pub fn advance_upgrade(&mut self, node: usize) {
+        self.try_finalization(node);
+        self.replace_release(false);
+    }
+
+    pub fn replace_release(&mut self, is_downgrade: bool) {
         let candidates = self.list_nodes().filter(|node| {
             self.hosts[*node].process.is_some()
                 && self.upgrade.previous_nodes.contains(node) != is_downgrade
@@ -66,9 +78,8 @@ impl World {
         self.upgrade.previous_nodes.iter().copied().filter(|node| !self.hosts[*node].is_destroyed)
     }
 
-    /// Plans a finalization at a random node, which removes the members whose disks are gone.
-    fn try_finalization(&mut self) {
-        let node = self.draw_node();
+    /// Plans a finalization at `node`, which removes the members whose disks are gone or in another fleet.
+    fn try_finalization(&mut self, node: usize) {
         let Some(core) = self.hosts[node].process.as_ref().map(|it| &it.core) else { return };
         if !core.is_caught_up() || core.is_finalized() {
             return;
@@ -76,15 +87,25 @@ impl World {
         let answering = self.iter_processes().filter(|(peer, _)| {
             !self.upgrade.previous_nodes.contains(peer)
                 && !self.network.is_blocked_either_way(node, *peer)
+                && !self.are_in_separate_fleets(node, *peer)
         });
         let reports = Vec::from_iter(answering.map(|(_, it)| it.core.create_release_report()));
         let count_disks = |node_id| {
-            self.hosts.iter().filter(|it| !it.is_destroyed && it.disk.node_id == node_id).count()
+            let peers = self.list_nodes().filter(|peer| {
+                !self.hosts[*peer].is_destroyed && self.hosts[*peer].disk.node_id == node_id
+            });
+            peers.filter(|peer| !self.are_in_separate_fleets(node, *peer)).count()
         };
-        let member_ids = BTreeSet::from_iter(core.iter_members().map(|(it, _)| it.node_id));
+        let members = core.list_silent_members([].into_iter());
+        let member_ids = BTreeSet::from_iter(members.iter().map(|it| it.identity.node_id));
         let removed_ids = member_ids.iter().filter(|node_id| count_disks(**node_id) == 0);
         let removed_ids = Vec::from_iter(removed_ids.map(ToString::to_string));
-        let Ok(facts) = core.plan_finalization(&reports, &removed_ids) else { return };
+        let facts = match core.plan_finalization(&reports, &removed_ids) {
+            Ok(facts) => facts,
+            Err(error) => {
+                return self.write_trace(Some(node), format_args!("finalization: {error}"));
+            }
+        };
         // A clone that does not answer looks like an earlier address of the one that does.
         let blocking_node = self.iter_previous_nodes().find(|peer| {
             let node_id = self.hosts[*peer].disk.node_id;

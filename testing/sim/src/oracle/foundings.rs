@@ -5,6 +5,7 @@ use std::time::Duration;
 use mergemesh_crdt::{FleetFact, Operation, Record};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_types::Hash;
+use rand::seq::IndexedRandom;
 
 use super::versions::RECOVERY_TIME;
 use crate::world::World;
@@ -14,13 +15,24 @@ impl World {
         self.hosts[node].process.as_ref()?.core.get_fleet_id()
     }
 
+    /// The history is that of a fleet which the previous release has founded.
+    pub fn observe_founding_by_history(&mut self, records: &[Record]) {
+        let oldest_key = records.iter().map(Record::get_sort_key).min();
+        self.oracle.founding_times.extend(oldest_key.map(|(_, id)| (id, Duration::ZERO)));
+    }
+
     /// Notes the fleet ids of a commit, if they are new and `node` had no way to learn of an earlier fleet.
+    /// The ids of a fleet that is not finalized are those of its first records.
     pub(super) fn observe_founding(&mut self, node: usize, records: &[Record]) {
-        let fleet_ids =
+        let mut fleet_ids =
             Vec::from_iter(records.iter().filter_map(|it| match it.decode_operation()? {
                 Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. } => Some(fleet_id),
                 _ => None,
             }));
+        let own_time = self.get_founding_time(node);
+        if fleet_ids.is_empty() && own_time.is_none() {
+            fleet_ids.extend(records.iter().map(Record::get_id));
+        }
         let founding_times = &self.oracle.founding_times;
         let start_time = self.now.saturating_sub(RECOVERY_TIME);
         let is_isolated = || {
@@ -33,23 +45,28 @@ impl World {
         if fleet_ids.iter().all(|id| founding_times.contains_key(id)) {
             return;
         }
-        let earlier_time = fleet_ids.iter().find_map(|id| founding_times.get(id)).copied();
+        let earlier_time =
+            fleet_ids.iter().find_map(|id| founding_times.get(id)).copied().or(own_time);
         if let Some(time) = earlier_time.or_else(|| is_isolated().then_some(self.now)) {
             self.oracle.founding_times.extend(fleet_ids.iter().map(|id| (*id, time)));
         }
     }
 
     fn get_founding_time(&self, node: usize) -> Option<Duration> {
-        self.oracle.founding_times.get(&self.get_fleet_id(node)?).copied()
+        let core = &self.hosts[node].process.as_ref()?.core;
+        let foundings = self.oracle.founding_times.iter().filter(|(id, _)| core.has_fleet_id(id));
+        foundings.map(|(_, time)| *time).min()
     }
 
-    pub(super) fn are_in_separate_fleets(&self, node: usize, other: usize) -> bool {
+    pub fn are_in_separate_fleets(&self, node: usize, other: usize) -> bool {
         let times = self.get_founding_time(node).zip(self.get_founding_time(other));
         times.is_some_and(|(time, other_time)| time != other_time)
     }
 
-    /// The operator answers each alarm for a fleet that was founded in isolation.
+    /// The operator answers each alarm for a fleet that was founded in isolation. A union needs both
+    /// fleets finalized.
     pub fn unite_separate_fleets(&mut self) {
+        let mut unfinalized_nodes = Vec::new();
         for node in self.list_nodes() {
             let others =
                 self.list_nodes().filter(|other| self.are_in_separate_fleets(node, *other));
@@ -57,13 +74,22 @@ impl World {
             let Some(process) = self.get_process(node).filter(|_| !separate_ids.is_empty()) else {
                 continue;
             };
-            let mut alarm_ids =
-                process.core.list_foreign_fleets().into_iter().map(|it| it.fleet_id);
+            let mut alarms = process.core.list_foreign_fleets();
+            alarms.retain(|alarm| separate_ids.contains(&alarm.fleet_id));
+            let needs_finalization = !alarms.is_empty() && !process.core.is_finalized();
+            let united_id = alarms.iter().find_map(|alarm| {
+                process.core.resolve_united_fleet(&alarms, &alarm.fleet_id.to_string()).ok()
+            });
             self.observe_disturbance();
-            if let Some(fleet_id) = alarm_ids.find(|id| separate_ids.contains(id)) {
+            if let Some(fleet_id) = united_id {
                 let facts = vec![FleetFact::Identified { fleet_id }];
                 self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
+            } else if needs_finalization {
+                unfinalized_nodes.push(node);
             }
+        }
+        if let Some(&node) = unfinalized_nodes.choose(&mut self.rng) {
+            self.advance_upgrade(node);
         }
     }
 }
