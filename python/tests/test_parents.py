@@ -304,6 +304,43 @@ def test_refuses_a_checkpoint_of_the_previous_base(admin, client, pool):
     client.push(pool, "step", checkpoint=True)
 
 
+@pytest.mark.parametrize("has_mark", [False, True])
+def test_refuses_weights_of_the_previous_base(has_mark, admin, client, pool):
+    config = load_model("base").config
+    config.vocab_size = 512
+    # The two cases share a fleet, so their pools need different bases.
+    torch.manual_seed(has_mark)
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    first_pool = admin.create_pool(f"{pool}-a", "large", strategy="average").pool
+    admin.push(first_pool, {"lm_head.weight": torch.randn(512, 16) * 1e-3}, wait="fleet")
+    digest = admin.pull(first_pool, "merged").set_digest
+    admin.push(first_pool, {"model.norm.weight": torch.randn(16) * 1e-3}, wait="fleet")
+    if not has_mark:
+        shutil.copy("large/config.json", "merged")
+    second_pool = admin.create_pool(f"{pool}-b", "merged", strategy="average").pool
+    tensors = train_state_dict("large/model.safetensors")
+    with pytest.raises(mergemesh.InvalidInputError, match=f"{digest} of pool {first_pool}"):
+        client.push(second_pool, tensors, checkpoint=True)
+    assert client.list_contributions(second_pool) == []
+    client.push(second_pool, tensors, checkpoint=True, parent="base")
+    # For `first_pool`, these weights continue the admin's run, and resemble a later pool's base.
+    tensors = train_state_dict("merged/model.safetensors")
+    for name in first_pool, second_pool:
+        admin.push(name, tensors, checkpoint=True)
+
+
+def test_a_pulled_parent_that_equals_the_base_is_the_base(admin, client, pool):
+    digest, path = admin.get_version(pool).set_digest, save_checkpoint()
+    pool = admin.create_pool(f"{pool}-next", "start", strategy="average").pool
+    expected_id = client.push(pool, path, checkpoint=True, slot="run").contribution_id
+    state_dict = load_model(path).state_dict()
+    for tensors, parent in (path, "start"), *product([path, state_dict], [f"start@{digest}"]):
+        pushed = client.push(pool, tensors, checkpoint=True, parent=parent, slot="run")
+        assert pushed.contribution_id == expected_id
+    with pytest.raises(mergemesh.InvalidInputError, match="no record of the version"):
+        client.push(pool, state_dict, checkpoint=True, parent="start")
+
+
 @pytest.mark.parametrize("name", ["config.json", "model.safetensors.index.json"])
 def test_an_invalid_file_of_an_adapted_model_skips_no_comparison(name, client, pool):
     perturb_parameters(load_model("base")).save_pretrained("stage", max_shard_size="5KB")

@@ -5,7 +5,7 @@
 
 mod regression;
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, ops::Range};
 
 use mergemesh_api::TensorSample;
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
@@ -82,6 +82,35 @@ impl Sample {
         let runs = self.0.values().filter_map(|run| {
             let tensor = layout.find_tensor(&run.name)?;
             read_run(source, layout, tensor, run.start, run.values.len() as u64).transpose()
+        });
+        runs.collect()
+    }
+
+    /// Yields each run that a file with `layout` has, with its dtype and its byte range there.
+    fn locate_runs(
+        &self,
+        layout: &Layout,
+    ) -> impl Iterator<Item = (&TensorSample, FloatDtype, Range<u64>)> {
+        self.0.values().filter_map(|run| {
+            let tensor = layout.find_tensor(&run.name)?;
+            let dtype = tensor.dtype.to_float()?;
+            let [start, end] = [run.start, run.start + run.values.len() as u64]
+                .map(|index| tensor.range.start + index * dtype.get_size() as u64);
+            (end <= tensor.range.end).then_some((run, dtype, start..end))
+        })
+    }
+
+    /// Lists the byte ranges of this sample's positions in a file with `layout`.
+    pub fn list_byte_ranges(&self, layout: &Layout) -> Vec<Range<u64>> {
+        self.locate_runs(layout).map(|(_, _, range)| range).collect()
+    }
+
+    /// Decodes the `contents` of the ranges of [`Self::list_byte_ranges`].
+    pub fn decode_byte_ranges(&self, layout: &Layout, contents: &[Vec<u8>]) -> Self {
+        let runs = self.locate_runs(layout).zip(contents).map(|((run, dtype, _), bytes)| {
+            let mut values = Vec::new();
+            dtype.decode_elements(bytes, &mut values);
+            TensorSample { name: run.name.clone(), start: run.start, values }
         });
         runs.collect()
     }

@@ -146,6 +146,14 @@ impl Comparison {
         })
     }
 
+    /// Returns whether the delta evidently contains the model's difference from the base once.
+    pub fn contains_model_once(&self) -> bool {
+        self.find_correlation().is_some_and(|correlation| correlation >= MIN_EVIDENT_CORRELATION)
+            && self
+                .fit_residuals()
+                .is_some_and(|fit| (SLOPE_MARGIN..=MAX_NOISE_SLOPE).contains(&fit.slope))
+    }
+
     /// Returns whether the checkpoint was evidently trained from the version. `others` are deltas of
     /// other teams, and `is_complete` if they and the excluded ones include all of the version's.
     pub fn is_parent(mut self, others: &[Sample], is_complete: bool) -> bool {

@@ -16,7 +16,7 @@ use super::{
     adapted_model::check_adapted_model,
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
-    parent::{Evidence, Lineage, Parent, push_unless_inherited},
+    parent::{Evidence, Lineage, Parent, PoolBase, push_unless_inherited},
 };
 use crate::{
     output::format_fields,
@@ -221,8 +221,14 @@ impl Pusher<'_> {
         // The result of a conversion is a delta, whatever its values are.
         parameters.force = self.input.arguments.force || report.is_some();
         let (response, uploaded_size) = match lineage {
-            Lineage::Undeclared { marked_version } => {
-                push_unless_inherited(client, pool, parameters, upload, marked_version).await?
+            Lineage::Undeclared { marked_version, base_mark } => {
+                let base = self.base.as_ref().map(|copy| PoolBase {
+                    hash: self.reference.hash,
+                    reader: copy.reader.clone(),
+                    mark: base_mark,
+                });
+                push_unless_inherited(client, pool, parameters, upload, marked_version, base)
+                    .await?
             }
             _ => client.push_upload(pool, parameters, &upload).await?,
         };

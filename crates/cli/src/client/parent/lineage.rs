@@ -11,8 +11,8 @@ use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
 
 use super::{
-    Parent, find_model_hash, find_pulled_model, is_unavailable_version, read_metadata_digest,
-    read_origin_name, read_set_digest, resolve_digest,
+    Parent, PoolBase, find_model_hash, find_pulled_model, is_unavailable_version,
+    read_metadata_digest, read_origin_name, read_set_digest, resolve_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
 use crate::client::version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config};
@@ -24,6 +24,7 @@ pub enum Lineage {
     /// The pool's base, unless [`push_unless_inherited`] finds other teams' contributions in the input.
     Undeclared {
         marked_version: Option<Hash>,
+        base_mark: Option<Hash>,
     },
     Version(Parent),
     /// The version on which LoRA factors were trained. It guards their slot, and is not subtracted.
@@ -52,6 +53,10 @@ pub struct Evidence<'a> {
     base_digest: Hash,
     /// The mark in the input's config, unless it is that of the pool's base.
     mark: Option<Hash>,
+    /// The mark in the config of the pool's base.
+    base_mark: Option<Hash>,
+    /// The mark in the input's config, even if it equals `base_mark`.
+    config_mark: Option<Hash>,
     /// The version in the input's header, which an unmodified pulled model has.
     header_version: Option<Hash>,
     /// The version that the model which an adapter names has now, and that model's path.
@@ -128,6 +133,8 @@ impl<'a> Evidence<'a> {
             pool,
             base_digest,
             mark: mark.filter(is_version),
+            base_mark,
+            config_mark: mark,
             header_version: find_pulled_model(path).map(|(it, _)| it).filter(is_version),
             adapted_version,
             // The config of a submodel is a part of the base's, and may lack its mark.
@@ -169,6 +176,12 @@ impl<'a> Evidence<'a> {
             && find_model_hash(client, pool, mark).await? == Err(ErrorCode::VersionNotFound)
         {
             self.mark = None;
+        }
+        if selection.is_copy_of_base(client, pool).await? {
+            if self.config_mark == Some(selection.set_digest) {
+                self.mark = Some(base_digest);
+            }
+            (selection.set_digest, selection.local_copy) = (base_digest, None);
         }
         let set_digest = selection.set_digest;
         if selection.local_copy.is_some()
@@ -228,11 +241,11 @@ impl<'a> Evidence<'a> {
         {
             bail!(describe_inheritance(&format!("was trained from version {set_digest} ({code})")));
         }
-        Ok(Lineage::Undeclared { marked_version })
+        Ok(Lineage::Undeclared { marked_version, base_mark: self.base_mark })
     }
 }
 
-/// Pushes an `upload` that is relative to the base, unless it contains the contributions of other teams.
+/// Pushes an `upload` that is relative to the base, unless it repeats or cancels other teams' contributions.
 /// `set_digest` is the input's mark. The node searches for its parent during the upload.
 pub async fn push_unless_inherited(
     client: &Client,
@@ -240,10 +253,11 @@ pub async fn push_unless_inherited(
     parameters: &PushParameters,
     upload: Upload,
     set_digest: Option<Hash>,
+    base: Option<PoolBase>,
 ) -> Result<(PushResponse, u64)> {
     let delta = upload.get_source().clone();
     let sample = Sample::read(&*delta, delta.get_layout()).map_err(CheckpointError::from)?;
-    let query = ParentQuery { set_digest, tensors: sample.into_tensors() };
+    let query = ParentQuery { set_digest, tensors: sample.clone().into_tensors() };
     let (upload, sender) = upload.require_approval();
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
     let mut sender = Some(sender);
@@ -253,6 +267,9 @@ pub async fn push_unless_inherited(
                 true => format!("was trained from version {parent}"),
                 false => format!("seems to be trained from version {parent} or a similar one"),
             }));
+        }
+        if let Some(base) = &base {
+            base.check_previous_base(client, &sample).await?;
         }
         let _ = sender.take().map(|sender| sender.send(()));
         Ok(())

@@ -1,6 +1,7 @@
 //! `push --parent`, and local copies of the versions that an input may be trained from.
 
 mod lineage;
+mod previous_base;
 mod selection;
 
 use std::{
@@ -20,6 +21,7 @@ use mergemesh_types::Hash;
 
 pub(super) use self::{
     lineage::{Evidence, Lineage, has_absolute_values, push_unless_inherited},
+    previous_base::PoolBase,
     selection::{ParentKind, Selection},
 };
 use super::{prefix::resolve_version, version_mark::read_mark};

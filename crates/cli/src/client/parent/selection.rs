@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PinState, PoolAddress, VersionSelector};
 use mergemesh_checkpoint::CheckpointError;
 use mergemesh_client::{Client, hash_file};
+use mergemesh_codec::compute_payload_hash;
 use mergemesh_types::Hash;
 
 use super::{
@@ -129,6 +130,21 @@ impl Selection {
             (kind, set_digest, None)
         };
         Ok(Self { text: text.to_owned(), kind, set_digest, local_copy })
+    }
+
+    /// Returns whether `local_copy` is another pool's version that has the tensors of this pool's base.
+    pub(super) async fn is_copy_of_base(
+        &self,
+        client: &Client,
+        pool: &PoolAddress,
+    ) -> Result<bool> {
+        let Some(copy) = &self.local_copy else { return Ok(false) };
+        if find_model_hash(client, pool, self.set_digest).await? != Err(ErrorCode::VersionNotFound)
+        {
+            return Ok(false);
+        }
+        let hash = compute_payload_hash(&*copy.model, 0).map_err(CheckpointError::from)?;
+        Ok(hash == client.get_base_reference(pool).await?.hash)
     }
 
     /// Returns a verified copy of the version's model.

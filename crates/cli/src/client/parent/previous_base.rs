@@ -1,0 +1,151 @@
+//! Refuses a checkpoint of another pool's base, if this pool's base is a version of that pool. Its
+//! delta would cancel that version's contributions.
+
+use std::{collections::HashSet, io, ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use mergemesh_api::{ApiError, ErrorCode, LogParameters, PoolAddress};
+use mergemesh_checkpoint::{Sample, SampledCheckpoint};
+use mergemesh_client::Client;
+use mergemesh_codec::compute_payload_hash;
+use mergemesh_merge::create_model_layout;
+use mergemesh_tensor::{CheckpointReader, ChunkSource, Layout};
+use mergemesh_types::{Hash, get_chunk_range};
+use tokio::{task::spawn_blocking, time::timeout};
+
+use super::find_model_hash;
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// Another pool's base may be pending on the node, which must not block this pool's pushes.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each compared version costs one hash of the whole model.
+const MAX_HASHED_SIZE: u64 = 16 << 30;
+const MAX_HASHED_VERSION_COUNT: u64 = 1000;
+
+/// The model file of a version whose tensors equal those of `base`.
+struct ModelFile<'a> {
+    layout: Layout,
+    base: &'a CheckpointReader,
+}
+
+impl ChunkSource for ModelFile<'_> {
+    fn get_size(&self) -> u64 {
+        self.layout.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        let Range { start, end } = get_chunk_range(self.get_size(), index);
+        buffer.resize((end - start) as usize, 0);
+        let header = self.layout.get_header().get(start as usize..).unwrap_or_default();
+        let header_size = header.len().min(buffer.len());
+        buffer[..header_size].copy_from_slice(&header[..header_size]);
+        if header_size < buffer.len() {
+            let offset = start + header_size as u64 + self.base.get_size() - self.get_size();
+            self.base.read_unverified(offset, &mut buffer[header_size..])?;
+        }
+        Ok(buffer)
+    }
+}
+
+/// The base of the pool that receives a push.
+pub struct PoolBase {
+    pub hash: Hash,
+    pub reader: Arc<CheckpointReader>,
+    /// The mark in its config.
+    pub mark: Option<Hash>,
+}
+
+impl PoolBase {
+    /// Samples the base of `pool` at the positions of `delta`, if it has this layout and other values.
+    async fn fetch_other_sample(
+        &self,
+        client: &Client,
+        pool: &PoolAddress,
+        delta: &Sample,
+    ) -> Result<Option<Sample>> {
+        let other = client.get_base_reference(pool).await?;
+        if other.hash == self.hash {
+            return Ok(None);
+        }
+        let layout = client.fetch_base_layout(&other).await?;
+        if layout != *self.reader.get_layout() {
+            return Ok(None);
+        }
+        let requests = stream::iter(delta.list_byte_ranges(&layout))
+            .map(|range| client.fetch_base_range(&other, range));
+        let runs: Vec<_> = requests.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        Ok(Some(delta.decode_byte_ranges(&layout, &runs)))
+    }
+
+    /// Returns the version of `pool` that this base's mark names, or a recent one with its bytes.
+    /// The canonical form of a base omits the digest that its header had.
+    async fn find_version(&self, client: &Client, pool: &PoolAddress) -> Result<Option<Hash>> {
+        if let Some(mark) = self.mark
+            && find_model_hash(client, pool, mark).await? != Err(ErrorCode::VersionNotFound)
+        {
+            return Ok(Some(mark));
+        }
+        let mut versions = client.get_version_page(pool, &LogParameters::default()).await?.versions;
+        let mut digests = HashSet::new();
+        versions.retain(|it| it.contribution_count > 0 && digests.insert(it.set_digest));
+        let max_count = MAX_HASHED_SIZE.div_ceil(self.reader.get_size());
+        versions.truncate(max_count.min(MAX_HASHED_VERSION_COUNT) as usize);
+        for version in versions {
+            let base = self.reader.clone();
+            let layout = create_model_layout(base.get_layout(), &version.set_digest)?;
+            let compute_hash = move || compute_payload_hash(&ModelFile { layout, base: &base }, 0);
+            if version.model_hash == Some(spawn_blocking(compute_hash).await??) {
+                return Ok(Some(version.set_digest));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if this base is a version of another pool, and `delta` reverts it to that pool's base.
+    pub(super) async fn check_previous_base(&self, client: &Client, delta: &Sample) -> Result<()> {
+        let base_sample = Sample::read(&*self.reader, self.reader.get_layout())?;
+        let checkpoint = SampledCheckpoint::new(base_sample, delta);
+        let find_reverted_version = async |pool: PoolAddress| {
+            // An error of another pool only weakens the check.
+            let request = self.fetch_other_sample(client, &pool, delta);
+            let sample = timeout(SAMPLE_TIMEOUT, request).await.ok()?.ok()?;
+            sample.filter(|it| checkpoint.compare_with(it).contains_model_once())?;
+            self.find_version(client, &pool).await.ok()?
+        };
+        let mut pools = client.list_pools().await?.pools;
+        pools.retain(|pool| pool.base_size == self.reader.get_size());
+        let searches = pools.iter().map(|pool| find_reverted_version(pool.get_address()));
+        for (pool, version) in pools.iter().zip(join_all(searches).await) {
+            let (Some(set_digest), name) = (version, &pool.pool) else { continue };
+            let message = format!(
+                "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; push it to {name}. If it started from this pool's base, pass --parent base"
+            );
+            bail!(ApiError::new(ErrorCode::InvalidPayload, message));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use mergemesh_types::CHUNK_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn a_model_file_of_several_chunks_has_the_hash_of_its_bytes() {
+        let size = 2 * CHUNK_SIZE + 12;
+        let json =
+            format!(r#"{{"w":{{"dtype":"U8","shape":[{size}],"data_offsets":[0,{size}]}}}}"#);
+        let data = Vec::from_iter((0..size).map(|index| (index % 251) as u8));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, [&json.len().to_le_bytes(), json.as_bytes(), &data].concat()).unwrap();
+        let base = CheckpointReader::open(&[file.path()]).unwrap();
+        let layout = create_model_layout(base.get_layout(), &Hash::hash_bytes(b"1")).unwrap();
+        let expected = compute_payload_hash(&[layout.get_header(), &data].concat(), 0).unwrap();
+        assert_eq!(compute_payload_hash(&ModelFile { layout, base: &base }, 0).unwrap(), expected);
+    }
+}
