@@ -67,3 +67,32 @@ it writes the confirmed digest into the model's config.
 
 Two exact clues were unused. LoRA factors name their model, whose version now guards the slot. That directory may have been pulled again, which gives a false
 `conflict` and no wrong delta. And every checkpoint of a base with a mark has that mark, so one without it was loaded from something else.
+
+## A checkpoint of the previous base without a mark
+
+A state dict has no config, and a base from a Hub download has no mark. Model-run tests pushed weights of the previous base in both cases, and the served model
+kept none of the first round (a fraction of -0.003).
+
+| Option | Result |
+|---|---|
+| Read the digest in the base's header | The canonical form omits it |
+| Mark the config at `pool create`, and refuse every input without the mark | Refuses ordinary state dicts and Hub-loaded checkpoints, and does not cover existing pools |
+| Refuse a delta that leads to any other pool's base | The relation has no direction. A run's next checkpoint in the first pool leads to the second pool's base |
+| The same, if this base is a version of that pool | Chosen. The mark names that version, or the base's bytes after a version's header have its model hash |
+
+Only a suspect sample causes those hashes. Its slope must be 0.6 to 1.4 and its correlation 0.45. Those limits are from the experiment above, and were not measured for this case.
+
+A pulled directory that is the pool's base was refused as a parent, since the base's mark was ignored. Its payload hash now proves that it is the base. The mark alone
+does not, since a base that was trained from the directory has it too.
+
+## Open: a saved LoRA adapter of a Hub-loaded run
+
+Its config names the repository and no revision, so `push` reads the cache's `main`, which any later load changes. The run's next checkpoint then gets a false `conflict`.
+`PushCallback` and a pushed `PeftModel` now write the revision whose weights the model has. A directory of `save_pretrained` has no such evidence:
+
+| Option | Result |
+|---|---|
+| Keep the slot's parent while the cache has it | A new adapter on the later version leaves the same config and cache, and would drop the first round from the model |
+| Keep it if the delta continues the slot's | On a small Llama, the next checkpoint had a cosine of 0.99996 with the slot's delta. A new adapter on the merge had 0.06 with another seed, but 1.0 with the same seed and data, and `Trainer` has a default seed |
+
+The refusal stays, since it loses nothing: `hub_lora_cannot_replace_own_checkpoint`.

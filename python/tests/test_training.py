@@ -148,7 +148,7 @@ def cache_hub_revision(client, pool, commit, monkeypatch):
     (repository / "refs/main").write_text(commit)
     monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(repository.parent))
     model = load_model(snapshot)
-    model.config._name_or_path = "mergemesh/chat"
+    model.name_or_path = model.config._name_or_path = "mergemesh/chat"
     return model
 
 
@@ -158,6 +158,21 @@ def test_saves_no_frozen_tensor_without_its_source_files(client, pool):
     model = build_model()
     model.load_state_dict(load_file("start/model.safetensors"))
     assert_saves_only_factors(model, PushTarget(client, pool))
+
+
+def test_a_later_hub_revision_does_not_change_the_parent_of_lora(client, pool, monkeypatch):
+    monkeypatch.setenv("HF_HUB_CACHE", str(Path("hub").absolute()))
+    push_other_delta(client, pool)
+    expected_parent = client.get_version(pool).set_digest
+    model = create_adapter(cache_hub_revision(client, pool, "a" * 40, monkeypatch))
+    first = client.push(pool, perturb_parameters(model), slot="run", wait="fleet")
+    later_model = create_adapter(cache_hub_revision(client, pool, "b" * 40, monkeypatch))
+    second = client.push(pool, perturb_parameters(model), slot="run", wait="fleet")
+    assert second.replaced == first.contribution_id
+    entries = client.list_contributions(pool)
+    assert {entry.parent for entry in entries if entry.slot == "run"} == {expected_parent}
+    with pytest.raises(mergemesh.ConflictError, match="new slot"):
+        client.push(pool, perturb_parameters(later_model), slot="run")
 
 
 def test_saves_no_frozen_tensor_of_another_hub_revision(client, pool, monkeypatch):

@@ -41,6 +41,7 @@ from mergemesh._push_target import BASE_NAME, PushTarget
 class _Comparison:
     """How the tensors of a model differ from those of some files."""
 
+    path: Path
     set_digest: str | None
     is_loaded_model: bool
     """Whether the model has loaded the files. `load_state_dict` may have replaced their values."""
@@ -138,7 +139,7 @@ def _compare_tensors(
             value = tensors[name]
             if value.requires_grad and not stored.has_tensor(name, value):
                 changed_names.add(name)
-    return _Comparison(read_set_digest(path), is_loaded_model, compared_names, changed_names)
+    return _Comparison(path, read_set_digest(path), is_loaded_model, compared_names, changed_names)
 
 
 def compare_weights(model: Any, path: Path) -> bool | None:
@@ -233,6 +234,12 @@ class ChangeDetector:
                 for it in self._comparisons
             )
         )
+
+    def find_loaded_commit(self) -> str | None:
+        """Return the revision in the Hub's cache whose weights the frozen tensors have."""
+        if self._start is None or not is_hub_snapshot(path := self._start.path):
+            return None
+        return path.name if path in list_source_directories(get_base_model(self._model)) else None
 
     def find_loaded_digest(self) -> str | None:
         """Return the version that the model has loaded, if that is known."""

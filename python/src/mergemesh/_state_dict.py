@@ -40,6 +40,13 @@ class PeftModel(Protocol):
     def named_parameters(self, *, remove_duplicate: bool) -> Iterator[tuple[str, Any]]: ...
 
 
+def _update_adapter_config(directory: Path, **changes: str | None) -> None:
+    path = directory / "adapter_config.json"
+    values = json.loads(path.read_bytes()) | changes
+    path.unlink()
+    path.write_text(json.dumps(values), encoding="utf-8")
+
+
 def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> list[str]:
     """Add the config and the other trained tensors of `model` to its adapter in `directory`.
 
@@ -57,10 +64,10 @@ def complete_adapter(model: Any, directory: Path, detector: ChangeDetector) -> l
     tensors = detector.list_changed_tensors(saved_names)
     if detector.has_replaced_weights():
         # `push` would compare the parent with files whose weights the model no longer has.
-        config_path = directory / "adapter_config.json"
-        values = json.loads(config_path.read_bytes()) | {"base_model_name_or_path": None}
-        config_path.unlink()
-        config_path.write_text(json.dumps(values), encoding="utf-8")
+        _update_adapter_config(directory, base_model_name_or_path=None)
+    elif commit := detector.find_loaded_commit():
+        # `push` would read the cache's `main`, which any later load of the model changes.
+        _update_adapter_config(directory, revision=commit)
     names = list(tensors)
     if tensors:
         tensors |= load(path.read_bytes())
