@@ -27,6 +27,10 @@ To a peer, a node that has crashed and moved looks like a copy whose original is
 
 `Member` has no room for the flag, so wire 6 has a message kind for superseded entries, and the file has a trailer. They are kept, or an old disk would bring the process back. That costs one entry for each move.
 
+Both inferences are open bugs: if the predecessor still runs behind a partition, a wait succeeds without it. The scripts are `disk_snapshot_hides_isolated_node`, which
+`d9e2014f` passes, and `new_node_at_address_hides_isolated_node`, which it fails too. Not tried: await a predecessor until it has announced its shutdown or is removed. Then `fleet remove` must
+accept one entry of a node id that answers elsewhere, and each replacement after a crash needs that command.
+
 ## Removal
 
 `MemberRemoved` covers a node's incarnations up to one value. A node that runs outranks it as it refutes a mark, so it needs no write to rejoin, and no clock. A removal for good was

@@ -33,7 +33,11 @@ def check_rollback(is_control):
             cluster.kill_nodes([node], signal.SIGTERM)
             cluster.start_nodes([node])
             get_readiness = lambda: str(cluster.send_request(node, "GET", "/readyz").body)
-            is_waiting = lambda: "MERGEMESH_PREVIOUS_BIN" in os.environ and "not caught up" in get_readiness()
+            is_waiting = lambda: (
+                "MERGEMESH_PREVIOUS_BIN" in os.environ
+                and 2 * (node + 1) < len(cluster.nodes)
+                and "not caught up" in get_readiness()
+            )
             assert wait_until(lambda: cluster.is_ready(node) or is_waiting())
 
         def intercept(method, _path, forward):

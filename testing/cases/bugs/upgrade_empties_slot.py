@@ -29,6 +29,7 @@ def check_upgrade(is_control):
                     cluster.is_ready(node)
                     or (
                         "MERGEMESH_PREVIOUS_BIN" in os.environ
+                        and 2 * (node + 1) < len(cluster.nodes)
                         and "not caught up" in str(cluster.send_request(node, "GET", "/readyz").body)
                     )
                 ),

@@ -68,7 +68,8 @@ class OperatedCluster(EncodedCluster):
         self.stop_nodes([node])
         self.binary_by_node[node] = CURRENT_BINARY
         self.start_nodes([node])
-        is_waiting = lambda text: PREVIOUS_BINARY and "not caught up" in text
+        is_minority = 2 * list(self.binary_by_node.values()).count(CURRENT_BINARY) <= len(self.nodes)
+        is_waiting = lambda text: PREVIOUS_BINARY and is_minority and "not caught up" in text
         is_finished = lambda: (text := self.get_readiness(node)) == "ok" or is_waiting(text)
         assert wait_until(is_finished, 60, 0.2), f"node {node} answers /readyz with: {self.get_readiness(node)}"
 

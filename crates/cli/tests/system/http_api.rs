@@ -197,17 +197,13 @@ fn accepts_64_concurrent_writers_and_pages_through_their_contributions() {
 #[test]
 fn describes_itself_in_metrics_and_openapi() {
     let cluster = TestCluster::start_with_pool();
-    let get_metrics = || cluster.build_request(0, "GET /metrics").send().unwrap().text().unwrap();
-    let initial_metrics = get_metrics();
-    let initial_root =
-        initial_metrics.lines().find(|line| line.starts_with("mergemesh_settled_root "));
     push_checkpoint(&cluster, 0, 2.0);
     cluster.wait_for_contribution_count(1);
-    let metrics = get_metrics();
+    let metrics = cluster.build_request(0, "GET /metrics").send().unwrap().text().unwrap();
     for expected in [
         "mergemesh_ready 1",
-        // The push is not old enough yet.
-        initial_root.unwrap(),
+        // No record is old enough yet.
+        "mergemesh_settled_root 0.0",
         r#"mergemesh_contributions{pool="chat",state="live"} 1"#,
         r#"mergemesh_http_request_duration_seconds_count{method="POST",route="/v1/pools/{pool}/contributions",status="201"} 1"#,
     ] {

@@ -105,4 +105,8 @@ fn a_retraction_names_the_channels_and_pins_that_keep_its_contribution() {
     }
     let table = run_command(&mut cluster.build_command(&format!("retract chat {id}")));
     assert!(table.contains("channel live") && table.contains("pin paper"), "{table}");
+    cluster.push_as_team("blue", 3.0, "");
+    cluster.run_json("pin chat later");
+    let table = run_command(&mut cluster.build_command("retract chat --team blue"));
+    assert!(table.contains("pin later"), "{table}");
 }

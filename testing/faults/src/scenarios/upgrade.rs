@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use mergemesh_harness::{client::PreparedWrite, faults::FaultKind, load::wait_until};
 use reqwest::Method;
 use serde_json::json;
@@ -205,6 +205,8 @@ pub async fn return_outdated_node(context: &Context) -> Result<()> {
     context.wait_for_replies(&[outdated], &path, |reply| reply.status == 503).await?;
     let has_alarm = |reply: &Reply| reply.body["outdated_peers"][0].is_string();
     context.wait_for_replies(upgraded, "/v1/fleet", has_alarm).await?;
+    let counts = join_all(upgraded.iter().map(|&node| context.get_metric(node, "outdated_peers")));
+    ensure!(counts.await.into_iter().sum::<Result<f64>>()? > 0.0, "no node exports the alarm");
     stop_node(context, outdated).await?;
     drop(refusal);
     let full_disk = context.fill_disk(outdated);
