@@ -310,6 +310,7 @@ impl World {
             && pool_ids.contains(&part.pool_id)
         {
             self.record_slot_arrivals(node, &part);
+            self.remove_undone_differences(node, part.pool_id);
         }
         pool_ids.difference(&old_pool_ids).for_each(|id| self.observe_pool_start(node, *id));
     }

@@ -395,6 +395,21 @@ impl World {
         }
     }
 
+    /// Ends the starvation time of each change that a stored write has undone. The periodic check would
+    /// miss that if another write repeats the change before it.
+    pub(super) fn remove_undone_differences(&mut self, node: usize, pool_id: Hash) {
+        let Some(Process { observation, .. }) = self.get_process(node) else { return };
+        let find_live_weight = |id| {
+            let mut saved = observation.ledger.iter_saved(pool_id);
+            let (_, entry, _) = saved
+                .find(|(_, it, status)| it.contribution_id == id && *status == Status::Live)?;
+            Some(entry.weight.to_f32().to_bits())
+        };
+        observation.differences.retain(|&(other_id, id, served_weight), _| {
+            other_id != pool_id || find_live_weight(id) != served_weight
+        });
+    }
+
     pub(super) fn check_publisher(&mut self, node: usize) {
         let differences =
             if self.is_node_healthy(node) { self.list_differences(node) } else { Vec::new() };
@@ -421,8 +436,40 @@ impl World {
 
 #[cfg(test)]
 mod tests {
+    use mergemesh_protocol::{Requester, WriteRequest};
+    use mergemesh_types::{BlobRef, Weight};
+
     use super::*;
-    use crate::oracle::errors::tests::{create_fleet, isolate_node};
+    use crate::{
+        oracle::errors::tests::{create_fleet, isolate_node},
+        workload::Push,
+    };
+
+    #[test]
+    fn a_deactivation_between_two_checks_ends_the_starvation_time_of_only_its_contribution() {
+        let (mut world, _) = create_fleet();
+        let (pool_id, _) = world.oracle.ledger.iter_pools().next().unwrap();
+        let requester = Requester { team: "team0".into(), is_admin: false };
+        let list_starved = |world: &mut World| {
+            Vec::from_iter(world.get_process(0).unwrap().observation.differences.clone())
+        };
+        world.scenario.merge_time = Duration::from_secs(40);
+        for byte in [1, 2] {
+            let payload = BlobRef { hash: Hash([byte; 32]), size: 1000 };
+            let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 };
+            world.send_request(0, push.create_request(Some(0)), 0);
+        }
+        world.run_for(Duration::from_secs(5)).unwrap();
+        let [((_, contribution_id, _), _), other] = list_starved(&mut world)[..] else { panic!() };
+        let guard = Default::default();
+        world.send_request(
+            0,
+            WriteRequest::Deactivate { pool_id, contribution_id, requester, guard },
+            0,
+        );
+        world.advance_time(Duration::from_secs(5)).unwrap();
+        assert_eq!(list_starved(&mut world), [other]);
+    }
 
     #[test]
     fn only_a_fault_between_a_node_and_its_informed_peer_excuses_a_missed_write() {
