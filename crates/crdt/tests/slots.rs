@@ -311,9 +311,11 @@ proptest! {
 
     #[test]
     fn a_slot_selects_one_contribution_and_replaces_only_observed_ones(
-        records in generate_history(false).prop_flat_map(|(records, _)| proptest::sample::subsequence(records.clone(), records.len() / 2..=records.len()))
+        records in any::<bool>().prop_flat_map(generate_history).prop_flat_map(|(records, _)| proptest::sample::subsequence(records.clone(), records.len() / 2..=records.len()))
     ) {
         let (replica, writes) = (Replica::new(&records), list_writes(&records));
+        // After an unleased removal, an earlier write than `own_head` decides whether it is replaced.
+        let has_unleased = records.iter().any(Record::is_unleased);
         let mut selecting_slots = BTreeSet::new();
         for (id, _) in replica.get_set().iter_tags(None) {
             for membership in replica.get_set().list_memberships(id) {
@@ -321,7 +323,7 @@ proptest! {
                 let is_observed = writes.iter().any(|write| write.observed_head == own_head);
                 match membership.status {
                     Status::Live => prop_assert!(!is_observed && selecting_slots.insert(membership.slot)),
-                    Status::Replaced { .. } => prop_assert!(is_observed),
+                    Status::Replaced { .. } if !has_unleased => prop_assert!(is_observed),
                     _ => {}
                 }
             }

@@ -139,3 +139,41 @@ impl Directory {
         previous
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+    use super::*;
+
+    #[test]
+    fn the_bucket_hashes_match_the_entries_after_random_changes() {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+        let create_identity = |id_index: u8, address_index: u8| Identity {
+            node_id: Hash::hash_bytes(&[id_index]),
+            address: format!("host{address_index}").into(),
+            region: "region".into(),
+        };
+        let mut directory = Directory::new(EntryKey::new(&create_identity(0, 0)));
+        let mut members = BTreeMap::new();
+        for _ in 0..2000 {
+            let identity = create_identity(rng.random_range(0..4), rng.random_range(0..12));
+            let key = EntryKey::new(&identity);
+            let member = Arc::new(Member {
+                down_at_ms: rng.random_bool(0.5).then_some(1),
+                has_stopped: rng.random(),
+                is_superseded: rng.random(),
+                ..Member::new(identity, rng.random_range(0..4))
+            });
+            let states = [State::Superseded, State::Removed, State::Down, State::Live];
+            let state = states[rng.random_range(0..states.len())];
+            members.insert(key, member.clone());
+            directory.insert_entry(key, Entry { member, state });
+            let mut expected = [0; BUCKET_COUNT];
+            for (key, member) in &members {
+                toggle_checksum(&mut expected, key.address_key, member);
+            }
+            assert_eq!(directory.get_bucket_hashes(), &expected);
+        }
+    }
+}
