@@ -269,8 +269,9 @@ impl<'a> JobCheck<'a> {
         };
         // After a retraction, the slot returns to an earlier contribution if the node still holds one.
         // No earlier one returns after a deactivation of the winner, which a cancellation is too.
-        let history =
-            self.histories.get(slot).filter(|_| !self.slots.was_cancelled_as_winner(slot, id));
+        let is_cancelled_winner =
+            self.slots.was_cancelled_as_winner(slot, id) && self.slots.is_cancelled(slot, id);
+        let history = self.histories.get(slot).filter(|_| !is_cancelled_winner);
         let has_predecessor = history.is_some_and(|history| {
             let values = self.slots.list_values(slot).into_iter().rev();
             // A rollback that the node has not published may be waiting for another slot.

@@ -226,7 +226,8 @@ impl World {
         {
             return;
         }
-        if matches!(operation, Some(Operation::Fleet { .. }))
+        if let Some(Operation::Fleet { fact, .. }) = &operation
+            && matches!(fact, FleetFact::Identified { .. } | FleetFact::Finalized { .. })
             && self.get_process(node).is_some_and(|it| it.core.get_records().get_count() == 0)
         {
             // Whichever write is a fleet's first carries its founding facts.
@@ -267,8 +268,48 @@ impl World {
             self.check_discarded_pushes(node, &origins, record);
             self.check_observed_sequence(node, &origins, record);
             self.check_observations(node, record);
+            self.check_unleased_batch(node, &origins, record);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+    }
+
+    /// The ledger requires no copy of what an unleased batch deselects. So only a rollback may write one,
+    /// or a team's deactivation in which each contribution has a `Keep` or an unreachable payload.
+    fn check_unleased_batch(
+        &mut self,
+        node: usize,
+        origins: &BTreeSet<RequestId>,
+        record: &Record,
+    ) {
+        let operation = record.is_unleased().then(|| record.decode_operation()).flatten();
+        let Some(Operation::WriteSlots(part)) = operation else { return };
+        let slots = self.oracle.ledger.get_slots(&part.pool_id);
+        let unkept_tags = (part.writes.iter())
+            .filter(|write| !slots.is_some_and(|slots| slots.has_keep(write)))
+            .map(|write| self.oracle.get_tag(part.pool_id, &write.contribution_id));
+        let is_permitted = |request_id| {
+            let write = &self.oracle.writes.pending[request_id];
+            match write.attempt.request {
+                WriteRequest::Rollback { .. } => true,
+                WriteRequest::DeactivateTeam(_) => (unkept_tags.clone()).all(|tag| {
+                    tag.is_some_and(|tag| self.may_find_no_holder(write, tag.payload_hash))
+                }),
+                _ => false,
+            }
+        };
+        if !origins.iter().any(is_permitted) {
+            let message = format!("node{node} created {part:?} without leasing its payloads");
+            self.report_violation(Check::CorrectResponse, message);
+        }
+    }
+
+    /// Returns whether the search of `write` for the blob `hash` may have completed without a holder.
+    fn may_find_no_holder(&self, write: &PendingWrite, hash: Hash) -> bool {
+        let (node, start_time) = (write.attempt.node, write.start_time);
+        // Another client may have uploaded the same bytes after the search for them.
+        let is_held = self.has_known_holder(node, hash, start_time)
+            && self.oracle.upload_times.get(&hash) < Some(&start_time);
+        !is_held && self.has_had_quorum_since(node, start_time)
     }
 
     /// A policy and an unpin must name what their entry node had, since they supersede that.
@@ -650,18 +691,11 @@ impl World {
                 self.report_violation(Check::PolicyIsEnforced, message);
             }
             (WriteError::OutcomeUnknown { .. }, _) => self.report.unknown_outcome_count += 1,
-            (WriteError::PayloadsGone(gone), _) => {
-                let start_time = write.start_time;
-                // Another client may have uploaded the same bytes after the search for them.
-                let is_held = |hash| {
-                    self.has_known_holder(node, hash, start_time)
-                        && self.oracle.upload_times.get(&hash) < Some(&start_time)
-                };
-                if gone.0.iter().any(|(hash, _)| is_held(hash.0))
-                    || !self.has_had_quorum_since(node, start_time)
-                {
-                    self.report_violation(Check::CorrectResponse, message);
-                }
+            (WriteError::PayloadsGone(gone), _)
+                if gone.0.is_empty()
+                    || !gone.0.iter().all(|(id, _)| self.may_find_no_holder(write, id.0)) =>
+            {
+                self.report_violation(Check::CorrectResponse, message);
             }
             (
                 WriteError::Retracted { contribution_id, .. },

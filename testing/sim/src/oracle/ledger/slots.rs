@@ -426,6 +426,11 @@ impl SlotLedger {
         selections.into_values().map(find_replacement).collect::<Option<_>>().unwrap_or_default()
     }
 
+    /// Returns whether a `Keep` names the contribution of `write` and the head that it has observed.
+    pub fn has_keep(&self, write: &SlotWrite) -> bool {
+        self.kept_heads.contains(&(write.contribution_id, write.observed_head))
+    }
+
     /// Returns whether the contribution was deactivated after the slot's last write to it had been
     /// superseded, or concurrently.
     pub fn is_kept(&self, slot: &SlotKey, id: Hash) -> bool {
