@@ -15,6 +15,17 @@ impl World {
         self.hosts[node].process.as_ref()?.core.get_fleet_id()
     }
 
+    /// Returns whether `node` links to `other`, lists its node id, or has had the time to reach it.
+    /// No start, message loss or partition exempts the first two.
+    fn must_know_node(&self, node: usize, other: usize) -> bool {
+        let Some(process) = &self.hosts[node].process else { return false };
+        let members = process.core.iter_members().map(|(identity, _)| identity);
+        let mut identities = process.core.iter_linked_peers().chain(members);
+        identities.any(|identity| identity.node_id == self.hosts[other].disk.node_id)
+            || self.is_reachable_since(node, other, self.now.saturating_sub(RECOVERY_TIME))
+                && self.knows_address(node, other)
+    }
+
     /// The history is that of a fleet which the previous release has founded.
     pub fn observe_founding_by_history(&mut self, records: &[Record]) {
         let oldest_key = records.iter().map(Record::get_sort_key).min();
@@ -34,12 +45,10 @@ impl World {
             fleet_ids.extend(records.iter().map(Record::get_id));
         }
         let founding_times = &self.oracle.founding_times;
-        let start_time = self.now.saturating_sub(RECOVERY_TIME);
         let is_isolated = || {
             !self.list_nodes().any(|other| {
                 self.get_fleet_id(other).is_some_and(|id| !fleet_ids.contains(&id))
-                    && self.is_reachable_since(node, other, start_time)
-                    && self.knows_address(node, other)
+                    && self.must_know_node(node, other)
             })
         };
         if fleet_ids.iter().all(|id| founding_times.contains_key(id)) {
@@ -80,8 +89,8 @@ impl World {
             let united_id = alarms.iter().find_map(|alarm| {
                 process.core.resolve_united_fleet(&alarms, &alarm.fleet_id.to_string()).ok()
             });
-            self.observe_disturbance();
             if let Some(fleet_id) = united_id {
+                self.observe_disturbance();
                 let facts = vec![FleetFact::Identified { fleet_id }];
                 self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
             } else if needs_finalization {
