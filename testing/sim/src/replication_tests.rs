@@ -122,6 +122,21 @@ fn a_stopping_node_owes_its_own_later_write_and_is_no_replica_of_others() {
 }
 
 #[test]
+fn stopping_replicas_with_the_only_copies_wait_for_a_partition_to_heal() {
+    for seed in 0..4 {
+        let (mut world, pool_id) = start_fleet(seed, 6, 2);
+        let nodes =
+            Vec::from_iter(world.list_nodes().filter(|it| world.network.get_region(*it) == 0));
+        world.partition_regions(2, Duration::from_secs(40));
+        world.run_for(Duration::from_secs(32)).unwrap();
+        let payload_hash = world.push_through_node(nodes[0], pool_id, 1_000_000);
+        world.wait_for_ack();
+        world.terminate_nodes(&nodes, World::destroy_host);
+        assert_ne!(world.list_durable_holders(payload_hash), [0; 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_stop_is_quick_if_nothing_is_owed_or_no_node_stays() {
     for (node_count, stopping_count, max_duration_ms) in
         [(3, 1, 200), (40, 1, 200), (3, 3, 200), (40, 40, 2500)]

@@ -20,7 +20,7 @@ use super::{
     },
 };
 use crate::{
-    REPLICA_COUNT,
+    Member, PROTOCOL_VERSION, REPLICA_COUNT,
     context::Context,
     peers::MemberFilter,
     wire::{HolderStatus, HoldingPurpose, HoldingReport, ItemSet},
@@ -39,6 +39,8 @@ pub(super) struct Handover {
     holders: BTreeMap<Hash, Holder>,
     /// Since when fewer than 3 linked peers accept copies.
     search_start: Option<Duration>,
+    /// The members that were down or linked at the first tick. Those that never report may be cut off.
+    suspected_ids: Option<BTreeSet<Hash>>,
     next_dial: Duration,
     is_waiting: bool,
 }
@@ -121,6 +123,11 @@ impl Handover {
         context: &mut Context,
         view: ReplicationView,
     ) -> Option<MemberFilter> {
+        self.suspected_ids.get_or_insert_with(|| {
+            let down = view.peers.get_membership().iter_entries().filter(|it| !it.is_up());
+            let linked = view.peers.get_links().iter().map(|(_, state)| state.get_peer());
+            down.map(|it| &it.identity).chain(linked).map(|it| it.node_id).collect()
+        });
         if self.is_outdated {
             self.is_outdated = view.leases.iter_commits().next().is_some();
             self.owed.record_indexes.insert_range(..view.count_records());
@@ -175,7 +182,22 @@ impl Handover {
         accepting_ids.len()
     }
 
-    /// Looks for further holders among the members that are up and have no link.
+    fn list_uncopied_items(&self) -> ItemSet {
+        let mut uncopied = self.owed.clone();
+        remove_copied_items(&mut uncopied, &self.holders, 1);
+        uncopied
+    }
+
+    fn may_be_cut_off(&self, member: &Member) -> bool {
+        let node_id = &member.identity.node_id;
+        !member.has_stopped
+            && member.wire_version >= PROTOCOL_VERSION
+            && self.suspected_ids.as_ref().is_some_and(|ids| ids.contains(node_id))
+            && self.holders.get(node_id).is_none_or(|holder| !holder.has_reported)
+    }
+
+    /// Looks for further holders among the members that are up and have no link. While an item has no
+    /// copy, it also dials those that may be cut off, without a timeout, since the partition may heal.
     fn search_members(&mut self, now: Duration, view: ReplicationView) -> Option<MemberFilter> {
         let linked = view.peers.get_links().iter().map(|(_, state)| state.get_peer());
         let linked_ids =
@@ -187,15 +209,15 @@ impl Handover {
                     .get(node_id)
                     .is_none_or(|holder| holder.status == HolderStatus::Accepting)
         };
-        let members =
-            view.peers.get_membership().iter_entries().filter(|member| member.down_at_ms.is_none());
-        let candidate_ids =
-            BTreeSet::from_iter(members.map(|member| member.identity.node_id).filter(is_candidate));
         // The timeout starts once no peer is copying, so a lost link to the only one is dialed again.
         self.search_start.take_if(|_| self.is_waiting);
-        if now >= *self.search_start.get_or_insert(now) + HANDOVER_SEARCH_TIMEOUT
-            || candidate_ids.is_empty()
-        {
+        let is_searching = now < *self.search_start.get_or_insert(now) + HANDOVER_SEARCH_TIMEOUT;
+        let awaits_heal = view.is_caught_up && !self.list_uncopied_items().is_empty();
+        let members = (view.peers.get_membership().iter_entries())
+            .filter(|it| is_searching && it.is_up() || awaits_heal && self.may_be_cut_off(it));
+        let candidate_ids =
+            BTreeSet::from_iter(members.map(|member| member.identity.node_id).filter(is_candidate));
+        if candidate_ids.is_empty() {
             return None;
         }
         self.is_waiting = true;
@@ -206,8 +228,7 @@ impl Handover {
     }
 
     pub fn log_owed_items(&self) {
-        let mut uncopied = self.owed.clone();
-        remove_copied_items(&mut uncopied, &self.holders, 1);
+        let uncopied = self.list_uncopied_items();
         if !self.owed.is_empty() {
             let payload_ids = uncopied
                 .payload_ids
