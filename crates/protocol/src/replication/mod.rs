@@ -34,7 +34,7 @@ use crate::{
 pub(crate) struct Replication {
     /// Present once the node is stopping.
     handover: Option<Handover>,
-    /// Present while another region has a member, up or down, whose release can answer.
+    /// Present while another region has a member, up or down.
     region_gaps: Option<RegionGaps>,
     next_region_check: Duration,
 }
@@ -217,13 +217,12 @@ impl Replication {
     ) -> Option<MemberFilter> {
         if context.now >= self.next_region_check {
             self.next_region_check = context.now + REGION_CHECK_INTERVAL;
-            let has_other_region = view.peers.get_membership().iter_entries().any(|member| {
-                member.identity.region != view.peers.get_identity().region
-                    && member.wire_version >= PROTOCOL_VERSION
-            });
-            if has_other_region {
+            let remote_members = (view.peers.get_membership().iter_entries())
+                .filter(|member| member.identity.region != view.peers.get_identity().region);
+            if let Some(wire_version) = remote_members.map(|member| member.wire_version).max() {
                 let gaps =
                     self.region_gaps.get_or_insert_with(|| RegionGaps::new(context.now, view));
+                gaps.are_blobs_confirmable = wire_version >= PROTOCOL_VERSION;
                 gaps.ask_peer(context, view);
             } else {
                 self.region_gaps = None;

@@ -38,6 +38,8 @@ pub(super) struct RegionGaps {
     blob_times: BTreeMap<PayloadId, Duration>,
     /// The requests since the last answer that has confirmed an item.
     attempt_count: u32,
+    /// False while all other regions run the previous release, which confirms only records, by its summaries.
+    pub are_blobs_confirmable: bool,
 }
 
 impl RegionGaps {
@@ -131,7 +133,10 @@ impl RegionGaps {
     }
 
     pub fn count_items(&self, now: Duration, view: ReplicationView) -> SingleRegionCounts {
-        let needed = self.blob_times.iter().filter(|(id, _)| view.is_needed(id));
+        let needed = self
+            .blob_times
+            .iter()
+            .filter(|(id, _)| self.are_blobs_confirmable && view.is_needed(id));
         let blob_times = Vec::from_iter(needed.map(|(_, time)| *time));
         let record_time = self.record_indexes.min().and_then(|index| self.get_record_time(index));
         SingleRegionCounts {
