@@ -55,6 +55,7 @@ fn fleets_with_one_key_stay_separate_and_raise_alarms_until_an_admin_unites_them
     assert_command_fails(&mut first.build_team_command("vision", &arguments), "admin");
     assert_command_fails(&mut first.build_command("fleet unite 0123456789ab"), "no reachable node");
     assert_eq!(first.run_json(&arguments)["fleet_id"], fleet_ids[1]);
+    assert_eq!(first.run_json("status")["member_count"], 2 * NODE_COUNT + 1);
     clusters.iter().for_each(|cluster| cluster.wait_for_contribution_count(2));
     wait_until_equal(|| first.run_json("status --fleet")["foreign_fleets"].clone(), json!([]));
     assert_eq!(first.run_json(&arguments)["duplicate"], true);
