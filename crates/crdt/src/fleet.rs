@@ -16,6 +16,9 @@ pub enum FleetFact {
     Identified { fleet_id: Hash },
     /// An admin has stated that the node's incarnations up to `incarnation` have stopped.
     MemberRemoved { node_id: Hash, incarnation: u64 },
+    /// The node may have started again since `incarnation` announced its shutdown, and only removed members
+    /// may know of that.
+    ShutdownRevoked { node_id: Hash, incarnation: u64 },
 }
 
 impl FleetFact {
@@ -50,6 +53,14 @@ impl FleetFacts {
     pub fn iter_removals(&self) -> impl Iterator<Item = (Hash, u64)> {
         self.0.keys().filter_map(|fact| match *fact {
             FleetFact::MemberRemoved { node_id, incarnation } => Some((node_id, incarnation)),
+            _ => None,
+        })
+    }
+
+    /// Iterates over the node id and the incarnation of each revoked shutdown.
+    pub fn iter_revoked_shutdowns(&self) -> impl Iterator<Item = (Hash, u64)> {
+        self.0.keys().filter_map(|fact| match *fact {
+            FleetFact::ShutdownRevoked { node_id, incarnation } => Some((node_id, incarnation)),
             _ => None,
         })
     }

@@ -8,7 +8,10 @@ use mergemesh_protocol::{RestoredState, is_finalization};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
-use crate::{member_file::read_members, threads::run_and_wait};
+use crate::{
+    member_file::{read_members, record_previous_release},
+    threads::run_and_wait,
+};
 
 pub(crate) const RETENTION_FILE: &str = "retention";
 pub(crate) const HISTORY_DIRECTORY: &str = "history";
@@ -66,6 +69,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
     let members = read_members(&directory)?;
+    let has_seen_previous_release = record_previous_release(&directory, &members);
     let ages = directory.read_checked_file(RETENTION_FILE)?;
     let disk = Disk { directory, reserve, blobs };
     // The previous release may have stored the finalization, or a process that then crashed.
@@ -74,6 +78,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let restored = RestoredState {
         records,
         members,
+        has_seen_previous_release,
         former_addresses: Vec::new(),
         retention_ages: ages
             .and_then(|bytes| postcard::from_bytes(&bytes).ok())

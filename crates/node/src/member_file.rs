@@ -3,11 +3,12 @@
 
 use std::{fs, io, os::unix::fs::MetadataExt, sync::Arc, time::SystemTime};
 
-use mergemesh_protocol::{Identity, Member};
+use mergemesh_protocol::{Identity, Member, PROTOCOL_VERSION};
 use mergemesh_store::DataDirectory;
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "members";
+const UPGRADE_MARKER_NAME: &str = "upgraded";
 
 /// The identity, incarnation, down mark and wire version.
 type Entry = (Identity, u64, Option<u64>, u32);
@@ -79,6 +80,19 @@ pub(crate) fn read_members(directory: &DataDirectory) -> io::Result<Vec<Arc<Memb
     Ok(read_file(directory)?.0)
 }
 
+/// Returns whether the directory has ever listed a node of the previous release. A marker file keeps that
+/// fact, since each member's entry changes with its upgrade.
+pub(crate) fn record_previous_release(directory: &DataDirectory, members: &[Arc<Member>]) -> bool {
+    if directory.get_path(UPGRADE_MARKER_NAME).exists() {
+        return true;
+    }
+    let is_listed = members.iter().any(|member| member.wire_version < PROTOCOL_VERSION);
+    if is_listed && let Err(error) = directory.write_checked_file(UPGRADE_MARKER_NAME, &[]) {
+        tracing::warn!(%error, "cannot create the file `{UPGRADE_MARKER_NAME}`");
+    }
+    is_listed
+}
+
 /// The first of `members` must be this node.
 pub(crate) fn write_members(directory: &DataDirectory, members: &[Arc<Member>]) -> io::Result<()> {
     let addresses = Vec::from_iter(members.first().map(|own| own.identity.address.clone()));
@@ -127,6 +141,19 @@ mod tests {
         let earlier_file = vec![(Hash([7; 32]), "a:1", "eu", 5_u64, None::<u64>, 4_u32)];
         let bytes = postcard::to_stdvec(&earlier_file).unwrap();
         assert_eq!(decode_file(&bytes).unwrap().0, members[..1]);
+    }
+
+    #[test]
+    fn a_directory_remembers_the_previous_release_after_every_member_is_upgraded() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        let identity =
+            Identity { node_id: Hash([1; 32]), address: "b:1".into(), region: "us".into() };
+        let results = [6, 5, 6].map(|wire_version| {
+            let member = Member { wire_version, ..Member::new(identity.clone(), 1) };
+            record_previous_release(&directory, &[member.into()])
+        });
+        assert_eq!(results, [false, true, true]);
     }
 
     #[test]

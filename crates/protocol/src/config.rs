@@ -25,6 +25,8 @@ pub struct RestoredState {
     pub members: Vec<Arc<Member>>,
     /// Where this data directory, and not a copy of it, has run before.
     pub former_addresses: Vec<Arc<str>>,
+    /// Whether `members` has ever listed a node of the previous release, this one included.
+    pub has_seen_previous_release: bool,
     pub retention_ages: Vec<RetentionAge>,
     /// Files that were verified and fsynced.
     pub durable_files: Vec<BlobFile>,

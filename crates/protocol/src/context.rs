@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub rng: Xoshiro256PlusPlus,
     pub counters: Counters,
     pub previous_wire_links: PreviousWireLinks,
+    /// Whether this node or a peer knows that the fleet has run the previous release.
+    pub has_seen_previous_release: bool,
     effects: VecDeque<Effect>,
     /// Messages between this node's own coordinator and replica.
     local_messages: VecDeque<Message>,
@@ -35,6 +37,7 @@ impl Context {
             rng: Xoshiro256PlusPlus::seed_from_u64(random_seed),
             counters: Counters::default(),
             previous_wire_links: PreviousWireLinks::default(),
+            has_seen_previous_release: false,
             effects: VecDeque::new(),
             local_messages: VecDeque::new(),
             retained_links: Vec::new(),

@@ -96,6 +96,7 @@ impl Core {
             admission,
             peers,
         };
+        core.context.has_seen_previous_release = restored.has_seen_previous_release;
         core.records.restore_records(&restored.records);
         core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
         core.peers.supersede_former_processes(&restored.former_addresses, now);

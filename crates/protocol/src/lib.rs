@@ -62,7 +62,7 @@ pub use self::{
     counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
     effect::{Effect, MergeJob},
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},
-    peers::{MemberSelection, RemovalError, SilentMember, create_removal_facts},
+    peers::{MemberSelection, RemovalError, SilentMember},
     query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},
     records::RefreshOutcome,

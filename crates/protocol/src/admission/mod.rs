@@ -5,7 +5,7 @@
 //! | Empty | Empty | Is admitted. Both belong to the fleet that the first write of either founds |
 //! | Empty | Of a fleet | Is admitted if the seeds let this node adopt that fleet. Its other links then close |
 //! | Of a fleet | Empty | Waits until the peer has adopted this fleet |
-//! | Of a fleet | Of a fleet | Is admitted if either has an id that the other names, and else raises an alarm |
+//! | Of a fleet | Of a fleet | Is admitted if either has an id, or all the members, that the other names, and else raises an alarm |
 
 mod foreign_fleets;
 mod seeds;
@@ -28,12 +28,12 @@ use self::{
     foreign_fleets::ForeignFleets,
     seeds::{Adoption, SeedStatus, Seeds},
     tuning::{
-        ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, FOUNDING_ID_COUNT, HELLO_INTERVAL,
+        ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, FOUNDING_ID_COUNT, HELLO_INTERVAL, HELLO_MEMBER_COUNT,
         MAX_ACCEPTED_PENDING_LINKS,
     },
 };
 use crate::{
-    Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION,
+    Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION, REPLICA_COUNT,
     context::Context,
     peers::Peers,
     records::{Records, create_identity_record},
@@ -60,10 +60,22 @@ pub(crate) struct Admission {
     foreign_fleets: ForeignFleets,
     deferral_end: Duration,
     has_refused_adoption: bool,
+    /// The members that this node met before an adoption may belong to another fleet.
+    has_adopted: bool,
 }
 
-fn find_shared_id(records: &Records, hello: &FleetHello) -> Option<Hash> {
-    hello.identity.iter_ids().chain(hello.shared_id).find(|id| records.has_fleet_id(id))
+/// Before the finalization, two sides of a partition that each have a first write share only their members.
+fn find_shared_id(peers: &Peers, records: &Records, hello: &FleetHello) -> Option<Hash> {
+    let has_same_members = !records.get_fleet_identity().is_empty()
+        && hello.member_ids.len() >= REPLICA_COUNT
+        && hello.member_ids.iter().all(|id| peers.get_membership().is_node_known(*id));
+    let mut ids = hello.identity.iter_ids().chain(hello.shared_id);
+    ids.find(|id| has_same_members || records.has_fleet_id(id))
+}
+
+fn iter_sorted_node_ids(peers: &Peers) -> impl Iterator<Item = Hash> {
+    let members = peers.get_membership().iter_members();
+    BTreeSet::from_iter(members.map(|(_, member, _)| member.node_id)).into_iter()
 }
 
 /// Lists the identity records that the replicas of a write with `planned` records must store too.
@@ -88,11 +100,10 @@ pub(crate) fn plan_identity_records(
     let fleet_ids = match identity.get_fleet_id() {
         _ if !is_finalized => Vec::new(),
         Some(fleet_id) => vec![fleet_id],
-        None => {
-            let members = peers.get_membership().iter_members();
-            let node_ids = BTreeSet::from_iter(members.map(|(_, member, _)| member.node_id));
-            node_ids.iter().take(FOUNDING_ID_COUNT).map(|id| Hash::hash_bytes(&id.0)).collect()
-        }
+        None => iter_sorted_node_ids(peers)
+            .take(FOUNDING_ID_COUNT)
+            .map(|id| Hash::hash_bytes(&id.0))
+            .collect(),
     };
     fleet_ids.into_iter().map(create_identity_record).filter(|it| !planned.contains(it)).collect()
 }
@@ -105,6 +116,7 @@ impl Admission {
             foreign_fleets: ForeignFleets::default(),
             deferral_end: Duration::ZERO,
             has_refused_adoption: false,
+            has_adopted: false,
         }
     }
 
@@ -120,6 +132,7 @@ impl Admission {
     pub fn add_link(
         &mut self,
         context: &mut Context,
+        peers: &Peers,
         records: &Records,
         link: LinkId,
         peer: Identity,
@@ -131,7 +144,7 @@ impl Admission {
         let (next_hello, deadline) =
             (context.now + HELLO_INTERVAL, context.now + ADMISSION_TIMEOUT);
         // With the hello, a dialer that is turned away backs off, and does not mark this node down.
-        self.send_hello(context, records, link, None);
+        self.send_hello(context, peers, records, link, None);
         let accepted =
             self.pending_links.values().filter(|pending| pending.dialed_address.is_none());
         if dialed_address.is_none() && accepted.count() >= MAX_ACCEPTED_PENDING_LINKS {
@@ -160,15 +173,23 @@ impl Admission {
     pub fn send_hello(
         &self,
         context: &mut Context,
+        peers: &Peers,
         records: &Records,
         link: LinkId,
         received: Option<&FleetHello>,
     ) {
+        let identity = records.get_fleet_identity().clone();
+        let member_ids = match identity.is_empty() || identity.is_identified() || self.has_adopted {
+            true => Vec::new(),
+            false => iter_sorted_node_ids(peers).take(HELLO_MEMBER_COUNT).collect(),
+        };
         let hello = FleetHello {
-            identity: records.get_fleet_identity().clone(),
+            identity,
+            member_ids,
+            has_seen_previous_release: context.has_seen_previous_release,
             seed_keys: self.seeds.list_keys(),
             is_reply: received.is_some(),
-            shared_id: received.and_then(|hello| find_shared_id(records, hello)),
+            shared_id: received.and_then(|hello| find_shared_id(peers, records, hello)),
         };
         context.emit_effect(Effect::Send { link, message: Message::FleetHello(Box::new(hello)) });
     }
@@ -191,7 +212,7 @@ impl Admission {
             self.seeds.record_status(address, SeedStatus::Empty);
             return is_empty.then_some(Decision::Admit);
         };
-        if find_shared_id(records, hello).is_some() {
+        if find_shared_id(peers, records, hello).is_some() {
             return Some(Decision::Admit);
         } else if !is_empty {
             // Only a reply shows that the peer has none of this node's ids either.
@@ -206,6 +227,7 @@ impl Admission {
         match self.seeds.check_adoption(peers, peer, &hello.seed_keys) {
             Adoption::Allowed if !is_committing => {
                 tracing::info!(%fleet_id, address = %peer.address, "joined the fleet of a peer");
+                self.has_adopted = true;
                 Some(Decision::Adopt)
             }
             Adoption::Allowed | Adoption::Deferred => {
@@ -229,6 +251,7 @@ impl Admission {
     pub fn handle_tick(
         &mut self,
         context: &mut Context,
+        peers: &Peers,
         records: &Records,
         tick_delay: Duration,
     ) -> Vec<LinkId> {
@@ -243,7 +266,7 @@ impl Admission {
                 due_links.push(*link);
             }
         }
-        due_links.into_iter().for_each(|link| self.send_hello(context, records, link, None));
+        due_links.into_iter().for_each(|link| self.send_hello(context, peers, records, link, None));
         expired_links
     }
 }

@@ -43,6 +43,10 @@ struct Network {
 
 impl Network {
     fn add_node(&mut self, seeds: &[usize], records: Vec<Record>) -> usize {
+        self.restore_node(seeds, RestoredState { records, ..RestoredState::default() })
+    }
+
+    fn restore_node(&mut self, seeds: &[usize], restored: RestoredState) -> usize {
         let index = self.cores.len();
         let config = Config {
             identity: create_identity(index as u64),
@@ -51,7 +55,6 @@ impl Network {
             scrub_interval: std::time::Duration::from_secs(3600),
             retention: Default::default(),
         };
-        let restored = RestoredState { records, ..RestoredState::default() };
         self.cores.push(Core::new(config, restored, Now::default()));
         index
     }
@@ -231,4 +234,18 @@ fn a_union_needs_two_finalized_fleets_that_have_met() {
     for (node, prefix) in [(0, &*upgraded_id.to_string()), (2, "010101010101")] {
         assert_eq!(resolve_fleet(node, prefix), Err(UnionError::NotFinalized(upgraded_id)));
     }
+}
+
+#[test]
+fn members_of_a_fleet_without_an_id_link_after_concurrent_first_writes() {
+    let mut network = Network::default();
+    for number in 1..4 {
+        let members = (0..3).map(|index| Member::new(create_identity(index), 1).into()).collect();
+        let records = vec![create_record(number)];
+        network.restore_node(&[0], RestoredState { records, members, ..RestoredState::default() });
+    }
+    assert!(network.dial_node(0, 1));
+    assert_eq!(network.list_record_counts(), [2, 2, 1]);
+    let foreign_node = network.add_node(&[0], vec![create_record(9)]);
+    assert!(!network.dial_node(foreign_node, 0));
 }

@@ -59,13 +59,20 @@ impl Core {
             self.records.adopt_fleet(&mut self.context, &hello.identity);
         }
         if !hello.is_reply || decision == Some(Decision::Adopt) {
-            self.admission.send_hello(&mut self.context, &self.records, link, Some(hello));
+            self.admission.send_hello(
+                &mut self.context,
+                &self.peers,
+                &self.records,
+                link,
+                Some(hello),
+            );
         }
         if decision == Some(Decision::Refuse) {
             self.close_link(link);
         } else if decision.is_some()
             && let Some(PendingLink { peer, dialed_address, .. }) = self.admission.remove_link(link)
         {
+            self.context.has_seen_previous_release |= hello.has_seen_previous_release;
             self.admit_link(link, peer, dialed_address);
         }
     }
@@ -83,7 +90,9 @@ impl Core {
     }
 
     pub(super) fn tick_admission(&mut self, tick_delay: Duration) {
-        for link in self.admission.handle_tick(&mut self.context, &self.records, tick_delay) {
+        for link in
+            self.admission.handle_tick(&mut self.context, &self.peers, &self.records, tick_delay)
+        {
             self.close_link(link);
         }
     }

@@ -16,11 +16,19 @@ impl Core {
         self.context.previous_wire_links.add_link(link, release.wire_version);
         if !self.context.previous_wire_links.contains_link(link) {
             self.refused_peers.remove_peer(&peer.address);
-            self.admission.add_link(&mut self.context, &self.records, link, peer, dialed_address);
+            self.admission.add_link(
+                &mut self.context,
+                &self.peers,
+                &self.records,
+                link,
+                peer,
+                dialed_address,
+            );
         } else if self.refuses_previous_release() {
             self.refuse_outdated_link(link, &peer);
             dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
         } else {
+            self.context.has_seen_previous_release = true;
             self.admit_link(link, peer, dialed_address);
         }
     }

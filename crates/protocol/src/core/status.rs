@@ -67,6 +67,11 @@ impl Core {
         )
     }
 
+    /// Returns the facts that remove `members`.
+    pub fn plan_removal(&self, members: &[Arc<Member>]) -> Vec<mergemesh_crdt::FleetFact> {
+        self.peers.get_membership().plan_removal(members)
+    }
+
     /// Returns whether this node has stored the records that one of `node_ids` had when it answered a
     /// probe after `previous_probe_number`.
     pub fn has_records_of(&self, node_ids: &[Hash], previous_probe_number: u64) -> bool {

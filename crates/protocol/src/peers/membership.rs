@@ -19,7 +19,7 @@ use std::{
 use mergemesh_types::Hash;
 use rand::Rng;
 
-pub use self::removal::{MemberSelection, RemovalError, create_removal_facts};
+pub use self::removal::{MemberSelection, RemovalError};
 use self::succession::Succession;
 use super::{
     dial_table::DialTable,
@@ -54,6 +54,8 @@ pub(crate) struct Membership {
     refuted_incarnation: Option<u64>,
     /// By node id, the highest incarnation that a stored record has removed.
     removed_incarnations: BTreeMap<Hash, u64>,
+    /// The node id and the incarnation of each `ShutdownRevoked` fact.
+    revoked_shutdowns: BTreeSet<(Hash, u64)>,
     applied_fact_count: usize,
     succession: Succession,
     /// Grows whenever the set of live members changes.
@@ -80,6 +82,7 @@ impl Membership {
             updates: BTreeMap::new(),
             refuted_incarnation: None,
             removed_incarnations: BTreeMap::new(),
+            revoked_shutdowns: BTreeSet::new(),
             applied_fact_count: 0,
             succession: Succession::default(),
             view_number: 1,
@@ -301,7 +304,7 @@ impl Membership {
         let convert_entry = |(_, Entry { member, state }): (_, &Entry)| SilentMember {
             identity: member.identity.clone(),
             is_live: *state == State::Live,
-            has_stopped: member.has_stopped,
+            has_stopped: self.is_stopped(member),
         };
         silent.map(convert_entry).collect()
     }

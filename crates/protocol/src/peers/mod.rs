@@ -16,7 +16,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_crdt::FleetFacts;
 
-pub use self::membership::{MemberSelection, RemovalError, SilentMember, create_removal_facts};
+pub use self::membership::{MemberSelection, RemovalError, SilentMember};
 pub(crate) use self::{
     directory::{BucketHashes, mix_bits, toggle_checksum},
     links::{Link, LinkHealth, Links},

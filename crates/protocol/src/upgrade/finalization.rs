@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Identity, Member, MemberSelection, PROTOCOL_VERSION, Release, RemovalError, context::Context,
-    create_removal_facts, peers::Peers, records::Records,
+    peers::Peers, records::Records,
 };
 
 const MAX_NAMED_MEMBER_COUNT: usize = 20;
@@ -82,7 +82,7 @@ pub(crate) fn list_founding_facts(
     let is_new_fleet = records.get_stored().get_count() == 0
         && (identity.is_empty() || identity.is_identified())
         && peers.get_membership().iter_entries().all(|it| it.wire_version >= PROTOCOL_VERSION)
-        && context.previous_wire_links.list_links().is_empty();
+        && !context.has_seen_previous_release;
     if is_new_fleet { list_finalization_facts() } else { Vec::new() }
 }
 
@@ -116,6 +116,6 @@ pub(crate) fn plan_finalization(
     if !is_finalized && blocking != BlockingMembers::default() {
         return Err(FinalizationError::Blocked(blocking));
     }
-    let removals = create_removal_facts(&removed);
+    let removals = membership.plan_removal(&removed);
     Ok(list_finalization_facts().into_iter().chain(removals).collect())
 }

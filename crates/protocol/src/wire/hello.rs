@@ -15,4 +15,8 @@ pub struct FleetHello {
     pub is_reply: bool,
     /// In a reply, an id of the receiver's identity that the sender has as a fleet id or a record.
     pub shared_id: Option<Hash>,
+    /// The lowest node ids of a fleet that has records, but no `Identified` fact.
+    pub member_ids: Vec<Hash>,
+    /// The fleet has run the previous release, so its first write must not finalize it.
+    pub has_seen_previous_release: bool,
 }

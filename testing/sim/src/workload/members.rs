@@ -1,6 +1,6 @@
 //! Removals of members.
 
-use mergemesh_protocol::{MemberSelection, WriteRequest, create_removal_facts};
+use mergemesh_protocol::{MemberSelection, WriteRequest};
 
 use super::RETRY_COUNT;
 use crate::world::World;
@@ -12,7 +12,7 @@ impl World {
             return;
         };
         let members = process.core.select_removable_members(&MemberSelection::default(), &[]);
-        let facts = create_removal_facts(&members.expect("an empty selection is valid"));
+        let facts = process.core.plan_removal(&members.expect("an empty selection is valid"));
         if !facts.is_empty() {
             self.send_request(node, WriteRequest::AddFleetFacts(facts), RETRY_COUNT);
         }

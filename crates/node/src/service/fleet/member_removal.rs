@@ -6,9 +6,7 @@ use mergemesh_api::{
     ApiError, DownMember, DownMemberList, DownMemberParameters, ErrorCode, RemoveMembersResponse,
     format_time,
 };
-use mergemesh_protocol::{
-    Member, MemberSelection, RemovalError, WriteRequest, create_removal_facts,
-};
+use mergemesh_protocol::{Member, MemberSelection, RemovalError, WriteRequest};
 
 use super::wait::convert_identity;
 use crate::{Node, service::check_caught_up};
@@ -65,7 +63,8 @@ impl Node {
             let message = "the previous release cannot read a removal; end the upgrade with `mergemesh fleet finalize --remove NODE_ID...`";
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
-        let ack = self.write(WriteRequest::AddFleetFacts(create_removal_facts(&members))).await?;
+        let facts = self.read_state().core.plan_removal(&members);
+        let ack = self.write(WriteRequest::AddFleetFacts(facts)).await?;
         self.wait_for_local_copy(&ack).await?;
         Ok(RemoveMembersResponse {
             removed: members

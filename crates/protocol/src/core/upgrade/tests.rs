@@ -115,3 +115,39 @@ fn a_finalized_node_refuses_the_previous_release_and_stops_the_pools_of_a_member
     core.accept_member_link(Now::default(), LinkId(3), create_identity(1));
     assert_eq!(core.list_outdated_peers(), ["2".into()]);
 }
+
+#[test]
+fn an_empty_fleet_does_not_finalize_itself_after_its_last_member_is_upgraded() {
+    let mut core = create_core(Vec::new(), Vec::new());
+    open_previous_wire_link(&mut core, 1);
+    core.handle_event(Now::default(), Event::LinkClosed { link: LinkId(1) });
+    take_messages(&mut core.context);
+    // A node that joins later learns of the upgrade from a hello.
+    let (mut new_core, link) = (create_core(Vec::new(), Vec::new()), LinkId(2));
+    for core in [&mut core, &mut new_core] {
+        core.open_link(link, create_identity(2), Release::get_current(), None);
+    }
+    for (_, message) in take_messages(&mut core.context) {
+        new_core.handle_event(Now::default(), Event::Message { link, message });
+    }
+    for core in [core, new_core] {
+        assert_eq!(upgrade::list_founding_facts(&core.context, &core.peers, &core.records), []);
+    }
+}
+
+#[test]
+fn a_record_counts_as_single_region_until_a_region_with_the_previous_release_has_it() {
+    let mut member = create_member(1, 5, false);
+    member.identity.region = "remote".into();
+    let (link, peer) = (LinkId(1), member.identity.clone());
+    let mut core = create_core(vec![create_pool_record(create_payload(1)).1], vec![member]);
+    core.tick_replication();
+    assert_eq!(core.count_single_region_items().record_count, 1);
+    core.open_link(link, peer, Release::get_previous(), None);
+    core.broadcast_summary();
+    // The peer's summary equals this node's.
+    for (_, message) in take_messages(&mut core.context) {
+        core.handle_event(Now::default(), Event::Message { link, message });
+    }
+    assert_eq!(core.count_single_region_items(), crate::SingleRegionCounts::default());
+}

@@ -46,7 +46,7 @@ pub enum RemovalError {
 }
 
 /// Returns one fact for each node id of `members`.
-pub fn create_removal_facts(members: &[Arc<Member>]) -> Vec<FleetFact> {
+fn create_removal_facts(members: &[Arc<Member>]) -> Vec<FleetFact> {
     let pairs = BTreeSet::from_iter(members.iter().map(|it| (it.identity.node_id, it.incarnation)));
     let highest = BTreeMap::from_iter(pairs).into_iter();
     highest
@@ -57,6 +57,38 @@ pub fn create_removal_facts(members: &[Arc<Member>]) -> Vec<FleetFact> {
 impl Membership {
     pub fn is_removed(&self, member: &Member) -> bool {
         self.removed_incarnations.get(&member.identity.node_id) >= Some(&member.incarnation)
+    }
+
+    /// Returns whether `member` has announced its shutdown, and no removal has revoked that.
+    pub(super) fn is_stopped(&self, member: &Member) -> bool {
+        member.has_stopped
+            && !self.revoked_shutdowns.contains(&(member.identity.node_id, member.incarnation))
+    }
+
+    /// Returns the facts that remove `members`.
+    ///
+    /// A stopped node serves again only after it has caught up from a running one, or with a stopped majority.
+    /// Either fails a wait behind a partition. A removal can end that, so it revokes the others' shutdowns.
+    pub fn plan_removal(&self, members: &[Arc<Member>]) -> Vec<FleetFact> {
+        let mut facts = create_removal_facts(members);
+        let (stopped, others): (Vec<_>, Vec<_>) =
+            self.iter_entries().partition(|it| self.is_stopped(it));
+        let may_hide_restart = |it: &Arc<Member>| {
+            !self.is_removed(it) && (!self.is_stopped(it) || stopped.len() > others.len())
+        };
+        if members.iter().any(may_hide_restart) {
+            let removed_ids = BTreeSet::from_iter(members.iter().map(|it| it.identity.node_id));
+            let pairs =
+                BTreeSet::from_iter(stopped.iter().map(|it| (it.identity.node_id, it.incarnation)));
+            let remaining = pairs.into_iter().filter(|(node_id, _)| !removed_ids.contains(node_id));
+            facts.extend(
+                remaining.map(|(node_id, incarnation)| FleetFact::ShutdownRevoked {
+                    node_id,
+                    incarnation,
+                }),
+            );
+        }
+        facts
     }
 
     /// Applies the new removals of `facts`. A node that `is_caught_up` when it learns of its own removal
@@ -72,6 +104,7 @@ impl Membership {
         {
             return;
         }
+        self.revoked_shutdowns = facts.iter_revoked_shutdowns().collect();
         for (node_id, incarnation) in facts.iter_removals() {
             if self.removed_incarnations.get(&node_id) >= Some(&incarnation) {
                 continue;
@@ -160,7 +193,9 @@ impl Membership {
         let get_down_time = |it: &Member| {
             Duration::from_millis(unix_ms.saturating_sub(it.down_at_ms.unwrap_or(unix_ms)))
         };
-        let members = entries.into_iter().map(|entry| entry.member.clone());
+        let members = entries.into_iter().map(|Entry { member, .. }| {
+            Arc::new(Member { has_stopped: self.is_stopped(member), ..Member::clone(member) })
+        });
         Ok(members
             .filter(|it| is_in_region(it) && Some(get_down_time(it)) >= selection.min_down_time)
             .collect())

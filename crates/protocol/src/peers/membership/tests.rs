@@ -293,3 +293,28 @@ fn running_clones_stop_displacing_each_other() {
         }
     }
 }
+
+#[test]
+fn a_removal_that_may_hide_a_restart_revokes_the_other_shutdowns() {
+    // Member 1 is removed, and member 4 has announced its shutdown.
+    for (stopped_indexes, expected) in [(&[4][..], false), (&[1, 4], true), (&[1, 2, 4], false)] {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        let members = [1, 2, 3, 4].map(|index| Member {
+            has_stopped: stopped_indexes.contains(&index),
+            ..create_mark(index, 1)
+        });
+        merge_members(context, &mut peers, members.clone());
+        let mut facts = FleetFacts::default();
+        for fact in peers.membership.plan_removal(&[members[0].clone().into()]) {
+            facts.apply(&Record::new(0, &fact.into_operation()));
+        }
+        peers.apply_removals(context, &facts, true);
+        let is_stopped = |peers: &Peers| {
+            let silent = peers.membership.list_silent_members(std::iter::empty());
+            silent.iter().find(|it| it.identity == create_identity(4)).unwrap().has_stopped
+        };
+        assert_eq!(is_stopped(&peers), expected, "{stopped_indexes:?}");
+        merge_members(context, &mut peers, [Member { has_stopped: true, ..create_mark(4, 2) }]);
+        assert!(is_stopped(&peers), "a later shutdown counts");
+    }
+}
