@@ -293,7 +293,7 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
     assert_eq!(Vec::from_iter(cases.into_iter().filter(is_unreported)), []);
 }
 
-/// `journal/bug-failing-seeds-of-cee5befa.md` has the causes. Any change of the protocol may alter a
+/// `journal/bug-failing-seeds-of-*.md` have the causes. Any change of the protocol may alter a
 /// seed's schedule, so a seed that passes is no evidence of a fix.
 #[test]
 fn the_seeds_of_fixed_bugs_keep_every_promise() {
@@ -305,6 +305,15 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (184_006_787, false),
         (185_008_411, true),
         (185_009_895, true),
+        (410_000_094, false),
+        (410_000_877, false),
+        (410_000_960, false),
+        (410_002_319, false),
+        (420_000_860, true),
+        (771_000_122, false),
+        (771_002_084, false),
+        (771_002_086, false),
+        (773_000_362, true),
         (908_272_443, false),
         (908_277_212, false),
         (908_278_943, false),
