@@ -326,3 +326,12 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
+
+/// `journal/bug-failing-seeds-of-6bb6a448.md` has the causes.
+#[test]
+fn the_seeds_of_open_bugs_still_fail() {
+    for (seed, check) in [(917_002_280, Check::NoLostWrite), (917_002_638, Check::Convergence)] {
+        let violation = run_scenario(Scenario::generate_from_seed(seed), None).err();
+        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
+    }
+}
