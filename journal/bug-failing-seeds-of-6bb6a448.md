@@ -5,5 +5,5 @@
 
 | Seed | Cause |
 |---|---|
-| 917002280 | `NoLostWrite`. A bit of node0's base flips at 74.36 s, and the node fetches the chunk again. A merge that had read the flip then causes a second scan, which finds the file complete. The trace has no fsync of it before three acknowledgements at 74.42 s. Inferred: the second scan drops the pending fsync, or the oracle counts a replica that confirmed before the flip |
+| 917002280 | `NoLostWrite`. A bit of node0's base flips at 74.36 s, and the node fetches the chunk again. A merge that had read the flip then causes a second scan, which finds the file complete. The trace has no fsync of it before three acknowledgements at 74.42 s. By the code, a repaired file is fsynced in the background. Whether the product or the oracle is wrong about a replica that is damaged during a write is undecided |
 | 917002638 | `Convergence`. An unfinalized fleet's identity is its oldest records, and this one has none when it is partitioned at 7.6 s. Each side acknowledges another first write. The nodes know each other's node ids, which could prove that they are one fleet |
