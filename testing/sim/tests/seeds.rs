@@ -319,19 +319,35 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (908_278_943, false),
     ];
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
-        let mut scenario = Scenario::generate_from_seed(seed);
-        if is_sharing {
-            scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
-        }
+        let scenario = generate_scenario(seed, is_sharing);
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
 
-/// `journal/bug-failing-seeds-of-6bb6a448.md` has the causes.
+/// The README's known issues describe these.
 #[test]
 fn the_seeds_of_open_bugs_still_fail() {
-    for (seed, check) in [(917_002_280, Check::NoLostWrite), (917_002_638, Check::Convergence)] {
-        let violation = run_scenario(Scenario::generate_from_seed(seed), None).err();
+    let cases = [
+        (510_001_498, false, Check::PreviousRelease),
+        (510_003_025, false, Check::AtomicRollback),
+        (510_003_388, false, Check::PreviousRelease),
+        (510_003_675, false, Check::Availability),
+        (510_003_902, false, Check::Convergence),
+        (510_004_388, false, Check::Convergence),
+        (520_003_423, true, Check::Readiness),
+        (917_002_280, false, Check::NoLostWrite),
+        (917_002_638, false, Check::Convergence),
+    ];
+    cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
+        let violation = run_scenario(generate_scenario(seed, is_sharing), None).err();
         assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
+    });
+}
+
+fn generate_scenario(seed: u64, is_sharing: bool) -> Scenario {
+    let mut scenario = Scenario::generate_from_seed(seed);
+    if is_sharing {
+        scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
     }
+    scenario
 }
