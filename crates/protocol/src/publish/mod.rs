@@ -147,8 +147,9 @@ impl Publishers {
     }
 
     pub fn lacks_space(&self, view: PublishView) -> bool {
-        let mut causes = self.publishers.values().map(|publisher| publisher.get_stop_cause(view));
-        causes.any(|cause| cause == Some(PoolProblem::DiskFull))
+        let mut causes =
+            self.publishers.values().flat_map(|publisher| publisher.iter_stop_causes(view));
+        causes.any(|cause| cause == PoolProblem::DiskFull)
     }
 
     /// Lists what stops or pauses the pool's publication, and then its other blobs that no node supplies.

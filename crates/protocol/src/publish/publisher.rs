@@ -475,31 +475,33 @@ impl Publisher {
 
     /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.
     pub fn get_stop_cause(&self, view: PublishView) -> Option<PoolProblem> {
-        if self.requires_upgrade {
-            return Some(PoolProblem::UpgradeRequired);
-        } else if self.is_withdrawn && !self.unstored_removal_times.is_empty() {
-            return Some(PoolProblem::RemovalNotStored);
-        } else if let Some(payload_id) = self.missing_base {
-            let lacks_space = view.transfers.lacks_space_for_blob(&payload_id);
-            let cause = if lacks_space {
-                PoolProblem::DiskFull
-            } else {
-                PoolProblem::BaseUnavailable(payload_id)
-            };
-            return view.transfers.is_unavailable(view.blobs, &payload_id).then_some(cause);
-        }
-        if let Some(payload_id) = &self.slots.find_refused_payload() {
+        self.iter_stop_causes(view).next()
+    }
+
+    /// Iterates over all such causes, the most urgent first.
+    pub fn iter_stop_causes(&self, view: PublishView) -> impl Iterator<Item = PoolProblem> + use<> {
+        let classify_blob = |payload_id: &PayloadId, other_cause| {
             let lacks_space = view.transfers.lacks_space_for_blob(payload_id);
-            return Some(if lacks_space {
-                PoolProblem::DiskFull
-            } else {
-                PoolProblem::MergeFailing
+            if lacks_space { PoolProblem::DiskFull } else { other_cause }
+        };
+        let removal_cause = (self.is_withdrawn && !self.unstored_removal_times.is_empty())
+            .then_some(PoolProblem::RemovalNotStored);
+        let causes = if self.requires_upgrade {
+            [Some(PoolProblem::UpgradeRequired), None, None]
+        } else if let Some(payload_id) = self.missing_base {
+            let base_cause = (view.transfers.is_unavailable(view.blobs, &payload_id))
+                .then(|| classify_blob(&payload_id, PoolProblem::BaseUnavailable(payload_id)));
+            [removal_cause, base_cause, None]
+        } else {
+            let payload_cause = (self.slots.find_refused_payload())
+                .map(|payload_id| classify_blob(&payload_id, PoolProblem::MergeFailing));
+            let merge_cause = self.jobs.get_persistent_failure().map(|failure| match failure {
+                MergeFailure::DiskFull => PoolProblem::DiskFull,
+                _ => PoolProblem::MergeFailing,
             });
-        }
-        self.jobs.get_persistent_failure().map(|failure| match failure {
-            MergeFailure::DiskFull => PoolProblem::DiskFull,
-            _ => PoolProblem::MergeFailing,
-        })
+            [removal_cause, payload_cause, merge_cause]
+        };
+        causes.into_iter().flatten()
     }
 
     /// Returns why merges have paused for longer than any timeout.

@@ -124,8 +124,12 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
     let is_included = index.is_some_and(|index| values[index].state == Some(Held));
 
     let skipped = &values[..index.unwrap_or(values.len())];
-    let required_index =
-        skipped.iter().position(|value| value.is_required && value.state != Some(Retracted));
+    let required_index = skipped.iter().position(|value| match value.state {
+        Some(Retracted) => false,
+        // Another slot has served this pending rollback's contribution. What this one has served is earlier.
+        Some(Held) if last_version == LastVersion::Served => false,
+        _ => value.is_required,
+    });
     // A first version may go back or, if the slot was empty before, stay so. A served one need not.
     let may_omit_required = match last_version {
         LastVersion::Served => false,
@@ -147,8 +151,6 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
             }
             _ if may_omit_required => None,
             Some(RefusedByDisk) => Some(Blocker::RefusedPayload(index)),
-            // Another slot has served this held contribution, so this one loses nothing.
-            Some(Held) if index == required_index && last_version == LastVersion::Served => None,
             _ => Some(Blocker::Rollback),
         }
     });

@@ -5,7 +5,10 @@ use mergemesh_types::{Hash, PayloadId};
 
 use super::{
     PublishView, Publishers,
-    tuning::{MAX_BLOCKED_RETRACTION_TIME, MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, RETRY_DELAY},
+    tuning::{
+        MAX_BLOCKED_RETRACTION_TIME, MAX_FAILURE_COUNT, MAX_UNSTORED_REMOVAL_TIME,
+        MIN_OUTPACED_TIME, RETRY_DELAY,
+    },
 };
 use crate::{
     Effect, LinkId, MergeFailure, MergeJob, MergeOutput, PoolProblem, UNAVAILABLE_TIMEOUT,
@@ -398,6 +401,26 @@ fn a_stopped_pool_is_served_until_its_version_has_a_retracted_contribution() {
 }
 
 #[test]
+fn an_unstored_removal_does_not_hide_a_lack_of_space_for_models() {
+    let mut node = Node::new(&[1]);
+    node.push_payload(2);
+    for _ in 0..MAX_FAILURE_COUNT {
+        assert!(!node.publishers.lacks_space(get_view!(node)));
+        assert!(node.start_merge().is_some());
+        node.finish_merge(Err(MergeFailure::DiskFull));
+        node.context.now += RETRY_DELAY;
+    }
+    let publisher = node.publishers.publishers.get_mut(&node.pool_id).unwrap();
+    for _ in 0..2 {
+        publisher.set_unstored_removals(&mut node.context, [Hash([1; 32])].into_iter());
+        node.context.now += MAX_UNSTORED_REMOVAL_TIME;
+    }
+    let stop_cause = node.publishers.get_stop_cause(get_view!(node), &node.pool_id);
+    assert_eq!(stop_cause, Some(PoolProblem::RemovalNotStored));
+    assert!(node.publishers.lacks_space(get_view!(node)));
+}
+
+#[test]
 fn an_outvoted_model_is_withdrawn_and_rebuilt_until_a_peer_confirms_it() {
     let mut node = Node::new(&[1]);
     let [report] = node.publishers.list_version_reports(node.context.now)[..] else {
@@ -526,6 +549,36 @@ fn a_rollback_is_published_together_and_delays_no_other_write() {
     assert_eq!(node.publish_version(), Some(vec![1, 2, 5]));
     node.hold_payload(4);
     assert_eq!(node.publish_version(), Some(vec![3, 4, 5]));
+}
+
+#[test]
+fn a_slot_awaits_its_lost_payload_although_another_slot_serves_the_target_of_its_rollback() {
+    let mut node = Node::with_slots();
+    node.write_slots(&[("c", 1)]);
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3)]);
+    assert_eq!(node.publish_version(), Some(vec![1, 2, 3]));
+
+    // The rollback gives slot `a` payload 1 again, and waits for payload 4 of slot `b`.
+    node.write_slots(&[("b", 4)]);
+    let set = &node.records.get_pools().get_pool(&node.pool_id).unwrap().contributions;
+    let get_entry = |number: u8| set.get_saved(&Hash([number; 32])).unwrap().contribution;
+    let mut writes = plan_rollback(set, &[1, 4].map(get_entry).into_iter().collect());
+    assert_eq!(writes.len(), 1);
+    writes[0].previous_id = Some(get_entry(3).contribution_id);
+    (writes[0].action, writes[0].contribution_id) =
+        (mergemesh_crdt::SlotAction::Select, get_entry(1).contribution_id);
+    for part in split_batch(node.pool_id, derive_rollback_id(Hash::default()), writes) {
+        node.apply_record(&Record::new(6, &Operation::WriteSlots(part)));
+    }
+    assert_eq!(node.publish_version(), None);
+
+    let file = create_file(3, 1);
+    node.blobs.demote_file(file);
+    node.publishers.update_blob(node.context.now, get_view!(node), file.get_payload_id());
+    assert_eq!(node.publish_version(), None);
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![1, 4]));
 }
 
 #[test]
