@@ -70,6 +70,8 @@ pub(crate) struct File {
     pub was_damaged: bool,
     /// Whether it was emptied while no process ran, and has not been verified since.
     pub is_truncated: bool,
+    /// Whether the last process has started its deletion.
+    pub is_being_deleted: bool,
     pub name: Name,
     /// The name at the last fsync of the directory.
     synced_name: Option<Name>,
@@ -291,6 +293,7 @@ impl Disk {
             ..RestoredState::default()
         };
         for (&file_id, file) in &mut self.files {
+            file.is_being_deleted = false;
             let (list, hash) = match file.name {
                 Name::Upload => continue,
                 Name::Partial(hash) => (&mut state.partial_files, hash),

@@ -345,6 +345,7 @@ impl World {
             return;
         }
         self.observe_file_deletion(node, file);
+        self.hosts[node].disk.files.entry(file.file_id).and_modify(|it| it.is_being_deleted = true);
         let delay = self.draw_access_time(node, 0);
         self.schedule_work(node, delay, move |world| {
             world.hosts[node].disk.delete_file(file.file_id);

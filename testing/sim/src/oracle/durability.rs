@@ -1,5 +1,8 @@
 //! P1: three disks hold a write when it is acknowledged, and each keeps it until it is damaged.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_protocol::{Identity, REPLICA_COUNT, WriteAck};
@@ -224,10 +227,17 @@ impl Subject {
     }
 
     fn is_intact_except(&self, disk: &Disk, ignored_blobs: &BTreeSet<Hash>) -> bool {
+        // A fault has damaged the file that replaces this one, and its repair may be unsynced.
+        let has_damaged_replacement = |file: &File| {
+            let mut copies = file.content_hash.into_iter().flat_map(|hash| disk.iter_copies(hash));
+            file.is_being_deleted && copies.any(|copy| copy.was_damaged && !copy.is_being_deleted)
+        };
+        let is_saved =
+            |file: &File| file.is_durable() && file.is_intact() && !has_damaged_replacement(file);
         // A duplicate upload with flipped bits is about to replace the intact file.
         let is_intact = |hash| {
             ignored_blobs.contains(&hash)
-                || disk.has_copy(hash, &|file| file.is_durable() && file.is_intact())
+                || disk.has_copy(hash, &is_saved)
                     && disk.iter_copies(hash).all(|file| !file.has_flipped_bits())
         };
         let blobs = self.list_blobs(&disk.log.ledger);
