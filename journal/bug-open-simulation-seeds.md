@@ -5,15 +5,12 @@
 
 | Seed | Cause |
 |---|---|
-| 917002280 | `NoLostWrite`. A bit of node0's base flips at 74.36 s, and the node fetches the chunk again. A merge that had read the flip then causes a second scan, which finds the file complete. The trace has no fsync of it before three acknowledgements at 74.42 s. By the code, a repaired file is fsynced in the background. Whether the product or the oracle is wrong about a replica that is damaged during a write is undecided |
 | 917002638 | `Convergence`. An unfinalized fleet's identity is its oldest records, and this one has none when it is partitioned at 7.6 s. Each side acknowledges another first write. The nodes know each other's node ids, which could prove that they are one fleet |
 
-On `820e9172`, seven more failed among 5,000 seeds from 510000000, and 4,000 from 520000000 with `--sharing`. Either the product or the oracle may be wrong.
+On `820e9172`, more failed among 5,000 seeds from 510000000, and 4,000 from 520000000 with `--sharing`. Either the product or the oracle may be wrong.
 
 | Seed | What is known |
 |---|---|
-| 510003025 | `AtomicRollback`. node8 stores a rollback at 26.6 s. Its job at 27.05 s has the batch's selection, and by the oracle lacks its deselection of an implicit slot. Not diagnosed |
 | 510001498, 510003388 | `PreviousRelease`. A first write carries `Identified` and `Finalized` in an upgrade scenario. Inferred: the simulated disk has no file `upgraded`, so a restart forgets the previous release |
 | 510003902, 510004388 | `Convergence`, `NoMajority` with 3 of 6 and 5 of 10 members. Not diagnosed |
 | 510003675 | `Availability`. A finalization with many removals finds only 1 available node. Not diagnosed |
-| 520003423 | `Readiness`, with `lacks_model_space`. Not diagnosed |

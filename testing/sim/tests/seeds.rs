@@ -310,6 +310,8 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (410_000_960, false),
         (410_002_319, false),
         (420_000_860, true),
+        (510_003_025, false),
+        (520_003_423, true),
         (771_000_122, false),
         (771_002_084, false),
         (771_002_086, false),
@@ -317,6 +319,7 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (908_272_443, false),
         (908_277_212, false),
         (908_278_943, false),
+        (917_002_280, false),
     ];
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let scenario = generate_scenario(seed, is_sharing);
@@ -329,13 +332,10 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
 fn the_seeds_of_open_bugs_still_fail() {
     let cases = [
         (510_001_498, false, Check::PreviousRelease),
-        (510_003_025, false, Check::AtomicRollback),
         (510_003_388, false, Check::PreviousRelease),
         (510_003_675, false, Check::Availability),
         (510_003_902, false, Check::Convergence),
         (510_004_388, false, Check::Convergence),
-        (520_003_423, true, Check::Readiness),
-        (917_002_280, false, Check::NoLostWrite),
         (917_002_638, false, Check::Convergence),
     ];
     cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
