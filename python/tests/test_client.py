@@ -1,6 +1,7 @@
 """The Python package against real nodes."""
 
 import os
+import re
 import signal
 import socket
 from contextlib import closing
@@ -26,7 +27,8 @@ def client(cluster):
 
 @pytest.fixture
 def pool(client, request):
-    return client.create_pool(request.node.name[:60], BASE, strategy="average").pool
+    name = re.sub(r"\W", "-", request.node.name)[:60]
+    return client.create_pool(name, BASE, strategy="average").pool
 
 
 def test_pushes_pulls_pins_and_retracts(cluster, client, pool, tmp_path):
@@ -54,7 +56,7 @@ def test_pushes_pulls_pins_and_retracts(cluster, client, pool, tmp_path):
 def test_replaces_a_contribution(client, pool):
     old = client.push(pool, DELTA)
     new = client.push(pool, {"weight": 2 * DELTA["weight"]}, replaces=old.contribution_id)
-    states = {entry.contribution_id: entry.state for entry in client.list_contributions(pool)}
+    states = get_states(client, pool)
     assert states == {old.contribution_id: "replaced", new.contribution_id: "live"}
     with pytest.raises(mergemesh.ConflictError, match=new.contribution_id):
         client.push(pool, {"weight": 3 * DELTA["weight"]}, replaces=old.contribution_id)
@@ -75,6 +77,49 @@ def test_stages_activates_deactivates_and_rolls_back(client, pool):
     entries = {entry.state: entry for entry in client.list_contributions(pool)}
     assert (entries["live"].slot, entries["live"].owners) == ("run", [entries["live"].team])
     assert client.get_pool(pool).inactive_count == 1
+
+
+def push_to_slot(client, pool, value, slot):
+    delta = {"weight": value * DELTA["weight"]}
+    return client.push(pool, delta, slot=slot, wait="fleet").contribution_id
+
+
+def get_states(client, pool):
+    return {entry.contribution_id: entry.state for entry in client.list_contributions(pool)}
+
+
+def test_rollback_replaces_only_in_slots_that_it_fills(cluster, client, pool):
+    restored_id = push_to_slot(client, pool, 1, "filled")
+    digest = client.get_version(pool).set_digest
+    replaced_id = push_to_slot(client, pool, 2, "filled")
+    inactive_id = push_to_slot(client, pool, 3, "emptied")
+    client.rollback(pool, digest, wait="fleet")
+    expected_states = {restored_id: "live", replaced_id: "replaced", inactive_id: "inactive"}
+    for node in cluster.nodes:
+        assert get_states(create_client(node), pool) == expected_states
+
+
+@pytest.mark.parametrize("removal", ["rollback", "push"])
+@pytest.mark.parametrize("slot_count", [1, 2])
+@pytest.mark.parametrize("is_deactivated", [False, True])
+def test_combines_slot_states(is_deactivated, slot_count, removal, cluster, client, pool):
+    """A deactivation lasts in each slot of a contribution until it is live in that slot again."""
+    if slot_count == 2:
+        push_to_slot(client, pool, 1, "earlier")
+        push_to_slot(client, pool, 2, "earlier")
+    push_to_slot(client, pool, 3, "run")
+    digest = client.get_version(pool).set_digest
+    contribution_id = push_to_slot(client, pool, 1, "run")
+    if is_deactivated:
+        client.deactivate(pool, contribution_id, wait="fleet")
+        push_to_slot(client, pool, 1, "run")
+    if removal == "rollback":
+        client.rollback(pool, digest, wait="fleet")
+    else:
+        push_to_slot(client, pool, 4, "run")
+    expected_state = "inactive" if is_deactivated and slot_count == 2 else "replaced"
+    for node in cluster.nodes:
+        assert get_states(create_client(node), pool)[contribution_id] == expected_state
 
 
 def test_promotes_watches_and_reports_a_channel(client, pool, tmp_path):
