@@ -94,5 +94,9 @@ Its config names the repository and no revision, so `push` reads the cache's `ma
 |---|---|
 | Keep the slot's parent while the cache has it | A new adapter on the later version leaves the same config and cache, and would drop the first round from the model |
 | Keep it if the delta continues the slot's | On a small Llama, the next checkpoint had a cosine of 0.99996 with the slot's delta. A new adapter on the merge had 0.06 with another seed, but 1.0 with the same seed and data, and `Trainer` has a default seed |
+| Find another record in the directory | With PEFT 0.22, the run's next checkpoint and a new adapter on the later version had the same model card, config and safetensors header, and shared one cache. Only the factors differed |
+| Search the Python process for a model with the directory's factors | Rejected by reasoning. An evaluation may have loaded them onto another version, and the command line has no such process |
 
-The refusal stays, since it loses nothing: `hub_lora_cannot_replace_own_checkpoint`.
+The first of those two inputs must replace the slot's contribution and the second must not, so only a declaration or a statistic can separate them.
+The refusal stays, since it loses nothing: `hub_lora_cannot_replace_own_checkpoint`. Its message used to advise a new slot first, which counts a continued run twice.
+It now prints the parent of the slot's run. PEFT saves the `revision` of `get_peft_model`, and `push` accepts that declaration.

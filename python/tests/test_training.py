@@ -147,6 +147,8 @@ def cache_hub_revision(client, pool, commit, monkeypatch):
     (repository / "refs").mkdir(exist_ok=True)
     (repository / "refs/main").write_text(commit)
     monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(repository.parent))
+    # The command line finds an adapter's model through this variable.
+    monkeypatch.setenv("HF_HUB_CACHE", str(repository.parent))
     model = load_model(snapshot)
     model.name_or_path = model.config._name_or_path = "mergemesh/chat"
     return model
@@ -161,7 +163,6 @@ def test_saves_no_frozen_tensor_without_its_source_files(client, pool):
 
 
 def test_a_later_hub_revision_does_not_change_the_parent_of_lora(client, pool, monkeypatch):
-    monkeypatch.setenv("HF_HUB_CACHE", str(Path("hub").absolute()))
     push_other_delta(client, pool)
     expected_parent = client.get_version(pool).set_digest
     model = create_adapter(cache_hub_revision(client, pool, "a" * 40, monkeypatch))
@@ -173,6 +174,27 @@ def test_a_later_hub_revision_does_not_change_the_parent_of_lora(client, pool, m
     assert {entry.parent for entry in entries if entry.slot == "run"} == {expected_parent}
     with pytest.raises(mergemesh.ConflictError, match="new slot"):
         client.push(pool, perturb_parameters(later_model), slot="run")
+
+
+@pytest.mark.parametrize("declaration", ["parent", "revision"])
+def test_saved_lora_needs_a_declaration_after_a_later_hub_revision(
+    declaration, client, pool, monkeypatch
+):
+    def push_directory(model, **options):
+        perturb_parameters(model).save_pretrained("adapter", save_embedding_layers=False)
+        return client.push(pool, "adapter", slot="run", wait="fleet", **options)
+
+    digest = push_other_delta(client, pool)
+    revision = "a" * 40 if declaration == "revision" else None
+    model = cache_hub_revision(client, pool, "a" * 40, monkeypatch)
+    model = peft.get_peft_model(model, create_config(), revision=revision)
+    first = push_directory(model)
+    later_model = create_adapter(cache_hub_revision(client, pool, "b" * 40, monkeypatch))
+    for refused_model in [later_model] if revision else [later_model, model]:
+        with pytest.raises(mergemesh.ConflictError, match=f"give {digest} as the parent"):
+            push_directory(refused_model)
+    second = push_directory(model, parent=None if revision else digest)
+    assert second.replaced == first.contribution_id
 
 
 def test_saves_no_frozen_tensor_of_another_hub_revision(client, pool, monkeypatch):

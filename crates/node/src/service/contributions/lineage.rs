@@ -357,9 +357,10 @@ impl Node {
                 find_target_slot(set, team, parameters).filter(|slot| set.is_slot_live(slot))?;
             let id = set.get_selection(&slot)?.contribution_id;
             // A run's next checkpoint has the parent of its previous one.
-            (set.get_tag(&id)?.decode_details().parent != Some(parent)).then_some((slot, id))
+            let slot_parent = set.get_tag(&id)?.decode_details().parent;
+            (slot_parent != Some(parent)).then_some((slot, id, slot_parent))
         })?;
-        let Some((slot, replaced_id)) = replaced else { return Ok(()) };
+        let Some((slot, replaced_id, slot_parent)) = replaced else { return Ok(()) };
         let cause = match self.find_description(address, parent).await? {
             Some(version) => {
                 let find_run = |_: &_, set: &OrSet, entry: &Contribution| {
@@ -376,8 +377,9 @@ impl Node {
                 "is no longer known, and may contain contribution {replaced_id} of this slot"
             ),
         };
+        let run_start = slot_parent.map_or("the digest of its start".into(), |it| it.to_string());
         let message = format!(
-            "parent {parent} {cause}, so replacing it would drop its training from the model; push to a new slot or, if the training started from an earlier version, give its digest as the parent"
+            "parent {parent} {cause}, so replacing it would drop its training from the model; if the training started from that parent, push to a new slot. If the input is a later checkpoint of the slot's run, which a new slot would count twice, give {run_start} as the parent"
         );
         Err(ApiError::new(ErrorCode::Conflict, message))
     }
