@@ -204,3 +204,22 @@ fn fleets_that_the_previous_release_has_founded_in_isolation_unite_after_their_f
         world.wait_for_one_fleet(2);
     }
 }
+
+#[test]
+fn fleets_that_can_link_with_wire_5_are_not_separate_for_the_oracle() {
+    let mut world = World::new(Scenario::create_scale_test(0, NODE_COUNT), None);
+    world.install_previous_release();
+    world.partition_groups(3 * PHASE_DURATION);
+    for node in world.list_nodes() {
+        world.hosts[node].seed_nodes = 4..6;
+        world.start_process(node);
+    }
+    world.run_for(PHASE_DURATION).unwrap();
+    [0, 5].into_iter().for_each(|node| world.create_pool_at(node));
+    world.run_for(PHASE_DURATION).unwrap();
+    // Links with wire 5 have no admission, so these fleets need no union.
+    assert_ne!(world.get_core(0).get_fleet_id(), world.get_core(5).get_fleet_id());
+    assert!(!world.are_in_separate_fleets(0, 5));
+    world.run_for(PHASE_DURATION).unwrap();
+    world.wait_for_one_fleet(2);
+}

@@ -121,7 +121,7 @@ impl World {
         }
     }
 
-    pub(super) fn get_link_release(&self, nodes: [usize; 2]) -> Release {
+    pub fn get_link_release(&self, nodes: [usize; 2]) -> Release {
         let is_previous = nodes.iter().any(|node| self.upgrade.previous_nodes.contains(node));
         if is_previous { Release::get_previous() } else { Release::get_current() }
     }

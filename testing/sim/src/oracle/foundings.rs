@@ -1,9 +1,9 @@
 //! Which fleets were founded in isolation from each other. Only those may need an operator's union.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
-use mergemesh_protocol::WriteRequest;
+use mergemesh_protocol::{Release, WriteRequest};
 use mergemesh_types::Hash;
 use rand::seq::IndexedRandom;
 
@@ -40,7 +40,7 @@ impl World {
                 Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. } => Some(fleet_id),
                 _ => None,
             }));
-        let own_time = self.get_founding_time(node);
+        let own_time = self.list_founding_times(node).first().copied();
         if fleet_ids.is_empty() && own_time.is_none() {
             fleet_ids.extend(records.iter().map(Record::get_id));
         }
@@ -61,15 +61,26 @@ impl World {
         }
     }
 
-    fn get_founding_time(&self, node: usize) -> Option<Duration> {
-        let core = &self.hosts[node].process.as_ref()?.core;
-        let foundings = self.oracle.founding_times.iter().filter(|(id, _)| core.has_fleet_id(id));
-        foundings.map(|(_, time)| *time).min()
+    /// Lists the founding times of the fleets whose nodes `node` admits.
+    fn list_founding_times(&self, node: usize) -> BTreeSet<Duration> {
+        let Some(process) = &self.hosts[node].process else { return BTreeSet::new() };
+        let foundings = self.oracle.founding_times.iter();
+        foundings.filter(|(id, _)| process.core.has_fleet_id(id)).map(|(_, time)| *time).collect()
     }
 
+    /// Returns whether only a union lets the two nodes link. A shared founding admits a peer, and a
+    /// link with wire 5 has no admission.
     pub fn are_in_separate_fleets(&self, node: usize, other: usize) -> bool {
-        let times = self.get_founding_time(node).zip(self.get_founding_time(other));
-        times.is_some_and(|(time, other_time)| time != other_time)
+        let [times, other_times] = [node, other].map(|end| self.list_founding_times(end));
+        let is_finalized =
+            |end: usize| self.hosts[end].process.as_ref().is_some_and(|it| it.core.is_finalized());
+        let accepts_wire_5 = self.get_link_release([node, other]) == Release::get_previous()
+            && !is_finalized(node)
+            && !is_finalized(other);
+        !times.is_empty()
+            && !other_times.is_empty()
+            && times.is_disjoint(&other_times)
+            && !accepts_wire_5
     }
 
     /// The operator answers each alarm for a fleet that was founded in isolation. A union needs both
