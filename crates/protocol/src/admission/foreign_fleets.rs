@@ -16,6 +16,8 @@ const MIN_PREFIX_LENGTH: usize = 12;
 pub struct ForeignFleet {
     pub fleet_id: Hash,
     pub is_finalized: bool,
+    /// See [`crate::FleetHello::is_upgraded_below_quorum`].
+    pub is_upgraded_below_quorum: bool,
     /// The advertised address of its last node that was refused.
     pub address: Arc<str>,
 }
@@ -61,7 +63,8 @@ pub enum UnionError {
     UnknownFleet(String),
     #[error(
         "fleet {0:.12} is not finalized, and a union would end its upgrade; run `mergemesh fleet \
-         finalize` on one of its nodes first"
+         finalize` on one of its nodes first, or, if it has fewer than 3 nodes, upgrade them and run \
+         `fleet unite` on the other fleet"
     )]
     NotFinalized(Hash),
 }
@@ -89,8 +92,10 @@ pub(crate) fn resolve_united_fleet(
         return Ok(fleet_id);
     }
     let matches = reported.iter().filter(|fleet| has_prefix(&fleet.fleet_id));
+    // A fleet below the quorum cannot finalize, so only a union saves its writes.
+    let is_below_quorum = matches.clone().all(|fleet| fleet.is_upgraded_below_quorum);
     match matches.max_by_key(|fleet| fleet.is_finalized) {
-        Some(fleet) if fleet.is_finalized => Ok(fleet.fleet_id),
+        Some(fleet) if fleet.is_finalized || is_below_quorum => Ok(fleet.fleet_id),
         Some(fleet) => Err(UnionError::NotFinalized(fleet.fleet_id)),
         None => Err(UnionError::UnknownFleet(prefix)),
     }

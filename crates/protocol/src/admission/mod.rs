@@ -5,7 +5,7 @@
 //! | Empty | Empty | Is admitted. Both belong to the fleet that the first write of either founds |
 //! | Empty | Of a fleet | Is admitted if the seeds let this node adopt that fleet. Its other links then close |
 //! | Of a fleet | Empty | Waits until the peer has adopted this fleet |
-//! | Of a fleet | Of a fleet | Is admitted if either has an id, or all the members, that the other names, and else raises an alarm |
+//! | Of a fleet | Of a fleet | Is admitted if either has an id, or most of the members, that the other names, and else raises an alarm |
 
 mod foreign_fleets;
 mod seeds;
@@ -66,11 +66,38 @@ pub(crate) struct Admission {
 
 /// Before the finalization, two sides of a partition that each have a first write share only their members.
 fn find_shared_id(peers: &Peers, records: &Records, hello: &FleetHello) -> Option<Hash> {
-    let has_same_members = !records.get_fleet_identity().is_empty()
-        && hello.member_ids.len() >= REPLICA_COUNT
-        && hello.member_ids.iter().all(|id| peers.get_membership().is_node_known(*id));
+    let has_same_members =
+        !records.get_fleet_identity().is_empty() && are_members_known(peers, &hello.member_ids);
     let mut ids = hello.identity.iter_ids().chain(hello.shared_id);
     ids.find(|id| has_same_members || records.has_fleet_id(id))
+}
+
+/// Nodes that met while they were empty may have joined two fleets, so the sender, which has joined
+/// none, must be known too. The others need only a majority, since each side may have gained nodes.
+fn are_members_known(peers: &Peers, member_ids: &[Hash]) -> bool {
+    let is_known = |id: &&Hash| peers.get_membership().is_node_known(**id);
+    let known_count = member_ids.iter().filter(is_known).count();
+    member_ids.first().is_some_and(|sender_id| is_known(&sender_id))
+        && known_count >= REPLICA_COUNT
+        && known_count * 2 > member_ids.len()
+}
+
+/// See [`FleetHello::member_ids`].
+fn list_hello_member_ids(peers: &Peers) -> Vec<Hash> {
+    let own_id = peers.get_identity().node_id;
+    let other_ids = iter_sorted_node_ids(peers).filter(|id| *id != own_id);
+    [own_id].into_iter().chain(other_ids).take(HELLO_MEMBER_COUNT).collect()
+}
+
+/// See [`FleetHello::is_upgraded_below_quorum`].
+fn is_upgraded_below_quorum(peers: &Peers) -> bool {
+    let membership = peers.get_membership();
+    let mut live_members = membership.iter_live_entries().map(|(_, member)| member);
+    let mut node_ids = BTreeSet::new();
+    live_members.all(|member| {
+        node_ids.insert(member.identity.node_id);
+        member.wire_version >= PROTOCOL_VERSION && node_ids.len() < REPLICA_COUNT
+    })
 }
 
 fn iter_sorted_node_ids(peers: &Peers) -> impl Iterator<Item = Hash> {
@@ -181,12 +208,13 @@ impl Admission {
         let identity = records.get_fleet_identity().clone();
         let member_ids = match identity.is_empty() || identity.is_identified() || self.has_adopted {
             true => Vec::new(),
-            false => iter_sorted_node_ids(peers).take(HELLO_MEMBER_COUNT).collect(),
+            false => list_hello_member_ids(peers),
         };
         let hello = FleetHello {
             identity,
             member_ids,
             has_seen_previous_release: context.has_seen_previous_release,
+            is_upgraded_below_quorum: is_upgraded_below_quorum(peers),
             seed_keys: self.seeds.list_keys(),
             is_reply: received.is_some(),
             shared_id: received.and_then(|hello| find_shared_id(peers, records, hello)),
@@ -217,10 +245,13 @@ impl Admission {
         } else if !is_empty {
             // Only a reply shows that the peer has none of this node's ids either.
             return hello.is_reply.then(|| {
-                let (is_finalized, address) =
-                    (hello.identity.is_identified(), peer.address.clone());
-                self.foreign_fleets
-                    .record_contact(ForeignFleet { fleet_id, is_finalized, address }, now);
+                let fleet = ForeignFleet {
+                    fleet_id,
+                    is_finalized: hello.identity.is_identified(),
+                    is_upgraded_below_quorum: hello.is_upgraded_below_quorum,
+                    address: peer.address.clone(),
+                };
+                self.foreign_fleets.record_contact(fleet, now);
                 Decision::Refuse
             });
         }

@@ -220,9 +220,10 @@ fn two_founders_share_an_id_although_each_lacks_one_member() {
 fn a_union_needs_two_finalized_fleets_that_have_met() {
     let mut network = Network::default();
     let upgraded_id = *create_record(3).get_id();
-    for records in [create_fleet_records(1), create_fleet_records(0xab), vec![create_record(3)]] {
+    for records in [create_fleet_records(1), create_fleet_records(0xab)] {
         network.add_node(&[], records);
     }
+    restore_unfinalized_node(&mut network, 3, create_members(&[2, 3, 4]));
     assert!(!network.dial_node(0, 1) && !network.dial_node(0, 2));
     let resolve_fleet = |node: usize, prefix: &str| {
         let core = &network.cores[node];
@@ -248,4 +249,61 @@ fn members_of_a_fleet_without_an_id_link_after_concurrent_first_writes() {
     assert_eq!(network.list_record_counts(), [2, 2, 1]);
     let foreign_node = network.add_node(&[0], vec![create_record(9)]);
     assert!(!network.dial_node(foreign_node, 0));
+}
+
+/// Restores a node of a fleet without an id, whose only record is number `record_number`.
+fn restore_unfinalized_node(network: &mut Network, record_number: u8, members: Vec<Member>) {
+    let members = members.into_iter().map(Into::into).collect();
+    let records = vec![create_record(record_number)];
+    network.restore_node(&[], RestoredState { records, members, ..RestoredState::default() });
+}
+
+fn create_members(indexes: &[u64]) -> Vec<Member> {
+    indexes.iter().map(|index| Member::new(create_identity(*index), 1)).collect()
+}
+
+#[test]
+fn two_sides_without_a_common_record_link_if_one_knows_the_peer_and_most_of_its_members() {
+    let cases: [([&[u64]; 2], bool); 4] = [
+        // Each side has gained a node during the partition.
+        ([&[0, 1, 2, 3, 8], &[0, 1, 2, 3, 9]], true),
+        ([&[0, 1, 2, 4, 5, 6], &[0, 1, 2, 7, 8, 9]], false),
+        ([&[0, 1, 8], &[0, 1, 9]], false),
+        // Nodes 2 to 5 met while they were empty, and then joined either fleet.
+        ([&[0, 2, 3, 4, 5], &[1, 2, 3, 4, 5]], false),
+    ];
+    for (member_indexes, expected) in cases {
+        let mut network = Network::default();
+        for (number, indexes) in (1..).zip(member_indexes) {
+            restore_unfinalized_node(&mut network, number, create_members(indexes));
+        }
+        assert_eq!(network.dial_node(0, 1), expected, "{member_indexes:?}");
+        assert_eq!(network.list_record_counts(), [1 + usize::from(expected); 2]);
+    }
+}
+
+#[test]
+fn a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize() {
+    let previous_member = Member { wire_version: 5, ..Member::new(create_identity(2), 1) };
+    let down_member = Member { down_at_ms: Some(0), ..Member::new(create_identity(3), 1) };
+    let fleet_id = *create_record(2).get_id();
+    for (members, expected) in [
+        ([create_members(&[1, 2]), vec![down_member]].concat(), Ok(fleet_id)),
+        (create_members(&[1, 2, 3]), Err(UnionError::NotFinalized(fleet_id))),
+        (vec![previous_member], Err(UnionError::NotFinalized(fleet_id))),
+    ] {
+        let mut network = Network::default();
+        network.add_node(&[], create_fleet_records(1));
+        restore_unfinalized_node(&mut network, 2, members);
+        assert!(!network.dial_node(0, 1));
+        let core = &network.cores[0];
+        let result = core.resolve_united_fleet(&core.list_foreign_fleets(), &fleet_id.to_string());
+        assert_eq!(result, expected);
+        if result.is_ok() {
+            let records = [create_fleet_records(1), vec![create_identity_record(fleet_id)]];
+            let united_node = network.add_node(&[], records.concat());
+            assert!(network.dial_node(united_node, 1));
+            assert_eq!(network.list_record_counts(), [3, 5, 5]);
+        }
+    }
 }

@@ -17,6 +17,5 @@ pub const FOREIGN_FLEET_TIMEOUT: Duration = Duration::from_secs(150);
 /// Bounds a node's status and its row of a fleet query.
 pub const MAX_FOREIGN_FLEETS: usize = 16;
 
-/// How many node ids the hello of a fleet without an id lists. Nodes that met while they were empty may
-/// join two fleets, so a few shared members prove nothing.
+/// How many node ids the hello of a fleet without an id lists.
 pub const HELLO_MEMBER_COUNT: usize = 8;

@@ -15,8 +15,11 @@ pub struct FleetHello {
     pub is_reply: bool,
     /// In a reply, an id of the receiver's identity that the sender has as a fleet id or a record.
     pub shared_id: Option<Hash>,
-    /// The lowest node ids of a fleet that has records, but no `Identified` fact.
+    /// The sender's node id and then the lowest others, if its fleet has records but no `Identified` fact,
+    /// and it has not adopted that fleet.
     pub member_ids: Vec<Hash>,
     /// The fleet has run the previous release, so its first write must not finalize it.
     pub has_seen_previous_release: bool,
+    /// The sender's live members all run this release, but are too few to store a finalization.
+    pub is_upgraded_below_quorum: bool,
 }
