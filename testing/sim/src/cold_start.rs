@@ -169,9 +169,10 @@ impl World {
 }
 
 /// A directory may list only some hosts, as in a fleet's first seconds, and clones count as one node.
-/// A member counts if it runs, or if its address has a node that the directory does not list.
+/// A member counts if it runs, or if its address has a node that the directory does not list. A
+/// superseded entry is no member.
 fn lacks_majority(members: &[Arc<Member>], find_node_id: impl Fn(&str) -> Option<Hash>) -> bool {
-    let identities = || members.iter().map(|member| &member.identity);
+    let identities = || members.iter().filter(|it| !it.is_superseded).map(|it| &it.identity);
     let known_ids = BTreeSet::from_iter(identities().map(|it| it.node_id));
     let running_ids = BTreeSet::from_iter(identities().filter_map(|it| find_node_id(&it.address)));
     let counted = identities().filter(|it| {
@@ -203,6 +204,20 @@ mod tests {
         assert!(world.wait_for_catch_ups(0).unwrap().is_some());
         world.hosts[0].start_count = 2;
         assert!(!world.is_waiting_for_operator(0));
+    }
+
+    #[test]
+    fn a_superseded_member_adds_nothing_to_a_majority() {
+        let mut world = World::new(Scenario::create_scale_test(0, 6), None);
+        world.store_members(6);
+        let identity = Identity { node_id: Hash([9; 32]), ..world.hosts[0].get_identity() };
+        let superseded = Arc::new(Member { is_superseded: true, ..Member::new(identity, 1) });
+        world.hosts[0].disk.members =
+            [&world.hosts[0].disk.members[..], &[superseded]].concat().into();
+        // A new node stands for the current member at its address, but not for the earlier one.
+        world.hosts[0].disk.node_id = Hash([8; 32]);
+        world.hosts[3..].iter_mut().for_each(|host| host.is_destroyed = true);
+        assert!(world.is_waiting_for_operator(0));
     }
 
     #[test]

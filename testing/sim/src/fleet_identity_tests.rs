@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
+use mergemesh_crdt::FleetFact;
 use mergemesh_protocol::{Core, WriteRequest};
 use mergemesh_types::{BlobRef, Hash};
 use rand::RngExt;
@@ -197,11 +198,7 @@ fn fleets_that_the_previous_release_has_founded_in_isolation_unite_after_their_f
         }
         world.run_for(3 * PHASE_DURATION).unwrap();
         world.assert_two_fleets([&Vec::from_iter(FIRST_NODES), &Vec::from_iter(SECOND_NODES)]);
-        for _ in 0..TIMEOUT.as_secs() {
-            world.unite_separate_fleets();
-            world.run_for(Duration::from_secs(1)).unwrap();
-        }
-        world.wait_for_one_fleet(2);
+        world.unite_into_one_fleet(2);
     }
 }
 
@@ -222,4 +219,89 @@ fn fleets_that_can_link_with_wire_5_are_not_separate_for_the_oracle() {
     assert!(!world.are_in_separate_fleets(0, 5));
     world.run_for(PHASE_DURATION).unwrap();
     world.wait_for_one_fleet(2);
+}
+
+impl World {
+    /// Starts a fleet with the previous release, writes one pool if `has_record`, and upgrades every node.
+    fn start_upgraded_fleet(has_record: bool) -> Self {
+        let mut world = Self::new(Scenario::create_scale_test(0, NODE_COUNT), None);
+        world.install_previous_release();
+        for node in world.list_nodes() {
+            world.hosts[node].seed_nodes = 4..6;
+            world.start_process(node);
+        }
+        world.run_for(PHASE_DURATION).unwrap();
+        if has_record {
+            world.create_pool_everywhere("first").unwrap();
+        }
+        for _ in 0..NODE_COUNT {
+            world.replace_release(false);
+            world.run_for(PHASE_DURATION / 4).unwrap();
+        }
+        world
+    }
+
+    /// Lets `nodes` found a second fleet with empty disks behind a partition, which then heals.
+    fn found_fleet_with_wiped_nodes(&mut self, nodes: Range<usize>) {
+        let sides = self.list_nodes().map(|node| Some(usize::from(nodes.contains(&node))));
+        self.partition_nodes(sides.collect(), false, 2 * PHASE_DURATION);
+        nodes.clone().for_each(|node| self.wipe_node(node));
+        nodes.clone().for_each(|node| self.start_process(node));
+        self.run_for(PHASE_DURATION).unwrap();
+        self.create_pool_at(5);
+        self.run_for(2 * PHASE_DURATION).unwrap();
+        assert!(self.get_core(5).is_finalized() && !self.get_core(0).is_finalized());
+    }
+
+    fn unite_into_one_fleet(&mut self, pool_count: usize) {
+        for _ in 0..TIMEOUT.as_secs() {
+            self.unite_separate_fleets();
+            self.run_for(Duration::from_secs(1)).unwrap();
+        }
+        self.wait_for_one_fleet(pool_count);
+    }
+}
+
+#[test]
+fn a_wiped_and_cut_off_region_founds_a_finalized_fleet_during_the_upgrade_of_the_first() {
+    let mut world = World::start_upgraded_fleet(true);
+    world.found_fleet_with_wiped_nodes(SECOND_NODES);
+    // The oracle still reports a new record kind in the first fleet.
+    let mut other_world = World::start_upgraded_fleet(true);
+    other_world.found_fleet_with_wiped_nodes(SECOND_NODES);
+    let facts = vec![FleetFact::Finalized { wire_version: 6 }];
+    other_world.send_request(0, WriteRequest::AddFleetFacts(facts), 0);
+    assert_eq!(other_world.run_for(PHASE_DURATION).unwrap_err().check, Check::PreviousRelease);
+    world.unite_into_one_fleet(2);
+}
+
+#[test]
+fn the_sole_survivor_of_an_unfinalized_fleet_is_united_with_a_later_fleet() {
+    let mut world = World::start_upgraded_fleet(true);
+    world.found_fleet_with_wiped_nodes(1..NODE_COUNT);
+    world.unite_into_one_fleet(2);
+}
+
+#[test]
+fn an_upgraded_fleet_without_a_record_stays_unfinalized_after_a_restart_of_all_nodes() {
+    let mut world = World::start_upgraded_fleet(false);
+    world.run_for(PHASE_DURATION).unwrap();
+    world.list_nodes().for_each(|node| world.stop_process(node, false));
+    world.list_nodes().for_each(|node| world.start_process(node));
+    world.run_for(PHASE_DURATION).unwrap();
+    world.create_pool_everywhere("first").unwrap();
+    assert!(!world.get_core(0).is_finalized());
+}
+
+#[test]
+fn a_founder_that_lists_a_node_need_not_know_its_clone_behind_a_partition() {
+    let mut world = World::start_with_wiped_group(0);
+    world.stop_process(0, false);
+    let disk = world.hosts[6].disk.clone();
+    world.damage_disk(0, |world| world.hosts[0].disk = disk);
+    world.start_process(0);
+    assert!(world.must_know_node(5, 6) && !world.must_know_node(5, 0));
+    // Without the original, the copy is the listed node at a new address.
+    world.wipe_node(6);
+    assert!(world.must_know_node(5, 0));
 }

@@ -14,7 +14,7 @@ use std::{
 
 pub(crate) use forms::get_initial_size;
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Member, RestoredState, RetentionAge};
+use mergemesh_protocol::{ChunkSet, Member, PROTOCOL_VERSION, RestoredState, RetentionAge};
 use mergemesh_types::{
     BlobFile, Contribution, ContributionSet, Hash, StoredBlob, StoredForm, count_chunks,
     get_chunk_range,
@@ -28,6 +28,8 @@ use crate::oracle::Ledger;
 pub(crate) struct Disk {
     pub node_id: Hash,
     pub members: Arc<[Arc<Member>]>,
+    /// Whether the previous release has used this directory, or a start has found that release in `members`.
+    pub has_seen_previous_release: bool,
     pub retention_ages: Vec<RetentionAge>,
     pub log: RecordLog,
     /// By file id.
@@ -260,6 +262,7 @@ impl Disk {
         Self {
             node_id,
             members: Arc::default(),
+            has_seen_previous_release: false,
             retention_ages: Vec::new(),
             log: RecordLog::default(),
             files: BTreeMap::new(),
@@ -285,9 +288,12 @@ impl Disk {
         let (records, members) = (self.log.read_records(), self.members.to_vec());
         let (retention_ages, last_versions) =
             (self.retention_ages.clone(), self.last_versions.clone());
+        self.has_seen_previous_release |=
+            members.iter().any(|it| it.wire_version < PROTOCOL_VERSION);
         let mut state = RestoredState {
             records,
             members,
+            has_seen_previous_release: self.has_seen_previous_release,
             retention_ages,
             last_versions,
             ..RestoredState::default()

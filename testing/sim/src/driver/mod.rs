@@ -128,6 +128,7 @@ impl World {
             config.identity.node_id = Hash(self.rng.random());
         }
         self.observe_log_repair(node);
+        self.mark_previous_release_directory(node);
         let mut restored = self.hosts[node].disk.open_directory();
         restored.damaged_files.retain(|_| self.scenario.defect != Some(Defect::SkipStartCheck));
         let observation = self.observe_start(&restored.records);

@@ -6,11 +6,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Message, Release, WriteRequest};
+use mergemesh_protocol::{Message, REPLICA_COUNT, Release, WriteRequest};
+use mergemesh_types::Hash;
 use rand::seq::IteratorRandom;
 
 use super::Crash;
-use crate::{Check, faults::UNKNOWN_RECORD_KIND, world::World};
+use crate::{Check, faults::UNKNOWN_RECORD_KIND, oracle::decode_fleet_id, world::World};
 
 /// The previous release decodes the variant indexes below these.
 const PREVIOUS_MESSAGE_KIND_COUNT: u8 = 27;
@@ -22,7 +23,9 @@ pub(crate) struct Upgrade {
     /// The hosts on which the previous release is installed. It changes only while they are stopped.
     previous_nodes: BTreeSet<usize>,
     /// True from the start of the run until a finalization is sent.
-    may_go_back: bool,
+    is_in_progress: bool,
+    /// The ids of the fleets that new nodes have founded without knowing of the upgrade.
+    new_fleet_ids: BTreeSet<Hash>,
     has_stored_record: bool,
 }
 
@@ -30,7 +33,7 @@ impl World {
     /// Must precede the start of the nodes.
     pub fn install_previous_release(&mut self) {
         self.upgrade.previous_nodes = self.list_nodes().collect();
-        self.upgrade.may_go_back = true;
+        self.upgrade.is_in_progress = true;
     }
 
     pub fn start_upgrade(&mut self) {
@@ -45,8 +48,10 @@ impl World {
             self.schedule_task(gap, |world| {
                 let node = world.draw_node();
                 world.try_finalization(node);
-                let is_downgrade =
-                    world.upgrade.may_go_back && world.draw_bool(DOWNGRADE_PROBABILITY);
+                // The previous release cannot open the directories of a new fleet.
+                let is_downgrade = world.upgrade.is_in_progress
+                    && world.upgrade.new_fleet_ids.is_empty()
+                    && world.draw_bool(DOWNGRADE_PROBABILITY);
                 world.replace_release(is_downgrade);
                 world.schedule_upgrade_step();
             });
@@ -72,6 +77,11 @@ impl World {
             true => self.upgrade.previous_nodes.insert(node),
             false => self.upgrade.previous_nodes.remove(&node),
         };
+    }
+
+    pub(super) fn mark_previous_release_directory(&mut self, node: usize) {
+        self.hosts[node].disk.has_seen_previous_release |=
+            self.upgrade.previous_nodes.contains(&node);
     }
 
     fn iter_previous_nodes(&self) -> impl Iterator<Item = usize> {
@@ -114,11 +124,19 @@ impl World {
         if let Some(peer) = blocking_node {
             let message = format!("node{node} would finalize while node{peer} is not upgraded");
             self.report_violation(Check::PreviousRelease, message);
-        } else if self.iter_previous_nodes().next().is_none() {
-            self.upgrade.may_go_back = false;
+        } else if self.iter_previous_nodes().next().is_none() && self.has_fleet_quorum(node) {
+            self.upgrade.is_in_progress = false;
             self.report.finalization_count += 1;
             self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
         }
+    }
+
+    /// Returns whether the separate fleets have left the fleet of `node` enough disks for a write.
+    fn has_fleet_quorum(&self, node: usize) -> bool {
+        let peers = self.list_nodes().filter(|peer| {
+            !self.hosts[*peer].is_destroyed && !self.are_in_separate_fleets(node, *peer)
+        });
+        BTreeSet::from_iter(peers.map(|peer| self.hosts[peer].disk.node_id)).len() >= REPLICA_COUNT
     }
 
     pub fn get_link_release(&self, nodes: [usize; 2]) -> Release {
@@ -145,7 +163,7 @@ impl World {
 
     /// Checks the records that `node` is about to store.
     pub(super) fn check_record_kinds(&mut self, node: usize, records: &[Record]) {
-        if !self.upgrade.may_go_back {
+        if !self.upgrade.is_in_progress {
             return;
         }
         let is_first_write = !std::mem::replace(&mut self.upgrade.has_stored_record, true);
@@ -156,11 +174,32 @@ impl World {
         }) else {
             return;
         };
+        let fleet_ids = Vec::from_iter(records.iter().filter_map(decode_fleet_id));
         if is_first_write && self.iter_previous_nodes().next().is_none() {
-            self.upgrade.may_go_back = false;
-        } else {
+            self.upgrade.is_in_progress = false;
+        } else if !fleet_ids.is_empty() && self.is_isolated_from_upgrade(node) {
+            self.upgrade.new_fleet_ids.extend(fleet_ids);
+        } else if !self.is_in_new_fleet(node, &fleet_ids) {
             let message = format!("node{node} stores {record:?} before the finalization");
             self.report_violation(Check::PreviousRelease, message);
         }
+    }
+
+    /// Returns whether `node` has no record, and no way to learn of a directory that has seen the upgrade.
+    fn is_isolated_from_upgrade(&self, node: usize) -> bool {
+        !self.hosts[node].disk.log.has_durable_record()
+            && !self.list_nodes().any(|other| {
+                self.hosts[other].disk.has_seen_previous_release
+                    && (other == node || self.must_know_node(node, other))
+            })
+    }
+
+    /// `stored_ids` are the fleet ids that `node` is about to store.
+    fn is_in_new_fleet(&self, node: usize, stored_ids: &[Hash]) -> bool {
+        let process = self.hosts[node].process.as_ref();
+        self.upgrade
+            .new_fleet_ids
+            .iter()
+            .any(|id| stored_ids.contains(id) || process.is_some_and(|it| it.core.has_fleet_id(id)))
     }
 }

@@ -10,20 +10,31 @@ use rand::seq::IndexedRandom;
 use super::versions::RECOVERY_TIME;
 use crate::world::World;
 
+pub(crate) fn decode_fleet_id(record: &Record) -> Option<Hash> {
+    match record.decode_operation()? {
+        Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. } => Some(fleet_id),
+        _ => None,
+    }
+}
+
 impl World {
     fn get_fleet_id(&self, node: usize) -> Option<Hash> {
         self.hosts[node].process.as_ref()?.core.get_fleet_id()
     }
 
-    /// Returns whether `node` links to `other`, lists its node id, or has had the time to reach it.
+    /// Returns whether `node` links to `other`, lists it, or has had the time to reach it.
     /// No start, message loss or partition exempts the first two.
-    fn must_know_node(&self, node: usize, other: usize) -> bool {
+    pub fn must_know_node(&self, node: usize, other: usize) -> bool {
         let Some(process) = &self.hosts[node].process else { return false };
         let members = process.core.iter_members().map(|(identity, _)| identity);
         let mut identities = process.core.iter_linked_peers().chain(members);
-        identities.any(|identity| identity.node_id == self.hosts[other].disk.node_id)
-            || self.is_reachable_since(node, other, self.now.saturating_sub(RECOVERY_TIME))
-                && self.knows_address(node, other)
+        let node_id = self.hosts[other].disk.node_id;
+        // An entry stands for the directory at its address, and not for the copies of that directory.
+        let is_other_copy = |host: usize| host != other && self.hosts[host].disk.node_id == node_id;
+        identities.any(|it| {
+            it.node_id == node_id && !self.find_node(&it.address).is_some_and(is_other_copy)
+        }) || self.is_reachable_since(node, other, self.now.saturating_sub(RECOVERY_TIME))
+            && self.knows_address(node, other)
     }
 
     /// The history is that of a fleet which the previous release has founded.
@@ -35,11 +46,7 @@ impl World {
     /// Notes the fleet ids of a commit, if they are new and `node` had no way to learn of an earlier fleet.
     /// The ids of a fleet that is not finalized are those of its first records.
     pub(super) fn observe_founding(&mut self, node: usize, records: &[Record]) {
-        let mut fleet_ids =
-            Vec::from_iter(records.iter().filter_map(|it| match it.decode_operation()? {
-                Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. } => Some(fleet_id),
-                _ => None,
-            }));
+        let mut fleet_ids = Vec::from_iter(records.iter().filter_map(decode_fleet_id));
         let own_time = self.list_founding_times(node).first().copied();
         if fleet_ids.is_empty() && own_time.is_none() {
             fleet_ids.extend(records.iter().map(Record::get_id));
@@ -84,7 +91,7 @@ impl World {
     }
 
     /// The operator answers each alarm for a fleet that was founded in isolation. A union needs both
-    /// fleets finalized.
+    /// fleets finalized, unless one has too few nodes for that.
     pub fn unite_separate_fleets(&mut self) {
         let mut unfinalized_nodes = Vec::new();
         for node in self.list_nodes() {

@@ -43,6 +43,7 @@ use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
 use mergemesh_types::{Hash, StoredBlob, count_chunks, derive_contribution_id};
 
+pub(crate) use self::foundings::decode_fleet_id;
 pub(crate) use self::ledger::{Ledger, Status};
 use self::{
     deletions::Deletions,
