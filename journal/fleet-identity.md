@@ -47,6 +47,7 @@ The connections of shared merges are no links. Each end accepts only a node id f
 - 2 of the first 100 seeds ended in two fleets. The fault `UnknownRecord` had written one record into an empty log, which no release can do. It now needs a log with a record.
 - One derived id was not enough. In seed 771000122, a fleet was partitioned while its nodes were still starting, and the two sides derived different ids. A first write now has
   3 ids. Sides that have hardly met still found two fleets, which the simulation's operator unites.
+- Two sides without a common record first had to know all 8 named members. [One new node on each side defeated that](bug-failing-seeds-of-upgrades-and-cold-starts.md).
 - The identity record's timestamp of 0 put it into `mergemesh_settled_root` at once. That root now omits it.
 
 ## Limits

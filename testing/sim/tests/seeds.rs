@@ -310,7 +310,12 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (410_000_960, false),
         (410_002_319, false),
         (420_000_860, true),
+        (510_001_498, false),
         (510_003_025, false),
+        (510_003_388, false),
+        (510_003_675, false),
+        (510_003_902, false),
+        (510_004_388, false),
         (520_003_423, true),
         (771_000_122, false),
         (771_002_084, false),
@@ -320,27 +325,11 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (908_277_212, false),
         (908_278_943, false),
         (917_002_280, false),
+        (917_002_638, false),
     ];
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let scenario = generate_scenario(seed, is_sharing);
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    });
-}
-
-/// The README's known issues describe these.
-#[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [
-        (510_001_498, false, Check::PreviousRelease),
-        (510_003_388, false, Check::PreviousRelease),
-        (510_003_675, false, Check::Availability),
-        (510_003_902, false, Check::Convergence),
-        (510_004_388, false, Check::Convergence),
-        (917_002_638, false, Check::Convergence),
-    ];
-    cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
-        let violation = run_scenario(generate_scenario(seed, is_sharing), None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
     });
 }
 
