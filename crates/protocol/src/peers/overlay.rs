@@ -26,8 +26,9 @@ use super::{
         MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_QUORUM_PROBE_DIALS,
         MAX_REMOTE_REGIONS, MAX_REMOVED_MEMBER_PROBES, MAX_SEED_PROBES, MIN_BACKOFF,
         MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
-        NARROW_QUORUM_ROUND_COUNT, OVERLAY_UPDATE_INTERVAL, QUORUM_PROBE_COUNT, RING_COUNT,
-        SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS, WIDE_QUORUM_SEARCH_FACTOR,
+        MIN_RESTART_INCARNATION_STEP, NARROW_QUORUM_ROUND_COUNT, OVERLAY_UPDATE_INTERVAL,
+        QUORUM_PROBE_COUNT, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
+        WIDE_QUORUM_SEARCH_FACTOR,
     },
 };
 use crate::{Effect, Identity, LinkId, REPLICA_COUNT, context::Context};
@@ -186,8 +187,12 @@ impl Overlay {
         // One failure may be a short stall or a delayed first packet. Marking the member down would
         // shift the ranks in its region, and the dials that follow could fail in the same way.
         let failure = self.failures.entry(address.clone()).or_default();
-        let is_repeated = context.now < failure.consecutive_until;
         let incarnation = membership.get_incarnation(address);
+        let step = incarnation.zip(failure.incarnation).map(|(new, old)| new.saturating_sub(old));
+        if step >= Some(MIN_RESTART_INCARNATION_STEP) {
+            *failure = DialFailure::default();
+        }
+        let is_repeated = context.now < failure.consecutive_until;
         // A member that refutes between two failures is up, and another mark would only flap.
         if is_repeated && failure.incarnation.is_some() && failure.incarnation != incarnation {
             failure.mark_delay = if failure.mark_delay.is_zero() {

@@ -107,6 +107,24 @@ fn a_member_is_down_after_two_failed_dials_and_the_suspicion_timeout() {
 }
 
 #[test]
+fn a_refutation_delays_the_next_mark_and_a_restart_does_not() {
+    for (incarnation_step, expected_is_marked) in [(1, false), (5000, true)] {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        let address = create_identity(1).address;
+        for incarnation in [1, 1 + incarnation_step, 1 + incarnation_step] {
+            let member = Arc::new(Member::new(create_identity(1), incarnation));
+            peers.merge_members(context, LinkId::LOCAL, vec![member]);
+            advance_time(context, 1000);
+            peers.update_overlay(context, Duration::ZERO);
+            assert_eq!(take_dials(context), [create_identity(1).address]);
+            peers.handle_dial_failed(context, &address);
+        }
+        let member = peers.get_membership().find_dial_target(&address).unwrap();
+        assert_eq!(!member.is_up(), expected_is_marked);
+    }
+}
+
+#[test]
 fn only_a_caught_up_node_without_a_quorum_probes_further_down_members() {
     let without_quorum =
         [1 + QUORUM_PROBE_COUNT, 2 + 2 * QUORUM_PROBE_COUNT, MAX_QUORUM_PROBE_DIALS];

@@ -102,6 +102,9 @@ pub const MAX_BACKOFF: Duration = Duration::from_secs(4);
 /// How long a member that this node cannot reach is not marked down again after it has refuted a
 /// mark. Each mark and refutation is flooded to the whole fleet.
 pub const FIRST_MARK_DELAY: Duration = Duration::from_secs(30);
+/// A refutation adds 1 to the incarnation, and a start sets it to the clock's milliseconds. A step of at
+/// least this size between two failed dials is therefore a restart, which does not delay a mark.
+pub const MIN_RESTART_INCARNATION_STEP: u64 = 100;
 /// After further refutations the delay grows with the fleet, to about one such mark a second in
 /// all.
 pub const MIN_REPEATED_MARK_DELAY: Duration = Duration::from_secs(240);
