@@ -8,17 +8,24 @@ use mergemesh_store::DataDirectory;
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "members";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const UPGRADE_MARKER_NAME: &str = "upgraded";
 
 /// The identity, incarnation, down mark and wire version.
 type Entry = (Identity, u64, Option<u64>, u32);
 
-/// The inode number and creation time of the file `node-id`. They move with a disk, but differ in a copy.
-type Fingerprint = (u64, Option<SystemTime>);
+/// Identifies a directory's lock. A block-level snapshot has the same inode, but another device or kernel.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct LockId {
+    boot_id: String,
+    device: u64,
+    inode: u64,
+    creation_time: Option<SystemTime>,
+}
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 struct AddressHistory {
-    fingerprint: Fingerprint,
+    lock_id: Option<LockId>,
     /// Where the directory has run since it last saved its members.
     addresses: Vec<Arc<str>>,
 }
@@ -57,9 +64,12 @@ fn decode_file(bytes: &[u8]) -> Option<(Vec<Arc<Member>>, AddressHistory)> {
     ))
 }
 
-fn read_fingerprint(directory: &DataDirectory) -> io::Result<Fingerprint> {
-    let metadata = fs::metadata(directory.get_path("node-id"))?;
-    Ok((metadata.ino(), metadata.created().ok()))
+/// Returns `None` if the kernel does not give its boot id.
+fn read_lock_id(directory: &DataDirectory) -> io::Result<Option<LockId>> {
+    let metadata = fs::metadata(directory.get_path("."))?;
+    let (device, inode, creation_time) = (metadata.dev(), metadata.ino(), metadata.created().ok());
+    let boot_id = fs::read_to_string(BOOT_ID_PATH).ok();
+    Ok(boot_id.map(|boot_id| LockId { boot_id, device, inode, creation_time }))
 }
 
 fn read_file(directory: &DataDirectory) -> io::Result<(Vec<Arc<Member>>, AddressHistory)> {
@@ -72,7 +82,7 @@ fn write_file(
     members: &[Arc<Member>],
     addresses: Vec<Arc<str>>,
 ) -> io::Result<()> {
-    let history = AddressHistory { fingerprint: read_fingerprint(directory)?, addresses };
+    let history = AddressHistory { lock_id: read_lock_id(directory)?, addresses };
     directory.write_checked_file(FILE_NAME, &encode_file(members, history)?)
 }
 
@@ -99,14 +109,14 @@ pub(crate) fn write_members(directory: &DataDirectory, members: &[Arc<Member>]) 
     write_file(directory, members, addresses)
 }
 
-/// Records a start at `address`, and returns the directory's former addresses. Its lock proves that those
-/// processes have ended. A copy has none, since its original may still run.
+/// Records a start at `address`, and returns the addresses of the earlier holders of the same lock, which
+/// have ended. A directory with another [`LockId`] has none, since it may be a copy whose original still runs.
 pub(crate) fn record_address(
     directory: &DataDirectory,
     address: &str,
 ) -> io::Result<Vec<Arc<str>>> {
-    let (members, AddressHistory { fingerprint, mut addresses }) = read_file(directory)?;
-    if fingerprint != read_fingerprint(directory)? {
+    let (members, AddressHistory { lock_id, mut addresses }) = read_file(directory)?;
+    if lock_id.is_none() || lock_id != read_lock_id(directory)? {
         addresses.clear();
     }
     // A node must also start on a full disk.
@@ -167,9 +177,26 @@ mod tests {
         assert_eq!(start_node(&moved, "b:1"), ["a:1".into()]);
         assert_eq!(start_node(&moved, "c:1"), ["a:1".into(), "b:1".into()]);
         fs::create_dir(&copy).unwrap();
+        // As in a block-level snapshot, the files keep their inode numbers and creation times.
         for name in ["format", "node-id", FILE_NAME] {
-            fs::copy(moved.join(name), copy.join(name)).unwrap();
+            fs::hard_link(moved.join(name), copy.join(name)).unwrap();
         }
         assert_eq!(start_node(&copy, "d:1"), []);
+    }
+
+    #[test]
+    fn a_directory_on_another_kernel_or_device_has_no_former_addresses() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        let get_lock_id = || read_lock_id(&directory).unwrap().unwrap();
+        for (lock_id, expected_count) in [
+            (get_lock_id(), 1),
+            (LockId { boot_id: "other".into(), ..get_lock_id() }, 0),
+            (LockId { device: get_lock_id().device + 1, ..get_lock_id() }, 0),
+        ] {
+            let history = AddressHistory { lock_id: Some(lock_id), addresses: vec!["a:1".into()] };
+            directory.write_checked_file(FILE_NAME, &encode_file(&[], history).unwrap()).unwrap();
+            assert_eq!(record_address(&directory, "b:1").unwrap().len(), expected_count);
+        }
     }
 }

@@ -23,7 +23,7 @@ pub struct Config {
 pub struct RestoredState {
     pub records: Vec<Record>,
     pub members: Vec<Arc<Member>>,
-    /// Where this data directory, and not a copy of it, has run before.
+    /// The addresses of earlier processes that held the same lock on the data directory, and so have ended.
     pub former_addresses: Vec<Arc<str>>,
     /// Whether `members` has ever listed a node of the previous release, this one included.
     pub has_seen_previous_release: bool,

@@ -2,9 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use mergemesh_protocol::NotReady;
+use mergemesh_protocol::{Event, NotReady};
+use mergemesh_types::Hash;
 
-use crate::{Check, Scenario, world::World};
+use crate::{Check, Scenario, disk::Disk, world::World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -17,8 +18,13 @@ fn start_nodes(world: &mut World, nodes: Range<usize>) {
 }
 
 fn start_fleet(node_count: usize) -> World {
-    let mut world = World::new(Scenario::create_scale_test(0, node_count), None);
-    world.list_nodes().for_each(|node| world.start_process(node));
+    start_partial_fleet(node_count, node_count)
+}
+
+/// Starts the first `node_count` of `host_count` hosts.
+fn start_partial_fleet(node_count: usize, host_count: usize) -> World {
+    let mut world = World::new(Scenario::create_scale_test(0, host_count), None);
+    (0..node_count).for_each(|node| world.start_process(node));
     wait_until_ready(&mut world);
     world.create_pool_everywhere("first").unwrap();
     world.run_for(TIMEOUT).unwrap();
@@ -102,4 +108,110 @@ fn an_idle_fleet_of_mostly_clones_stops_dialing() {
     let dial_count = world.report.dial_count;
     world.run_for(TIMEOUT).unwrap();
     assert_eq!(world.report.dial_count, dial_count);
+}
+
+fn shut_down_node(world: &mut World, node: usize) {
+    world.deliver_event(node, Event::ShutdownStarted);
+    world.run_for(Duration::from_secs(2)).unwrap();
+    world.stop_process(node, false);
+}
+
+/// Replaces the current partition with one between `nodes` and all others.
+fn isolate_nodes(world: &mut World, nodes: &[usize]) {
+    world.network.partitions.clear();
+    let sides = world.list_nodes().map(|node| Some(usize::from(nodes.contains(&node)))).collect();
+    world.partition_nodes(sides, false, 100 * TIMEOUT);
+}
+
+/// Starts `node` with `seed` as its only seed, and checks that it becomes ready.
+fn join_through_seed(world: &mut World, node: usize, seed: usize) {
+    world.hosts[node].seed_nodes = seed..seed + 1;
+    start_nodes(world, node..node + 1);
+    world.run_for(TIMEOUT).unwrap();
+    assert_eq!(world.get_process(node).unwrap().core.check_readiness(), Ok(()));
+}
+
+/// A wait at node 0 must miss an answer, although all running nodes but `isolated_nodes` give one.
+#[track_caller]
+fn assert_wait_fails(world: &World, isolated_nodes: &[usize]) {
+    let answering = world.iter_processes().filter(|(node, _)| !isolated_nodes.contains(node));
+    let answered = Vec::from_iter(answering.map(|(_, process)| process.core.get_identity()));
+    let core = &world.hosts[0].process.as_ref().unwrap().core;
+    let silent = core.list_silent_members(answered.iter().copied());
+    let is_failing = silent.iter().any(|it| !it.has_stopped) || silent.len() > answered.len();
+    assert!(is_failing, "the wait succeeds without nodes {isolated_nodes:?}");
+}
+
+#[test]
+fn a_restart_behind_a_partition_fails_waits_after_its_peers_were_replaced_or_removed() {
+    let world = &mut start_fleet(8);
+    shut_down_node(world, 7);
+    isolate_nodes(world, &[5, 6, 7]);
+    join_through_seed(world, 7, 6);
+    isolate_nodes(world, &[7]);
+    for node in [5, 6] {
+        world.stop_process(node, false);
+        world.damage_disk(node, |world| world.hosts[node].disk = Disk::new(Hash([node as u8; 32])));
+    }
+    start_nodes(world, 5..7);
+    world.run_for(TIMEOUT).unwrap();
+    assert_wait_fails(world, &[7]);
+    let core = &world.get_process(0).unwrap().core;
+    let mut members = core.select_removable_members(&Default::default(), &[]).unwrap();
+    members.retain(|member| !member.has_stopped);
+    assert_eq!(members.len(), 2);
+    let request = mergemesh_protocol::WriteRequest::AddFleetFacts(core.plan_removal(&members));
+    world.send_request(0, request, u32::MAX);
+    world.run_for(TIMEOUT).unwrap();
+    assert_eq!(count_members(world, 0), 8);
+    assert_wait_fails(world, &[7]);
+}
+
+/// Node 7 joins through nodes 5 and 6, while those are cut off.
+fn join_behind_partition() -> World {
+    let mut world = start_partial_fleet(7, 8);
+    isolate_nodes(&mut world, &[5, 6, 7]);
+    join_through_seed(&mut world, 7, 6);
+    assert_wait_fails(&world, &[5, 6, 7]);
+    world
+}
+
+#[test]
+fn the_peers_of_a_node_that_joined_behind_a_partition_differ_from_a_waiter_until_it_knows_that_node()
+ {
+    let world = &mut join_behind_partition();
+    isolate_nodes(world, &[7]);
+    let hash_members =
+        |world: &mut World, node| world.get_process(node).unwrap().core.hash_awaited_members();
+    while count_members(world, 0) < 8 {
+        assert!([5, 6].into_iter().all(|node| hash_members(world, node) != hash_members(world, 0)));
+        assert!(world.now < 10 * TIMEOUT, "node 0 does not learn of node 7");
+        world.run_for(Duration::from_millis(10)).unwrap();
+    }
+    world.run_for(TIMEOUT).unwrap();
+    assert!((1..7).all(|node| hash_members(world, node) == hash_members(world, 0)));
+    assert_wait_fails(world, &[7]);
+}
+
+/// An expected failure; see journal/bug-unknown-node-escapes-wait.md.
+#[test]
+#[should_panic(expected = "the wait succeeds without nodes [7]")]
+fn a_node_that_joined_behind_a_partition_fails_waits_after_its_peers_were_removed() {
+    let world = &mut join_behind_partition();
+    (5..7).for_each(|node| world.stop_process(node, true));
+    remove_down_members(world, 0, 5);
+    assert_wait_fails(world, &[7]);
+}
+
+/// An expected failure; see journal/bug-unknown-node-escapes-wait.md.
+#[test]
+#[should_panic(expected = "the wait succeeds without nodes [3, 4, 5, 6]")]
+fn a_former_majority_that_restarts_behind_a_partition_fails_waits_after_the_fleet_has_grown() {
+    let world = &mut start_partial_fleet(7, 9);
+    (3..7).for_each(|node| shut_down_node(world, node));
+    (7..9).for_each(|node| join_through_seed(world, node, 0));
+    isolate_nodes(world, &[3, 4, 5, 6]);
+    start_nodes(world, 3..6);
+    join_through_seed(world, 6, 3);
+    assert_wait_fails(world, &[3, 4, 5, 6]);
 }

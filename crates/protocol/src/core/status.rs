@@ -46,6 +46,11 @@ impl Core {
         self.peers.get_membership().count_down_members()
     }
 
+    /// Returns a hash that is equal on nodes whose waits cover the same processes.
+    pub fn hash_awaited_members(&self) -> u64 {
+        self.peers.get_membership().hash_awaited_members()
+    }
+
     /// Lists the processes other than `answered` that a fleet-wide answer must cover.
     pub fn list_silent_members<'a>(
         &self,

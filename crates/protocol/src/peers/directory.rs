@@ -67,7 +67,7 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    /// Returns whether waits and majorities count this entry.
+    /// Returns whether the overlay and the majorities count this entry.
     pub fn is_current(&self) -> bool {
         self.state >= State::Down
     }

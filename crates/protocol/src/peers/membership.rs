@@ -2,7 +2,7 @@
 //!
 //! A node that fails two dials is marked down, and refutes that with a higher incarnation, as in SWIM. A
 //! node that is shutting down marks itself as stopped, which tells a wait for the fleet that it serves
-//! nothing. Neither ends a membership: only a [`removal`] or a [`succession`] does.
+//! nothing. Waits cover every other member until its [`removal`], even after a [`succession`].
 
 mod exchange;
 mod removal;
@@ -23,7 +23,7 @@ pub use self::removal::{MemberSelection, RemovalError};
 use self::succession::Succession;
 use super::{
     dial_table::DialTable,
-    directory::{Directory, Entry, EntryKey, State},
+    directory::{Directory, Entry, EntryKey, State, mix_bits},
     links::Links,
     tuning::{
         MAX_MARK_SKEW_MS, MEMBER_SAMPLE_SIZE, MEMBER_SAVE_INTERVAL, REFUTATION_INTERVAL,
@@ -275,11 +275,25 @@ impl Membership {
         BTreeSet::from_iter(self.iter_live_entries().map(|(_, it)| it.identity.node_id)).len()
     }
 
-    /// Counts the node ids whose entries are all down.
+    /// Returns whether fleet-wide answers list `entry`. A successor does not prove that it has ended.
+    fn is_listed(&self, entry: &Entry) -> bool {
+        entry.is_current() || !self.is_removed(&entry.member) && !self.is_stopped(&entry.member)
+    }
+
+    fn iter_listed_entries(&self) -> impl Iterator<Item = (&EntryKey, &Entry)> {
+        self.directory.iter_entries().filter(|(_, entry)| self.is_listed(entry))
+    }
+
+    /// Returns a hash of the processes that may serve clients. Nodes with equal hashes await the same ones.
+    pub fn hash_awaited_members(&self) -> u64 {
+        let awaited = self.iter_listed_entries().filter(|(_, it)| !self.is_stopped(&it.member));
+        awaited.fold(0, |hash, (key, _)| hash ^ mix_bits(mix_bits(key.id_prefix) ^ key.address_key))
+    }
+
+    /// Counts the listed node ids that have no live entry.
     pub fn count_down_members(&self) -> usize {
-        self.count_silent_nodes(
-            &self.iter_live_entries().map(|(_, it)| it.identity.node_id).collect(),
-        )
+        let node_ids = self.iter_listed_entries().map(|(_, entry)| entry.member.identity.node_id);
+        BTreeSet::from_iter(node_ids).len() - self.count_members()
     }
 
     /// Counts the other node ids that are not in `answered_ids`, whether they are marked down or not.
@@ -297,9 +311,9 @@ impl Membership {
     ) -> Vec<SilentMember> {
         let (id_prefixes, keys): (BTreeSet<_>, BTreeSet<_>) =
             answered.map(EntryKey::new).map(|key| (key.id_prefix, key)).unzip();
-        let silent = self.directory.iter_entries().filter(|(key, entry)| {
+        let silent = self.iter_listed_entries().filter(|(key, entry)| {
             let is_covered = entry.member.has_stopped && id_prefixes.contains(&key.id_prefix);
-            entry.is_current() && !is_covered && !keys.contains(key)
+            !is_covered && !keys.contains(key)
         });
         let convert_entry = |(_, Entry { member, state }): (_, &Entry)| SilentMember {
             identity: member.identity.clone(),
@@ -335,7 +349,7 @@ impl Membership {
     }
 
     /// Iterates over (address key, identity, whether live) of one member for each address, this node
-    /// included. Whatever counts or awaits members needs [`Self::iter_entries`] instead.
+    /// included. Whatever counts members needs [`Self::iter_entries`] instead.
     pub fn iter_members(&self) -> impl Iterator<Item = (u64, &Identity, bool)> {
         let targets = self.get_dial_table().iter_targets();
         targets.map(|(key, target)| (key, &target.member.identity, target.is_live))

@@ -25,7 +25,8 @@ pub struct Member {
     pub down_at_ms: Option<u64>,
     /// The highest wire version that this incarnation speaks.
     pub wire_version: u32,
-    /// Whether this incarnation has announced its shutdown. A mark alone may come from a partition.
+    /// Whether this incarnation has announced its shutdown, or a later process holds its directory's lock.
+    /// Nothing else proves its end: a mark or a successor may come from a partition.
     pub has_stopped: bool,
     /// Whether another process has taken over this incarnation's data directory, or has replaced its disk.
     /// The encoding has no room for it, so the kind of the message carries it.
@@ -53,7 +54,7 @@ impl Member {
 
     pub(crate) fn into_superseded(self, unix_ms: u64) -> Self {
         let down_at_ms = self.down_at_ms.or(Some(unix_ms));
-        Self { down_at_ms, has_stopped: true, is_superseded: true, ..self }
+        Self { down_at_ms, is_superseded: true, ..self }
     }
 
     pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash, bool) {

@@ -6,7 +6,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, MAX_WAIT_SECONDS, NodeIdentity, PoolAddress, WaitParameters, WaitResult,
     WaitScope,
 };
-use mergemesh_protocol::{Identity, QueryScope, SilentMember};
+use mergemesh_protocol::{Identity, QueryResult, QueryScope, SilentMember};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -30,6 +30,25 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) fn convert_identity(identity: Identity) -> NodeIdentity {
     let Identity { node_id, address, region } = identity;
     NodeIdentity { node_id, address: address.to_string(), region: region.to_string() }
+}
+
+/// By process, its identity and whether it serves the write.
+type Answers = BTreeMap<ProcessKey, (Identity, bool)>;
+
+/// A node that awaits other members than `member_hashes` name counts as lagging: behind a partition, it may
+/// have brought a node up to date that the waiter has yet to learn of. Wire 5 sends no hash.
+fn decode_answers(result: &QueryResult, member_hashes: Option<[u64; 2]>) -> Answers {
+    let rows = match member_hashes {
+        None => Vec::from_iter(decode_rows::<(Identity, bool)>(result).map(|(_, row)| row)),
+        Some(hashes) => decode_rows::<(Identity, bool, u64)>(result)
+            .map(|(_, (identity, is_served, hash))| (identity, is_served && hashes.contains(&hash)))
+            .collect(),
+    };
+    let mut answers = Answers::new();
+    for (identity, is_served) in rows {
+        answers.entry(get_process_key(&identity)).or_insert((identity, true)).1 &= is_served;
+    }
+    answers
 }
 
 impl Node {
@@ -151,26 +170,28 @@ impl Node {
         cache.get_or_insert_with(compute_entry).1
     }
 
-    /// Returns this node's identity, and whether it serves the write.
+    /// Returns this node's identity, whether it serves the write, and the hash of the members that it awaits.
     pub(super) async fn answer_serves(
         &self,
         pool_id: Hash,
         condition: Condition,
         state_hash: Hash,
         timeout: Duration,
-    ) -> (Identity, bool) {
+    ) -> (Identity, bool, u64) {
+        let create_answer = |is_served| {
+            (self.0.identity.clone(), is_served, self.read_state().core.hash_awaited_members())
+        };
         let (deadline, mut cache) = (Instant::now() + timeout.min(ROUND_DURATION), None);
         // The records come first, so that the version is checked against them.
         while self.compute_state_hash(pool_id, condition, &mut cache) != state_hash {
             if Instant::now() >= deadline {
-                return (self.0.identity.clone(), false);
+                return create_answer(false);
             }
             let _ =
                 timeout_at(Instant::now() + RECHECK_INTERVAL, self.0.driver.wait_for_publication())
                     .await;
         }
-        let result = self.wait_for_condition(pool_id, condition, deadline).await;
-        (self.0.identity.clone(), result.is_ok())
+        create_answer(self.wait_for_condition(pool_id, condition, deadline).await.is_ok())
     }
 
     async fn resolve_wait_target(
@@ -271,11 +292,7 @@ impl Node {
 
     /// A silent member counts as lagging until it is marked down, since it may only be slow. Even then
     /// it may serve clients behind a partition, unless it has announced its shutdown.
-    fn summarize_answers(
-        &self,
-        answers: &BTreeMap<ProcessKey, (Identity, bool)>,
-        allow_unreachable: bool,
-    ) -> WaitResult {
+    fn summarize_answers(&self, answers: &Answers, allow_unreachable: bool) -> WaitResult {
         let behind = answers.values().filter(|(_, is_served)| !is_served);
         let mut lagging = Vec::from_iter(behind.map(|(it, _)| convert_identity(it.clone())));
         let (serving_count, mut unreachable) = ((answers.len() - lagging.len()) as u64, Vec::new());
@@ -300,7 +317,7 @@ impl Node {
         allow_unreachable: bool,
         deadline: Instant,
     ) -> Result<WaitResult, ApiError> {
-        let (mut answers, mut cache) = (BTreeMap::new(), None);
+        let (mut answers, mut cache) = (Answers::new(), None);
         let mut previous_hash = None;
         loop {
             let state_hash = self.compute_state_hash(pool_id, condition, &mut cache);
@@ -309,13 +326,12 @@ impl Node {
             answers.retain(|_, (_, is_served)| *is_served && is_unchanged);
             let timeout = ROUND_DURATION.min(deadline - Instant::now());
             let question = Question::Serves { pool_id, condition, state_hash, timeout };
+            let hash_members = || self.read_state().core.hash_awaited_members();
+            let is_finalized = self.read_state().core.is_finalized();
+            let first_hash = is_finalized.then(hash_members);
             let rows =
                 self.query_fleet(QueryScope::EveryNode, &question, timeout + ANSWER_TIMEOUT).await;
-            let decoded = decode_rows::<(Identity, bool)>(&rows).map(|(_, answer)| answer);
-            // Of one process's different rows, the negative one is inserted last.
-            for answer in Vec::from_iter(decoded).into_iter().rev() {
-                answers.insert(get_process_key(&answer.0), answer);
-            }
+            answers.extend(decode_answers(&rows, first_hash.map(|hash| [hash, hash_members()])));
             let result = self.summarize_answers(&answers, allow_unreachable);
             if result.complete || Instant::now() >= deadline {
                 return Ok(result);
@@ -329,6 +345,31 @@ impl Node {
             // A failed machine must not use up the account's rate of queries.
             let interval = if result.lagging.is_empty() { ROUND_DURATION } else { ROUND_INTERVAL };
             sleep_until(deadline.min(Instant::now() + interval)).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_protocol::QueryRow;
+
+    use super::{super::encode_value, *};
+
+    #[test]
+    fn an_answer_counts_only_if_its_node_awaits_the_same_members() {
+        let node_id = Hash([1; 32]);
+        let identity = Identity { node_id, address: "a:1".into(), region: "eu".into() };
+        for (value, member_hashes, expected) in [
+            (encode_value(&(&identity, true, 7_u64)), Some([7, 8]), true),
+            (encode_value(&(&identity, true, 9_u64)), Some([7, 8]), false),
+            (encode_value(&(&identity, false, 7_u64)), Some([7, 8]), false),
+            (encode_value(&(&identity, true, 9_u64)), None, true),
+            (encode_value(&(&identity, true)), None, true),
+        ] {
+            let result =
+                QueryResult { rows: vec![QueryRow { node_id, value }], ..Default::default() };
+            let answers = decode_answers(&result, member_hashes);
+            assert_eq!(answers[&get_process_key(&identity)].1, expected, "{member_hashes:?}");
         }
     }
 }

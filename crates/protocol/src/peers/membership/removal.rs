@@ -156,7 +156,7 @@ impl Membership {
         let answers = || answered.iter().chain([&self.identity]).filter(|it| it.node_id == node_id);
         let silent = (self.directory.iter_node_entries(node_id))
             .filter(|entry| answers().all(|it| it.address != entry.member.identity.address));
-        let (current, former): (Vec<_>, Vec<_>) = silent.partition(|entry| entry.is_current());
+        let (current, former): (Vec<_>, Vec<_>) = silent.partition(|entry| self.is_listed(entry));
         let may_run = |entry: &&&Entry| entry.state == State::Live && !entry.member.has_stopped;
         match (answers().next(), current.iter().find(may_run)) {
             (_, Some(entry)) => Err(RemovalError::NotDown(entry.member.identity.clone())),
@@ -186,7 +186,8 @@ impl Membership {
                 entries.extend(self.list_removable_entries(node_id, answered)?);
             }
         } else {
-            for node_id in BTreeSet::from_iter(self.iter_entries().map(|it| it.identity.node_id)) {
+            let node_ids = self.iter_listed_entries().map(|(_, it)| it.member.identity.node_id);
+            for node_id in BTreeSet::from_iter(node_ids) {
                 entries.extend(self.list_removable_entries(node_id, answered).unwrap_or_default());
             }
         }

@@ -1,7 +1,8 @@
 //! A process supersedes its predecessors: the earlier processes of its data directory, and, if that
 //! directory is new, the nodes whose address it has taken.
 //!
-//! It does so once for each. A predecessor that still runs refutes that, and stays listed.
+//! A superseded member leaves the overlay and the majorities, and refutes that if it still runs. Behind a
+//! partition it cannot, so waits cover it until it [has stopped](Member::has_stopped) or is removed.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -21,19 +22,26 @@ pub(super) struct Succession {
 }
 
 impl Membership {
-    /// Supersedes the incarnations of `predecessor` up to its own, or up to `min_incarnation`.
-    pub(crate) fn supersede_member(
-        &mut self,
-        predecessor: &Member,
-        min_incarnation: u64,
-        now: Now,
-    ) {
-        let incarnation = predecessor.incarnation.max(min_incarnation);
-        let member = Member { incarnation, ..predecessor.clone() }.into_superseded(now.unix_ms);
-        self.merge_member(Arc::new(member), LinkId::LOCAL, now);
+    pub(crate) fn supersede_member(&mut self, member: Member, now: Now) {
+        self.merge_member(Arc::new(member.into_superseded(now.unix_ms)), LinkId::LOCAL, now);
     }
 
-    /// `former_addresses` are those at which this very data directory has run, and not its original.
+    /// Supersedes `predecessor`, whose address a new node with `successor_incarnation` has taken.
+    pub(crate) fn replace_member(
+        &mut self,
+        predecessor: &Member,
+        successor_incarnation: u64,
+        now: Now,
+    ) {
+        // An announcement says nothing about later incarnations, which may run behind a partition.
+        let incarnation = match predecessor.has_stopped {
+            true => predecessor.incarnation,
+            false => predecessor.incarnation.max(successor_incarnation.saturating_sub(1)),
+        };
+        self.supersede_member(Member { incarnation, ..predecessor.clone() }, now);
+    }
+
+    /// `former_addresses` are those of earlier holders of the lock that this process holds, so they have ended.
     pub(in crate::peers) fn supersede_former_processes(
         &mut self,
         former_addresses: &[Arc<str>],
@@ -45,13 +53,14 @@ impl Membership {
         for address in former_addresses.iter().filter(|it| **it != own.identity.address) {
             let identity = Identity { address: address.clone(), ..own.identity.clone() };
             let saved = self.directory.get_entry(EntryKey::new(&identity));
-            let incarnation = saved.map_or(0, |entry| entry.member.incarnation);
-            self.supersede_member(&Member::new(identity, incarnation), min_incarnation, now);
+            let incarnation = saved.map_or(0, |it| it.member.incarnation).max(min_incarnation);
+            let member = Member { has_stopped: true, ..Member::new(identity, incarnation) };
+            self.supersede_member(member, now);
         }
         let entries = self.directory.iter_node_entries(own.identity.node_id);
         let stopped = entries.map(|entry| entry.member.clone()).filter(|it| it.has_stopped);
         for member in Vec::from_iter(stopped) {
-            self.supersede_member(&member, 0, now);
+            self.supersede_member(Member::clone(&member), now);
         }
     }
 
@@ -88,8 +97,7 @@ impl Membership {
             let Identity { node_id, address, .. } = &member.identity;
             if may_replace && self.succession.replaced_ids.insert(node_id.get_prefix()) {
                 tracing::info!(%node_id, %address, "this new node replaces the member at its address");
-                let min_incarnation = self.get_own_member().incarnation.saturating_sub(1);
-                self.supersede_member(&member, min_incarnation, now);
+                self.replace_member(&member, self.get_own_member().incarnation, now);
             } else if is_mark_due && member.is_up() {
                 if !self.succession.next_mark.is_zero() {
                     tracing::warn!(%node_id, %address, "another running node advertises this node's address; check --advertise");

@@ -81,15 +81,48 @@ fn a_new_node_replaces_the_member_at_its_address_once_and_only_if_dials_reach_it
     merge_members(context, &mut peers, [create_member(1, 0, 5)]);
     run_tick(context, &mut peers);
     assert!(has_dialed(context, 0));
-    assert_eq!(list_identities(&peers).len(), 1);
+    assert_eq!(count_node_ids(&peers.membership), 2);
     peers.open_link(context, LinkId(1), create_identity(0), Some(create_identity(0).address));
     run_tick(context, &mut peers);
     // An old directory does not bring it back, but its refutation does.
-    for (incarnation, expected_count) in [(5, 0), (6, 1)] {
+    for (incarnation, expected_count) in [(5, 1), (6, 2)] {
         merge_members(context, &mut peers, [create_member(1, 0, incarnation)]);
         run_tick(context, &mut peers);
-        assert_eq!(list_identities(&peers).len(), expected_count);
+        assert_eq!(count_node_ids(&peers.membership), expected_count);
     }
+}
+
+/// Starts node 0 with an empty disk and incarnation 100 at the address of `predecessor`.
+fn replace_member(context: &mut Context, predecessor: Member) -> Peers {
+    let now = Now { unix_ms: 100, ..Now::default() };
+    let mut peers = Peers::new(&create_identity(0), Vec::new(), Vec::new(), now);
+    merge_members(context, &mut peers, [predecessor]);
+    peers.membership.confirm_own_address();
+    run_tick(context, &mut peers);
+    assert_eq!(count_node_ids(&peers.membership), 1);
+    peers
+}
+
+#[test]
+fn a_replaced_member_is_awaited_until_its_removal() {
+    let (context, predecessor) = (&mut create_context(), create_member(1, 0, 5));
+    let mut peers = replace_member(context, predecessor.clone());
+    assert_eq!(list_identities(&peers), [predecessor.identity]);
+    assert_eq!(peers.membership.count_down_members(), 1);
+    let selection = MemberSelection::default();
+    let members = peers.membership.select_removable_members(&selection, &[], 0).unwrap();
+    peers.apply_removals(context, &create_removal(1, members[0].incarnation), true);
+    assert_eq!((list_identities(&peers), peers.membership.count_down_members()), (vec![], 0));
+}
+
+#[test]
+fn the_shutdown_of_a_replaced_member_does_not_cover_its_next_start() {
+    let context = &mut create_context();
+    let stopped = Member { down_at_ms: Some(0), has_stopped: true, ..create_member(1, 0, 5) };
+    let mut peers = replace_member(context, stopped.clone());
+    assert_eq!(list_identities(&peers), []);
+    merge_members(context, &mut peers, [create_member(1, 0, 50)]);
+    assert_eq!(list_identities(&peers), [stopped.identity]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::{
 const DOWN_MEMBER_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 
 impl Membership {
-    /// Returns the view with its address keys. A superseded member is a stopped one there.
+    /// Returns the view with its address keys. A superseded member is one that is down there.
     pub fn list_previous_members(&self, unix_ms: u64) -> Vec<(u64, &Arc<Member>)> {
         let mut members = Vec::from_iter(self.iter_replicated_members());
         members.sort_by_cached_key(|(key, member)| (*key, Reverse(member.get_precedence())));
@@ -42,13 +42,13 @@ impl Membership {
 
     /// Wire 5 cannot say that a new node has replaced the member at its address, so this node infers it.
     pub fn infer_replacement(&mut self, member: &Member, now: Now) {
-        // It also relays a superseded member as a stopped one, possibly with a higher incarnation.
+        // It also relays a superseded member that has stopped, possibly with a higher incarnation.
         if member.has_stopped && self.is_superseded(&member.identity) {
-            self.supersede_member(member, 0, now);
+            self.supersede_member(member.clone(), now);
         } else if !self.is_node_known(member.identity.node_id) {
             let others = self.list_other_members_at_address(&member.identity);
             for other in others.iter().filter(|other| other.incarnation < member.incarnation) {
-                self.supersede_member(other, member.incarnation - 1, now);
+                self.replace_member(other, member.incarnation, now);
             }
         }
     }
