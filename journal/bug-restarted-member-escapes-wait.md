@@ -5,4 +5,4 @@
 - **Fix:** The removal of an unreachable member also writes `ShutdownRevoked` for each stopped member that stays.
 - **Rejected:** Raising the stopped member's incarnation could outrank a concurrent removal of it. Comparing timestamps would trust clocks.
 - **Cost:** Such a member fails waits until it starts or is removed.
-- **Not covered, by reasoning:** The running member is replaced at its address instead of removed, or a new node has joined behind the partition.
+- **Related:** A running member that is replaced [stays awaited](members-by-node-id.md), so it needs the same removal. [A new node](bug-unknown-node-escapes-wait.md) can still escape.

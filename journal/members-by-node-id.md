@@ -20,16 +20,25 @@ The overlay still has one target for each address, in a table that is derived fr
 
 To a peer, a node that has crashed and moved looks like a copy whose original is cut off. So the new process states whom it supersedes, once, and one that still runs refutes that.
 
-- **A move.** The file `members` has the directory's addresses, with the inode number and creation time of `node-id`. If those match, the directory's lock proves that the earlier
-  process has ended. Treating every down entry of an answering node id as moved was simpler, but hides a cut-off original. A block-level snapshot passes for a move: if it starts while
-  its original is cut off, waits omit the original until the heal.
+- **A move.** The file `members` has the directory's addresses, with the kernel's boot id and the device, inode and creation time of the locked directory. If those match, the lock proves that the earlier
+  process has ended. Treating every down entry of an answering node id as moved was simpler, but hides a cut-off original.
 - **A replacement.** A node with an empty disk supersedes the members at its address, but only after a dial to it has arrived, its own if necessary. A copied `--advertise` therefore replaces nobody.
 
 `Member` has no room for the flag, so wire 6 has a message kind for superseded entries, and the file has a trailer. They are kept, or an old disk would bring the process back. That costs one entry for each move.
 
-Both inferences are open bugs: if the predecessor still runs behind a partition, a wait succeeds without it. The scripts are `disk_snapshot_hides_isolated_node`, which
-`d9e2014f` passes, and `new_node_at_address_hides_isolated_node`, which it fails too. Not tried: await a predecessor until it has announced its shutdown or is removed. Then `fleet remove` must
-accept one entry of a node id that answers elsewhere, and each replacement after a crash needs that command.
+At first every superseded entry counted as stopped, and a move was recognized by the inode of `node-id`. Waits then missed a predecessor behind a partition (`disk_snapshot_hides_isolated_node`,
+`new_node_at_address_hides_isolated_node`). Now waits cover it until its end is proved or it is removed:
+
+| Evidence | Proof? |
+|---|---|
+| Its announcement | Yes, for that incarnation only |
+| The same lock since the same boot | Yes, unless the machine's memory was cloned too |
+| The same inode and creation time | No: a block-level snapshot has them |
+| A reset or refused connection | No: a firewall's reject rule and a proxy without a backend send the same packets |
+| Another node id at its address | No: an address can be forwarded while the process serves clients at another one |
+
+So a crash needs `fleet remove` if a new disk follows it, or a new address on another boot. A snapshot that also takes its original's address looks like a reboot, and still hides it.
+A replaced member still leaves the majorities. Counting it would stop the cold start of a fleet whose disks were replaced one by one, which `d9e2014f` allows.
 
 ## Removal
 
