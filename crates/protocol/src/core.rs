@@ -339,7 +339,10 @@ impl Core {
                 self.transfers.handle_have_chunks(context, view, link, blob, &indexes, is_seed)
             }
             Message::RequestChunks { blob, indexes, may_wait } => {
-                self.transfers.handle_chunk_request(context, view, link, blob, &indexes, may_wait)
+                if !self.replication.refuse_chunk_request(context, links, link, blob) {
+                    self.transfers
+                        .handle_chunk_request(context, view, link, blob, &indexes, may_wait)
+                }
             }
             Message::CancelStripe { payload_id, stripe_index } => {
                 self.transfers.handle_cancel_stripe(link, payload_id, stripe_index)

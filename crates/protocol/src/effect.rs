@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId, VersionSlots};
@@ -32,6 +32,10 @@ pub enum Effect {
         requested_name: BlobName,
         /// A link sends its queued chunks in ascending order of this time, and queues none twice.
         deadline: Duration,
+    },
+    /// Remove the chunks of these files from the queue of every link.
+    CancelQueuedChunks {
+        file_ids: BTreeSet<u64>,
     },
 
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.

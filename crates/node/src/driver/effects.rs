@@ -32,6 +32,9 @@ impl Driver {
                     );
                 }
             }
+            Effect::CancelQueuedChunks { file_ids } => {
+                state.links.values().for_each(|handle| handle.cancel_chunks(&file_ids))
+            }
             Effect::StoreRecords(records) => storage.store_records(records),
             Effect::SaveMembers(members) => storage.save_members(members),
             Effect::SaveRetentionAges(ages) => storage.save_retention_ages(ages),

@@ -13,7 +13,7 @@ mod tls;
 
 use std::{
     cell::Cell,
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -134,6 +134,10 @@ impl LinkHandle {
 
     pub fn send_chunk(&self, chunk: OutgoingChunk, wakers: &mut Vec<Waker>) {
         self.chunks.insert_item(chunk, |queued| chunk.find_queue_index(queued), wakers);
+    }
+
+    pub fn cancel_chunks(&self, file_ids: &BTreeSet<u64>) {
+        self.chunks.retain_items(|chunk| !file_ids.contains(&chunk.file.file_id));
     }
 }
 

@@ -60,6 +60,10 @@ impl<T> Outbox<T> {
         has_room
     }
 
+    pub fn retain_items(&self, is_kept: impl FnMut(&T) -> bool) {
+        self.queue.lock().items.retain(is_kept);
+    }
+
     pub fn pop_item(&self) -> Option<T> {
         self.queue.lock().items.pop_front()
     }

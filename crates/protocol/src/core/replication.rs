@@ -8,7 +8,7 @@ use crate::{
 
 impl Core {
     pub(super) fn start_handover(&mut self) {
-        self.replication.start_handover();
+        self.replication.start_handover(&mut self.context);
         for link in self.peers.get_links().get_ids() {
             for key in self.leases.list_preparing(link) {
                 self.end_lease(key, ReplicaStatus::Failed);

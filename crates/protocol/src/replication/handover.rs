@@ -1,26 +1,28 @@
 //! A stopping node waits until 3 nodes that stay have each of its records and needed blobs durably.
 //!
 //! It owes what it had when it began to stop, and the writes that it has confirmed as a replica since.
-//! A peer that confirms an item and stops later owes that item itself. Peers fetch as they always do,
-//! so the node only asks them, and ends its wait once no peer is left that could take a copy.
+//! A peer that confirms an item and stops later owes that item itself. Once [`FirstCopies`] has sent
+//! each chunk, peers fetch as they always do. The wait ends once no peer is left that could take a copy.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 use roaring::RoaringBitmap;
 
 use super::{
-    ReplicationView, send_request,
+    ReplicationView,
+    first_copies::FirstCopies,
+    send_request,
     tuning::{
         HANDOVER_DIAL_INTERVAL, HANDOVER_POLL_INTERVAL, HANDOVER_REQUEST_TIMEOUT,
         HANDOVER_SEARCH_TIMEOUT,
     },
 };
 use crate::{
-    Member, PROTOCOL_VERSION, REPLICA_COUNT,
+    LinkId, Member, PROTOCOL_VERSION, REPLICA_COUNT,
     context::Context,
     peers::MemberFilter,
     wire::{HolderStatus, HoldingPurpose, HoldingReport, ItemSet},
@@ -37,6 +39,7 @@ pub(super) struct Handover {
     is_outdated: bool,
     /// By node id, so that clones count once.
     holders: BTreeMap<Hash, Holder>,
+    first_copies: FirstCopies,
     /// Since when fewer than 3 linked peers accept copies.
     search_start: Option<Duration>,
     /// The members that were down or linked at the first tick. Those that never report may be cut off.
@@ -88,8 +91,8 @@ fn remove_copied_items(items: &mut ItemSet, holders: &BTreeMap<Hash, Holder>, co
 }
 
 impl Handover {
-    pub fn new() -> Self {
-        Self { is_outdated: true, ..Self::default() }
+    pub fn new(context: &mut Context) -> Self {
+        Self { is_outdated: true, first_copies: FirstCopies::new(context), ..Self::default() }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -100,6 +103,11 @@ impl Handover {
         self.is_outdated = true;
     }
 
+    pub fn refuse_request(&mut self, link: LinkId, payload_id: PayloadId) -> bool {
+        self.owed.payload_ids.contains(&payload_id)
+            && self.first_copies.refuse_request(link, payload_id)
+    }
+
     /// Ignores a peer that has not reported yet, since it may be stopping too.
     pub fn confirm_items(&mut self, node_id: Hash, items: ItemSet) {
         if let Some(holder) = self.holders.get_mut(&node_id).filter(|holder| holder.has_reported) {
@@ -108,12 +116,22 @@ impl Handover {
         }
     }
 
-    pub fn handle_report(&mut self, now: Duration, node_id: Hash, report: HoldingReport) {
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        view: ReplicationView,
+        link: LinkId,
+        node_id: Hash,
+        report: HoldingReport,
+    ) {
         let holder = self.holders.entry(node_id).or_default();
         (holder.status, holder.is_stalled) = (report.status, report.confirmed.is_empty());
         holder.has_reported = true;
         let has_progress = !holder.is_stalled && holder.status == HolderStatus::Accepting;
         holder.next_request = now + HANDOVER_POLL_INTERVAL * u32::from(!has_progress);
+        if report.status == HolderStatus::Accepting {
+            self.first_copies.record_missing_chunks(view, link, report.missing_chunks);
+        }
         self.confirm_items(node_id, report.confirmed);
     }
 
@@ -139,6 +157,7 @@ impl Handover {
             .payload_ids
             .retain(|id| view.transfers.has_any_file(view.blobs, id) && view.is_needed(id));
         self.is_waiting = false;
+        self.send_first_copies(context, view);
         if self.owed.is_empty() {
             return None;
         }
@@ -147,6 +166,16 @@ impl Handover {
             return None;
         }
         self.search_members(context.now, view)
+    }
+
+    fn send_first_copies(&mut self, context: &mut Context, view: ReplicationView) {
+        let links = view.peers.get_links().iter().filter(|(_, state)| {
+            let holder = self.holders.get(&state.get_peer().node_id);
+            holder.is_some_and(|holder| holder.status == HolderStatus::Accepting)
+        });
+        let links = links.map(|(link, _)| *link).collect();
+        let uncopied_ids = self.list_uncopied_items().payload_ids;
+        self.first_copies.handle_tick(context, view, &self.owed.payload_ids, &uncopied_ids, &links);
     }
 
     /// Asks each linked peer about the items that it lacks, and returns how many accept copies.
@@ -168,7 +197,11 @@ impl Handover {
                     HoldingPurpose::Handover
                 };
                 holder.next_request = context.now + HANDOVER_REQUEST_TIMEOUT;
-                send_request(context, view, link, purpose, &missing, is_retry);
+                let polled_ids = match holder.status {
+                    HolderStatus::Accepting => self.first_copies.list_polled_payloads(link),
+                    _ => Vec::new(),
+                };
+                send_request(context, view, link, purpose, &missing, polled_ids, is_retry);
             }
             // A node fetches no blob before its catch-up, which may never end in a fleet that is starting.
             if holder.status == HolderStatus::Accepting

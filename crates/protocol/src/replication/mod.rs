@@ -3,14 +3,15 @@
 //! [`Handover`] delays a stopping node until 3 others have each item, and [`RegionGaps`] lists the items
 //! that no other region is known to have. Nothing is saved: after a start, every item is unconfirmed.
 
+mod first_copies;
 mod handover;
 mod regions;
 mod tuning;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::{BlobUse, RecordRoot};
-use mergemesh_types::PayloadId;
+use mergemesh_types::{PayloadId, StoredBlob};
 use rand::RngExt;
 
 pub use self::regions::SingleRegionCounts;
@@ -20,13 +21,13 @@ use self::{
     tuning::{MAX_PAGE_LENGTH, REGION_CHECK_INTERVAL, RETRY_PAGE_LENGTH},
 };
 use crate::{
-    LinkId, Message, PROTOCOL_VERSION,
+    ChunkSet, LinkId, Message, PROTOCOL_VERSION,
     blobs::{Blobs, Collector},
     context::Context,
-    peers::{MemberFilter, Peers},
+    peers::{Links, MemberFilter, Peers},
     records::Records,
-    transfer::Transfers,
-    wire::{HolderStatus, HoldingPurpose, HoldingReport, HoldingRequest, ItemSet},
+    transfer::{TransferView, Transfers},
+    wire::{Availability, HolderStatus, HoldingPurpose, HoldingReport, HoldingRequest, ItemSet},
     write::Leases,
 };
 
@@ -51,7 +52,12 @@ pub(crate) struct ReplicationView<'a> {
     pub is_caught_up: bool,
 }
 
-impl ReplicationView<'_> {
+impl<'a> ReplicationView<'a> {
+    fn get_transfer_view(self) -> TransferView<'a> {
+        let Self { peers, blobs, is_caught_up, .. } = self;
+        TransferView { peers, links: peers.get_links(), blobs, is_caught_up }
+    }
+
     /// Returns whether every node must keep the blob.
     fn is_needed(&self, payload_id: &PayloadId) -> bool {
         let pools = self.records.get_pools();
@@ -64,13 +70,14 @@ impl ReplicationView<'_> {
     }
 }
 
-/// Asks about one page of `items`. It starts at a random offset, so that every item gets a turn.
+/// Asks about `polled_ids` and one page of `items`. It starts at a random offset, so that every item gets a turn.
 fn send_request(
     context: &mut Context,
     view: ReplicationView,
     link: LinkId,
     purpose: HoldingPurpose,
     items: &ItemSet,
+    polled_ids: Vec<PayloadId>,
     is_retry: bool,
 ) {
     fn select_page<T>(
@@ -85,7 +92,8 @@ fn send_request(
         (context.rng.random(), if is_retry { RETRY_PAGE_LENGTH } else { MAX_PAGE_LENGTH });
     let records = select_page(items.record_indexes.iter(), offset, length)
         .filter_map(|index| Some((index, view.records.get_id_by_index(index)?)));
-    let payload_ids = select_page(items.payload_ids.iter().copied(), offset, length).collect();
+    let page = select_page(items.payload_ids.iter().copied(), offset, length);
+    let payload_ids = Vec::from_iter(BTreeSet::from_iter(page.chain(polled_ids)));
     let request = HoldingRequest { purpose, records: records.collect(), payload_ids };
     view.peers.get_links().send_message(context, link, Message::HoldingRequest(request));
 }
@@ -150,14 +158,41 @@ impl Replication {
         } else {
             HolderStatus::Accepting
         };
-        let report = HoldingReport { purpose: *purpose, status, confirmed };
+        let unconfirmed_ids =
+            payload_ids.iter().filter(|id| is_handover && !confirmed.payload_ids.contains(id));
+        let missing_chunks = unconfirmed_ids
+            .filter_map(|id| {
+                let held = view.blobs.get_file(id).map(|file| (file.blob, ChunkSet::new()));
+                let (blob, mut chunks) = held.or_else(|| view.transfers.list_missing_chunks(id))?;
+                chunks.optimize();
+                Some((blob.get_name(), chunks))
+            })
+            .collect();
+        let report = HoldingReport { purpose: *purpose, status, confirmed, missing_chunks };
         links.send_message(context, link, Message::HoldingReport(report));
     }
 }
 
 impl Replication {
-    pub fn start_handover(&mut self) {
-        self.handover.get_or_insert_with(Handover::new);
+    pub fn start_handover(&mut self, context: &mut Context) {
+        self.handover.get_or_insert_with(|| Handover::new(context));
+    }
+
+    /// Returns whether a request for chunks of `blob` must yield to first copies, and if so tells the peer.
+    pub fn refuse_chunk_request(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        link: LinkId,
+        blob: StoredBlob,
+    ) -> bool {
+        let is_refused =
+            self.handover.as_mut().is_some_and(|it| it.refuse_request(link, blob.get_payload_id()));
+        if is_refused {
+            let entry = (blob, Availability::Partial(ChunkSet::new()));
+            links.send_message(context, link, Message::Have(vec![entry]));
+        }
+        is_refused
     }
 
     /// Notes that this node is a replica of a write that has reached phase two.
@@ -205,7 +240,7 @@ impl Replication {
         } else if let Some((handover, state)) =
             self.handover.as_mut().zip(view.peers.get_links().get_link(link))
         {
-            handover.handle_report(now, state.get_peer().node_id, report);
+            handover.handle_report(now, view, link, state.get_peer().node_id, report);
         }
     }
 

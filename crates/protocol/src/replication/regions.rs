@@ -128,7 +128,15 @@ impl RegionGaps {
             preferred.choose(&mut context.rng).or_else(|| links.choose(&mut context.rng))
         {
             self.attempt_count += 1;
-            send_request(context, view, link, HoldingPurpose::SecondRegion, &items, is_retry);
+            send_request(
+                context,
+                view,
+                link,
+                HoldingPurpose::SecondRegion,
+                &items,
+                Vec::new(),
+                is_retry,
+            );
         }
     }
 

@@ -19,3 +19,14 @@ pub const HANDOVER_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub const HANDOVER_DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// It ends that search after this time, which is thus the delay of a whole fleet's stop.
 pub const HANDOVER_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Until this long after the signal, peers fetch as they always do. By then the other replicas have
+/// usually confirmed their copies.
+pub const FIRST_COPY_DELAY: Duration = Duration::from_millis(500);
+/// A link has in flight what it has delivered in this time, and at least one chunk. It spans several
+/// reports, so the window grows until the link is full.
+pub const FIRST_COPY_WINDOW_DURATION: Duration = Duration::from_secs(1);
+/// Half of a link's queue, which drops further chunks.
+pub const MAX_FIRST_COPIES_PER_LINK: usize = 512;
+/// An unconfirmed chunk may be sent again after this time, in which 256 kbit/s deliver it.
+pub const FIRST_COPY_TIMEOUT: Duration = Duration::from_secs(8);

@@ -81,6 +81,7 @@ pub(crate) use self::{
     holders::SearchAction,
 };
 use crate::{
+    ChunkSet,
     blobs::Blobs,
     peers::{Links, Peers},
 };
@@ -135,6 +136,12 @@ impl Transfers {
 
     pub fn get_partial_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
         self.table.get(payload_id)?.get_file()
+    }
+
+    /// Returns the stored form of the blob's partial file, and the chunks that it lacks.
+    pub fn list_missing_chunks(&self, payload_id: &PayloadId) -> Option<(StoredBlob, ChunkSet)> {
+        let transfer = self.table.get(payload_id).filter(|it| it.phase != Phase::Creating)?;
+        Some((transfer.get_file()?.blob, transfer.get_all_chunks() - &transfer.present))
     }
 
     /// Returns whether any file of the blob exists, complete or not.

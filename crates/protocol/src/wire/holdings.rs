@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_types::{Hash, PayloadId};
+use mergemesh_types::{BlobName, Hash, PayloadId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -53,4 +53,6 @@ pub struct HoldingReport {
     pub status: HolderStatus,
     /// The requested items that are durable.
     pub confirmed: ItemSet,
+    /// In a handover, the missing chunks of each other requested blob that has a file.
+    pub missing_chunks: Vec<(BlobName, RoaringBitmap)>,
 }

@@ -1,6 +1,9 @@
 //! A link's bulk connection, which sends and stores one chunk at a time.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use mergemesh_protocol::{EARLY_CHUNK_TIMEOUT, Event, LinkId};
 use mergemesh_types::{BlobFile, BlobName, StoredBlob, get_chunk_range};
@@ -71,6 +74,14 @@ impl World {
         outgoing.insert(outgoing.len() - later_count, (file, index, requested_name, deadline));
         if outgoing.len() == 1 {
             self.schedule_work(node, Duration::ZERO, move |world| world.read_chunk(node, link));
+        }
+    }
+
+    pub(super) fn cancel_queued_chunks(&mut self, node: usize, file_ids: &BTreeSet<u64>) {
+        for end in self.get_process(node).into_iter().flat_map(|it| it.links.values_mut()) {
+            let outgoing = &mut end.bulk.outgoing;
+            let queued = outgoing.split_off(outgoing.len().min(1));
+            outgoing.extend(queued.into_iter().filter(|it| !file_ids.contains(&it.0.file_id)));
         }
     }
 

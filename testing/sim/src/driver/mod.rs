@@ -261,6 +261,7 @@ impl World {
             Effect::SendChunk { link, file, index, requested_name, deadline } => {
                 self.queue_chunk(node, link, file, index, requested_name, deadline);
             }
+            Effect::CancelQueuedChunks { file_ids } => self.cancel_queued_chunks(node, &file_ids),
             Effect::StoreRecords(records) => {
                 self.check_record_kinds(node, &records);
                 self.queue_records(node, records);

@@ -1,0 +1,186 @@
+//! A stopping node sends each chunk that no staying node has before it repeats any.
+//!
+//! Peers request independently, and again after a timeout, so a slow link would carry some chunks many
+//! times and others not at all. While such chunks exist, the node therefore refuses requests for what it
+//! owes, and sends each chunk to one peer unasked. The peers copy from each other. Stopping nodes don't
+//! coordinate: each has its own random order, and little in flight.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use mergemesh_types::{BlobName, CHUNK_SIZE, PayloadId, count_chunks, get_chunk_range};
+use rand::RngExt;
+
+use super::{
+    ReplicationView,
+    tuning::{
+        FIRST_COPY_DELAY, FIRST_COPY_TIMEOUT, FIRST_COPY_WINDOW_DURATION,
+        MAX_FIRST_COPIES_PER_LINK, RETRY_PAGE_LENGTH,
+    },
+};
+use crate::{ChunkSet, Effect, LinkId, context::Context};
+
+#[derive(Default)]
+pub(super) struct FirstCopies {
+    /// Determines this node's order of the payloads. It is odd.
+    order_factor: u64,
+    start_time: Duration,
+    /// By payload, the chunks that every report of a staying peer has listed as missing.
+    missing_chunks: BTreeMap<PayloadId, ChunkSet>,
+    /// The payloads that may have a chunk without a copy, in the order of sending.
+    queue: Vec<PayloadId>,
+    receivers: BTreeMap<LinkId, Receiver>,
+    /// Present while requests are refused, with the last time at which a chunk was in flight.
+    last_activity: Option<Duration>,
+    /// The peers that were told that this node lacks a payload.
+    refusals: BTreeSet<(LinkId, PayloadId)>,
+}
+
+#[derive(Default)]
+struct Receiver {
+    /// The payloads for which the peer has a file of this node's stored form.
+    payload_ids: BTreeSet<PayloadId>,
+    /// The time of sending and the size, by payload and chunk index.
+    in_flight: BTreeMap<(PayloadId, u32), (Duration, u64)>,
+    /// The time and the size of the recent deliveries.
+    deliveries: VecDeque<(Duration, u64)>,
+}
+
+impl Receiver {
+    /// Returns how many further bytes may be in flight.
+    fn compute_free_size(&self) -> u64 {
+        let window: u64 = self.deliveries.iter().map(|(_, size)| size).sum();
+        let used_size: u64 = self.in_flight.values().map(|(_, size)| size).sum();
+        window.max(CHUNK_SIZE as u64).saturating_sub(used_size)
+    }
+}
+
+impl FirstCopies {
+    pub fn new(context: &mut Context) -> Self {
+        let order_factor = context.rng.random::<u64>() | 1;
+        Self { order_factor, start_time: context.now + FIRST_COPY_DELAY, ..Self::default() }
+    }
+
+    /// Returns whether requests for owed payloads are refused, and if so notes this one.
+    pub fn refuse_request(&mut self, link: LinkId, payload_id: PayloadId) -> bool {
+        if self.last_activity.is_some() {
+            self.refusals.insert((link, payload_id));
+        }
+        self.last_activity.is_some()
+    }
+
+    /// Lists the payloads that are in flight to the peer or next, whose state its report must have.
+    pub fn list_polled_payloads(&self, link: LinkId) -> Vec<PayloadId> {
+        let receiver = self.receivers.get(&link);
+        let keys = receiver.into_iter().flat_map(|receiver| receiver.in_flight.keys());
+        let mut payload_ids = Vec::from_iter(keys.map(|(payload_id, _)| *payload_id));
+        payload_ids.extend(self.queue.iter().take(RETRY_PAGE_LENGTH + 2 * payload_ids.len()));
+        payload_ids
+    }
+
+    /// Applies the report of a peer that accepts copies.
+    pub fn record_missing_chunks(
+        &mut self,
+        view: ReplicationView,
+        link: LinkId,
+        entries: Vec<(BlobName, ChunkSet)>,
+    ) {
+        for (name, chunks) in entries {
+            let file = view.blobs.get_file(&name.payload_id);
+            if chunks.is_empty() || file.is_some_and(|file| file.blob.get_name() == name) {
+                self.receivers.entry(link).or_default().payload_ids.insert(name.payload_id);
+                let known = self.missing_chunks.entry(name.payload_id);
+                known.and_modify(|known| *known &= &chunks).or_insert(chunks);
+            }
+        }
+    }
+
+    /// `uncopied_ids` are those of `owed_ids` that no staying peer has confirmed. `links` accept copies.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        view: ReplicationView,
+        owed_ids: &BTreeSet<PayloadId>,
+        uncopied_ids: &BTreeSet<PayloadId>,
+        links: &BTreeSet<LinkId>,
+    ) {
+        let now = context.now;
+        self.queue = Vec::from_iter(uncopied_ids.iter().copied().filter(|id| {
+            view.blobs.is_held(id) && self.missing_chunks.get(id).is_none_or(|it| !it.is_empty())
+        }));
+        // A payload that no peer is fetching must not block the others.
+        self.queue.sort_by_cached_key(|id| {
+            (!self.missing_chunks.contains_key(id), id.get_prefix().wrapping_mul(self.order_factor))
+        });
+        self.receivers.retain(|link, _| links.contains(link));
+        self.remove_finished_chunks(now, uncopied_ids);
+        let sends =
+            if now >= self.start_time { self.select_chunks(context, view) } else { Vec::new() };
+        if self.receivers.values().any(|receiver| !receiver.in_flight.is_empty()) {
+            if self.last_activity.replace(now).is_none() {
+                let files = owed_ids.iter().filter_map(|id| view.blobs.get_file(id));
+                let file_ids = files.map(|file| file.file_id).collect();
+                context.emit_effect(Effect::CancelQueuedChunks { file_ids });
+            }
+            context.emit_effects(sends);
+        } else if self.queue.is_empty()
+            || self.last_activity.is_some_and(|time| now > time + FIRST_COPY_WINDOW_DURATION)
+        {
+            self.last_activity = None;
+            for (link, payload_id) in std::mem::take(&mut self.refusals) {
+                let transfer_view = view.get_transfer_view();
+                view.transfers.handle_want(context, transfer_view, link, &[payload_id]);
+            }
+        }
+    }
+
+    /// Removes the chunks in flight that have a copy now, or have timed out.
+    fn remove_finished_chunks(&mut self, now: Duration, uncopied_ids: &BTreeSet<PayloadId>) {
+        for Receiver { in_flight, deliveries, .. } in self.receivers.values_mut() {
+            deliveries.retain(|(time, _)| now < *time + FIRST_COPY_WINDOW_DURATION);
+            in_flight.retain(|(id, index), (sent_at, size)| {
+                let is_missing =
+                    uncopied_ids.contains(id) && self.missing_chunks[id].contains(*index);
+                deliveries.extend((!is_missing).then_some((now, *size)));
+                is_missing && now < *sent_at + FIRST_COPY_TIMEOUT
+            });
+        }
+    }
+
+    /// Fills each receiver's window with chunks that have no copy and are not in flight.
+    fn select_chunks(&mut self, context: &mut Context, view: ReplicationView) -> Vec<Effect> {
+        let (mut sends, deadline) = (Vec::new(), context.now);
+        let mut free_sizes =
+            Vec::from_iter(self.receivers.values().map(Receiver::compute_free_size));
+        for &id in &self.queue {
+            let Some((file, missing)) = view.blobs.get_file(&id).zip(self.missing_chunks.get(&id))
+            else {
+                break;
+            };
+            let mut unsent = missing.clone();
+            for receiver in self.receivers.values() {
+                let in_flight = receiver.in_flight.range((id, 0)..=(id, u32::MAX));
+                in_flight.for_each(|((_, index), _)| _ = unsent.remove(*index));
+            }
+            unsent.remove_range(count_chunks(file.blob.size)..);
+            for ((&link, receiver), free_size) in self.receivers.iter_mut().zip(&mut free_sizes) {
+                while *free_size > 0
+                    && receiver.in_flight.len() < MAX_FIRST_COPIES_PER_LINK
+                    && receiver.payload_ids.contains(&id)
+                    && let Some(index) =
+                        unsent.select(context.rng.random_range(0..unsent.len().max(1)) as u32)
+                {
+                    let range = get_chunk_range(file.blob.size, index);
+                    let (size, requested_name) = (range.end - range.start, file.blob.get_name());
+                    unsent.remove(index);
+                    *free_size = free_size.saturating_sub(size);
+                    receiver.in_flight.insert((id, index), (context.now, size));
+                    sends.push(Effect::SendChunk { link, file, index, requested_name, deadline });
+                }
+            }
+        }
+        sends
+    }
+}
