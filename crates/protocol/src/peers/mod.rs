@@ -65,6 +65,15 @@ impl Peers {
         self.overlay.is_complete(&self.membership, &self.links)
     }
 
+    pub fn is_dialing(&self, address: &str) -> bool {
+        self.overlay.is_dialing(address)
+    }
+
+    /// Returns whether the last dial to `address` has failed recently.
+    pub fn has_dial_failure(&self, address: &str) -> bool {
+        self.overlay.has_dial_failure(address)
+    }
+
     pub fn has_link_to_every_region(&self) -> bool {
         let linked: BTreeSet<_> = self.links.open.values().map(|link| &link.peer.region).collect();
         self.membership.get_dial_table().get_regions().iter().all(|(name, region)| {

@@ -153,6 +153,14 @@ impl Overlay {
         self.dialing.len()
     }
 
+    pub fn is_dialing(&self, address: &str) -> bool {
+        self.dialing.contains_key(address)
+    }
+
+    pub fn has_dial_failure(&self, address: &str) -> bool {
+        self.failures.contains_key(address)
+    }
+
     fn is_backing_off(&self, address: &str) -> bool {
         self.backoffs.get(address).is_some_and(|backoff| backoff.is_active)
     }
