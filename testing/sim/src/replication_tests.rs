@@ -136,6 +136,62 @@ fn stopping_replicas_with_the_only_copies_wait_for_a_partition_to_heal() {
     }
 }
 
+/// The links time out after 7 s, and the members are marked down later.
+#[test]
+fn stopping_replicas_wait_for_a_heal_at_any_time_into_the_partition() {
+    for signal_time in 0..18 {
+        let (mut world, pool_id) = start_fleet(signal_time, 6, 2);
+        let nodes =
+            Vec::from_iter(world.list_nodes().filter(|it| world.network.get_region(*it) == 0));
+        let signal_at = world.now + Duration::from_secs(signal_time);
+        world.partition_regions(2, Duration::from_secs(signal_time.max(7) + 12));
+        let payload_hash = world.push_through_node(nodes[0], pool_id, 1_000_000);
+        world.wait_for_ack();
+        world.run_for(signal_at.saturating_sub(world.now)).unwrap();
+        world.terminate_nodes(&nodes, World::destroy_host);
+        assert_ne!(world.list_durable_holders(payload_hash), [0; 0], "{signal_time} s");
+    }
+}
+
+#[test]
+fn stopping_replicas_wait_for_a_partition_that_starts_during_the_handover() {
+    let (mut world, pool_id) = start_fleet(0, 6, 1);
+    world.set_download_rates(3..6, 2e6);
+    let payload_hash = world.push_through_node(0, pool_id, 10_000_000);
+    world.wait_for_ack();
+    (0..3).for_each(|node| world.deliver_event(node, Event::HandoverStarted));
+    world.run_for(Duration::from_millis(300)).unwrap();
+    let sides = Vec::from_iter((0..6).map(|node| Some(node / 3)));
+    world.partition_nodes(sides, false, Duration::from_secs(12));
+    world.terminate_nodes(&[0, 1, 2], World::destroy_host);
+    assert_ne!(world.list_durable_holders(payload_hash), [0; 0]);
+}
+
+/// The three uplinks together carry one copy in 12 s.
+#[test]
+fn a_slow_handover_sends_each_chunk_before_it_repeats_any() {
+    for (seed, (payload_count, size)) in
+        (0..).zip([(20, 300_000), (1, 6_000_000), (100, 60_000), (3, 2_000_000)].repeat(2))
+    {
+        let (mut world, pool_id) = start_fleet(seed, 6, 1);
+        world.set_download_rates(3..6, 100e3);
+        let payload_hashes = Vec::from_iter((0..payload_count).map(|_| {
+            let payload_hash = world.push_through_node(0, pool_id, size);
+            world.wait_for_ack();
+            payload_hash
+        }));
+        world.network.interfaces[..3].iter_mut().for_each(|it| it.upload_rate = 500e3 / 3.0);
+        world.set_download_rates(3..6, 100e6);
+        (0..3).for_each(|node| world.deliver_event(node, Event::HandoverStarted));
+        world.observe_disturbance();
+        world.run_for(GRACE_PERIOD).unwrap();
+        (0..3).for_each(|node| world.destroy_host(node));
+        for payload_hash in payload_hashes {
+            assert_ne!(world.list_durable_holders(payload_hash), [0; 0], "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn a_stop_is_quick_if_nothing_is_owed_or_no_node_stays() {
     for (node_count, stopping_count, max_duration_ms) in

@@ -17,12 +17,12 @@ use super::{
     first_copies::FirstCopies,
     send_request,
     tuning::{
-        HANDOVER_DIAL_INTERVAL, HANDOVER_POLL_INTERVAL, HANDOVER_REQUEST_TIMEOUT,
-        HANDOVER_SEARCH_TIMEOUT,
+        HANDOVER_DIAL_INTERVAL, HANDOVER_DIAL_TIMEOUT, HANDOVER_POLL_INTERVAL,
+        HANDOVER_REQUEST_TIMEOUT, HANDOVER_SEARCH_TIMEOUT,
     },
 };
 use crate::{
-    LinkId, Member, PROTOCOL_VERSION, REPLICA_COUNT,
+    Identity, LinkId, Member, PROTOCOL_VERSION, REPLICA_COUNT,
     context::Context,
     peers::MemberFilter,
     wire::{HolderStatus, HoldingPurpose, HoldingReport, ItemSet},
@@ -42,8 +42,10 @@ pub(super) struct Handover {
     first_copies: FirstCopies,
     /// Since when fewer than 3 linked peers accept copies.
     search_start: Option<Duration>,
-    /// The members that were down or linked at the first tick. Those that never report may be cut off.
+    /// The members that were linked, down or being dialed at the first tick, or have left a dial unanswered.
     suspected_ids: Option<BTreeSet<Hash>>,
+    /// When each dial in progress was first observed.
+    dial_starts: BTreeMap<Hash, Duration>,
     next_dial: Duration,
     is_waiting: bool,
 }
@@ -141,11 +143,7 @@ impl Handover {
         context: &mut Context,
         view: ReplicationView,
     ) -> Option<MemberFilter> {
-        self.suspected_ids.get_or_insert_with(|| {
-            let down = view.peers.get_membership().iter_entries().filter(|it| !it.is_up());
-            let linked = view.peers.get_links().iter().map(|(_, state)| state.get_peer());
-            down.map(|it| &it.identity).chain(linked).map(|it| it.node_id).collect()
-        });
+        self.update_suspects(context.now, view);
         if self.is_outdated {
             self.is_outdated = view.leases.iter_commits().next().is_some();
             self.owed.record_indexes.insert_range(..view.count_records());
@@ -221,12 +219,33 @@ impl Handover {
         uncopied
     }
 
+    /// Lost announcements of a whole fleet's stop must not delay it, so a member that refuses its first
+    /// dial after the signal is no suspect.
+    fn update_suspects(&mut self, now: Duration, view: ReplicationView) {
+        let (peers, is_first_tick) = (view.peers, self.suspected_ids.is_none());
+        let suspected_ids = self.suspected_ids.get_or_insert_with(|| {
+            peers.get_links().iter().map(|(_, state)| state.get_peer().node_id).collect()
+        });
+        let previous_starts = std::mem::take(&mut self.dial_starts);
+        for member in peers.get_membership().iter_entries() {
+            let Identity { node_id, address, .. } = &member.identity;
+            let is_suspected = if peers.is_dialing(address) {
+                let start = previous_starts.get(node_id).copied().unwrap_or(now);
+                self.dial_starts.insert(*node_id, start);
+                is_first_tick || now >= start + HANDOVER_DIAL_TIMEOUT
+            } else {
+                is_first_tick && (!member.is_up() || peers.has_dial_failure(address))
+            };
+            suspected_ids.extend(is_suspected.then_some(*node_id));
+        }
+    }
+
+    /// A member that has reported stays a suspect, since a partition may start during the handover.
     fn may_be_cut_off(&self, member: &Member) -> bool {
         let node_id = &member.identity.node_id;
         !member.has_stopped
             && member.wire_version >= PROTOCOL_VERSION
             && self.suspected_ids.as_ref().is_some_and(|ids| ids.contains(node_id))
-            && self.holders.get(node_id).is_none_or(|holder| !holder.has_reported)
     }
 
     /// Looks for further holders among the members that are up and have no link. While an item has no

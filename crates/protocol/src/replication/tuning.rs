@@ -17,7 +17,9 @@ pub const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const HANDOVER_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// While fewer than 3 peers accept copies, it dials one more member at this period.
 pub const HANDOVER_DIAL_INTERVAL: Duration = Duration::from_millis(100);
-/// It ends that search after this time, which is thus the delay of a whole fleet's stop.
+/// A member that has not answered a dial after this time may be cut off. One that has exited refuses at once.
+pub const HANDOVER_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The node ends that search after this time, which is thus the delay of a whole fleet's stop.
 pub const HANDOVER_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Until this long after the signal, peers fetch as they always do. By then the other replicas have
