@@ -72,7 +72,7 @@ pub use self::{
         MergeSize, OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeReply,
         StripeRequest, StripeTask,
     },
-    transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT},
+    transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, Overload, UNAVAILABLE_TIMEOUT},
     upgrade::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization},
     wire::{
         FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,

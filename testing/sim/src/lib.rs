@@ -19,6 +19,8 @@
 //!
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
+#[cfg(test)]
+mod backpressure_tests;
 mod clients;
 mod cold_start;
 mod control_plane;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergemesh_protocol::Event;
+use mergemesh_protocol::{Event, SlotPush, WriteRequest, compute_team_id};
 use mergemesh_types::{
     BlobFile, BlobRef, Hash, StoredBlob, UploadKey, count_chunks, get_chunk_range,
 };
@@ -141,7 +141,12 @@ impl World {
                 false => StoredBlob::for_growing_upload(key, file.blob.get_payload().size),
             };
             let file = BlobFile { blob, ..file };
-            self.deliver_event(node, Event::UploadStarted { file, fingerprint, team_id: 0 });
+            let team_id = match &upload.attempt.request {
+                WriteRequest::Push { requester, .. }
+                | WriteRequest::SlotPush(SlotPush { requester, .. }) => compute_team_id(&requester.team),
+                _ => 0,
+            };
+            self.deliver_event(node, Event::UploadStarted { file, fingerprint, team_id });
         }
         if let Some(upload_key) = upload.key {
             self.deliver_event(node, Event::UploadProgress { upload_key, indexes });

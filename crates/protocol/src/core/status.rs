@@ -344,6 +344,15 @@ impl Core {
         check_upload(&self.peers, self.context.now, upload_time)
     }
 
+    /// Refuses a push before its upload, if its team pushes faster than the fleet transfers.
+    pub fn check_backlog(&self, team_id: u64) -> Result<(), crate::Overload> {
+        self.transfers.check_backlog(self.peers.get_links(), team_id)
+    }
+
+    pub fn count_throttled_teams(&self) -> usize {
+        self.transfers.count_throttled_teams()
+    }
+
     /// Returns the team for which a received blob is decoded. That of a blob without a recent offer
     /// is 0, so a catch-up has the share of one team.
     pub fn find_team_id(&self, payload_id: &PayloadId) -> u64 {

@@ -146,7 +146,12 @@ impl Transfers {
         availability: &Availability,
     ) {
         if !view.links.is_remote_region(link) {
+            let previous_count = self.seedings.count_unconfirmed_chunks(&blob.get_payload_id());
             self.seedings.confirm_seeded_chunks(context, view, &self.table, blob, availability);
+            // A seeding that has ended may have been abandoned.
+            if let count @ 1.. = self.seedings.count_unconfirmed_chunks(&blob.get_payload_id()) {
+                self.backpressure.record_chunks(previous_count - count);
+            }
         }
     }
 

@@ -67,6 +67,7 @@ impl Transfers {
         let Some(transfer) = self.table.find_by_file(file) else { return };
         if transfer.add_chunk(index, now) {
             self.requests.last_new_chunk = now;
+            self.backpressure.record_chunks(1);
             if transfer.has_all_chunks() {
                 self.pace.compare_progress(view.links, transfer);
             }

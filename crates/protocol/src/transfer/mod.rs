@@ -14,6 +14,7 @@
 //! | `stragglers` | Whether a stripe is late, or the whole path between regions is slow |
 //! | `subscriptions` | The standing requests between regions |
 //! | `pace` | Whether this node is slower than its neighbors |
+//! | `backpressure` | Each team's backlog, and whether its pushes are throttled |
 //! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
 //! | `holders`, `absence` | The fleet-wide searches for holders, and what they show about each blob |
 //! | `slot_shortage` | How long the disk has had no room for each slot |
@@ -26,6 +27,7 @@
 mod absence;
 mod alarm;
 mod announcer;
+mod backpressure;
 mod copies;
 mod decoding;
 mod demand;
@@ -58,10 +60,12 @@ use std::time::Duration;
 
 use mergemesh_types::{BlobFile, BlobRef, PayloadId, StoredBlob, count_chunks};
 
+pub use self::backpressure::Overload;
 pub use self::tuning::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, UNAVAILABLE_TIMEOUT};
 use self::{
     alarm::QueueMonitor,
     announcer::Announcer,
+    backpressure::Backpressure,
     copies::AlternateCopies,
     holders::HolderSearch,
     offers::Offers,
@@ -96,6 +100,7 @@ pub(crate) struct Transfers {
     requests: Requests,
     subscriptions: Subscriptions,
     pace: Pace,
+    backpressure: Backpressure,
     search: Search,
     holder_search: HolderSearch,
     queue_monitor: QueueMonitor,

@@ -62,6 +62,7 @@ impl Transfers {
         (self.queue.is_dirty, self.queue.has_ticked) = (true, true);
         self.announcer.flush_announcements(context, view, &mut self.table);
         self.seedings.handle_tick(context, view, &self.table);
+        self.sample_backlogs(context.now, view.links);
         self.subscriptions.update_upstreams(context, view.peers, view.is_caught_up);
     }
 

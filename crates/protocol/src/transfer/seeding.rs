@@ -60,6 +60,10 @@ impl Seedings {
         self.seedings.values().any(|seeding| !seeding.unassigned.is_empty())
     }
 
+    pub fn count_unconfirmed_chunks(&self, payload_id: &PayloadId) -> u64 {
+        self.seedings.get(payload_id).map_or(0, |seeding| seeding.unconfirmed.len())
+    }
+
     pub fn cancel_seeding(&mut self, payload_id: &PayloadId) {
         self.seedings.remove(payload_id);
     }

@@ -160,6 +160,23 @@ pub const LAGGING_SCORE: u32 = 2;
 /// A slow node recovers after keeping up with at most three payloads.
 pub const MAX_LAG_SCORE: u32 = 4;
 
+// Back-pressure
+
+/// Spans several ticks and chunks, so that one batch of chunks is not taken for a rate.
+pub const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// The peak rate follows a link that has become slower after this many samples.
+pub const RATE_SAMPLE_COUNT: usize = 60;
+/// A longer backlog is a queue, since the latency between regions explains less than a second.
+pub const CONGESTED_BACKLOG: Duration = Duration::from_secs(2);
+/// A team is throttled after this much congestion, so a burst of up to 10 s is admitted whole.
+pub const BURST_DURATION: Duration = Duration::from_secs(11);
+/// The excess over [`BURST_DURATION`] keeps a team throttled across the gaps between its retries.
+pub const MAX_CONGESTION_TIME: Duration = Duration::from_secs(20);
+/// A throttled team's next push is admitted at this backlog, which keeps the links busy until it spreads.
+pub const THROTTLED_BACKLOG: Duration = Duration::from_millis(500);
+/// A backlog is an estimate, so a client asks again after this time at most.
+pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(30);
+
 // Request windows
 
 /// Bounds the work of one scheduling pass, and the files being created at once.

@@ -160,6 +160,7 @@ impl Transfers {
                 blob
             }
         };
+        self.backpressure.add_payload(blob.get_payload_id(), offer.team_id);
         if view.is_caught_up {
             self.fetch_offered_blob(context, view, blob, &offer);
         }

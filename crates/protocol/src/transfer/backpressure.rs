@@ -1,0 +1,192 @@
+//! Throttles a team that pushes faster than the fleet transfers, and serves other teams ahead of it.
+//!
+//! Every node sees every offer, so each decides alone. A team's **backlog** is what this node has yet
+//! to receive or to seed of its payloads, in seconds at the node's peak rate. A payload that most
+//! neighbors have does not count, so a slow node or region throttles nobody.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use mergemesh_types::{PayloadId, count_chunks};
+
+use super::{
+    Transfers,
+    state::{Phase, Transfer},
+    tuning::{
+        BURST_DURATION, CONGESTED_BACKLOG, LEASE_PRIORITY, MAX_CONGESTION_TIME, MAX_RETRY_AFTER,
+        RATE_SAMPLE_COUNT, RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
+    },
+};
+use crate::{peers::Links, wire::Availability};
+
+/// The refusal of a push before its upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Overload {
+    pub backlog: Duration,
+    pub retry_after: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Backpressure {
+    /// The team of each offered payload that this node is receiving or seeding.
+    team_ids: BTreeMap<PayloadId, u64>,
+    /// By team, the time for which it was congested, less the time for which it was not.
+    congestion_times: BTreeMap<u64, Duration>,
+    /// The chunks per second of the latest sample intervals that had any.
+    rates: VecDeque<f64>,
+    sample_start: Duration,
+    sample_chunk_count: u64,
+}
+
+/// Counts of chunks.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    /// Those that wait for a link between nodes.
+    queued_count: u64,
+    /// Those, and the ones that clients have yet to upload.
+    total_count: u64,
+}
+
+impl Backpressure {
+    pub fn add_payload(&mut self, payload_id: PayloadId, team_id: u64) {
+        self.team_ids.insert(payload_id, team_id);
+    }
+
+    /// Counts chunks that this node has received from peers, or has seeded.
+    pub fn record_chunks(&mut self, chunk_count: u64) {
+        self.sample_chunk_count += chunk_count;
+    }
+
+    /// Returns zero before the first sample. The peak estimates the capacity, whereas a mean would
+    /// fall with the throttled load.
+    fn compute_transfer_time(&self, chunk_count: u64) -> Duration {
+        let peak_rate = self.rates.iter().copied().reduce(f64::max);
+        peak_rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(chunk_count as f64 / rate))
+    }
+
+    fn is_throttled(&self, team_id: u64) -> bool {
+        self.congestion_times.get(&team_id).is_some_and(|time| *time > BURST_DURATION)
+    }
+
+    fn update_team(&mut self, team_id: u64, backlog: Backlog, elapsed: Duration) {
+        // A throttled team's backlog is short because it is throttled.
+        let is_congested = self.compute_transfer_time(backlog.queued_count) > CONGESTED_BACKLOG
+            || self.is_throttled(team_id) && backlog.queued_count > 0;
+        let time = self.congestion_times.entry(team_id).or_default();
+        *time = match is_congested {
+            true => MAX_CONGESTION_TIME.min(*time + elapsed),
+            false => time.saturating_sub(elapsed),
+        };
+    }
+}
+
+/// Returns whether most neighbors in this region, or most of those in others, have the whole payload.
+fn is_widely_held(links: &Links, transfer: &Transfer) -> bool {
+    [false, true].into_iter().any(|is_remote_region| {
+        let neighbors = links.iter().filter(|(_, link)| {
+            link.is_remote_region() == is_remote_region && link.is_peer_caught_up()
+        });
+        let is_complete = |id| transfer.holders.get(id) == Some(&Availability::Complete);
+        let complete_count = neighbors.clone().filter(|(id, _)| is_complete(*id)).count();
+        // One of them may be the entry node.
+        complete_count > (neighbors.count() / 2).max(1)
+    })
+}
+
+impl Transfers {
+    fn measure_payload(&self, links: &Links, payload_id: &PayloadId) -> Backlog {
+        let unseeded_count = self.seedings.count_unconfirmed_chunks(payload_id);
+        let Some(transfer) = self.table.get(payload_id) else {
+            return Backlog { queued_count: unseeded_count, total_count: unseeded_count };
+        };
+        let missing_count =
+            u64::from(count_chunks(transfer.blob.size)).saturating_sub(transfer.present.len());
+        if transfer.phase == Phase::Uploading {
+            let queued_count = unseeded_count.saturating_sub(missing_count);
+            return Backlog { queued_count, total_count: queued_count + missing_count };
+        }
+        // Neither a full disk nor a lost payload is a lack of bandwidth.
+        if transfer.suspension.lacks_space
+            || transfer.supply.has_timed_out
+            || is_widely_held(links, transfer)
+        {
+            return Backlog::default();
+        }
+        let queued_count = if transfer.is_sealed() {
+            missing_count
+        } else {
+            let missing = transfer.get_all_chunks() - &transfer.present;
+            let holders = transfer.holders.values();
+            holders.map(|holder| holder.select_chunks(&missing).len()).max().unwrap_or(0)
+        };
+        Backlog { queued_count, total_count: missing_count }
+    }
+
+    fn measure_backlogs(&self, links: &Links) -> BTreeMap<u64, Backlog> {
+        let mut backlogs = BTreeMap::<u64, Backlog>::new();
+        for (payload_id, team_id) in &self.backpressure.team_ids {
+            let (part, sum) =
+                (self.measure_payload(links, payload_id), backlogs.entry(*team_id).or_default());
+            sum.queued_count += part.queued_count;
+            sum.total_count += part.total_count;
+        }
+        backlogs
+    }
+
+    pub(super) fn sample_backlogs(&mut self, now: Duration, links: &Links) {
+        let state = &mut self.backpressure;
+        let elapsed = now.saturating_sub(state.sample_start);
+        if elapsed < RATE_SAMPLE_INTERVAL {
+            return;
+        }
+        state.sample_start = now;
+        if let chunk_count @ 1.. = std::mem::take(&mut state.sample_chunk_count) {
+            state.rates.truncate(RATE_SAMPLE_COUNT - 1);
+            state.rates.push_front(chunk_count as f64 / elapsed.as_secs_f64());
+        }
+        state.team_ids.retain(|id, _| self.table.get(id).is_some() || self.seedings.contains(id));
+        let mut backlogs = self.measure_backlogs(links);
+        let state = &mut self.backpressure;
+        for team_id in state.congestion_times.keys() {
+            backlogs.entry(*team_id).or_default();
+        }
+        // A pause of this process is no congestion.
+        let elapsed = elapsed.min(2 * RATE_SAMPLE_INTERVAL);
+        for (team_id, backlog) in backlogs {
+            state.update_team(team_id, backlog, elapsed);
+        }
+        state.congestion_times.retain(|_, time| !time.is_zero());
+    }
+
+    /// Returns by how much a new transfer of the team must precede its deadline to pass those of
+    /// congested teams. Within a team, and among teams that are not congested, the order stays.
+    pub(super) fn compute_precedence(&self, now: Duration, team_id: u64) -> Duration {
+        let Backpressure { team_ids, congestion_times, .. } = &self.backpressure;
+        if congestion_times.is_empty() || congestion_times.contains_key(&team_id) {
+            return Duration::ZERO;
+        }
+        let congested = team_ids.iter().filter(|(_, id)| congestion_times.contains_key(id));
+        let deadlines = congested.filter_map(|(id, _)| Some(self.table.get(id)?.deadline));
+        deadlines.min().map_or(Duration::ZERO, |it| (now + 2 * LEASE_PRIORITY).saturating_sub(it))
+    }
+
+    /// A team without a backlog always passes.
+    pub fn check_backlog(&self, links: &Links, team_id: u64) -> Result<(), Overload> {
+        if !self.backpressure.is_throttled(team_id) {
+            return Ok(());
+        }
+        let chunk_count = self.measure_backlogs(links).get(&team_id).map_or(0, |it| it.total_count);
+        let backlog = self.backpressure.compute_transfer_time(chunk_count);
+        if backlog <= THROTTLED_BACKLOG {
+            return Ok(());
+        }
+        Err(Overload { backlog, retry_after: MAX_RETRY_AFTER.min(backlog - THROTTLED_BACKLOG) })
+    }
+
+    pub fn count_throttled_teams(&self) -> usize {
+        let team_ids = self.backpressure.congestion_times.keys();
+        team_ids.filter(|team_id| self.backpressure.is_throttled(**team_id)).count()
+    }
+}
