@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -73,11 +75,19 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// Names the cause and the value.
     pub message: String,
+    /// With `overloaded` for a team that pushes too fast: the milliseconds after which to retry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), retry_after_ms: None }
+    }
+
+    pub fn for_throttled_push(message: String, retry_after: Duration) -> Self {
+        let retry_after_ms = Some(retry_after.as_millis().try_into().unwrap_or(u64::MAX));
+        Self { code: ErrorCode::Overloaded, message, retry_after_ms }
     }
 }
 

@@ -11,6 +11,9 @@ use crate::{Client, ClientError, endpoint::Endpoint};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A throttled push waits for this many retry timeouts, since one large payload can outlast one.
+const THROTTLING_TIMEOUT_FACTOR: u32 = 20;
+const THROTTLING_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Operation {
@@ -51,6 +54,12 @@ fn is_outcome_unknown(error: &ClientError) -> bool {
         || matches!(error.get_code(), Some(ErrorCode::OutcomeUnknown | ErrorCode::Internal))
 }
 
+/// Returns the retry time and the reason of an error that has them.
+fn get_throttling(error: &ClientError) -> Option<(Duration, String)> {
+    let ClientError::Api(error) = error else { return None };
+    Some((Duration::from_millis(error.retry_after_ms?), error.message.clone()))
+}
+
 impl Client {
     /// Runs `attempt` at each node in turn, with backoff between rounds, until it succeeds, fails
     /// permanently or exceeds the retry timeout.
@@ -71,8 +80,9 @@ impl Client {
         let mut unknown_outcome_cause = None;
         let (mut reported_error, mut foreign_node) = (None, None);
         let mut backoff = MIN_BACKOFF;
+        let (mut throttled_time, mut report_time) = (Duration::ZERO, None::<Instant>);
         'rounds: loop {
-            let mut foreign_count = 0;
+            let (mut foreign_count, mut throttlings, round_start) = (0, Vec::new(), Instant::now());
             for offset in 0..endpoints.len() {
                 let index = (first_index + offset) % endpoints.len();
                 let error = match attempt(&endpoints[index]).await {
@@ -92,6 +102,7 @@ impl Client {
                 if operation != Operation::Read && is_outcome_unknown(&error) {
                     unknown_outcome_cause = Some(error.to_string());
                 }
+                throttlings.extend(get_throttling(&error));
                 let is_final = !is_transient(&error)
                     || operation == Operation::NonIdempotentWrite
                         && unknown_outcome_cause.is_some();
@@ -106,6 +117,21 @@ impl Client {
             if foreign_count == endpoints.len() {
                 reported_error = foreign_node.take().map(|(_, error)| error);
                 break;
+            }
+            if let Some((retry_after, reason)) = throttlings.into_iter().min() {
+                // The jitter keeps a team's waiting pushes from arriving together.
+                let delay = retry_after.max(backoff).mul_f64(rand::random_range(1.0..1.25));
+                throttled_time += round_start.elapsed() + delay;
+                if throttled_time > self.retry_timeout.saturating_mul(THROTTLING_TIMEOUT_FACTOR) {
+                    break;
+                }
+                if report_time.is_none_or(|time| time.elapsed() > THROTTLING_REPORT_INTERVAL) {
+                    (self.report_throttling)(&format!("waiting to push: {reason}"));
+                    report_time = Some(Instant::now());
+                }
+                tokio::time::sleep(delay).await;
+                (backoff, first_failure_time) = (MAX_BACKOFF.min(backoff * 2), None);
+                continue;
             }
             // If no node ever accepted a connection, the URLs are probably wrong. An upgrade
             // takes longer than the retry timeout.

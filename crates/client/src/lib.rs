@@ -65,6 +65,8 @@ pub struct ClientConfig {
     /// An attempt fails after this long without a byte sent or received.
     pub idle_timeout: Duration,
     pub progress_callback: Option<ProgressCallback>,
+    /// Receives the reason for which a push waits.
+    pub report_throttling: fn(&str),
 }
 
 impl ClientConfig {
@@ -76,6 +78,7 @@ impl ClientConfig {
             retry_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(30),
             progress_callback: None,
+            report_throttling: |_| (),
         }
     }
 }
@@ -89,6 +92,7 @@ pub struct Client {
     /// The index of the endpoint that answered last, which the next call tries first.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    report_throttling: fn(&str),
     freshness: Freshness,
     synchronized_urls: freshness::SynchronizedUrls,
 }
@@ -101,6 +105,7 @@ impl Client {
             endpoints: endpoints.into(),
             preferred_index: Arc::default(),
             retry_timeout: config.retry_timeout,
+            report_throttling: config.report_throttling,
             freshness: Freshness::default(),
             synchronized_urls: Arc::default(),
         })

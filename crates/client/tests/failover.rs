@@ -168,6 +168,25 @@ async fn retries_transient_errors_with_the_whole_body() {
 }
 
 #[tokio::test]
+async fn a_throttled_push_outlasts_the_retry_timeout_unless_its_retry_time_is_too_far() {
+    for (retry_after_seconds, expected_request_count) in [(1.1, 3), (3600.0, 1)] {
+        let create_refusal = |_| {
+            let retry_after = Duration::from_secs_f64(retry_after_seconds);
+            let error = ApiError::for_throttled_push("scripted".into(), retry_after);
+            (StatusCode::TOO_MANY_REQUESTS, Json(ErrorResponse { error })).into_response()
+        };
+        let server = start_server((0..2).map(create_refusal).chain([create_push_response()])).await;
+        let start_time = std::time::Instant::now();
+        let result = push_delta(&create_client(&[&server.url], Duration::from_secs(1)), None).await;
+        assert_eq!(server.requests.lock().unwrap().len(), expected_request_count);
+        match result {
+            Ok(()) => assert!(start_time.elapsed().as_secs_f64() >= 2.0 * retry_after_seconds),
+            Err(error) => assert_eq!(error.get_code(), Some(ErrorCode::Overloaded)),
+        }
+    }
+}
+
+#[tokio::test]
 async fn reports_refused_only_if_no_attempt_can_have_taken_effect() {
     use ErrorCode::*;
     let bad_gateway = (StatusCode::BAD_GATEWAY, "<html>").into_response();

@@ -27,7 +27,7 @@ impl From<ApiError> for HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let code = self.0.code;
+        let ApiError { code, retry_after_ms, .. } = self.0;
         if code == ErrorCode::Internal {
             tracing::error!(error = ?self.0.message, "request failed");
         }
@@ -40,7 +40,8 @@ impl IntoResponse for HttpError {
                 headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
             ErrorCode::Overloaded | ErrorCode::Refused | ErrorCode::CatchingUp => {
-                headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+                headers
+                    .insert(RETRY_AFTER, retry_after_ms.unwrap_or(0).div_ceil(1000).max(1).into());
             }
             _ => {}
         }

@@ -212,6 +212,11 @@ impl Metrics {
             ("links", "Links to other nodes", internals.link_count as u64),
             ("payloads", "Verified bases and deltas on disk", internals.held_blob_count as u64),
             ("transfers", "Payloads being fetched", internals.transfer_count as u64),
+            (
+                "throttled_teams",
+                "Teams that push faster than the fleet transfers",
+                internals.throttled_team_count as u64,
+            ),
             ("retained_bytes", "Removed payloads that can be evicted", internals.retained_size),
             ("accumulator_bytes", "Accumulators in memory", internals.accumulator_size as u64),
             (

@@ -93,7 +93,9 @@ class Client:
         self._environment = {key: value for key, value in environment.items() if value is not None}
 
     def _run_command(self, command: str, /, *operands: object, **options: object) -> dict[str, Any]:
-        (result,) = stream_command(format_arguments(command, operands, options), self._environment)
+        arguments = format_arguments(command, operands, options)
+        # A push may wait for minutes while its team is throttled.
+        (result,) = stream_command(arguments, self._environment, logs_warnings=command == "push")
         return result
 
     def create_pool(

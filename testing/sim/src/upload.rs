@@ -143,7 +143,9 @@ impl World {
             let file = BlobFile { blob, ..file };
             let team_id = match &upload.attempt.request {
                 WriteRequest::Push { requester, .. }
-                | WriteRequest::SlotPush(SlotPush { requester, .. }) => compute_team_id(&requester.team),
+                | WriteRequest::SlotPush(SlotPush { requester, .. }) => {
+                    compute_team_id(&requester.team)
+                }
                 _ => 0,
             };
             self.deliver_event(node, Event::UploadStarted { file, fingerprint, team_id });

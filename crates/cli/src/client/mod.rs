@@ -162,6 +162,7 @@ pub fn create_client(options: ClientOptions) -> Result<Client> {
         ca_certificates: options.ca_file.map(read_file).transpose()?,
         retry_timeout: options.retry_timeout,
         progress_callback: progress::create_progress_callback(),
+        report_throttling: crate::output::print_warning,
         ..ClientConfig::new(urls, token)
     })?)
 }

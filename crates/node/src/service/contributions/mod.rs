@@ -8,4 +8,5 @@ pub(super) mod push;
 pub(crate) mod retries;
 pub(super) mod slots;
 pub(super) mod teams;
+mod throttling;
 pub(super) mod version_slots;

@@ -50,6 +50,10 @@ impl Node {
             Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
             None => None,
         };
+        // A duplicate transfers nothing.
+        if duplicate.is_none() {
+            self.check_push_rate(principal)?;
+        }
         let buffered_size = if duplicate.is_some() { Some(0) } else { body_size };
         let memory_permit = self.reserve_upload_memory(buffered_size).await?;
         // A known payload may be that of a retry, which only the write's plan recognizes.

@@ -19,6 +19,7 @@ pub struct NodeMetrics {
     pub link_count: usize,
     pub held_blob_count: usize,
     pub transfer_count: usize,
+    pub throttled_team_count: usize,
     pub retained_size: u64,
     /// Pools that are not served because peers contradict this node's model.
     pub withdrawn_pool_count: usize,
@@ -82,6 +83,7 @@ impl Node {
             link_count: core.count_links(),
             held_blob_count,
             transfer_count,
+            throttled_team_count: core.count_throttled_teams(),
             retained_size: core.get_retained_size(),
             single_region: core.count_single_region_items(),
             withdrawn_pool_count: core.list_withdrawn_pools().len(),
