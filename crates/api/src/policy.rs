@@ -38,7 +38,8 @@ pub struct PolicyParameters {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PolicyEntry {
-    /// `{writers, promoters, block, max_weight, max_live, max_norm, require_stage, freeze}`.
+    /// `{writers, promoters, block, max_weight, max_live, max_norm, require_stage, freeze}`, and
+    /// `max_rate` in bytes per second if that is set.
     #[schema(value_type = Object)]
     pub policy: Policy,
     /// What the next write names. It is all zeros if the pool has never had a policy.

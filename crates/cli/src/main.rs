@@ -1,5 +1,6 @@
 //! The `mergemesh` binary.
 
+mod byte_rate;
 mod client;
 mod cluster;
 mod credentials;

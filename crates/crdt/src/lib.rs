@@ -13,6 +13,7 @@ mod pins;
 mod policy;
 mod pools;
 mod purge;
+mod push_rate;
 mod record;
 mod record_set;
 mod retention;
@@ -29,7 +30,7 @@ pub use or_set::{
     TeamSummary, clear_deactivation_digest, is_same_head,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
-pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite};
+pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite, RateRule};
 pub use pools::{Change, Pool, Pools};
 pub use record::{
     ADMIN_SEQUENCE, Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record,

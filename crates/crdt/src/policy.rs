@@ -4,12 +4,15 @@
 //! A write has the whole policy, and for each rule its **origin**: the write that last changed it.
 //! A write supersedes every other origin that it has observed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+};
 
-use mergemesh_types::{Hash, Policy};
+use mergemesh_types::{Hash, Norm, Policy, Weight};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use crate::{Operation, Record};
 
 /// Keeps the largest policy within one record. An origin that is left out only stays in effect.
 const MAX_OBSERVED_COUNT: usize = 512;
@@ -28,7 +31,31 @@ pub struct PolicyWrite {
     pub sequence: u64,
     /// The team of the admin's token.
     pub team: String,
+    #[serde(with = "StoredPolicy")]
     pub policy: Policy,
+}
+
+/// The rules that a `SetPolicy` stores, by position.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Policy")]
+struct StoredPolicy {
+    writers: Option<BTreeSet<String>>,
+    promoters: Option<BTreeSet<String>>,
+    block: BTreeSet<String>,
+    max_weight: Option<Weight>,
+    max_live: Option<u32>,
+    max_norm: Option<Norm>,
+    require_stage: bool,
+    freeze: bool,
+    #[serde(skip)]
+    max_rate: Option<NonZeroU64>,
+}
+
+/// The rule that a `SetPolicyWithRate` adds. A `SetPolicy` leaves it to the other writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateRule {
+    pub max_rate: Option<NonZeroU64>,
+    pub origin: u64,
 }
 
 /// Follows a `SetPolicy` in the same record, and names writes by their id prefixes. A write of an
@@ -36,7 +63,7 @@ pub struct PolicyWrite {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyDetails {
     /// In the order of [`Policy::split_rules`].
-    pub origins: [u64; Policy::RULE_COUNT],
+    pub origins: [u64; Policy::RATE_INDEX],
     pub observed_prefixes: BTreeSet<u64>,
     /// Distinguishes equal changes of different requests from the attempts of one.
     pub request_id: Option<Hash>,
@@ -106,12 +133,13 @@ impl PolicyRegister {
             self.whole_head = self.whole_head.max(Some((order.0, id)));
             let observed_prefixes = [INITIAL_ORIGIN, observed_head.get_prefix()].into();
             PolicyDetails {
-                origins: [prefix; Policy::RULE_COUNT],
+                origins: [prefix; Policy::RATE_INDEX],
                 observed_prefixes,
                 request_id: None,
             }
         });
-        let origins = details.origins.into_iter().chain([prefix]);
+        let rate_origin = record.decode_rate_rule().map_or(OMITTED_ORIGIN, |rule| rule.origin);
+        let origins = details.origins.into_iter().chain([rate_origin, prefix]);
         for (register, origin) in self.rules.iter_mut().chain([&mut self.tips]).zip(origins) {
             if origin != OMITTED_ORIGIN {
                 register.apply_write(origin, id, &details.observed_prefixes);
@@ -195,16 +223,34 @@ impl PolicyRegister {
         PolicyWrite { pool_id, observed_head, sequence, team: team.to_owned(), policy }
     }
 
-    /// Returns the details of a result of [`Self::create_write`].
-    pub fn create_details(&self, write: &PolicyWrite, request_id: Option<Hash>) -> PolicyDetails {
+    /// Returns the origin of each rule after `write`.
+    fn list_new_origins(
+        &self,
+        write: &PolicyWrite,
+        request_id: Option<Hash>,
+    ) -> [u64; Policy::RULE_COUNT] {
         let previous_rules = self.policy.clone().unwrap_or_default().split_rules();
         let (rules, prefix) =
             (write.policy.split_rules(), write.compute_id(request_id).get_prefix());
-        let origins =
-            std::array::from_fn(|index| match self.list_current_origins(&self.rules[index])[..] {
-                [(origin, _)] if rules[index] == previous_rules[index] => origin,
-                _ => prefix,
-            });
+        std::array::from_fn(|index| match self.list_current_origins(&self.rules[index])[..] {
+            [(origin, _)] if rules[index] == previous_rules[index] => origin,
+            _ => prefix,
+        })
+    }
+
+    /// Returns a `SetPolicy`, which every release reads, unless the pool has or has had a rate.
+    pub fn create_operation(&self, write: PolicyWrite, request_id: Option<Hash>) -> Operation {
+        let max_rate = write.policy.max_rate;
+        if max_rate.is_none() && self.rules[Policy::RATE_INDEX].current.is_empty() {
+            return Operation::SetPolicy(write);
+        }
+        let origin = self.list_new_origins(&write, request_id)[Policy::RATE_INDEX];
+        Operation::SetPolicyWithRate(write, RateRule { max_rate, origin })
+    }
+
+    /// Returns the details of a result of [`Self::create_write`].
+    pub fn create_details(&self, write: &PolicyWrite, request_id: Option<Hash>) -> PolicyDetails {
+        let [origins @ .., _] = self.list_new_origins(write, request_id);
         // The earlier writes are for a node that lacks one of the records between them and this one.
         let mut earlier: Vec<_> =
             self.writes.iter().map(|(id, (_, write))| (write.sequence, id.get_prefix())).collect();

@@ -31,6 +31,7 @@ pub struct Pool {
     pub pins: PinSet,
     pub channels: ChannelSet,
     pub policy: PolicyRegister,
+    pub(crate) recent_pushes: crate::push_rate::RecentPushes,
 }
 
 /// What a record changed. `Files`, `Contributions` and `Pin` concern only pools that exist.
@@ -143,7 +144,9 @@ impl Pool {
                 return Some(Change::Contributions(pool_id, change));
             }
             Operation::Revoke(_) | Operation::Fleet { .. } => {}
-            Operation::SetPolicy(write) => self.policy.apply_write(record, write),
+            Operation::SetPolicy(write) | Operation::SetPolicyWithRate(write, _) => {
+                self.policy.apply_write(record, write)
+            }
             Operation::Promote(promotion) => {
                 let pool_id = promotion.pool_id;
                 self.channels.apply_promotion(record, promotion);
@@ -168,6 +171,7 @@ impl Pool {
                 return Some(Change::Contributions(keep.pool_id, change));
             }
             Operation::Add(add) | Operation::Stage(Stage { add, .. }) => {
+                self.recent_pushes.apply_add(record, &add);
                 let change = self.contributions.apply_add(record, &add);
                 return Some(Change::Contributions(add.pool_id, change));
             }

@@ -6,7 +6,7 @@ use triomphe::ThinArc;
 
 use crate::{
     BatchPrefix, Deletion, FleetFact, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion,
-    Purge, RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
+    Purge, RateRule, RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
 };
 
 /// The largest encoded record that the wire and disk formats carry.
@@ -84,6 +84,8 @@ pub enum Operation {
     /// A `WriteSlots` whose writer may not hold the payloads that it deselects. It needs wire version 6.
     /// [`Record::decode_operation`] returns it as that kind, and [`Record::is_unleased`] distinguishes it.
     WriteUnleasedSlots(SlotBatchPart),
+    /// A `SetPolicy` with `max_rate`, as which [`Record::decode_operation`] returns it. It needs wire version 6.
+    SetPolicyWithRate(PolicyWrite, RateRule),
 }
 
 impl Operation {
@@ -107,6 +109,7 @@ impl Operation {
             | Self::Keep(Keep { pool_id, .. })
             | Self::Promote(Promotion { pool_id, .. })
             | Self::SetPolicy(PolicyWrite { pool_id, .. })
+            | Self::SetPolicyWithRate(PolicyWrite { pool_id, .. }, _)
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::Pin(Pin { pool_id, .. })
@@ -233,6 +236,10 @@ impl Record {
             ((_, Operation::WriteUnleasedSlots(part)), details) => {
                 (Operation::WriteSlots(part), details)
             }
+            ((_, Operation::SetPolicyWithRate(mut write, rule)), details) => {
+                write.policy.max_rate = rule.max_rate;
+                (Operation::SetPolicy(write), details)
+            }
             ((_, operation), details) => (operation, details),
         })
     }
@@ -305,6 +312,13 @@ impl Record {
     pub fn decode_policy_details(&self) -> Option<PolicyDetails> {
         let decoded = postcard::from_bytes::<(u64, Operation, PolicyDetails)>(self.as_bytes());
         decoded.ok().map(|(.., details)| details)
+    }
+
+    pub(crate) fn decode_rate_rule(&self) -> Option<RateRule> {
+        match postcard::from_bytes::<(u64, Operation)>(self.as_bytes()) {
+            Ok((_, Operation::SetPolicyWithRate(_, rule))) => Some(rule),
+            _ => None,
+        }
     }
 
     pub fn decode_unpinned_teams(&self) -> Option<Vec<String>> {

@@ -45,7 +45,8 @@ fn append_change(records: &[Record], change: impl FnOnce(&mut Policy)) -> Vec<Re
     static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
     let request_id = Hash::hash_bytes(&REQUEST_COUNT.fetch_add(1, Ordering::Relaxed).to_le_bytes());
     let details = register.create_details(&write, Some(request_id));
-    [records, &[Record::with_details(1, &Operation::SetPolicy(write), details)]].concat()
+    let operation = register.create_operation(write, Some(request_id));
+    [records, &[Record::with_details(1, &operation, details)]].concat()
 }
 
 fn block_team(records: &[Record], team: &str) -> Vec<Record> {
@@ -163,4 +164,25 @@ fn the_largest_policy_fits_in_a_record_after_many_writes() {
         assert!(record.as_bytes().len() <= MAX_RECORD_SIZE);
         pools.apply(&record);
     }
+}
+
+#[test]
+fn a_rate_survives_concurrent_changes_and_only_its_pool_uses_the_new_kind() {
+    let set_rate = |records: &[Record], rate| {
+        append_change(records, |policy| policy.max_rate = std::num::NonZeroU64::new(rate))
+    };
+    let get_rate = |records: &[Record]| {
+        apply_in_any_order(records).get_policy().unwrap().max_rate.map(u64::from)
+    };
+    // The kind follows a timestamp of one byte.
+    let get_kind = |records: &[Record]| records.last().unwrap().as_bytes()[1];
+    let initial = block_team(&[], "a");
+    let (limited, blocked) = (set_rate(&initial, 500), block_team(&initial, "b"));
+    assert_eq!([&limited, &blocked].map(|it| get_kind(it)), [20, 15]);
+    let combined = [limited.clone(), blocked, set_rate(&initial, 700)].concat();
+    assert_eq!(get_rate(&combined), Some(500));
+    assert_eq!(apply_in_any_order(&combined).get_policy().unwrap().block.len(), 2);
+    assert_eq!(get_rate(&set_rate(&combined, 900)), Some(900));
+    let unset = set_rate(&limited, 0);
+    assert_eq!(get_rate(&[unset, block_team(&limited, "c")].concat()), None);
 }

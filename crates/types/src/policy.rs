@@ -1,6 +1,6 @@
 //! The rules that an admin sets for a pool.
 
-use std::{collections::BTreeSet, fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, num::NonZeroU64, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,10 @@ pub struct Policy {
     pub require_stage: bool,
     /// Whether every team may only retract.
     pub freeze: bool,
+    /// The bytes of deltas that each team may push per second. It is omitted if unset, since earlier
+    /// clients refuse the field, and the id of a write without it must not change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_rate: Option<NonZeroU64>,
 }
 
 /// Returns the only one of two limits, or their combination.
@@ -81,7 +85,9 @@ fn combine_limits<T>(first: Option<T>, second: Option<T>, combine: fn(T, T) -> T
 }
 
 impl Policy {
-    pub const RULE_COUNT: usize = 8;
+    pub const RULE_COUNT: usize = 9;
+    /// The index of `max_rate` in [`Self::split_rules`]. A `SetPolicy` record has the rules before it.
+    pub const RATE_INDEX: usize = 8;
     /// Three lists of this many teams fit in one record.
     pub const MAX_TEAM_COUNT: usize = 300;
     const PROMOTERS_INDEX: usize = 1;
@@ -99,6 +105,7 @@ impl Policy {
             max_norm,
             require_stage,
             freeze,
+            max_rate,
         } = self.clone();
         [
             Self { writers, ..Self::default() },
@@ -109,6 +116,7 @@ impl Policy {
             Self { max_norm, ..Self::default() },
             Self { require_stage, ..Self::default() },
             Self { freeze, ..Self::default() },
+            Self { max_rate, ..Self::default() },
         ]
     }
 
@@ -125,6 +133,7 @@ impl Policy {
             max_norm: combine_limits(self.max_norm, other.max_norm, |a, b| Norm(a.0.min(b.0))),
             require_stage: self.require_stage || other.require_stage,
             freeze: self.freeze || other.freeze,
+            max_rate: combine_limits(self.max_rate, other.max_rate, Ord::min),
         }
     }
 

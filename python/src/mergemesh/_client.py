@@ -39,7 +39,7 @@ from mergemesh._state_dict import PeftModel, StrPath, Tensors, provide_path
 WaitScope: TypeAlias = Literal["node", "fleet"]
 Strategy: TypeAlias = Literal["average", "task_arithmetic", "ties", "dare_linear", "dare_ties"]
 PolicyRule: TypeAlias = Literal[
-    "writers", "promoters", "block", "max_weight", "max_live", "max_norm", "require_stage", "freeze"
+    "writers", "promoters", "block", "max_weight", "max_live", "max_norm", "max_rate", "require_stage", "freeze"
 ]
 
 
@@ -173,6 +173,7 @@ class Client:
         max_weight: float | None = None,
         max_live: int | None = None,
         max_norm: float | None = None,
+        max_rate: int | str | None = None,
         require_stage: bool | None = None,
         freeze: bool | None = None,
         unset: Sequence[PolicyRule] = (),
@@ -189,6 +190,7 @@ class Client:
             max_weight=max_weight,
             max_live=max_live,
             max_norm=max_norm,
+            max_rate=max_rate,
             unset=",".join(removed).replace("_", "-") or None,
             **switches,
         )

@@ -103,10 +103,12 @@ class Policy(_Result):
     changed_at_ms: int | None
     conflict: bool
     """Whether this policy combines concurrent changes."""
+    max_rate: int | None = None
+    """The bytes of deltas that each team may push per second."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
-        return super().from_json({**values, **values["policy"]})
+        return super().from_json({"max_rate": None, **values, **values["policy"]})
 
 
 @dataclass(frozen=True)

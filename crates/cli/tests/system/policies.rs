@@ -208,3 +208,33 @@ fn a_delayed_request_undoes_no_later_policy_even_after_a_restart() {
     }
     assert_eq!(cluster.get_json(2, POLICY_PATH)["policy"], later);
 }
+
+#[test]
+fn a_team_past_its_byte_rate_is_refused_by_every_node_with_a_retry_time() {
+    let cluster = TestCluster::start_with_pool();
+    assert_eq!(cluster.run_json("pool policy chat --max-rate 100B/s")["policy"]["max_rate"], 100);
+    let first_id = cluster.push_as_team("a", 2.0, "");
+    cluster.wait_for_contribution_count(1);
+    let token = cluster.create_token("a", "write");
+    for node_index in 0..3 {
+        let request =
+            cluster.build_anonymous_request(node_index, "POST /v1/pools/chat/contributions");
+        let response = request.bearer_auth(&token).body(create_checkpoint(3.0)).send().unwrap();
+        assert_eq!(response.status(), 429);
+        let retry_after: u64 = response.headers()["retry-after"].to_str().unwrap().parse().unwrap();
+        assert!((9000..10_500).contains(&retry_after), "{retry_after}");
+    }
+    cluster.write_checkpoint("next.safetensors", 3.0);
+    assert_refused(&cluster, "a", "push chat next.safetensors", "max-rate of 100 bytes per second");
+    // A duplicate, another team, an admin and a retraction pass.
+    cluster.push_as_team("a", 2.0, "");
+    cluster.push_as_team("b", 4.0, "");
+    for value in [5.0, 6.0] {
+        cluster.write_checkpoint("admin.safetensors", value);
+        cluster.run_json("push chat admin.safetensors");
+    }
+    run_command(&mut cluster.build_team_command("a", &format!("retract chat {first_id}")));
+    cluster.wait_for_contribution_count(3);
+    assert!(cluster.run_json("pool policy chat --unset max-rate")["policy"]["max_rate"].is_null());
+    cluster.push_as_team("a", 3.0, "");
+}

@@ -182,6 +182,10 @@ pub enum PoolError {
     TooManyBlockedTeams { team_count: usize, limit: usize },
     #[error("the write needs {subject} of {size} bytes, and the limit is {limit}")]
     RecordsTooLarge { subject: &'static str, size: usize, limit: usize },
+    #[error(
+        "the previous release cannot read max-rate; end the upgrade with `mergemesh fleet finalize`"
+    )]
+    RateBeforeFinalization,
     #[error("the pool is not deleted")]
     NotDeleted,
     #[error("the pool was purged, so it cannot be restored")]

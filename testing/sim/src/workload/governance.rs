@@ -47,6 +47,7 @@ impl World {
             max_norm: self.draw_bool(0.4).then(|| Norm::from_square_sum(4.0)),
             require_stage: self.draw_bool(0.15),
             freeze: self.draw_bool(0.1),
+            max_rate: None,
         }
     }
 

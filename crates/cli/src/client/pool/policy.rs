@@ -1,6 +1,6 @@
 //! `pool policy`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, num::NonZeroU64};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
@@ -21,6 +21,7 @@ enum Rule {
     MaxWeight,
     MaxLive,
     MaxNorm,
+    MaxRate,
     RequireStage,
     Freeze,
 }
@@ -46,6 +47,9 @@ pub struct PolicyChanges {
     /// The highest L2 norm of a delta; `list` shows the norms
     #[arg(long, value_name = "X", allow_negative_numbers = true)]
     max_norm: Option<Norm>,
+    /// The bytes of deltas that each team may push per second, such as 20MB
+    #[arg(long, value_name = "SIZE", value_parser = crate::byte_rate::parse_byte_rate)]
+    max_rate: Option<NonZeroU64>,
     /// Teams must push with --stage, and only admins activate
     #[arg(long)]
     require_stage: bool,
@@ -67,6 +71,7 @@ impl PolicyChanges {
                 Rule::MaxWeight => policy.max_weight = None,
                 Rule::MaxLive => policy.max_live = None,
                 Rule::MaxNorm => policy.max_norm = None,
+                Rule::MaxRate => policy.max_rate = None,
                 Rule::RequireStage => policy.require_stage = false,
                 Rule::Freeze => policy.freeze = false,
             }
@@ -81,6 +86,7 @@ impl PolicyChanges {
             max_weight: self.max_weight.or(policy.max_weight),
             max_live: self.max_live.or(policy.max_live),
             max_norm: self.max_norm.or(policy.max_norm),
+            max_rate: self.max_rate.or(policy.max_rate),
             require_stage: self.require_stage || policy.require_stage,
             freeze: self.freeze || policy.freeze,
         }
@@ -105,6 +111,7 @@ fn format_entry(
         "max weight" => format_limit(policy.max_weight),
         "max live" => format_limit(policy.max_live),
         "max norm" => format_limit(policy.max_norm),
+        "max rate" => format_limit(policy.max_rate.map(|rate| format!("{rate} B/s"))),
         "require stage" => policy.require_stage,
         "freeze" => policy.freeze,
     );

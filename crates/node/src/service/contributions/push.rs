@@ -52,7 +52,7 @@ impl Node {
         };
         // A duplicate transfers nothing.
         if duplicate.is_none() {
-            self.check_push_rate(principal)?;
+            self.check_push_rate(&pool_id, principal)?;
         }
         let buffered_size = if duplicate.is_some() { Some(0) } else { body_size };
         let memory_permit = self.reserve_upload_memory(buffered_size).await?;

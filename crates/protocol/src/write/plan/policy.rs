@@ -1,6 +1,6 @@
 //! The plan that sets a pool's policy, and the check of other plans against it.
 
-use mergemesh_crdt::{MAX_RECORD_SIZE, Operation, Pools, Record, SlotKey};
+use mergemesh_crdt::{MAX_RECORD_SIZE, Pools, Record, SlotKey};
 use mergemesh_types::{Hash, Policy};
 
 use super::{Plan, Planner, slots::compute_write_id};
@@ -98,6 +98,9 @@ impl Planner<'_> {
             }
             None => {
                 check_blocked_count(policy, register.get_policy())?;
+                if policy.max_rate.is_some() && !self.records.get_fleet_facts().is_finalized(6) {
+                    return Err(PoolError::RateBeforeFinalization.into());
+                }
                 let mut details = register.create_details(&write, request_id);
                 if is_block_list_omitted {
                     if register.get_policy().is_none_or(|current| current.block != policy.block) {
@@ -107,7 +110,11 @@ impl Planner<'_> {
                     details.omit_block_list();
                     plan.records.extend(register.list_block_records().into_iter().cloned());
                 }
-                Record::with_details(self.unix_ms, &Operation::SetPolicy(write), details)
+                Record::with_details(
+                    self.unix_ms,
+                    &register.create_operation(write, request_id),
+                    details,
+                )
             }
         };
         plan.records.push(record);

@@ -188,7 +188,7 @@ impl Ledger {
             Some(Operation::Revoke(revocation)) => {
                 self.revocations.insert(hash_tokens(&revocation.tokens));
             }
-            Some(Operation::SetPolicy(write)) => {
+            Some(Operation::SetPolicy(write) | Operation::SetPolicyWithRate(write, _)) => {
                 let policies = &mut self.pools.entry(write.pool_id).or_default().policies;
                 // Only the fuzzer, which ignores the oracle's verdict, sends records without details.
                 policies.apply_write(write, record.decode_policy_details().unwrap_or_default());
