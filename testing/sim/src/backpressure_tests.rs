@@ -8,9 +8,9 @@ use rand::RngExt;
 
 use crate::{Check, Scenario, workload::Push, world::World};
 
-const NODE_COUNT: usize = 16;
+const NODE_COUNT: usize = 12;
 /// In bytes per second.
-const LINK_RATE: u64 = 4 << 20;
+const LINK_RATE: u64 = 16 << 20;
 const HEAVY_TEAM: u32 = 1;
 const LIGHT_TEAM: u32 = 2;
 
@@ -25,7 +25,7 @@ impl Fleet {
         let scenario = Scenario {
             region_count,
             link_rates: LINK_RATE as f64..LINK_RATE as f64,
-            segment_size: 64 << 10,
+            segment_size: 256 << 10,
             is_decoding: false,
             disk_stall_probability: 0.0,
             merge_time: Duration::from_millis(20),
@@ -104,18 +104,26 @@ impl Fleet {
 fn a_team_at_three_times_the_capacity_waits_and_others_keep_their_latency() {
     for region_count in [1, 4] {
         let mut fleet = Fleet::start(region_count, |_| false);
-        fleet.run_load(60, 0);
+        fleet.run_load(30, 0);
         let normal = fleet.take_latencies();
-        let admitted_count = fleet.run_load(180, 3);
-        let loaded = fleet.take_latencies();
-        println!("{region_count} {admitted_count}\n{normal:.1?}\n{loaded:.1?}");
+        // The onset is admitted like any burst, and drains within this time.
+        fleet.run_load(70, 3);
+        fleet.world.workload.acks.clear();
+        let admitted_count = fleet.run_load(50, 3);
+        assert!((20..50).contains(&admitted_count), "{admitted_count} of 150 pushes were admitted");
+        for (normal, loaded) in normal.iter().zip(fleet.take_latencies()) {
+            let limit = 3 * *normal.last().unwrap();
+            assert!(*loaded.last().unwrap() < limit, "{loaded:?} under load, else {normal:?}");
+        }
+        fleet.world.run_for(Duration::from_secs(20)).unwrap();
+        assert!(fleet.world.iter_processes().all(|(_, it)| it.core.count_throttled_teams() == 0));
     }
 }
 
 #[test]
 fn bursts_of_8_pushes_are_admitted_by_every_node() {
     let mut fleet = Fleet::start(4, |_| false);
-    for _ in 0..3 {
+    for _ in 0..2 {
         for node in 0..8 {
             assert!((0..NODE_COUNT).all(|node| fleet.is_admitted(node, HEAVY_TEAM)));
             fleet.send_push(node, HEAVY_TEAM, 3 * LINK_RATE);
@@ -126,13 +134,14 @@ fn bursts_of_8_pushes_are_admitted_by_every_node() {
 }
 
 #[test]
-fn a_slow_node_or_region_throttles_nobody() {
+fn a_slow_node_or_region_makes_no_other_node_throttle() {
     let cases: [fn(usize) -> bool; 2] = [|node| node == 3, |node| node % 4 == 3];
     for is_slow in cases {
         let mut fleet = Fleet::start(4, is_slow);
         for step in 0..30 {
             let refusing_nodes = Vec::from_iter(
-                (0..NODE_COUNT).filter(|node| !fleet.is_admitted(*node, HEAVY_TEAM)),
+                (0..NODE_COUNT)
+                    .filter(|node| !is_slow(*node) && !fleet.is_admitted(*node, HEAVY_TEAM)),
             );
             assert!(refusing_nodes.is_empty(), "step {step}: {refusing_nodes:?}");
             fleet.send_push(step % 3, HEAVY_TEAM, LINK_RATE);

@@ -71,8 +71,9 @@ impl Backpressure {
     }
 
     fn update_team(&mut self, team_id: u64, backlog: Backlog, elapsed: Duration) {
-        // A throttled team's backlog is short because it is throttled.
-        let is_congested = self.compute_transfer_time(backlog.queued_count) > CONGESTED_BACKLOG
+        // Slow uploads alone queue nothing. A throttled team's backlog is short because it is throttled.
+        let is_congested = self.compute_transfer_time(backlog.total_count) > CONGESTED_BACKLOG
+            && self.compute_transfer_time(backlog.queued_count) > THROTTLED_BACKLOG
             || self.is_throttled(team_id) && backlog.queued_count > 0;
         let time = self.congestion_times.entry(team_id).or_default();
         *time = match is_congested {
@@ -118,8 +119,8 @@ impl Transfers {
             missing_count
         } else {
             let missing = transfer.get_all_chunks() - &transfer.present;
-            let holders = transfer.holders.values();
-            holders.map(|holder| holder.select_chunks(&missing).len()).max().unwrap_or(0)
+            let announced = transfer.holders.values().map(|holder| holder.select_chunks(&missing));
+            announced.reduce(|union, chunks| union | chunks).map_or(0, |union| union.len())
         };
         Backlog { queued_count, total_count: missing_count }
     }
@@ -162,14 +163,14 @@ impl Transfers {
 
     /// Returns by how much a new transfer of the team must precede its deadline to pass those of
     /// congested teams. Within a team, and among teams that are not congested, the order stays.
-    pub(super) fn compute_precedence(&self, now: Duration, team_id: u64) -> Duration {
+    pub(super) fn compute_precedence(&self, now: Duration, team_id: u64) -> Option<Duration> {
         let Backpressure { team_ids, congestion_times, .. } = &self.backpressure;
         if congestion_times.is_empty() || congestion_times.contains_key(&team_id) {
-            return Duration::ZERO;
+            return None;
         }
         let congested = team_ids.iter().filter(|(_, id)| congestion_times.contains_key(id));
         let deadlines = congested.filter_map(|(id, _)| Some(self.table.get(id)?.deadline));
-        deadlines.min().map_or(Duration::ZERO, |it| (now + 2 * LEASE_PRIORITY).saturating_sub(it))
+        deadlines.min().map(|it| (now + 2 * LEASE_PRIORITY).saturating_sub(it))
     }
 
     /// A team without a backlog always passes.

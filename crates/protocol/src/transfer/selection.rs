@@ -13,7 +13,7 @@ use super::{
     TransferView,
     requests::Requests,
     route::get_stripe_index,
-    state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
+    state::{FileOrigin, Naming, Phase, Priority, Transfer, get_nominal_duration},
     stragglers::ImportTimer,
     tuning::{
         BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT,
@@ -110,6 +110,8 @@ impl<'a> Pass<'a> {
         match transfer.seed_link {
             // A seeded chunk is the region's only copy, so it does not wait for other transfers.
             Some(seed_link) if seed_link == link => free_size,
+            // The seeded chunks of a congested team would otherwise keep the window full.
+            _ if transfer.priority == Priority::Preceding => free_size,
             _ if free_size < MIN_REFILL_COUNT * CHUNK_SIZE as u64 => 0,
             _ => free_size.min(self.local_window.saturating_sub(self.local_bytes_in_flight)),
         }

@@ -97,6 +97,8 @@ pub(super) enum Priority {
     Normal,
     /// A write waits for the blob, so the deadline is earlier by [`LEASE_PRIORITY`].
     Leased,
+    /// Another team is congested, whose transfers this one passes.
+    Preceding,
 }
 
 /// What the node's own disk has done to the transfer.
