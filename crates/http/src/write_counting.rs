@@ -15,7 +15,8 @@ use mergemesh_node::ENCODED_CONTENT_TYPE;
 use crate::state::RequestState;
 
 /// The reads that return only what a write must name.
-const PLAN_ROUTES: [&str; 4] = [
+const PLAN_ROUTES: [&str; 5] = [
+    "/v1/pools/{pool}/duplicates",
     "/v1/pools/{pool}/head",
     "/v1/pools/{pool}/rollback",
     "/v1/pools/{pool}/fork",

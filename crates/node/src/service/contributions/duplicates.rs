@@ -59,7 +59,12 @@ impl Node {
             files.into_iter().any(|file| storage.load_sample_hash(file) == Some(sample_hash))
         };
         // A sample decodes under 1 MiB, and most are cached.
-        Ok(DuplicateResponse { may_exist: self.run_decoding(0, has_sample).await })
+        let may_exist = self.run_decoding(0, has_sample).await;
+        // The upload follows, and would occupy the link until its refusal arrives.
+        if !may_exist {
+            self.check_push_rate(&pool_id, principal)?;
+        }
+        Ok(DuplicateResponse { may_exist })
     }
 
     /// Returns the payload and its norm, if the team has pushed it and its values fit the weight of `rules`.

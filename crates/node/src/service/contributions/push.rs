@@ -51,7 +51,7 @@ impl Node {
             None => None,
         };
         // A duplicate transfers nothing.
-        if duplicate.is_none() {
+        if !matches!(duplicate, Some(Ok(_))) {
             self.check_push_rate(&pool_id, principal)?;
         }
         let buffered_size = if duplicate.is_some() { Some(0) } else { body_size };

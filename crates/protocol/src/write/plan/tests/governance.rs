@@ -271,3 +271,12 @@ fn the_deactivation_of_a_team_keeps_all_but_its_lost_payloads_beside_concurrent_
     });
     assert_eq!(are_required, [[false, true], [true, true]]);
 }
+
+#[test]
+fn a_rate_is_refused_before_the_finalization() {
+    let (pool_id, creation) = create_pool(&mut create_node(&[]), 0);
+    let node = create_node(&[&creation]);
+    let policy = Policy { max_rate: 100.try_into().ok(), ..Policy::default() };
+    let result = node.plan_write(&create_policy_change(&node, pool_id, policy));
+    assert_eq!(result.err(), Some(PoolError::RateBeforeFinalization.into()));
+}
