@@ -13,7 +13,7 @@ use mergemesh_types::{PayloadId, count_chunks};
 
 use super::{
     Transfers,
-    state::{Phase, Transfer},
+    state::{Phase, Priority, Transfer},
     tuning::{
         BURST_DURATION, CONGESTED_BACKLOG, LEASE_PRIORITY, MAX_CONGESTION_TIME, MAX_RETRY_AFTER,
         RATE_SAMPLE_COUNT, RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
@@ -70,9 +70,11 @@ impl Backpressure {
         self.congestion_times.get(&team_id).is_some_and(|time| *time > BURST_DURATION)
     }
 
-    fn update_team(&mut self, team_id: u64, backlog: Backlog, elapsed: Duration) {
+    /// A team far below the `fair_share` of chunks waits for the backlog of others.
+    fn update_team(&mut self, team_id: u64, backlog: Backlog, fair_share: u64, elapsed: Duration) {
         // Slow uploads alone queue nothing. A throttled team's backlog is short because it is throttled.
-        let is_congested = self.compute_transfer_time(backlog.total_count) > CONGESTED_BACKLOG
+        let is_congested = 2 * backlog.total_count >= fair_share
+            && self.compute_transfer_time(backlog.total_count) > CONGESTED_BACKLOG
             && self.compute_transfer_time(backlog.queued_count) > THROTTLED_BACKLOG
             || self.is_throttled(team_id) && backlog.queued_count > 0;
         let time = self.congestion_times.entry(team_id).or_default();
@@ -149,6 +151,8 @@ impl Transfers {
         }
         state.team_ids.retain(|id, _| self.table.get(id).is_some() || self.seedings.contains(id));
         let mut backlogs = self.measure_backlogs(links);
+        let counts = backlogs.values().map(|it| it.total_count).filter(|count| *count > 0);
+        let fair_share = counts.clone().sum::<u64>() / counts.count().max(1) as u64;
         let state = &mut self.backpressure;
         for team_id in state.congestion_times.keys() {
             backlogs.entry(*team_id).or_default();
@@ -156,14 +160,31 @@ impl Transfers {
         // A pause of this process is no congestion.
         let elapsed = elapsed.min(2 * RATE_SAMPLE_INTERVAL);
         for (team_id, backlog) in backlogs {
-            state.update_team(team_id, backlog, elapsed);
+            state.update_team(team_id, backlog, fair_share, elapsed);
         }
         state.congestion_times.retain(|_, time| !time.is_zero());
+        if !state.congestion_times.is_empty() {
+            for (payload_id, team_id) in state.team_ids.clone() {
+                self.grant_precedence(now, &payload_id, team_id);
+            }
+        }
+    }
+
+    /// Moves a transfer ahead of those of congested teams, if its own team is not one of them.
+    pub(super) fn grant_precedence(&mut self, now: Duration, payload_id: &PayloadId, team_id: u64) {
+        let Some(precedence) = self.compute_precedence(now, team_id) else { return };
+        let transfer = self.table.get_mut(payload_id);
+        if let Some(transfer) = transfer.filter(|it| it.priority == Priority::Normal) {
+            self.queue.remove(transfer);
+            transfer.priority = Priority::Preceding;
+            transfer.deadline = transfer.deadline.saturating_sub(precedence);
+            self.queue.insert(transfer);
+        }
     }
 
     /// Returns by how much a new transfer of the team must precede its deadline to pass those of
     /// congested teams. Within a team, and among teams that are not congested, the order stays.
-    pub(super) fn compute_precedence(&self, now: Duration, team_id: u64) -> Option<Duration> {
+    fn compute_precedence(&self, now: Duration, team_id: u64) -> Option<Duration> {
         let Backpressure { team_ids, congestion_times, .. } = &self.backpressure;
         if congestion_times.is_empty() || congestion_times.contains_key(&team_id) {
             return None;

@@ -84,10 +84,6 @@ impl Transfers {
             self.select_form(context, blob, Some(select_route()));
         } else if self.is_fetch_needed(view, &blob) {
             let mut transfer = Transfer::new(blob, select_route(), now);
-            if let Some(precedence) = self.compute_precedence(now, offer.team_id) {
-                transfer.priority = Priority::Preceding;
-                transfer.deadline = transfer.deadline.saturating_sub(precedence);
-            }
             if offer.state == OfferState::Uploading {
                 transfer.naming = Naming::Provisional;
                 if offer.region == view.peers.get_identity().region {

@@ -163,6 +163,7 @@ impl Transfers {
         self.backpressure.add_payload(blob.get_payload_id(), offer.team_id);
         if view.is_caught_up {
             self.fetch_offered_blob(context, view, blob, &offer);
+            self.grant_precedence(context.now, &blob.get_payload_id(), offer.team_id);
         }
         None
     }
