@@ -199,12 +199,16 @@ impl Transfers {
         if !self.backpressure.is_throttled(team_id) {
             return Ok(());
         }
-        let chunk_count = self.measure_backlogs(links).get(&team_id).map_or(0, |it| it.total_count);
+        let mut backlogs = self.measure_backlogs(links);
+        let chunk_count = backlogs.remove(&team_id).map_or(0, |it| it.total_count);
         let backlog = self.backpressure.compute_transfer_time(chunk_count);
-        if backlog <= THROTTLED_BACKLOG {
+        // The payloads of other teams keep the links busy as well.
+        let is_alone = backlogs.values().all(|it| it.total_count == 0);
+        let limit = if is_alone { THROTTLED_BACKLOG } else { Duration::ZERO };
+        if backlog <= limit {
             return Ok(());
         }
-        Err(Overload { backlog, retry_after: MAX_RETRY_AFTER.min(backlog - THROTTLED_BACKLOG) })
+        Err(Overload { backlog, retry_after: MAX_RETRY_AFTER.min(backlog - limit) })
     }
 
     pub fn count_throttled_teams(&self) -> usize {
