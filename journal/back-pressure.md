@@ -1,0 +1,46 @@
+# Back-pressure
+
+## Problem
+
+Every node receives every payload, so a team that pushes faster than a link carries builds a queue without bound. Transfers were served
+in order of arrival, so every other team waited behind it. An ordinary burst, 8 pushes of 3 s of a link within 10 s, must still pass.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A limit on a team's backlog | Not built. It must exceed the 24 s of a burst, and a heavy team would hold the queue there |
+| Reports of each node's load | Not built. Offers already name the team, and neighbors' `Have` messages show whether this node is only slow |
+| A limit on the time for which a team has a backlog, and then a short backlog | Chosen. It admits a burst whole, and then keeps about one payload of the team in flight |
+
+## Steps
+
+Simulated: links of 16 MiB/s, 12 nodes in one region. One team offers three times the link rate, and another pushes half a second of a link every 5 s,
+which the whole fleet normally serves after 0.9 s.
+
+| Step | Throttled after | The other team's worst time at the onset | Later |
+|---|---|---|---|
+| Congestion is 2 s of announced chunks; earlier deadlines for other teams | About 20 s | 22 s | 1.3 to 3.4 s |
+| Uploads in progress count too, and other teams' transfers ignore the region's request window | About 15 s | 6.3 s | 1.7 to 3.4 s |
+| A fair share, and precedence for transfers that were already queued | Not measured | Not measured | Unchanged |
+| No overlapping push of a throttled team while another team has a backlog | Not measured | Not measured | Below three times the normal time, as the test requires |
+
+Retractions kept their latency in every run.
+
+Wrong guesses: that the backlog is between nodes, when at the onset most of it waits in uploads; and that an earlier deadline gives precedence, when a node
+that seeds has a window of one chunk, which the seeded chunks of the heavy team kept full. The two were fixed together, so their separate gains are unknown.
+
+On 5 real nodes with links of 4 MB/s, after the second step, 55 of 225 pushes of the heavy team were saved, and the rest got `overloaded`. The other team
+was never refused. Its time to the fleet was 1.3 s without load, up to 25 s at the onset, and 4.5 to 7.6 s after 40 s.
+
+## What remains
+
+- The goal was twice the normal latency, and the onset misses it by far: with four regions it reached 18 s after the second step. Uploads share
+  an entry node's link equally, and chunks cross regions in order of arrival.
+- Slow links between all regions throttle nobody in the uploading region, since no node can tell them from one slow region.
+- With 16 nodes at 4 MiB/s, a backlog of 40 payloads drained at about a third of the link rate. The cause was not found.
+
+## The policy's rate
+
+`max_rate` is a leaky bucket over the timestamps and sizes of a team's records. A bucket in each node's memory would give a team the rate
+once for each entry node, and a restart would empty it. Only pools that use the rule get record kind 20, so the ids of other policies stay.
