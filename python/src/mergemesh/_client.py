@@ -39,7 +39,15 @@ from mergemesh._state_dict import PeftModel, StrPath, Tensors, provide_path
 WaitScope: TypeAlias = Literal["node", "fleet"]
 Strategy: TypeAlias = Literal["average", "task_arithmetic", "ties", "dare_linear", "dare_ties"]
 PolicyRule: TypeAlias = Literal[
-    "writers", "promoters", "block", "max_weight", "max_live", "max_norm", "max_rate", "require_stage", "freeze"
+    "writers",
+    "promoters",
+    "block",
+    "max_weight",
+    "max_live",
+    "max_norm",
+    "max_rate",
+    "require_stage",
+    "freeze",
 ]
 
 
