@@ -34,6 +34,8 @@ mod fuzz;
 #[cfg(test)]
 mod isolation_tests;
 #[cfg(test)]
+mod lag_tests;
+#[cfg(test)]
 mod membership_tests;
 mod meter;
 mod network;

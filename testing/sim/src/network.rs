@@ -25,6 +25,8 @@ pub(crate) struct Network {
     pub interfaces: Vec<Interface>,
     /// The payload bytes that each region received from other regions.
     pub region_ingress: Vec<u64>,
+    /// By region, the rate that payloads from other regions share, and when the queued ones have passed.
+    ingress_limits: BTreeMap<usize, (f64, Duration)>,
     pub partitions: BTreeMap<u64, Partition>,
 }
 
@@ -93,8 +95,14 @@ impl Network {
             has_uneven_regions: scenario.has_uneven_regions,
             interfaces: (0..scenario.node_count).map(create_interface).collect(),
             region_ingress: vec![0; scenario.region_count],
+            ingress_limits: BTreeMap::new(),
             partitions: BTreeMap::new(),
         }
+    }
+
+    #[cfg(test)]
+    pub fn limit_region_ingress(&mut self, region: usize, rate: f64) {
+        self.ingress_limits.insert(region, (rate, Duration::ZERO));
     }
 
     pub fn get_region(&self, node: usize) -> usize {
@@ -157,11 +165,15 @@ impl Network {
         let sender = &mut self.interfaces[from];
         sender.queue_upload(now, size);
         sender.traffic.payload_sent += size;
-        let upload_delay = sender.upload_end - now;
+        let mut upload_delay = sender.upload_end - now;
         self.interfaces[to].traffic.payload_received += size;
         let region = self.get_region(to);
         if region != self.get_region(from) {
             self.region_ingress[region] += size;
+            if let Some((rate, end)) = self.ingress_limits.get_mut(&region) {
+                *end = now.max(*end) + Duration::from_secs_f64(size as f64 / *rate);
+                upload_delay = upload_delay.max(*end - now);
+            }
         }
         let window_delay = self.get_round_trip(from, to).mul_f64(size as f64 / TCP_WINDOW);
         self.download_segment(now, to, size).max(upload_delay).max(window_delay)

@@ -258,6 +258,12 @@ impl Core {
     }
 
     pub(super) fn tick_blobs(&mut self) {
+        self.transfers.update_saturation(
+            self.context.now,
+            transfer_view!(self),
+            &self.publishers.list_backlogs(),
+            |payload_id| is_leased(&self.coordinator, &self.leases, payload_id),
+        );
         self.transfers.handle_tick(&mut self.context, transfer_view!(self));
         self.start_background_syncs();
         self.advance_backfill();

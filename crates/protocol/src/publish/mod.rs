@@ -36,8 +36,12 @@ use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 pub(crate) use self::channels::ServedChannels;
 use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
 use crate::{
-    Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport, blobs::Blobs, context::Context,
-    peers::HEARTBEAT_INTERVAL, records::Gossip, transfer::Transfers,
+    Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport,
+    blobs::Blobs,
+    context::Context,
+    peers::HEARTBEAT_INTERVAL,
+    records::Gossip,
+    transfer::{SlotBacklog, Transfers},
 };
 
 #[derive(Default)]
@@ -131,6 +135,10 @@ impl Publishers {
     pub fn list_replaced_payloads(&self, pools: &Pools) -> Vec<(BlobRef, bool)> {
         let publishers = self.iter_with_sets(pools);
         publishers.flat_map(|(publisher, set)| publisher.iter_replaced_payloads(set)).collect()
+    }
+
+    pub fn list_backlogs(&self) -> Vec<SlotBacklog> {
+        self.publishers.values().flat_map(Publisher::iter_backlogs).collect()
     }
 
     /// Returns whether a published version, or the next one, has the payload.

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, VersionReport, context::Context,
-    records::Gossip,
+    records::Gossip, transfer::SlotBacklog,
 };
 
 #[derive(Default)]
@@ -176,6 +176,10 @@ impl Publisher {
         ids.filter_map(|(id, is_predecessor)| {
             Some((set.get_saved_by_id(&id)?.get_payload(), is_predecessor))
         })
+    }
+
+    pub fn iter_backlogs(&self) -> impl Iterator<Item = SlotBacklog> {
+        self.slots.iter_backlogs()
     }
 
     /// Returns whether the published version, the running job or the ready set has the payload.

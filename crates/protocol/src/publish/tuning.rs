@@ -32,6 +32,8 @@ pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(2);
 /// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
 /// Subtracting them is cheaper than a rebuild, but they must not stay for good.
 pub const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// A saturated node keeps a slot's deferred transfers while fewer than this many writes follow them.
+pub const MAX_DEFERRED_PAYLOADS: usize = 32;
 
 // Divergence
 

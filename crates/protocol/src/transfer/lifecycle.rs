@@ -37,7 +37,10 @@ impl Transfers {
                 blob.size,
                 context.now,
             );
-            self.table.insert(Transfer::new(blob, route, context.now));
+            let mut transfer = Transfer::new(blob, route, context.now);
+            // The next tick decides whether it waits for another payload of its slot.
+            transfer.is_deferred = self.is_saturated();
+            self.table.insert(transfer);
             self.announcer.queue_want(blob.get_payload_id());
         }
     }
@@ -82,7 +85,7 @@ impl Transfers {
                 && blob.size <= MAX_BLOB_SIZE
         }) {
             self.select_form(context, blob, Some(select_route()));
-        } else if self.is_fetch_needed(view, &blob) {
+        } else if self.is_fetch_needed(view, &blob) && !self.is_saturated() {
             let mut transfer = Transfer::new(blob, select_route(), now);
             if offer.state == OfferState::Uploading {
                 transfer.naming = Naming::Provisional;

@@ -15,6 +15,7 @@
 //! | `subscriptions` | The standing requests between regions |
 //! | `pace` | Whether this node is slower than its neighbors |
 //! | `backpressure` | Each team's backlog, and whether its pushes are throttled |
+//! | `saturation` | Which payload of a slot is fetched, while the link cannot carry them all |
 //! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
 //! | `holders`, `absence` | The fleet-wide searches for holders, and what they show about each blob |
 //! | `slot_shortage` | How long the disk has had no room for each slot |
@@ -40,6 +41,7 @@ mod offers;
 mod pace;
 mod requests;
 mod route;
+mod saturation;
 mod scheduling;
 mod search;
 mod seeding;
@@ -83,6 +85,7 @@ use self::{
 pub(crate) use self::{
     files::{TransferOutput, has_every_chunk},
     holders::SearchAction,
+    saturation::SlotBacklog,
 };
 use crate::{
     ChunkSet,
@@ -109,6 +112,10 @@ pub(crate) struct Transfers {
     slot_shortages: SlotShortages,
     /// When the last decoding of a file from peers ended.
     last_decoding_end: Duration,
+    /// Until when the node is [saturated](saturation).
+    saturation_end: Option<Duration>,
+    /// Whether, during that time, neighbors in its region have completed a payload that it deferred.
+    is_saturated_alone: bool,
 }
 
 /// What transfers read.
@@ -123,12 +130,15 @@ pub(crate) struct TransferView<'a> {
 /// What other components may read.
 impl Transfers {
     pub fn is_busy(&self) -> bool {
-        !self.queue.is_empty() || !self.seedings.is_empty() || self.announcer.is_busy()
+        !self.queue.is_empty()
+            || !self.seedings.is_empty()
+            || self.announcer.is_busy()
+            || self.is_saturated()
     }
 
     /// Returns whether this node receives payloads more slowly than its neighbors.
     pub fn is_lagging(&self) -> bool {
-        self.pace.is_lagging()
+        self.pace.is_lagging() || self.is_saturated_alone
     }
 
     pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {

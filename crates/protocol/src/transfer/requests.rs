@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use mergemesh_types::{PayloadId, get_chunk_range};
 
 use super::{
+    saturation::has_stalled,
     state::Transfer,
     tuning::{
         FAILED_SOURCE_TIMEOUT_COUNT, MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_REQUEST_COST,
@@ -98,6 +99,11 @@ impl Requests {
         self.sources.get(&link)
     }
 
+    /// Returns when a chunk last arrived on any open link, needed or not.
+    pub fn get_last_delivery(&self) -> Duration {
+        self.sources.values().map(|source| source.last_delivery).max().unwrap_or_default()
+    }
+
     pub fn get_source(&mut self, link: LinkId) -> &mut Source {
         self.sources.entry(link).or_default()
     }
@@ -132,8 +138,15 @@ impl Requests {
         keys
     }
 
-    /// Withdraws all requests of each link that has a late one, and returns their chunks.
-    pub fn withdraw_late_requests(&mut self, links: &Links, now: Duration) -> Vec<ChunkKey> {
+    /// Withdraws all requests of each link that has a late one, and returns their chunks. If the node
+    /// `is_saturated`, a second request only lengthens its queue, so only a silent link is late.
+    pub fn withdraw_late_requests(
+        &mut self,
+        links: &Links,
+        now: Duration,
+        is_saturated: bool,
+    ) -> Vec<ChunkKey> {
+        let last_delivery = self.get_last_delivery();
         let mut withdrawn = Vec::new();
         let idle_sources = self
             .sources
@@ -150,8 +163,12 @@ impl Requests {
             // An earlier sample may be from before the path became busy.
             let recent_samples = idle_samples.iter().filter(|(time, _)| *time >= sent_at);
             let idle_chunk_duration = recent_samples.map(|(_, duration)| *duration).min();
-            let is_excused = links.is_remote_region(*link)
-                && source.is_path_slow(now, sent_at, idle_chunk_duration);
+            let is_excused = if is_saturated {
+                !has_stalled(now, source.last_delivery.max(sent_at), last_delivery)
+            } else {
+                links.is_remote_region(*link)
+                    && source.is_path_slow(now, sent_at, idle_chunk_duration)
+            };
             if now > sent_at + source.get_timeout(now, links.get_round_trip(*link)) && !is_excused {
                 withdrawn.extend(std::mem::take(&mut source.requests).into_keys());
                 source.bytes_in_flight = 0;

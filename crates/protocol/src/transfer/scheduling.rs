@@ -27,8 +27,10 @@ impl Transfers {
             return;
         }
         let (now, has_ticked) = (context.now, std::mem::take(&mut self.queue.has_ticked));
+        let is_saturated = self.is_saturated();
         let mut pass =
             Pass::new(context, view, &mut self.requests, self.seedings.has_backlog(), has_ticked);
+        pass.is_saturated = is_saturated;
         let (mut previous, mut active_count) = (None, 0);
         while active_count < MAX_ACTIVE_TRANSFERS
             && let Some((key @ (_, payload_id), is_changed)) = self.queue.visit_next(previous)
@@ -53,7 +55,8 @@ impl Transfers {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, view: TransferView) {
-        for key in self.requests.withdraw_late_requests(view.links, context.now) {
+        let is_saturated = self.is_saturated();
+        for key in self.requests.withdraw_late_requests(view.links, context.now, is_saturated) {
             context.counters.hedged_chunks += 1;
             if let Some(transfer) = self.reopen_chunk(key) {
                 transfer.supply.record_failure(context.now);
@@ -63,7 +66,11 @@ impl Transfers {
         self.announcer.flush_announcements(context, view, &mut self.table);
         self.seedings.handle_tick(context, view, &self.table);
         self.sample_backlogs(context.now, view.links);
-        self.subscriptions.update_upstreams(context, view.peers, view.is_caught_up);
+        self.subscriptions.update_upstreams(
+            context,
+            view.peers,
+            view.is_caught_up && !is_saturated,
+        );
     }
 
     pub fn remove_link(&mut self, link: LinkId, now: Duration) {

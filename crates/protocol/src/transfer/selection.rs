@@ -17,7 +17,8 @@ use super::{
     stragglers::ImportTimer,
     tuning::{
         BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT,
-        REMOTE_LINK_WINDOW, SEEDING_LOCAL_WINDOW, STRIPE_COUNT, UPSTREAM_WINDOW,
+        REMOTE_LINK_WINDOW, SATURATED_BACKUP_DELAY, SEEDING_LOCAL_WINDOW, STRIPE_COUNT,
+        UPSTREAM_WINDOW,
     },
 };
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context};
@@ -29,6 +30,7 @@ pub(super) struct Pass<'a> {
     requests: &'a mut Requests,
     /// Whether a tick has passed, so that timeouts must be checked.
     has_ticked: bool,
+    pub is_saturated: bool,
     local_bytes_in_flight: u64,
     local_window: u64,
     local_link_window: u64,
@@ -86,6 +88,7 @@ impl<'a> Pass<'a> {
             local_link_window: link_window * CHUNK_SIZE as u64,
             last_progress: Duration::ZERO,
             has_ticked,
+            is_saturated: false,
             context,
             view,
             requests,
@@ -120,7 +123,7 @@ impl<'a> Pass<'a> {
     /// Returns whether the transfer stays in the queue. `is_offered` means that chunks will follow.
     pub fn advance_transfer(&mut self, transfer: &mut Transfer, is_offered: bool) -> bool {
         match transfer.phase {
-            _ if self.context.now < transfer.suspension.end => false,
+            _ if self.context.now < transfer.suspension.end || transfer.is_deferred => false,
             Phase::Unallocated if transfer.naming == Naming::AwaitingSize => false,
             Phase::Unallocated if is_offered || !transfer.holders.is_empty() => {
                 let file = BlobFile { blob: transfer.blob, file_id: self.context.rng.random() };
@@ -248,6 +251,7 @@ impl<'a> Pass<'a> {
         timer.record_progress(transfer, busy_until, self.requests.last_new_chunk);
         transfer.route.import_timer = Some(timer);
         let size = transfer.blob.size;
+        let (is_saturated, lacks_importers) = (self.is_saturated, transfer.route.lacks_importers);
         let is_predecessor_present = view.peers.is_predecessor_present(context.now);
         let stripes = transfer.route.stripes.iter_mut().zip(blocking_holders);
         for (stripe_index, (stripe, holder)) in (0..).zip(stripes) {
@@ -265,7 +269,10 @@ impl<'a> Pass<'a> {
             // An importer that has failed has nothing in flight.
             let has_importer = stripe.distance != 1 || is_predecessor_present;
             let get_straggler_time = |delay_count| {
-                if has_importer {
+                if has_importer && is_saturated && !lacks_importers {
+                    let start_time = busy_until.max(blocked_since).max(last_progress);
+                    start_time + SATURATED_BACKUP_DELAY * delay_count
+                } else if has_importer {
                     timer.compute_straggler_time(size, delay_count)
                 } else {
                     Duration::ZERO

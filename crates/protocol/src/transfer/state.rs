@@ -40,6 +40,10 @@ pub(super) struct Transfer {
     pub priority: Priority,
     /// Transfers are served in ascending order of this time.
     pub deadline: Duration,
+    /// Whether it requests nothing, because a saturated node fetches another payload of its slot.
+    pub is_deferred: bool,
+    /// When it last ceased to be deferred.
+    pub resumed_at: Duration,
     /// Whether its progress has been compared with that of the neighbors.
     pub is_compared: bool,
     pub supply: Supply,
@@ -138,6 +142,8 @@ impl Transfer {
             route,
             priority: Priority::Normal,
             deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
+            is_deferred: false,
+            resumed_at: now,
             is_compared: false,
             supply: Supply::new(now),
             suspension: Suspension::default(),

@@ -45,7 +45,7 @@ impl Subscriptions {
     }
 
     /// Tells each peer whose stripes have changed with the members or the links.
-    pub fn update_upstreams(&mut self, context: &mut Context, peers: &Peers, is_caught_up: bool) {
+    pub fn update_upstreams(&mut self, context: &mut Context, peers: &Peers, may_subscribe: bool) {
         let links = peers.get_links();
         let remote_links = || links.iter().filter(|(_, link)| link.is_remote_region());
         let mut regions: Vec<&Arc<str>> =
@@ -53,7 +53,7 @@ impl Subscriptions {
         regions.sort_unstable();
         regions.dedup();
         let mut upstreams = BTreeMap::new();
-        for region in regions.into_iter().filter(|_| is_caught_up) {
+        for region in regions.into_iter().filter(|_| may_subscribe) {
             let route = Route::select_upstreams(peers, region, MAX_BLOB_SIZE, context.now);
             for (index, stripe) in route.stripes.iter().enumerate() {
                 if let Some(link) = stripe.upstream {

@@ -177,6 +177,18 @@ pub const THROTTLED_BACKLOG: Duration = Duration::from_millis(500);
 /// A backlog is an estimate, so a client asks again after this time at most.
 pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(30);
 
+// Saturation
+
+/// A node is saturated once a payload that was replaced twice has been arriving for this long. A burst
+/// of small pushes has ended by then.
+pub const SATURATION_DELAY: Duration = Duration::from_secs(2);
+/// It stays saturated this long afterwards, which spans the start of the slot's next payload.
+pub const SATURATION_DURATION: Duration = Duration::from_secs(10);
+/// At a saturated node, the arrival of other chunks explains a missing one for at most this long.
+pub const MAX_QUEUEING_TIME: Duration = Duration::from_secs(20);
+/// A saturated backup waits this long for each backup delay, since the importers have queues too.
+pub const SATURATED_BACKUP_DELAY: Duration = Duration::from_secs(6);
+
 // Request windows
 
 /// Bounds the work of one scheduling pass, and the files being created at once.

@@ -29,6 +29,7 @@ use super::selection::{
     Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback,
     list_fetched_predecessors, select_value,
 };
+use crate::{publish::tuning::MAX_DEFERRED_PAYLOADS, transfer::SlotBacklog};
 
 #[derive(Clone, Default)]
 pub(super) struct Slots {
@@ -84,6 +85,8 @@ struct UnsettledSlot {
     has_deactivated_value: bool,
     /// The contributions that the node fetches for the slot, even if they have been replaced.
     missing: Vec<MissingContribution>,
+    /// See [`SlotBacklog::is_outpaced`].
+    is_outpaced: bool,
     /// `None` until the slot may have to go back past its recent writes.
     older_values: Option<Box<OlderValues>>,
 }
@@ -497,15 +500,23 @@ impl Slots {
         // If a team replaces payloads faster than they arrive, fetching only the winner would never
         // advance the slot. So the oldest one that is arriving is completed too.
         let end_index = decision.index.unwrap_or(values.len());
-        let oldest_index = (0..end_index).rfind(|index| {
+        let pending_indexes = (0..end_index).filter(|index| {
             values[*index].state == Some(ContributionState::Pending)
                 && values[*index].order > slot.published.order
-                && get_id(*index).is_some_and(|id| view.is_arriving(&id))
+        });
+        let oldest_index = (pending_indexes.clone())
+            .rfind(|index| get_id(*index).is_some_and(|id| view.is_arriving(&id)));
+        // A saturated node requests only one of these, and may change to that of its neighbors.
+        let candidate_indexes = pending_indexes.filter(|index| {
+            let payload_id = get_id(*index).and_then(|id| view.get_payload_id(&id));
+            let deferral = payload_id.and_then(|id| view.node.get_deferral(&id));
+            deferral.is_some_and(|is_deferred| !is_deferred || *index < MAX_DEFERRED_PAYLOADS)
         });
         let predecessor_indexes =
             BTreeSet::from_iter(list_fetched_predecessors(&values, end_index));
         let mut indexes = predecessor_indexes.clone();
         indexes.extend([0].into_iter().chain(awaited_index).chain(oldest_index));
+        indexes.extend(candidate_indexes);
         let missing = indexes.into_iter().filter_map(|index| {
             let (state, id) = (values.get(index)?.state?, get_id(index)?);
             let (payload_id, is_winner) = (view.get_payload_id(&id), index == 0);
@@ -539,6 +550,7 @@ impl Slots {
         let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
         (slot.next, slot.missing, slot.precedes_rollback) = (next, missing, precedes_rollback);
         slot.has_deactivated_value = has_deactivated_value;
+        slot.is_outpaced = oldest_index.is_some_and(|index| index >= 2);
     }
 }
 
@@ -623,6 +635,16 @@ impl Slots {
     pub fn iter_fetched_replaced_ids(&self) -> impl Iterator<Item = (Hash, bool)> {
         let missing = self.unsettled.values().flat_map(|slot| &slot.missing);
         missing.filter(|it| !it.is_winner).map(|it| (it.id, it.is_predecessor))
+    }
+
+    /// Iterates over the slots that fetch several payloads although their winner may still arrive.
+    pub fn iter_backlogs(&self) -> impl Iterator<Item = SlotBacklog> {
+        self.unsettled.values().filter(|slot| slot.missing.len() > 1).map(|slot| {
+            let pending = (slot.missing.iter())
+                .filter(|it| it.state == ContributionState::Pending && !it.is_predecessor);
+            let payload_ids = pending.filter_map(|missing| missing.payload_id).collect();
+            SlotBacklog { payload_ids, is_outpaced: slot.is_outpaced }
+        })
     }
 
     /// Returns whether the next value of a slot is not the published one.

@@ -15,6 +15,10 @@ pub(in crate::publish) trait Payloads: Copy {
     fn get_state(self, now: Duration, payload_id: &PayloadId) -> ContributionState;
     /// Returns whether a peer offers the missing payload, or has sent a part of it.
     fn is_arriving(self, payload: &BlobRef) -> bool;
+    /// Returns whether the payload's transfer is deferred, if the node is saturated and has one.
+    fn get_deferral(self, _payload_id: &PayloadId) -> Option<bool> {
+        None
+    }
 }
 
 /// What the slots of one pool read.
@@ -77,6 +81,12 @@ impl Payloads for PublishView<'_> {
         let (transfers, payload_id) = (self.transfers, payload.get_payload_id());
         transfers.get_blob(&payload_id).is_some()
             && (transfers.has_holder(&payload_id) || transfers.count_present_chunks(payload) > 0)
+    }
+
+    fn get_deferral(self, payload_id: &PayloadId) -> Option<bool> {
+        let transfers = self.transfers;
+        (transfers.is_saturated() && transfers.get_blob(payload_id).is_some())
+            .then(|| transfers.is_deferred(payload_id))
     }
 }
 

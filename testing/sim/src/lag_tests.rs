@@ -1,0 +1,104 @@
+//! Nodes whose links carry fewer payloads than a slot gets.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{SlotGuard, SlotPush, SlotTarget, WriteRequest};
+use mergemesh_types::{BlobRef, Hash};
+use rand::RngExt;
+
+use crate::{
+    Check, Scenario,
+    workload::{create_requester, describe_payload},
+    world::World,
+};
+
+const PAYLOAD_SIZE: u64 = 2_000_000;
+const PUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// A payload takes 4 push intervals at this rate.
+const SLOW_RATE: f64 = 500e3;
+const WARMUP_PUSH_COUNT: usize = 90;
+/// A node misses the pushes during the transfer of its version and of the next one, which are 8 at best.
+const MAX_MISSED_COUNT: usize = 20;
+
+/// A fleet in which node 0 replaces one slot.
+struct Fleet {
+    world: World,
+    pool_id: Hash,
+    payload_hashes: Vec<Hash>,
+}
+
+impl Fleet {
+    fn start(node_count: usize, region_count: usize) -> Self {
+        let scenario = Scenario {
+            region_count,
+            disk_stall_probability: 0.0,
+            segment_size: 64 << 10,
+            ..Scenario::create_scale_test(0, node_count)
+        };
+        let mut world = World::new(scenario, None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        world.run_for(Duration::from_secs(10)).unwrap();
+        Self { world, pool_id, payload_hashes: Vec::new() }
+    }
+
+    fn replace_slot(&mut self) {
+        let payload = BlobRef { hash: Hash(self.world.rng.random()), size: PAYLOAD_SIZE };
+        self.payload_hashes.push(payload.hash);
+        let push = SlotPush {
+            pool_id: self.pool_id,
+            payload,
+            revision: Some(0),
+            weight: None,
+            label: None,
+            details: describe_payload(payload),
+            requester: create_requester(1),
+            target: SlotTarget::Named("run".into()),
+            is_staged: false,
+            guard: SlotGuard::default(),
+        };
+        self.world.send_request(0, WriteRequest::SlotPush(push), 0);
+        self.world.run_for(PUSH_INTERVAL).unwrap();
+    }
+
+    /// Returns the number of pushes after the one that `node` serves.
+    fn count_missed_pushes(&self, node: usize) -> usize {
+        let process = self.world.hosts[node].process.as_ref().unwrap();
+        let version = process.pools[&self.pool_id].latest.as_ref().unwrap();
+        let is_served =
+            |hash: &Hash| version.contributions.iter().any(|entry| entry.payload_hash == *hash);
+        self.payload_hashes.iter().rev().take_while(|hash| !is_served(hash)).count()
+    }
+
+    /// Asserts that every node serves a recent push, once the requests from before its saturation have arrived.
+    fn assert_nodes_advance(&mut self) {
+        (0..WARMUP_PUSH_COUNT).for_each(|_| self.replace_slot());
+        let mut counts = Vec::new();
+        for _ in 0..30 {
+            self.replace_slot();
+            counts.extend(self.world.list_nodes().map(|node| self.count_missed_pushes(node)).max());
+        }
+        eprintln!("{counts:?}");
+        assert!(counts.iter().all(|count| *count <= MAX_MISSED_COUNT), "{counts:?}");
+        self.wait_for_convergence();
+    }
+
+    fn wait_for_convergence(&mut self) {
+        let timeout = Duration::from_secs(60);
+        self.world.wait_until(Check::Convergence, timeout, World::check_convergence).unwrap();
+    }
+}
+
+#[test]
+fn a_slow_node_advances_under_replacements() {
+    let mut fleet = Fleet::start(6, 1);
+    fleet.world.network.interfaces[5].download_rate = SLOW_RATE;
+    fleet.assert_nodes_advance();
+}
+
+#[test]
+fn a_slow_region_advances_under_replacements() {
+    let mut fleet = Fleet::start(24, 3);
+    fleet.world.network.limit_region_ingress(2, SLOW_RATE);
+    fleet.assert_nodes_advance();
+}
