@@ -261,6 +261,7 @@ impl Core {
         self.transfers.update_saturation(
             self.context.now,
             transfer_view!(self),
+            self.records.get_pools(),
             &self.publishers.list_backlogs(),
             |payload_id| is_leased(&self.coordinator, &self.leases, payload_id),
         );

@@ -6,12 +6,13 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
+use mergemesh_crdt::Pools;
 use mergemesh_types::{PayloadId, count_chunks};
 
 use super::{
     TransferView, Transfers,
     state::{Phase, Transfer},
-    tuning::{MAX_QUEUEING_TIME, MAX_SILENCE, SATURATION_DELAY, SATURATION_DURATION},
+    tuning::{MAX_QUEUEING_TIME, MAX_SILENCE, SATURATION_DELAY, SATURATION_DURATION, SKIPPED_TRANSFER_DELAY},
 };
 use crate::{ChunkSet, peers::Links, wire::Availability};
 
@@ -83,6 +84,7 @@ impl Transfers {
         &mut self,
         now: Duration,
         view: TransferView,
+        pools: &Pools,
         backlogs: &[SlotBacklog],
         is_leased: impl Fn(&PayloadId) -> bool,
     ) {
@@ -113,9 +115,18 @@ impl Transfers {
                 is_stalled,
             ));
         }
+        let is_saturated = self.is_saturated();
+        let backlog_ids = BTreeSet::from_iter(backlogs.iter().flat_map(|it| &it.payload_ids));
         for transfer in self.table.iter_mut() {
             let payload_id = transfer.get_payload_id();
-            let is_deferred = deferred_ids.contains(&payload_id) && !is_leased(&payload_id);
+            if backlog_ids.contains(&payload_id) {
+                transfer.backlog_time = Some(now);
+            }
+            // One that has left its backlog was probably skipped, and must request nothing before its deletion.
+            let is_skipped = transfer.is_deferred
+                && !pools.is_referenced(&payload_id)
+                && transfer.backlog_time.is_some_and(|time| time < now && now < time + SKIPPED_TRANSFER_DELAY);
+            let is_deferred = (deferred_ids.contains(&payload_id) || is_skipped && is_saturated) && !is_leased(&payload_id);
             if is_deferred && transfer.has_holder() {
                 transfer.supply.last_queued = now;
                 let complete_holders = transfer.holders.iter().filter(|(link, availability)| {

@@ -44,6 +44,8 @@ pub(super) struct Transfer {
     pub is_deferred: bool,
     /// When it last ceased to be deferred.
     pub resumed_at: Duration,
+    /// When a saturated node last counted it among the missing payloads of a slot.
+    pub backlog_time: Option<Duration>,
     /// Whether its progress has been compared with that of the neighbors.
     pub is_compared: bool,
     pub supply: Supply,
@@ -144,6 +146,7 @@ impl Transfer {
             deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
             is_deferred: false,
             resumed_at: now,
+            backlog_time: None,
             is_compared: false,
             supply: Supply::new(now),
             suspension: Suspension::default(),

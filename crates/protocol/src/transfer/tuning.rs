@@ -184,6 +184,8 @@ pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(30);
 pub const SATURATION_DELAY: Duration = Duration::from_secs(2);
 /// It stays saturated this long afterwards, which spans the start of the slot's next payload.
 pub const SATURATION_DURATION: Duration = Duration::from_secs(10);
+/// A skipped payload stays deferred this long, which exceeds the time until its collection.
+pub const SKIPPED_TRANSFER_DELAY: Duration = Duration::from_secs(3);
 /// At a saturated node, the arrival of other chunks explains a missing one for at most this long.
 pub const MAX_QUEUEING_TIME: Duration = Duration::from_secs(20);
 /// A saturated backup waits this long for each backup delay, since the importers have queues too.
