@@ -78,7 +78,6 @@ impl Fleet {
             self.replace_slot();
             counts.extend(self.world.list_nodes().map(|node| self.count_missed_pushes(node)).max());
         }
-        eprintln!("{counts:?}");
         assert!(counts.iter().all(|count| *count <= MAX_MISSED_COUNT), "{counts:?}");
         self.wait_for_convergence();
     }

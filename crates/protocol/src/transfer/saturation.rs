@@ -12,7 +12,10 @@ use mergemesh_types::{PayloadId, count_chunks};
 use super::{
     TransferView, Transfers,
     state::{Phase, Transfer},
-    tuning::{MAX_QUEUEING_TIME, MAX_SILENCE, SATURATION_DELAY, SATURATION_DURATION, SKIPPED_TRANSFER_DELAY},
+    tuning::{
+        MAX_QUEUEING_TIME, MAX_SILENCE, SATURATION_DELAY, SATURATION_DURATION,
+        SKIPPED_TRANSFER_DELAY,
+    },
 };
 use crate::{ChunkSet, peers::Links, wire::Availability};
 
@@ -125,8 +128,11 @@ impl Transfers {
             // One that has left its backlog was probably skipped, and must request nothing before its deletion.
             let is_skipped = transfer.is_deferred
                 && !pools.is_referenced(&payload_id)
-                && transfer.backlog_time.is_some_and(|time| time < now && now < time + SKIPPED_TRANSFER_DELAY);
-            let is_deferred = (deferred_ids.contains(&payload_id) || is_skipped && is_saturated) && !is_leased(&payload_id);
+                && transfer
+                    .backlog_time
+                    .is_some_and(|time| time < now && now < time + SKIPPED_TRANSFER_DELAY);
+            let is_deferred = (deferred_ids.contains(&payload_id) || is_skipped && is_saturated)
+                && !is_leased(&payload_id);
             if is_deferred && transfer.has_holder() {
                 transfer.supply.last_queued = now;
                 let complete_holders = transfer.holders.iter().filter(|(link, availability)| {

@@ -1,0 +1,31 @@
+# A slot that is replaced faster than a link carries it
+
+## Problem
+
+With a 2 MB replacement each second and a link of 4 Mbit/s, a real node still served the first push after 50. In the simulation, a slow node and a
+slow region of 8 missed 112 to 119 of 120 pushes. A slot already kept its oldest arriving transfer, so the first guess, that every transfer is dropped, was wrong.
+The node also requested every winner. A requested chunk takes the link even if its transfer is dropped, and a late one was requested again,
+so the kept transfer waited in a queue that only grew.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The sender drops the queued chunks of a dropped transfer | Not built: its socket buffer holds several payloads, and the previous release would not do it |
+| Fetch one payload of a slot, ignore offers and end the subscriptions | 36 to 117 missed pushes |
+| Also repeat a request or import as a backup only after a longer silence | Up to 61 for the node and 85 for the region |
+| Also keep a skipped payload deferred until it is collected (chosen) | 4 to 8 for both, which is the minimum for a transfer of 4 s |
+
+A trace showed the last cause: a skipped payload left its slot's backlog, resumed for the second until its deletion, and requested all its chunks.
+The longer timeouts were not measured without that fix. The last two rows are pushes 91 to 120 of one seed, in `lag_tests.rs`.
+
+Each importer of a region fetches only its stripes, so they must select the same payload. A node therefore keeps the newer transfers deferred instead of
+dropping them, hears its neighbors' announcements, and selects the payload of which the region has most.
+
+## Remaining costs
+
+- The requests of the 2 to 3 s before the saturation still arrive. They took about 25 s of the simulated slow node's link.
+- A payload that a write waits for is never deferred. If the slow region is the only other one, writes are acknowledged at its rate.
+- In one model run of real nodes at 4 Mbit/s, a slow node served push 0 until push 30, and was then 5 to 9 behind. A slow region of 3 among 9 nodes without
+  latency served push 8 after 60 pushes, which is no better than before. The likely cause, not confirmed, is that writes select its nodes as replicas, since no
+  region is nearer. In the simulation the slow region is not the nearest.
