@@ -43,6 +43,9 @@ impl Core {
         {
             self.peers.dial_random_member(&mut self.context, &filter);
         }
+        for link in self.replication.poll_link_resets(self.context.now) {
+            self.close_link(link);
+        }
     }
 
     /// Returns whether [`Event::HandoverStarted`](crate::Event::HandoverStarted) has occurred.

@@ -16,8 +16,8 @@ use rand::RngExt;
 use super::{
     ReplicationView,
     tuning::{
-        FIRST_COPY_DELAY, FIRST_COPY_TIMEOUT, FIRST_COPY_WINDOW_DURATION,
-        MAX_FIRST_COPIES_PER_LINK, RETRY_PAGE_LENGTH,
+        FIRST_COPY_DELAY, FIRST_COPY_TIMEOUT, FIRST_COPY_WINDOW_DURATION, HANDOVER_SEARCH_TIMEOUT,
+        MAX_FIRST_COPIES_PER_LINK, RETRY_PAGE_LENGTH, SLOW_WINDOW_SIZE,
     },
 };
 use crate::{ChunkSet, Effect, LinkId, context::Context};
@@ -34,6 +34,9 @@ pub(super) struct FirstCopies {
     receivers: BTreeMap<LinkId, Receiver>,
     /// Present while requests are refused, with the last time at which a chunk was in flight.
     last_activity: Option<Duration>,
+    /// When the first chunk was sent.
+    first_send_time: Option<Duration>,
+    has_reset_links: bool,
     /// The peers that were told that this node lacks a payload.
     refusals: BTreeSet<(LinkId, PayloadId)>,
 }
@@ -49,11 +52,14 @@ struct Receiver {
 }
 
 impl Receiver {
+    fn compute_delivered_size(&self) -> u64 {
+        self.deliveries.iter().map(|(_, size)| size).sum()
+    }
+
     /// Returns how many further bytes may be in flight.
     fn compute_free_size(&self) -> u64 {
-        let window: u64 = self.deliveries.iter().map(|(_, size)| size).sum();
         let used_size: u64 = self.in_flight.values().map(|(_, size)| size).sum();
-        window.max(CHUNK_SIZE as u64).saturating_sub(used_size)
+        self.compute_delivered_size().max(CHUNK_SIZE as u64).saturating_sub(used_size)
     }
 }
 
@@ -124,6 +130,7 @@ impl FirstCopies {
                 let file_ids = files.map(|file| file.file_id).collect();
                 context.emit_effect(Effect::CancelQueuedChunks { file_ids });
             }
+            self.first_send_time.get_or_insert(now);
             context.emit_effects(sends);
         } else if self.queue.is_empty()
             || self.last_activity.is_some_and(|time| now > time + FIRST_COPY_WINDOW_DURATION)
@@ -134,6 +141,19 @@ impl FirstCopies {
                 view.transfers.handle_want(context, transfer_view, link, &[payload_id]);
             }
         }
+    }
+
+    /// Returns the slow links, once. Their sockets may hold many seconds of chunks that were requested
+    /// earlier, which only a close discards. The search for holders then dials the peers again.
+    pub fn poll_link_resets(&mut self, now: Duration) -> Vec<LinkId> {
+        let is_due = self.first_send_time.is_some_and(|it| now >= it + FIRST_COPY_WINDOW_DURATION);
+        if !is_due || self.last_activity != Some(now) || self.has_reset_links {
+            return Vec::new();
+        }
+        (self.has_reset_links, self.last_activity) = (true, Some(now + HANDOVER_SEARCH_TIMEOUT));
+        let receivers = self.receivers.iter();
+        let slow = receivers.filter(|(_, it)| it.compute_delivered_size() < SLOW_WINDOW_SIZE);
+        slow.map(|(link, _)| *link).collect()
     }
 
     /// Removes the chunks in flight that have a copy now, or have timed out.

@@ -110,6 +110,10 @@ impl Handover {
             && self.first_copies.refuse_request(link, payload_id)
     }
 
+    pub fn poll_link_resets(&mut self, now: Duration) -> Vec<LinkId> {
+        self.first_copies.poll_link_resets(now)
+    }
+
     /// Ignores a peer that has not reported yet, since it may be stopping too.
     pub fn confirm_items(&mut self, node_id: Hash, items: ItemSet) {
         if let Some(holder) = self.holders.get_mut(&node_id).filter(|holder| holder.has_reported) {

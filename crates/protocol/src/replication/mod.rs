@@ -195,6 +195,11 @@ impl Replication {
         is_refused
     }
 
+    /// Returns the links that must be closed after this tick.
+    pub fn poll_link_resets(&mut self, now: Duration) -> Vec<LinkId> {
+        self.handover.as_mut().map(|it| it.poll_link_resets(now)).unwrap_or_default()
+    }
+
     /// Notes that this node is a replica of a write that has reached phase two.
     pub fn observe_commit(&mut self) {
         self.handover.iter_mut().for_each(Handover::observe_commit);

@@ -28,6 +28,8 @@ pub const FIRST_COPY_DELAY: Duration = Duration::from_millis(500);
 /// A link has in flight what it has delivered in this time, and at least one chunk. It spans several
 /// reports, so the window grows until the link is full.
 pub const FIRST_COPY_WINDOW_DURATION: Duration = Duration::from_secs(1);
+/// A link that delivers less in that time is reset. A faster one empties a socket of 4 MiB within 8 s.
+pub const SLOW_WINDOW_SIZE: u64 = 512 << 10;
 /// Half of a link's queue, which drops further chunks.
 pub const MAX_FIRST_COPIES_PER_LINK: usize = 512;
 /// An unconfirmed chunk may be sent again after this time, in which 256 kbit/s deliver it.
