@@ -1,7 +1,16 @@
-# A handover over a slow link leaves payloads without a copy (open)
+# A handover over a slow link left payloads without a copy
 
-- **Found by:** an independent model-run check of recorded histories.
-- **Symptom:** At 4 Mbit/s, 16 MB crossed the link for 2.9 MB of payloads. Eight got three copies and two got none, so the stopping nodes logged "keep the data directory".
-- **Cause (inferred):** The nodes that stay fetch as they always do. Each takes its own copy from a stopping node, although they could take it from each other.
-- **Not tried:** A stopping node could send each chunk once before it repeats any, as the seeding of an upload does.
-- **Test:** The script `slow_link_handover_loses_payloads`, which is expected to fail and depends on timing.
+- **Found by:** an independent model-run check of recorded histories (`slow_link_handover_loses_payloads`).
+- **Symptom:** At 4 Mbit/s, 16 MB crossed the link for 2.9 MB of payloads. Eight got three copies and two got none.
+- **Cause:** Each staying node requested every chunk in the same order, and after a timeout again from the next stopping node.
+- **Fix:** While a chunk has no copy, a stopping node cancels its queued chunks, refuses requests, and sends each such chunk to one peer, in its own random order.
+  Reports list the missing chunks. A link has in flight what it delivered in the last second.
+- **Wrong guess:** That this would suffice. The simulation passed, but the script failed in one of two runs: `ss` showed 4 MB of earlier chunks in the
+  send buffers, which the simulation does not model. So the node also closes its slow links once, and dials again.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| An order within each link's queue | The links share the bottleneck, so one link's repeats delay another's first copies |
+| The seeding of uploads | It has a window for each payload, and falls back to ordinary requests after 2 s |
+| An owner for each chunk among the stopping nodes | An owner without a link to a staying node would block its chunks |
+| `TCP_NOTSENT_LOWAT` | It affects every transfer, and leaves a chunk in each link's stream |
