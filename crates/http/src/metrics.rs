@@ -294,6 +294,14 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }
+        let delays = Family::<_, Counter<f64, AtomicU64>>::default();
+        for (direction, seconds) in
+            ["sent", "received"].iter().zip(internals.bandwidth_delay_seconds)
+        {
+            delays.get_or_create(&[("direction", *direction)]).inc_by(seconds);
+        }
+        let help = "Time for which transfers waited for --max-bandwidth";
+        registry.register_with_unit("bandwidth_limited", help, Unit::Seconds, delays);
         let merged = Family::<_, Counter>::default();
         for (source, size) in [
             ("computed", merge_counters.computed_size),

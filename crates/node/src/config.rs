@@ -1,6 +1,6 @@
 //! The options of a node.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf, time::Duration};
 
 use mergemesh_auth::ClusterKey;
 
@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub merge_threads: usize,
     /// The most threads that transfer chunks.
     pub io_threads: usize,
+    /// The most bytes per second of chunks and stripes, in each direction.
+    pub max_bandwidth: Option<NonZeroU64>,
     /// The most bytes of accumulators that stay in memory, over all pools.
     pub merge_memory: usize,
     /// The most bytes of large models that stay in memory instead of on disk, over all pools.

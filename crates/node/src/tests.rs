@@ -238,6 +238,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         replaced_retention: crate::DEFAULT_REPLACED_RETENTION,
         deleted_pool_retention: crate::DEFAULT_DELETED_POOL_RETENTION,
         retention_percent: crate::DEFAULT_RETENTION_PERCENT,
+        max_bandwidth: None,
         version_cache_size: crate::DEFAULT_VERSION_CACHE_SIZE,
     }
 }

@@ -183,6 +183,7 @@ impl NodeSpawner<'_> {
                 || matches!(
                     bytes,
                     b"MERGEMESH_HUB_FILE_LIMIT"
+                        | b"MERGEMESH_MAX_BANDWIDTH"
                         | b"MERGEMESH_MERGE_MEMORY"
                         | b"MERGEMESH_VERSION_CACHE_MIB"
                 );

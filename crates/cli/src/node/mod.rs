@@ -164,6 +164,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         is_whole_fleet_start,
         io_threads: get_io_thread_count(settings),
         merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
+        max_bandwidth: settings.max_bandwidth.as_deref().map(parse_bandwidth).transpose()?,
         version_cache_size: settings
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
@@ -227,4 +228,16 @@ fn initialize_logging(settings: &NodeSettings) -> Result<()> {
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
     Ok(())
+}
+
+/// At a lower limit a chunk takes so long that peers take the node for unresponsive.
+const MIN_BANDWIDTH: u64 = 1_000_000;
+
+fn parse_bandwidth(text: &str) -> Result<std::num::NonZeroU64> {
+    let rate = crate::byte_rate::parse_byte_rate(text).context("invalid --max-bandwidth")?;
+    anyhow::ensure!(
+        rate.get() >= MIN_BANDWIDTH,
+        "--max-bandwidth must be at least 1MB, got {text:?}"
+    );
+    Ok(rate)
 }

@@ -71,6 +71,10 @@ pub struct NodeSettings {
     /// [default: the core count, at most 8]
     #[arg(long, env = "MERGEMESH_IO_THREADS", value_name = "N")]
     pub io_threads: Option<NonZeroUsize>,
+    /// The most bytes per second of payloads and patches to and from other nodes, in each direction,
+    /// such as 50MB [default: no limit]
+    #[arg(long, env = "MERGEMESH_MAX_BANDWIDTH", value_name = "SIZE")]
+    pub max_bandwidth: Option<String>,
     /// Hub clients get a larger model as 8 shards; give every node the same value [default: 47104]
     #[arg(long, env = "MERGEMESH_HUB_FILE_LIMIT", value_name = "MIB")]
     pub hub_file_limit: Option<u32>,
@@ -136,6 +140,7 @@ impl NodeSettings {
             early_diagnostics: self.early_diagnostics,
             checkpoint_interval: self.checkpoint_interval.or(file.checkpoint_interval),
             io_threads: self.io_threads.or(file.io_threads),
+            max_bandwidth: self.max_bandwidth.or(file.max_bandwidth),
             hub_file_limit: self.hub_file_limit.or(file.hub_file_limit),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
             deleted_pool_retention: self.deleted_pool_retention.or(file.deleted_pool_retention),

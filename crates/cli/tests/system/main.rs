@@ -2,6 +2,7 @@
 
 mod adapter_memory;
 mod bad_input;
+mod bandwidth;
 mod channels;
 mod checkpoints;
 mod cluster;

@@ -198,6 +198,8 @@ async fn exchange_greetings(
         let traffic =
             if is_remote_region { &transport.remote_bulk_traffic } else { &transport.bulk_traffic };
         stream.traffic = traffic.clone();
+        [stream.send_throttle, stream.receive_throttle] =
+            transport.bandwidth_limits.clone().map(super::bandwidth::Throttle::new);
     }
     let release = match answer.tail {
         Some(tail) => Release { name: tail.release_name, wire_version: version },

@@ -1,6 +1,7 @@
 //! Links between nodes. A link is two TCP connections with mutual TLS, one for messages and one for
 //! chunks, so that bulk bytes never delay a record or a heartbeat.
 
+mod bandwidth;
 mod bulk;
 mod chunk_events;
 mod connection;
@@ -38,6 +39,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use self::{
+    bandwidth::BandwidthLimit,
     chunk_events::ChunkEvents,
     connection::{Connection, Lane},
     frames::exchange_frames,
@@ -102,6 +104,8 @@ pub(crate) struct Transport {
     /// With peers in this region, and with those in others.
     pub bulk_traffic: Arc<Traffic>,
     pub remote_bulk_traffic: Arc<Traffic>,
+    /// For sending and for receiving.
+    pub bandwidth_limits: [Option<Arc<BandwidthLimit>>; 2],
     /// Accepted connections that wait for the other lane of their link, by link nonce.
     half_links: Mutex<HashMap<u64, oneshot::Sender<Connection>>>,
     chunk_events: ChunkEvents,
@@ -179,6 +183,7 @@ impl Transport {
             control_traffic: Arc::default(),
             bulk_traffic: Arc::default(),
             remote_bulk_traffic: Arc::default(),
+            bandwidth_limits: [(); 2].map(|()| config.max_bandwidth.map(BandwidthLimit::new)),
             half_links: Mutex::default(),
             chunk_events: ChunkEvents::default(),
             owner_connections: OwnerConnections::default(),

@@ -97,7 +97,9 @@ impl<T> Outbox<T> {
     ) -> Poll<io::Result<Activity<T>>> {
         // A long queue must not keep the runtime's thread from other connections.
         let budget = ready!(tokio::task::coop::poll_proceed(context));
-        let is_flushed = stream.poll_flush(context)?.is_ready();
+        // A throttle that is not polled would keep its turn from every other connection.
+        let is_below_limit = stream.send_throttle.poll_ready(context).is_ready();
+        let is_flushed = stream.poll_flush(context)?.is_ready() && is_below_limit;
         let receive = stream.poll_receive(context, expected_size)?;
         let activity = match is_flushed.then(|| self.poll_item(context)) {
             Some(Poll::Ready(activity)) => activity,

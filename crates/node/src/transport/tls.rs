@@ -27,6 +27,7 @@ use tokio::{
     net::TcpStream,
 };
 
+use super::bandwidth::Throttle;
 use crate::StallDetector;
 
 const RECORD_SIZE: usize = 16 * 1024;
@@ -176,6 +177,8 @@ impl Session {
 pub(super) struct TlsStream {
     pub socket: TcpStream,
     pub traffic: Arc<Traffic>,
+    pub send_throttle: Throttle,
+    pub receive_throttle: Throttle,
     session: Session,
     buffers: Buffers,
     /// The start of a record or of a handshake message.
@@ -196,6 +199,8 @@ impl TlsStream {
         let mut stream = Box::new(Self {
             socket,
             traffic,
+            send_throttle: Throttle::default(),
+            receive_throttle: Throttle::default(),
             session,
             buffers,
             incomplete,
@@ -235,6 +240,7 @@ impl TlsStream {
         if self.buffers.is_peer_closed {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
+        ready!(self.receive_throttle.poll_ready(context));
         CIPHERTEXT.with_borrow_mut(|buffer| {
             let start = self.incomplete.len();
             // A read that leaves one byte free shows that the socket is empty, without another call.
@@ -247,6 +253,7 @@ impl TlsStream {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
             self.traffic.received.fetch_add(read_size as u64, Ordering::Relaxed);
+            self.receive_throttle.record_bytes(read_size);
             let input = &mut buffer[..start + read_size];
             input[..start].copy_from_slice(&self.incomplete);
             let (offset, _) =
@@ -289,6 +296,7 @@ impl TlsStream {
             let (offset, size) =
                 self.session.process_records(&mut self.buffers, input, output, buffer)?;
             input.drain(..offset);
+            self.send_throttle.record_bytes(size);
             let mut ciphertext = &buffer[..size];
             if self.buffers.unsent.is_empty() && size > 0 {
                 match self.socket.try_write(ciphertext) {
@@ -325,6 +333,8 @@ impl TlsStream {
     /// Ends the output, and discards input until the peer ends its own. Closing a socket with unread
     /// input resets it, which could discard the last bytes that were sent.
     pub async fn close(&mut self) -> io::Result<()> {
+        // A throttle that is not polled would keep its turn from every other connection.
+        (self.send_throttle, self.receive_throttle) = Default::default();
         self.send_output(Output::CloseNotify)?;
         self.flush().await?;
         self.socket.shutdown().await?;

@@ -20,6 +20,8 @@ pub struct NodeMetrics {
     pub held_blob_count: usize,
     pub transfer_count: usize,
     pub throttled_team_count: usize,
+    /// For how long sending and receiving have waited for `--max-bandwidth`.
+    pub bandwidth_delay_seconds: [f64; 2],
     pub retained_size: u64,
     /// Pools that are not served because peers contradict this node's model.
     pub withdrawn_pool_count: usize,
@@ -83,6 +85,13 @@ impl Node {
             link_count: core.count_links(),
             held_blob_count,
             transfer_count,
+            bandwidth_delay_seconds: self.0.components.transport.bandwidth_limits.each_ref().map(
+                |limit| {
+                    limit.as_ref().map_or(0, |it| it.delay_microseconds.load(Ordering::Relaxed))
+                        as f64
+                        / 1e6
+                },
+            ),
             throttled_team_count: core.count_throttled_teams(),
             retained_size: core.get_retained_size(),
             single_region: core.count_single_region_items(),
