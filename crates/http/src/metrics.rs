@@ -218,6 +218,7 @@ impl Metrics {
                 internals.throttled_team_count as u64,
             ),
             ("retained_bytes", "Removed payloads that can be evicted", internals.retained_size),
+            ("disk_headroom_bytes", "Disk space that eviction keeps free", internals.headroom_size),
             ("accumulator_bytes", "Accumulators in memory", internals.accumulator_size as u64),
             (
                 "accumulator_limit_bytes",

@@ -1,4 +1,4 @@
-//! Frees disk space when a write lacks it. `mergemesh_store::Reserve` decides who gets it.
+//! Keeps the headroom free, and frees disk space when a write lacks it. `mergemesh_store::Reserve` decides who gets it.
 //!
 //! What can be computed again goes first: unused models, then models under a download, then
 //! snapshots. Retained payloads go last, and only for a write that is planned or saved.
@@ -12,9 +12,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mergemesh_protocol::{Event, EvictionScope, NotReady};
+use mergemesh_protocol::{DiskUsage, Event, EvictionScope, NotReady};
 use mergemesh_store::{Reserve, is_disk_full};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 use crate::{
@@ -30,6 +31,8 @@ const FREEING_TIMEOUT: Duration = Duration::from_millis(100);
 /// A retained payload becomes evictable with a publication or a merge, which no request awaits.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
 const REFILL_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits the measurements of the disk during a stream of small writes.
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Room for a few thousand records.
 const RECORD_DEMAND: Demand = Demand::Essential(2 << 20);
 
@@ -111,6 +114,9 @@ impl Drop for SpaceLoan {
 pub(crate) trait SpaceHost: EventSink {
     fn update_reserve_target(&self);
     fn update_retention_limit(&self);
+    fn read_disk_usage(&self) -> Option<DiskUsage>;
+    fn compute_headroom(&self) -> u64;
+    fn lacks_headroom(&self, usage: DiskUsage) -> bool;
     fn get_unready_reason(&self) -> Option<NotReady>;
     /// Returns how many of `size` bytes `Event::SpaceNeeded` could free, now or once the snapshots
     /// are deleted.
@@ -123,6 +129,8 @@ pub(crate) trait SpaceHost: EventSink {
     /// Returns the bytes of all model files but the served ones.
     fn read_unserved_model_size(&self) -> u64;
     fn read_snapshot_size(&self) -> u64;
+    /// Deletes the cached models of earlier versions.
+    fn delete_cached_models(&self);
     /// Deletes the cached and spare models that nothing reads.
     fn delete_unused_models(&self);
     /// Deletes the oldest models that only downloads use, until they make up `size` bytes.
@@ -135,6 +143,7 @@ pub(crate) struct Space {
     tasks: Tasks,
     host: Box<dyn SpaceHost>,
     deletions: TaskTracker,
+    maintenance_request: Notify,
     /// Until then, the file of a refused write may still occupy the reserve's space.
     repayment_deadline: Mutex<Instant>,
 }
@@ -146,10 +155,12 @@ pub(crate) fn lacks_space<T>(result: &io::Result<T>) -> bool {
 impl Space {
     pub fn new(reserve: Arc<Reserve>, tasks: Tasks, host: Box<dyn SpaceHost>) -> Arc<Self> {
         let (deletions, repayment_deadline) = (TaskTracker::new(), Mutex::new(Instant::now()));
-        Arc::new(Self { reserve, tasks, host, deletions, repayment_deadline })
+        let maintenance_request = Notify::new();
+        Arc::new(Self { reserve, tasks, host, deletions, maintenance_request, repayment_deadline })
     }
 
-    /// Takes back what the reserve has lent, before another process can use that space.
+    /// Takes back what the reserve has lent, before another process can use that space, and restores
+    /// the headroom.
     pub async fn maintain_reserve(self: Arc<Self>) {
         loop {
             let space = self.clone();
@@ -162,10 +173,50 @@ impl Space {
                 } else {
                     space.evict_for_reserve();
                 }
+                space.restore_headroom();
             };
             run_and_wait(maintain_space).await;
-            tokio::time::sleep(REFILL_INTERVAL).await;
+            tokio::time::sleep(MIN_MEASUREMENT_INTERVAL).await;
+            let request = self.maintenance_request.notified();
+            let _ = tokio::time::timeout(REFILL_INTERVAL - MIN_MEASUREMENT_INTERVAL, request).await;
         }
+    }
+
+    /// Makes [`Self::maintain_reserve`] run soon, because a write has taken space.
+    pub fn request_maintenance(&self) {
+        self.maintenance_request.notify_one();
+    }
+
+    /// Waits for the running deletions, so that no eviction frees their space a second time.
+    fn measure_disk(&self) -> Option<DiskUsage> {
+        let deadline = Instant::now() + DELETION_TIMEOUT;
+        while !self.deletions.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        self.host.read_disk_usage()
+    }
+
+    /// Evicts in the order of [`Self::evict_in_order`], but ends no download. The patches and the
+    /// spare model stay, since the next version would write them again. It blocks.
+    pub fn restore_headroom(&self) {
+        let Some(mut usage) = self.measure_disk() else { return };
+        for delete in [SpaceHost::delete_cached_models, SpaceHost::delete_snapshots] {
+            if self.host.lacks_headroom(usage) {
+                delete(&*self.host);
+                std::thread::sleep(FREEING_TIMEOUT);
+                usage = self.measure_disk().unwrap_or(usage);
+            }
+        }
+        self.host.send_event(Event::DiskMeasured(usage));
+    }
+
+    /// Fails unless a snapshot of `size` bytes leaves the headroom free, and at least its own size.
+    pub fn admit_snapshot(&self, size: u64) -> io::Result<()> {
+        let free_size = self.host.compute_headroom().max(size);
+        self.reserve.admit_payload(size.saturating_add(free_size)).map_err(|error| {
+            let message = format!("its {size} bytes would leave less than {free_size} bytes free");
+            if is_disk_full(&error) { io::Error::new(error.kind(), message) } else { error }
+        })
     }
 
     /// Follows the size of the file system, which an operator may change at any time. It blocks.

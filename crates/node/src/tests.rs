@@ -10,7 +10,8 @@ use std::{
 use mergemesh_auth::ClusterKey;
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    Event, EvictionScope, Identity, LinkId, NotReady, StripeReply, StripeRequest, StripeTask,
+    DiskUsage, Event, EvictionScope, Identity, LinkId, NotReady, StripeReply, StripeRequest,
+    StripeTask,
 };
 use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
 use mergemesh_tensor::chunk::hash_chunk;
@@ -53,6 +54,16 @@ impl EventSink for RecordingHost {
 impl SpaceHost for RecordingHost {
     fn update_reserve_target(&self) {}
     fn update_retention_limit(&self) {}
+    fn read_disk_usage(&self) -> Option<DiskUsage> {
+        let free_size = self.evictions.lock().unwrap().len() as u64;
+        Some(DiskUsage { total_size: 100, free_size, temporary_size: 0 })
+    }
+    fn compute_headroom(&self) -> u64 {
+        *self.evictable_size.lock().unwrap()
+    }
+    fn lacks_headroom(&self, usage: DiskUsage) -> bool {
+        usage.free_size < self.compute_headroom()
+    }
     fn get_unready_reason(&self) -> Option<NotReady> {
         None
     }
@@ -64,6 +75,9 @@ impl SpaceHost for RecordingHost {
     }
     fn read_snapshot_size(&self) -> u64 {
         0
+    }
+    fn delete_cached_models(&self) {
+        self.evictions.lock().unwrap().push("cached models");
     }
     fn delete_unused_models(&self) {
         self.evictions.lock().unwrap().push("unused models");
@@ -305,6 +319,20 @@ fn space_evicts_in_order_and_stops_once_the_write_fits() {
         fixture.space.allocate_with_eviction(demand, Duration::ZERO, allocate).unwrap();
         assert_eq!(*fixture.host.evictions.lock().unwrap(), order[..step_count]);
         assert!(fixture.events.try_recv().is_err());
+    }
+}
+
+#[test]
+fn space_restores_the_headroom_in_order_and_reports_the_last_measurement() {
+    // Each deletion of the host frees one byte.
+    let order = ["cached models", "snapshots"];
+    for (headroom, step_count) in [(0, 0), (1, 1), (2, 2), (50, 2)] {
+        let fixture = Fixture::new(true);
+        *fixture.host.evictable_size.lock().unwrap() = headroom;
+        fixture.space.restore_headroom();
+        assert_eq!(*fixture.host.evictions.lock().unwrap(), order[..step_count]);
+        let Event::DiskMeasured(usage) = fixture.receive_event() else { panic!("no measurement") };
+        assert_eq!(usage.free_size, step_count as u64);
     }
 }
 

@@ -211,6 +211,7 @@ impl Core {
             Event::SpaceNeeded { size, is_for_manifest } => {
                 self.evict_retained_blobs(size, is_for_manifest)
             }
+            Event::DiskMeasured(usage) => self.restore_headroom(usage),
             Event::RetentionLimitChanged { max_size } => self.collector.set_max_size(max_size),
             Event::OperationStarted { request_id, payload_ids } => {
                 self.collector.start_operation(request_id, payload_ids)

@@ -127,6 +127,8 @@ pub enum Event {
         /// Whether the file has [`EvictionScope::Unclassified`](crate::EvictionScope).
         is_for_manifest: bool,
     },
+    /// No deletion was running during this measurement. The node evicts to restore its headroom.
+    DiskMeasured(crate::DiskUsage),
     /// The file system has grown. This replaces [`RetentionConfig::max_size`](crate::RetentionConfig).
     RetentionLimitChanged {
         max_size: u64,

@@ -55,7 +55,7 @@ pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
     admission::{ForeignFleet, UnionError},
-    blobs::{BaseProblem, EvictionScope, RetentionAge, RetentionConfig, RollbackGaps},
+    blobs::{BaseProblem, DiskUsage, EvictionScope, RetentionAge, RetentionConfig, RollbackGaps},
     config::{Config, RestoredState},
     context::Now,
     core::Core,

@@ -147,8 +147,12 @@ impl Archive {
     }
 
     /// Blocks while it deletes files.
-    pub fn clear_cache(&self) {
+    pub fn delete_cached_models(&self) {
         self.cache.retain_entries(|_| false);
+    }
+
+    pub fn clear_cache(&self) {
+        self.delete_cached_models();
         self.downloads.release_models(|_| true);
         self.patches.evict_pools(|_, _| true);
     }

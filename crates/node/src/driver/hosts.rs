@@ -7,7 +7,9 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{Cell, Core, Event, EvictionScope, Identity, LinkId, NotReady, Release};
+use mergemesh_protocol::{
+    Cell, Core, DiskUsage, Event, EvictionScope, Identity, LinkId, NotReady, Release,
+};
 use mergemesh_store::{EntrySlots, get_file_size};
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId};
 
@@ -130,6 +132,18 @@ impl SpaceHost for DriverHandle {
         });
     }
 
+    fn read_disk_usage(&self) -> Option<DiskUsage> {
+        self.call_driver(|driver| driver.components.disk.read_usage().ok())
+    }
+
+    fn compute_headroom(&self) -> u64 {
+        self.read_core(|core| core.compute_headroom())
+    }
+
+    fn lacks_headroom(&self, usage: DiskUsage) -> bool {
+        self.read_core(|core| core.lacks_headroom(usage))
+    }
+
     fn get_unready_reason(&self) -> Option<NotReady> {
         self.read_core(|core| core.check_readiness().err())
     }
@@ -158,6 +172,10 @@ impl SpaceHost for DriverHandle {
 
     fn read_snapshot_size(&self) -> u64 {
         self.call_driver(|driver| driver.components.disk.read_directory_size("pools"))
+    }
+
+    fn delete_cached_models(&self) {
+        self.call_driver(|driver| driver.components.archive.delete_cached_models());
     }
 
     fn delete_unused_models(&self) {

@@ -132,8 +132,7 @@ impl Merger {
             pool.spare_model.delete_disk_file();
         }
         let Some(engine) = pool.get_engine() else { return };
-        // A cache must not take the last free space from payloads.
-        let admit_size = |size: u64| self.disk.reserve.admit_payload(size.saturating_mul(2));
+        let admit_size = |size| self.space.admit_snapshot(size);
         let had_snapshot = engine.has_snapshot();
         let before_commit = || self.sync_held_blobs();
         match engine.update_snapshot(&|hash| self.open_payload(hash), admit_size, before_commit) {

@@ -89,6 +89,7 @@ impl Storage {
                 // A removal must not be evicted for the limit of a disk that has just grown.
                 self.space.update_retention_limit();
                 self.append_records(&mut log, records);
+                self.space.request_maintenance();
                 pace_commits(start, record_count);
             }
             if last_scrub.elapsed() >= scrub_interval {

@@ -201,7 +201,8 @@ impl Collector {
         }
     }
 
-    /// Selects the entries that the size limit would evict last, as far as they fit within it.
+    /// Selects the entries that would be evicted last, as far as they fit within the size limit and
+    /// beside the headroom.
     fn start_fetching(&mut self, view: &CollectorView<impl BlobUsers>, mut entries: Vec<Entry>) {
         entries.sort_by_cached_key(|(_, age)| match view.pools.get_blob_use(&age.payload_id) {
             BlobUse::Retained { is_pinned, is_base, .. } => {
@@ -209,7 +210,13 @@ impl Collector {
             }
             _ => Default::default(),
         });
-        let mut free_size = self.config.max_size.saturating_sub(self.retention.get_unpinned_size());
+        let pinned_size = (entries.iter())
+            .filter(|(_, age)| self.is_pinned(view.pools, &age.payload_id))
+            .map(|(blob, _)| blob.size)
+            .sum();
+        let mut free_size = (self.config.max_size)
+            .saturating_sub(self.retention.get_unpinned_size())
+            .min(self.compute_spare_size(view).saturating_sub(pinned_size));
         let mut selected_ids = BTreeSet::new();
         for (blob, age) in entries {
             let id = age.payload_id;

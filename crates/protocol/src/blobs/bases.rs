@@ -53,12 +53,14 @@ impl Blobs {
         let payload_id = held.file.get_payload_id();
         let replaced = self.remove_held(&payload_id);
         self.dependents.extend(held.file.blob.get_base_id().map(|base_id| (base_id, payload_id)));
+        self.held_size += held.file.blob.size;
         self.held.insert(payload_id, held);
         replaced
     }
 
     pub(super) fn remove_held(&mut self, payload_id: &PayloadId) -> Option<BlobFile> {
         let file = self.held.remove(payload_id)?.file;
+        self.held_size -= file.blob.size;
         file.blob
             .get_base_id()
             .inspect(|base_id| _ = self.dependents.remove(&(*base_id, *payload_id)));

@@ -13,6 +13,7 @@ use super::{
     Blobs,
     backfill::Backfill,
     backfill_search::BackfillSearch,
+    headroom::Headroom,
     hold::{BlobUsers, CollectorView, Hold},
     pins::{PinIndex, RollbackGaps},
     prefetch::Prefetch,
@@ -33,6 +34,7 @@ pub(crate) struct Collector {
     pub(super) may_evict: bool,
     is_review_due: bool,
     pub(super) retention: Retention,
+    pub(super) headroom: Headroom,
     /// Blobs whose size in `retention` may be outdated.
     pub(super) resized_ids: BTreeSet<PayloadId>,
     last_age_save: Duration,
@@ -73,6 +75,7 @@ impl Collector {
             is_review_due: false,
             may_save_ages: !restored_ages.is_empty(),
             retention: Retention::new(restored_ages),
+            headroom: Headroom::default(),
             resized_ids: BTreeSet::new(),
             last_age_save: Duration::ZERO,
             requests: BTreeMap::new(),
@@ -186,6 +189,7 @@ impl Collector {
 
     pub fn observe_change(&mut self, change: &Change) {
         self.are_pins_outdated |= !matches!(change, Change::Contributions(..));
+        self.headroom.is_restoration_due = true;
     }
 
     /// Must precede every eviction, so that a pin protects its payloads from its record on.
@@ -265,7 +269,8 @@ impl Collector {
     }
 
     /// Notes that the blob has a new file, whose form may have another size.
-    pub fn observe_new_file(&mut self, payload_id: PayloadId) {
+    pub fn observe_new_file(&mut self, pools: &Pools, payload_id: PayloadId) {
+        self.headroom.is_restoration_due |= pools.is_referenced(&payload_id);
         self.resized_ids.insert(payload_id);
     }
 
@@ -303,7 +308,7 @@ impl Collector {
             }
         }
         self.requests.retain(|_, end_time| *end_time > now);
-        garbage.extend(self.evict_excess(context, view));
+        garbage.extend(self.evict_excess(context, view, 0));
         self.save_ages(context);
         garbage
     }

@@ -4,8 +4,8 @@ use mergemesh_crdt::{Operation, Pin, PinnedVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, PayloadId, StoredBlob, derive_contribution_id};
 
 use super::{
-    BlobUsers, Blobs, Collector, CollectorView, EvictionScope, Hold, RetentionAge, RetentionConfig,
-    RollbackGaps, tuning::RECHECK_INTERVAL,
+    BlobUsers, Blobs, Collector, CollectorView, DiskUsage, EvictionScope, Hold, RetentionAge,
+    RetentionConfig, RollbackGaps, tuning::RECHECK_INTERVAL,
 };
 use crate::{
     Effect, LinkId,
@@ -226,6 +226,19 @@ impl Fixture {
         let (view, size) = (create_view!(self), blob_count * BLOB_SIZE);
         let evicted =
             self.collector.evict_for_space(&mut self.context, view, size, is_for_manifest);
+        self.delete_blobs(evicted)
+    }
+
+    /// Reports a disk of `total_count` blobs, of which other programs occupy `foreign_count`.
+    fn measure_disk(&mut self, total_count: u64, foreign_count: u64) -> Vec<u8> {
+        let free_size = (total_count - foreign_count) * BLOB_SIZE - self.blobs.get_held_size();
+        let usage = DiskUsage { total_size: total_count * BLOB_SIZE, free_size, temporary_size: 0 };
+        self.report_usage(usage)
+    }
+
+    fn report_usage(&mut self, usage: DiskUsage) -> Vec<u8> {
+        let view = create_view!(self);
+        let evicted = self.collector.evict_for_headroom(&mut self.context, view, usage);
         self.delete_blobs(evicted)
     }
 
@@ -734,4 +747,75 @@ fn a_new_node_searches_for_the_retained_payloads_of_a_peer_that_has_listed_nothi
     let query =
         fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
     assert_eq!(query.map(|(_, payload_ids)| payload_ids), Some(vec![get_id(1)]));
+}
+
+#[test]
+fn a_stream_of_replacements_leaves_the_headroom_free() {
+    // The base and the live payload give a headroom of 8 blobs, or a quarter of a small disk.
+    for (total_count, foreign_count) in [(12, 4), (1000, 987)] {
+        let mut fixture = Fixture::new(u64::MAX);
+        for number in 1..=20u8 {
+            assert_eq!(fixture.push_payloads(&[number]), NOTHING);
+            let expected = Vec::from_iter((number > 4).then(|| number - 4));
+            assert_eq!(fixture.measure_disk(total_count, foreign_count), expected);
+        }
+        assert_eq!(fixture.collector.get_retained_size(), 3 * BLOB_SIZE);
+    }
+}
+
+#[test]
+fn the_headroom_takes_no_pinned_payload_no_predecessor_and_none_that_a_merge_needs() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_pinned(1, None);
+    fixture.push_payloads(&[2, 3]);
+    fixture.users.insert(2, Hold::Merge);
+    fixture.select_payload(4);
+    let usage = DiskUsage { total_size: 100 * BLOB_SIZE, free_size: 0, temporary_size: 0 };
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), NOTHING);
+    assert_eq!(fixture.report_usage(usage), NOTHING);
+    fixture.blobs.restore_file(create_file(4, 1));
+    assert_eq!(fixture.report_usage(usage), [3]);
+    fixture.users.clear();
+    assert_eq!(fixture.report_usage(usage), [2]);
+}
+
+#[test]
+fn only_a_saved_write_evicts_for_the_headroom() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[1, 2, 3]);
+    assert_eq!(fixture.measure_disk(12, 0), NOTHING);
+    assert_eq!(fixture.measure_disk(12, 8), NOTHING);
+
+    // An upload and a read occupy the headroom of 3 blobs during a write.
+    fixture.push_payloads(&[4]);
+    fixture.blobs.restore_file(create_file(9, 1));
+    fixture.users.insert(9, Hold::Lease);
+    fixture.store_records(&[]);
+    let usage =
+        DiskUsage { total_size: 12 * BLOB_SIZE, free_size: 0, temporary_size: 2 * BLOB_SIZE };
+    assert_eq!(fixture.report_usage(usage), NOTHING);
+    assert_eq!(fixture.report_usage(DiskUsage { temporary_size: BLOB_SIZE, ..usage }), [1]);
+}
+
+#[test]
+fn a_backfill_copies_only_what_fits_beside_the_headroom() {
+    let mut fixture = Fixture::new(u64::MAX);
+    [1, 2, 3, 4].into_iter().for_each(|number| fixture.select_payload(number));
+    fixture.restart(Vec::new());
+    // The live payload arrives after the measurement. Then 5 blobs are free, and the headroom is 3.
+    assert_eq!(fixture.measure_disk(12, 5), NOTHING);
+    fixture.blobs.restore_file(create_file(4, 1));
+    let (view, peers) = (create_view!(fixture), create_peers(&[1]));
+    let create_entry = |number: u8| {
+        let age = Duration::from_secs(10 - u64::from(number));
+        let age = RetentionAge { payload_id: get_id(number), removal_id: 0, age };
+        (create_file(number, 1).blob, age)
+    };
+    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+    let page = [1, 2, 3].map(create_entry).into();
+    fixture.collector.handle_retention_page(view, LinkId(1), None, page);
+    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+    let mut payloads = fixture.collector.poll_prefetches(view);
+    payloads.sort_by_key(|payload| payload.get_payload_id());
+    assert_eq!(payloads, [2, 3].map(create_payload));
 }

@@ -1,12 +1,12 @@
 //! Selects the retained blobs to evict: those that have expired, exceed the size limit, or occupy
-//! space that a write needs.
+//! the headroom or space that a write needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{PayloadId, StoredBlob};
 
 use super::{
-    Collector,
+    Collector, DiskUsage,
     hold::{BlobUsers, CollectorView, Hold},
     retention::Rank,
 };
@@ -29,19 +29,37 @@ struct Predecessors {
 }
 
 impl Collector {
-    /// Returns the blobs that have expired or exceed the size limit.
+    /// Returns the retained blobs that occupy the headroom at `usage`.
+    pub fn evict_for_headroom(
+        &mut self,
+        context: &mut Context,
+        view: &CollectorView<impl BlobUsers>,
+        usage: DiskUsage,
+    ) -> Vec<PayloadId> {
+        let shortfall = self.record_disk_usage(view, usage);
+        if shortfall == 0 {
+            return Vec::new();
+        }
+        self.update_pins(context, view);
+        self.evict_excess(context, view, shortfall)
+    }
+
+    /// Returns the blobs that have expired, exceed the size limit, or make up `shortfall` bytes.
     pub(super) fn evict_excess(
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
+        shortfall: u64,
     ) -> Vec<PayloadId> {
         let mut evicted = self.retention.list_expired(view.now);
         // Another pool may have used a blob since its entry was made, which restarts its period.
         evicted.retain(|id| self.update_retention(view, *id) && self.get_hold(view, id).is_none());
+        let expired = evicted.iter().filter_map(|id| self.retention.get_blob(id));
+        let shortfall = shortfall.saturating_sub(expired.map(|blob| blob.size).sum());
         self.record_evictions(context, &evicted);
 
         self.update_sizes(view);
-        let excess_size = self.compute_excess_size(view);
+        let excess_size = self.compute_excess_size(view).max(shortfall);
         let (mut excess, mut outdated_ids) = (Selection::default(), Vec::new());
         for (payload_id, blob) in self.retention.iter_in_eviction_order() {
             if excess.size >= excess_size || blob.rank >= Rank::Pin {

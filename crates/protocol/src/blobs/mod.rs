@@ -12,6 +12,7 @@ mod collector;
 mod collector_tests;
 mod durability;
 mod eviction;
+mod headroom;
 mod hold;
 mod pins;
 mod prefetch;
@@ -31,6 +32,7 @@ use mergemesh_types::{BlobFile, PayloadId};
 
 pub use self::{
     bases::BaseProblem,
+    headroom::DiskUsage,
     hold::EvictionScope,
     pins::RollbackGaps,
     retention::{RetentionAge, RetentionConfig},
@@ -46,6 +48,7 @@ use crate::{Effect, context::Context};
 
 pub(crate) struct Blobs {
     held: BTreeMap<PayloadId, HeldBlob>,
+    held_size: u64,
     /// The base and the payload of each held file that has a base.
     dependents: BTreeSet<(PayloadId, PayloadId)>,
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
@@ -99,6 +102,10 @@ impl Blobs {
         self.held.keys().copied()
     }
 
+    pub fn get_held_size(&self) -> u64 {
+        self.held_size
+    }
+
     pub fn is_being_repaired(&self, file: BlobFile) -> bool {
         self.repaired_files.get(&file.get_payload_id()) == Some(&file.file_id)
     }
@@ -109,6 +116,7 @@ impl Blobs {
     pub fn new(own_key: u64, scrub_interval: Duration) -> Self {
         Self {
             held: BTreeMap::new(),
+            held_size: 0,
             dependents: BTreeSet::new(),
             repaired_files: BTreeMap::new(),
             duplicate_files: BTreeSet::new(),

@@ -22,6 +22,12 @@ pub const COLLECTION_DELAY: Duration = Duration::from_millis(200);
 /// The end of a merge releases no blob, so one that is in use is checked at this period.
 pub const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The headroom is this multiple of the bases and the live and pinned payloads. That covers a
+/// replacement in every slot and a follower's models, also for a few nodes on one file system.
+pub const HEADROOM_PER_KEPT_BYTE: u64 = 4;
+/// The headroom is at most the file system's size divided by this.
+pub const HEADROOM_DISK_DIVISOR: u64 = 4;
+
 /// A restart forgets at most this share of a retention period, which the blob then stays longer.
 pub const AGE_SAVES_PER_PERIOD: u32 = 64;
 /// The shortest and the longest time between two saves of the retained blobs' ages.

@@ -7,7 +7,8 @@ use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
 use crate::{
-    EvictionScope, LinkId, WriteError, WriteRequest, transfer::SearchAction, write::check_write,
+    DiskUsage, EvictionScope, LinkId, WriteError, WriteRequest, transfer::SearchAction,
+    write::check_write,
 };
 
 impl Core {
@@ -56,6 +57,33 @@ impl Core {
         }
         let has_failed = |id: &PayloadId| self.transfers.has_fetch_failed(id);
         self.collector.prune_backfill(collector_view!(self), has_failed);
+    }
+
+    /// Adds the files of offered uploads, whose writes may still be refused.
+    fn add_offered_size(&self, usage: DiskUsage) -> DiskUsage {
+        let offered_size: u64 = (self.transfers.iter_payload_ids())
+            .filter(|id| self.get_pools().get_blob_use(id) == BlobUse::Unused)
+            .map(|id| self.transfers.get_allocated_size(&id))
+            .sum();
+        DiskUsage { temporary_size: usage.temporary_size + offered_size, ..usage }
+    }
+
+    pub(super) fn restore_headroom(&mut self, usage: DiskUsage) {
+        let (view, usage) = (collector_view!(self), self.add_offered_size(usage));
+        let evicted = self.collector.evict_for_headroom(&mut self.context, view, usage);
+        self.delete_blobs(evicted);
+    }
+
+    /// Returns how many bytes of the disk this node keeps free.
+    pub fn compute_headroom(&self) -> u64 {
+        self.collector.compute_headroom(collector_view!(self))
+    }
+
+    /// Returns whether [`Event::DiskMeasured`](crate::Event::DiskMeasured) with `usage` would try to
+    /// evict. A driver first deletes what can be computed again.
+    pub fn lacks_headroom(&self, usage: DiskUsage) -> bool {
+        let usage = self.add_offered_size(usage);
+        self.collector.compute_headroom_shortfall(collector_view!(self), usage) > 0
     }
 
     /// Returns what the creation of a transfer's `file` may evict.

@@ -1,6 +1,6 @@
 //! The results of disk operations on the files of transfers.
 
-use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobName, CHUNK_SIZE, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     TransferView, Transfers,
@@ -29,6 +29,15 @@ impl Transfers {
         };
         (transfer.phase, transfer.suspension.lacks_space) = (Phase::Receiving, false);
         self.queue.record_change(transfer);
+    }
+
+    /// Returns the disk space that the file of the blob's transfer takes.
+    pub fn get_allocated_size(&self, payload_id: &PayloadId) -> u64 {
+        match self.table.get(payload_id).filter(|transfer| transfer.get_file().is_some()) {
+            Some(it) if it.blob.is_growing() => it.present.len() * CHUNK_SIZE as u64,
+            Some(it) => it.blob.size,
+            None => 0,
+        }
     }
 
     /// Returns the file to write a received chunk to, or `None` if the chunk is not needed.

@@ -23,6 +23,7 @@ pub struct NodeMetrics {
     /// For how long sending and receiving have waited for `--max-bandwidth`.
     pub bandwidth_delay_seconds: [f64; 2],
     pub retained_size: u64,
+    pub headroom_size: u64,
     /// Pools that are not served because peers contradict this node's model.
     pub withdrawn_pool_count: usize,
     pub single_region: mergemesh_protocol::SingleRegionCounts,
@@ -94,6 +95,7 @@ impl Node {
             ),
             throttled_team_count: core.count_throttled_teams(),
             retained_size: core.get_retained_size(),
+            headroom_size: core.compute_headroom(),
             single_region: core.count_single_region_items(),
             withdrawn_pool_count: core.list_withdrawn_pools().len(),
         }
