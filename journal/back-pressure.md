@@ -31,7 +31,8 @@ Wrong guesses: that the backlog is between nodes, when at the onset most of it w
 that seeds has a window of one chunk, which the seeded chunks of the heavy team kept full. The two were fixed together, so their separate gains are unknown.
 
 On 5 real nodes with links of 4 MB/s, after the second step, 55 of 225 pushes of the heavy team were saved, and the rest got `overloaded`. The other team
-was never refused. Its time to the fleet was 1.3 s without load, up to 25 s at the onset, and 4.5 to 7.6 s after 40 s.
+was never refused. Its time to the fleet was 1.3 s without load, up to 25 s at the onset, and 4.5 to 7.6 s after 40 s. After the last step it was up to 20 s, and 5.3 to 7.8 s
+after 48 s. These are single runs of a debug build on a loaded machine. The heavy team's pushes were admitted in groups, probably since an admitted push counts only from its first chunk.
 
 ## What remains
 
@@ -44,3 +45,8 @@ was never refused. Its time to the fleet was 1.3 s without load, up to 25 s at t
 
 `max_rate` is a leaky bucket over the timestamps and sizes of a team's records. A bucket in each node's memory would give a team the rate
 once for each entry node, and a restart would empty it. Only pools that use the rule get record kind 20, so the ids of other policies stay.
+
+## `--max-bandwidth`
+
+The limiter is `governor`'s, in the TLS stream of every connection except those for messages. A node limits what it receives by not reading, which needs
+no support from its peers. Each connection acquires its bytes after a read or write and before the next, so it exceeds the limit by one chunk at most.
