@@ -49,7 +49,7 @@ pub struct WaitResult {
     pub serving_count: u64,
     /// Nodes that do not serve the write yet, or are considered up and did not answer.
     pub lagging: Vec<NodeIdentity>,
-    /// Nodes that are marked down and did not answer. Those that have announced their shutdown are listed only if they are the majority.
+    /// Nodes that are marked down and did not answer. Those that have announced their shutdown are listed only if they may have restarted unnoticed.
     pub unreachable: Vec<NodeIdentity>,
 }
 

@@ -285,6 +285,13 @@ impl Core {
             Message::Summary(summary) => self.handle_summary(link, &summary),
             Message::Probe { number } => self.send_summary(link, number),
             Message::Members(members) => self.peers.merge_members(context, link, members),
+            Message::StoppedMembers(members) => {
+                let members = members.into_iter().map(|(mut member, count)| {
+                    std::sync::Arc::make_mut(&mut member).remembered_count = Some(count);
+                    member
+                });
+                self.route_message(link, Message::Members(members.collect()));
+            }
             Message::SupersededMembers(members) => {
                 self.peers.merge_superseded_members(context, link, members)
             }

@@ -138,7 +138,7 @@ fn assert_wait_fails(world: &World, isolated_nodes: &[usize]) {
     let answered = Vec::from_iter(answering.map(|(_, process)| process.core.get_identity()));
     let core = &world.hosts[0].process.as_ref().unwrap().core;
     let silent = core.list_silent_members(answered.iter().copied());
-    let is_failing = silent.iter().any(|it| !it.has_stopped) || silent.len() > answered.len();
+    let is_failing = silent.iter().any(|it| !it.has_stopped);
     assert!(is_failing, "the wait succeeds without nodes {isolated_nodes:?}");
 }
 
@@ -203,9 +203,7 @@ fn a_node_that_joined_behind_a_partition_fails_waits_after_its_peers_were_remove
     assert_wait_fails(world, &[7]);
 }
 
-/// An expected failure; see journal/bug-unknown-node-escapes-wait.md.
 #[test]
-#[should_panic(expected = "the wait succeeds without nodes [3, 4, 5, 6]")]
 fn a_former_majority_that_restarts_behind_a_partition_fails_waits_after_the_fleet_has_grown() {
     let world = &mut start_partial_fleet(7, 9);
     (3..7).for_each(|node| shut_down_node(world, node));
@@ -214,4 +212,32 @@ fn a_former_majority_that_restarts_behind_a_partition_fails_waits_after_the_flee
     start_nodes(world, 3..6);
     join_through_seed(world, 6, 3);
     assert_wait_fails(world, &[3, 4, 5, 6]);
+}
+
+#[test]
+fn waits_skip_a_stopped_minority_after_the_fleet_has_grown() {
+    let world = &mut start_partial_fleet(7, 9);
+    (4..7).for_each(|node| shut_down_node(world, node));
+    (7..9).for_each(|node| join_through_seed(world, node, 0));
+    for node in [0, 8] {
+        let silent = world.get_process(node).unwrap().core.list_silent_members([].into_iter());
+        assert_eq!(silent.iter().filter(|it| it.has_stopped).count(), 3, "node{node}");
+    }
+}
+
+/// An expected failure; see journal/bug-unknown-node-escapes-wait.md.
+#[test]
+#[should_panic(expected = "the wait succeeds without nodes [7]")]
+fn an_isolated_node_fails_waits_after_its_disk_snapshot_has_started_at_its_address() {
+    let world = &mut start_partial_fleet(7, 8);
+    isolate_nodes(world, &[6]);
+    world.run_for(TIMEOUT).unwrap();
+    // An address has one simulated host, so the original is suspended, and then moves to host 7.
+    let original = world.hosts[6].process.take();
+    world.stop_process(6, true);
+    isolate_nodes(world, &[7]);
+    join_through_seed(world, 6, 0);
+    world.hosts[7].process = original;
+    assert_eq!(world.get_process(7).unwrap().core.check_readiness(), Ok(()));
+    assert_wait_fails(world, &[7]);
 }

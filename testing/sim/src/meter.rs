@@ -91,7 +91,10 @@ impl Meter {
     pub fn count_message(&mut self, node: usize, message: &Message, size: u64) {
         let Some(counts) = self.nodes.get_mut(node) else { return };
         match message {
-            Message::Members(_) | Message::SupersededMembers(_) | Message::MemberBuckets(_) => {
+            Message::Members(_)
+            | Message::SupersededMembers(_)
+            | Message::StoppedMembers(_)
+            | Message::MemberBuckets(_) => {
                 counts.membership_bytes += size;
                 counts.membership_message_count += 1;
             }

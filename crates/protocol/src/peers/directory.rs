@@ -23,6 +23,7 @@ pub(crate) fn get_bucket_index(address_key: u64) -> usize {
 pub(crate) fn toggle_checksum(hashes: &mut BucketHashes, address_key: u64, member: &Member) {
     let flags = u64::from(member.down_at_ms.is_some()) | u64::from(member.has_stopped) << 1;
     let state = member.incarnation.wrapping_mul(4) | flags;
+    let state = state ^ member.remembered_count.map_or(0, |count| mix_bits(count.into()));
     let checksum = mix_bits(mix_bits(address_key ^ member.identity.node_id.get_prefix()) ^ state);
     hashes[get_bucket_index(address_key)] ^=
         if member.is_superseded { mix_bits(checksum) } else { checksum };

@@ -30,13 +30,14 @@ use super::{
         SUSPICION_TIMEOUT,
     },
 };
-use crate::{Effect, Identity, LinkId, Member, Message, Now, context::Context, wire::hash_address};
+use crate::{Effect, Identity, LinkId, Member, Now, context::Context, wire::hash_address};
 
 /// A process that a fleet-wide answer must cover, and that has not answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SilentMember {
     pub identity: Identity,
     pub is_live: bool,
+    /// Whether it has announced its shutdown, and can serve again only through an awaited member.
     pub has_stopped: bool,
 }
 
@@ -69,6 +70,10 @@ pub(crate) struct Membership {
     next_save: Duration,
 }
 
+fn count_node_ids<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+    BTreeSet::from_iter(members.map(|member| member.identity.node_id)).len()
+}
+
 impl Membership {
     pub(super) fn new(identity: &Identity, restored: Vec<Arc<Member>>, now: Now) -> Self {
         let own_key = EntryKey::new(identity);
@@ -99,7 +104,8 @@ impl Membership {
                 && !member.is_superseded
                 && member.identity.node_id != identity.node_id
             {
-                Arc::make_mut(&mut member).has_stopped = false;
+                let member = Arc::make_mut(&mut member);
+                (member.has_stopped, member.remembered_count) = (false, None);
             }
             let is_live = member.is_up();
             membership.store_member(member, is_live);
@@ -181,6 +187,14 @@ impl Membership {
         Vec::from_iter(members).iter().for_each(|member| self.mark_member_down(member, now));
     }
 
+    /// Counts the node ids that this node's disk lists after a shutdown now, without the removed ones.
+    fn count_remembered_nodes(&self) -> usize {
+        if self.may_save || self.remembered.is_empty() {
+            return count_node_ids(self.iter_entries());
+        }
+        count_node_ids(self.remembered.iter().map(|it| &**it).filter(|it| !self.is_removed(it)))
+    }
+
     /// Tells every linked peer that this process serves nothing from now on.
     pub(super) fn announce_shutdown(&mut self, context: &mut Context, links: &Links) {
         let own = self.get_own_member();
@@ -188,10 +202,13 @@ impl Membership {
             incarnation: own.incarnation.max(self.refuted_incarnation.take().unwrap_or(0)),
             down_at_ms: Some(context.unix_ms),
             has_stopped: true,
+            remembered_count: Some(self.count_remembered_nodes() as u32),
             ..Member::clone(&own)
         });
         self.store_member(own.clone(), true);
-        links.broadcast_message(context, LinkId::LOCAL, &Message::Members(vec![own]));
+        for link in links.get_ids() {
+            exchange::send_members(context, links, link, vec![own.clone()]);
+        }
         // A copy of the directory that starts at another address then supersedes this process.
         if self.may_save {
             self.save_members(context);
@@ -304,6 +321,17 @@ impl Membership {
         silent.collect::<BTreeSet<_>>().len()
     }
 
+    /// Returns a predicate for the stopped members that may restart behind a partition and serve: the stopped
+    /// ones are a majority of the members that it remembers, or of the current ones if those are fewer.
+    fn create_restart_predicate(&self) -> impl Fn(&Member) -> bool {
+        let member_count = count_node_ids(self.iter_entries());
+        let stopped_count = count_node_ids(self.iter_entries().filter(|it| self.is_stopped(it)));
+        move |member| {
+            let remembered_count = member.remembered_count.map_or(member_count, |it| it as usize);
+            stopped_count * 2 > remembered_count.min(member_count)
+        }
+    }
+
     /// Lists the members that are not in `answered`, and the copies of the others that may still run.
     pub fn list_silent_members<'a>(
         &self,
@@ -315,10 +343,11 @@ impl Membership {
             let is_covered = entry.member.has_stopped && id_prefixes.contains(&key.id_prefix);
             !is_covered && !keys.contains(key)
         });
+        let can_restart = self.create_restart_predicate();
         let convert_entry = |(_, Entry { member, state }): (_, &Entry)| SilentMember {
             identity: member.identity.clone(),
             is_live: *state == State::Live,
-            has_stopped: self.is_stopped(member),
+            has_stopped: self.is_stopped(member) && !can_restart(member),
         };
         silent.map(convert_entry).collect()
     }

@@ -28,6 +28,10 @@ pub struct Member {
     /// Whether this incarnation has announced its shutdown, or a later process holds its directory's lock.
     /// Nothing else proves its end: a mark or a successor may come from a partition.
     pub has_stopped: bool,
+    /// Set by the announcement of a shutdown: the number of node ids of which a restart needs a majority.
+    /// Only [`Message::StoppedMembers`](super::Message::StoppedMembers) encodes it.
+    #[serde(skip)]
+    pub remembered_count: Option<u32>,
     /// Whether another process has taken over this incarnation's data directory, or has replaced its disk.
     /// The encoding has no room for it, so the kind of the message carries it.
     #[serde(skip)]
@@ -44,6 +48,7 @@ impl Member {
             down_at_ms: None,
             wire_version,
             has_stopped: false,
+            remembered_count: None,
             is_superseded: false,
         }
     }
@@ -54,16 +59,17 @@ impl Member {
 
     pub(crate) fn into_superseded(self, unix_ms: u64) -> Self {
         let down_at_ms = self.down_at_ms.or(Some(unix_ms));
-        Self { down_at_ms, is_superseded: true, ..self }
+        Self { down_at_ms, is_superseded: true, remembered_count: None, ..self }
     }
 
-    pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash, bool) {
+    pub(crate) fn get_precedence(&self) -> (u64, bool, bool, Hash, bool, Option<u32>) {
         (
             self.incarnation,
             !self.is_up(),
             self.has_stopped,
             self.identity.node_id,
             self.is_superseded,
+            self.remembered_count,
         )
     }
 }

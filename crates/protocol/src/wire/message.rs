@@ -225,6 +225,9 @@ pub enum Message {
     /// Asks which of some records and blobs are durable.
     HoldingRequest(HoldingRequest),
     HoldingReport(HoldingReport),
+
+    /// Members with their [`Member::remembered_count`].
+    StoppedMembers(Vec<(Arc<Member>, u32)>),
 }
 
 impl Message {

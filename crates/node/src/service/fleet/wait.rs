@@ -297,13 +297,9 @@ impl Node {
         let mut lagging = Vec::from_iter(behind.map(|(it, _)| convert_identity(it.clone())));
         let (serving_count, mut unreachable) = ((answers.len() - lagging.len()) as u64, Vec::new());
         let silent = self.read_state().core.list_silent_members(answers.values().map(|(it, _)| it));
-        let (stopped, silent): (Vec<_>, Vec<_>) =
-            silent.into_iter().partition(|member| member.has_stopped);
-        // A majority can restart behind a partition, and then serves without the other members.
-        if stopped.len() > answers.len() + silent.len() {
-            unreachable.extend(stopped.into_iter().map(|member| convert_identity(member.identity)));
-        }
-        for SilentMember { identity, is_live, .. } in silent {
+        for SilentMember { identity, is_live, .. } in
+            silent.into_iter().filter(|it| !it.has_stopped)
+        {
             if is_live { &mut lagging } else { &mut unreachable }.push(convert_identity(identity));
         }
         let complete = lagging.is_empty() && (allow_unreachable || unreachable.is_empty());

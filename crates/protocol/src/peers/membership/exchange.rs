@@ -16,14 +16,23 @@ use crate::{
     },
 };
 
-fn clear_unencoded_flag(member: &Arc<Member>) -> Arc<Member> {
-    match member.is_superseded {
-        true => Arc::new(Member { is_superseded: false, ..Member::clone(member) }),
+fn clear_unencoded_fields(member: &Arc<Member>) -> Arc<Member> {
+    match member.is_superseded || member.remembered_count.is_some() {
+        true => Arc::new(Member {
+            is_superseded: false,
+            remembered_count: None,
+            ..Member::clone(member)
+        }),
         false => member.clone(),
     }
 }
 
-fn send_members(context: &mut Context, links: &Links, link: LinkId, members: Vec<Arc<Member>>) {
+pub(super) fn send_members(
+    context: &mut Context,
+    links: &Links,
+    link: LinkId,
+    members: Vec<Arc<Member>>,
+) {
     let is_previous_wire = context.previous_wire_links.contains_link(link);
     let (superseded, others): (Vec<_>, Vec<_>) =
         members.into_iter().partition(|member| member.is_superseded && !is_previous_wire);
@@ -31,14 +40,21 @@ fn send_members(context: &mut Context, links: &Links, link: LinkId, members: Vec
         links.send_message(
             context,
             link,
-            Message::SupersededMembers(batch.iter().map(clear_unencoded_flag).collect()),
+            Message::SupersededMembers(batch.iter().map(clear_unencoded_fields).collect()),
         );
+    }
+    let (stopped, others): (Vec<_>, Vec<_>) =
+        others.into_iter().partition(|it| it.remembered_count.is_some() && !is_previous_wire);
+    for batch in stopped.chunks(MAX_MEMBERS_PER_MESSAGE) {
+        let pairs =
+            batch.iter().filter_map(|it| Some((clear_unencoded_fields(it), it.remembered_count?)));
+        links.send_message(context, link, Message::StoppedMembers(pairs.collect()));
     }
     for batch in others.chunks(MAX_MEMBERS_PER_MESSAGE) {
         links.send_message(
             context,
             link,
-            Message::Members(batch.iter().map(clear_unencoded_flag).collect()),
+            Message::Members(batch.iter().map(clear_unencoded_fields).collect()),
         );
     }
 }

@@ -71,11 +71,10 @@ impl Membership {
     /// Either fails a wait behind a partition. A removal can end that, so it revokes the others' shutdowns.
     pub fn plan_removal(&self, members: &[Arc<Member>]) -> Vec<FleetFact> {
         let mut facts = create_removal_facts(members);
-        let (stopped, others): (Vec<_>, Vec<_>) =
-            self.iter_entries().partition(|it| self.is_stopped(it));
-        let may_hide_restart = |it: &Arc<Member>| {
-            !self.is_removed(it) && (!self.is_stopped(it) || stopped.len() > others.len())
-        };
+        let stopped = Vec::from_iter(self.iter_entries().filter(|it| self.is_stopped(it)));
+        let can_restart = self.create_restart_predicate();
+        let may_hide_restart =
+            |it: &Arc<Member>| !self.is_removed(it) && (!self.is_stopped(it) || can_restart(it));
         if members.iter().any(may_hide_restart) {
             let removed_ids = BTreeSet::from_iter(members.iter().map(|it| it.identity.node_id));
             let pairs =

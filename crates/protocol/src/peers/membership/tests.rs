@@ -236,10 +236,10 @@ fn a_link_of_wire_5_compares_one_unexpired_member_for_each_address() {
 fn an_announced_shutdown_outranks_a_mark_until_the_node_restarts() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[1]));
     peers.announce_shutdown(context);
-    let [(1, Message::Members(announced))] = &take_messages(context)[..] else {
+    let [(1, Message::StoppedMembers(announced))] = &take_messages(context)[..] else {
         panic!("the peer did not get the announcement")
     };
-    let announcement = Member { identity: create_identity(2), ..Member::clone(&announced[0]) };
+    let announcement = Member { identity: create_identity(2), ..Member::clone(&announced[0].0) };
     let mark = Member { has_stopped: false, ..announcement.clone() };
     let restarted = Member::new(create_identity(2), announcement.incarnation + 1);
     let (address, mut roots) = (create_identity(2).address, Vec::new());

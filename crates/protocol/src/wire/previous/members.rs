@@ -27,7 +27,7 @@ impl Membership {
             toggle_checksum(
                 &mut hashes,
                 key,
-                &Member { is_superseded: false, ..Member::clone(member) },
+                &Member { is_superseded: false, remembered_count: None, ..Member::clone(member) },
             );
         }
         hashes
