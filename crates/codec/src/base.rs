@@ -67,6 +67,10 @@ pub(crate) struct BaseTensor<'a> {
 }
 
 impl BaseTensor<'_> {
+    pub fn get_hash(&self) -> Hash {
+        *self.hash
+    }
+
     fn get_byte_range(&self, elements: &Range<u64>) -> Range<u64> {
         let size = self.dtype.get_size() as u64;
         self.offset + elements.start * size..self.offset + elements.end * size

@@ -1,4 +1,4 @@
-//! Tells a malformed encoding from a damaged base and from a failed read, inside an `io::Error`.
+//! Tells a malformed encoding from a damaged base or reference payload and from a failed read, inside an `io::Error`.
 
 use std::io;
 
@@ -15,6 +15,27 @@ pub(crate) struct BaseError {
 /// Returns whether a read failed because of the base's file, and not the encoded payload's.
 pub fn is_base_error(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<BaseError>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("reference payload {hash} is unreadable or corrupt: {cause}")]
+struct ReferenceError {
+    hash: Hash,
+    cause: io::Error,
+}
+
+/// Returns the payload of the chain, other than the one that was read, whose file failed the read.
+pub fn find_damaged_reference(error: &io::Error) -> Option<Hash> {
+    Some(error.get_ref()?.downcast_ref::<ReferenceError>()?.hash)
+}
+
+/// Attributes `cause` to the reference payload with `hash`, unless a file that it depends on failed.
+#[cold]
+pub(crate) fn describe_reference_error(hash: Hash, cause: io::Error) -> io::Error {
+    match is_base_error(&cause) || find_damaged_reference(&cause).is_some() {
+        true => cause,
+        false => io::Error::new(cause.kind(), ReferenceError { hash, cause }),
+    }
 }
 
 #[cold]

@@ -19,6 +19,13 @@ impl<'a> Input<'a> {
         Ok(self.read_bytes(N)?.as_chunks().0[0])
     }
 
+    pub fn expect_end(&self) -> io::Result<()> {
+        match self.0.len() {
+            0 => Ok(()),
+            size => Err(describe_malformed(format!("it has {size} trailing bytes"))),
+        }
+    }
+
     /// Reads the 16-bit count called `name`, which may be at most `limit`.
     pub fn read_count(&mut self, name: &str, limit: usize) -> io::Result<usize> {
         match usize::from(u16::from_le_bytes(self.read_array()?)) {

@@ -6,6 +6,7 @@
 //! | `frame` | Selects the encoding of one frame, and checks what it decodes to |
 //! | `low_rank` | A LoRA layer's factors |
 //! | `difference` | A checkpoint's difference from the base, in units in the last place |
+//! | `reference` | The previous payload, against which a chained one is encoded |
 //! | `planes` | Zero runs and byte planes |
 //! | `entropy` | The entropy coder of byte streams |
 //! | `encoder` | [`encode_payload`] for random access, [`StreamEncoder`] for a stream |
@@ -28,6 +29,7 @@ mod parallel;
 mod patch;
 mod planes;
 mod ranges;
+mod reference;
 
 pub use base::Base;
 pub use container::{CONTENT_TYPE, Container, Header, MAGIC_SIZE, compute_max_size, is_encoded};
@@ -36,7 +38,7 @@ pub use difference::subtract_elements;
 pub use encoder::{
     Codec, EncodeOptions, PayloadSource, StreamEncoder, encode_payload, encode_with_progress,
 };
-pub use error::is_base_error;
+pub use error::{find_damaged_reference, is_base_error};
 pub use factor_cache::FactorCache;
 pub use frame::FRAME_LENGTH;
 pub use hashes::{compute_payload_hash, compute_sample_hash};
@@ -46,6 +48,7 @@ pub use patch::{
     append_stored_frame, apply_model_patches, encode_model_patch,
 };
 pub use ranges::read_canonical_range;
+pub use reference::{MAX_LINK_COUNT, Reference};
 
 #[cfg(target_endian = "big")]
 compile_error!("the codec reads little-endian elements in place");

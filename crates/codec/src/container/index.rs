@@ -5,17 +5,28 @@ use std::{io, ops::Range, sync::Arc};
 use mergemesh_tensor::{Dtype, Tensor};
 use serde::{Deserialize, Serialize};
 
+use super::Version;
 use crate::{
     FRAME_LENGTH, Header,
     error::{add_context, describe_malformed},
-    frame::{FRAME_HEADER_SIZE, FrameGrid},
+    frame::{Dependency, FRAME_HEADER_SIZE, FrameGrid},
     low_rank::{MAX_FACTOR_COUNT, MAX_RANK, count_factor_elements},
 };
 
 /// Before a tensor's first frame: its index, the rank or 0, the phase, and the scale.
 pub(super) const SECTION_PREFIX_SIZE: u64 = 16;
-/// Before each frame: its size.
-pub(super) const FRAME_PREFIX_SIZE: u64 = 4;
+/// Before each frame: its size, as a `u32` in container 2 and as a shorter varint in container 3.
+pub(super) const MAX_FRAME_PREFIX_SIZE: u64 = 4;
+
+impl Version {
+    pub(super) fn get_frame_prefix_size(self, frame_size: u32) -> u64 {
+        match self {
+            Self::V1 => 0,
+            Self::V2 => MAX_FRAME_PREFIX_SIZE,
+            Self::V3 => u64::from((frame_size | 1).ilog2() / 7 + 1),
+        }
+    }
+}
 
 /// What the frames of one tensor hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,7 +106,7 @@ pub(super) struct IndexEntry {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Index {
-    pub needs_base: bool,
+    pub dependency: Dependency,
     /// One for each tensor that has elements, in the order of their frames.
     pub entries: Vec<IndexEntry>,
 }
@@ -107,7 +118,7 @@ pub(crate) struct Section {
     pub grid: FrameGrid,
     /// Where the prefix of each frame starts, and the last frame ends.
     offsets: Vec<u64>,
-    frame_prefix_size: u64,
+    version: Version,
 }
 
 impl Section {
@@ -115,37 +126,46 @@ impl Section {
         entry: &IndexEntry,
         tensor: &Tensor,
         start: u64,
-        has_prefixes: bool,
+        version: Version,
     ) -> io::Result<Self> {
         let (content, grid) = (entry.content, entry.content.create_grid(tensor)?);
         let (count, expected_count) = (entry.frame_sizes.len(), grid.count_frames());
         if count != expected_count {
             return Err(describe_malformed(format!("it has {count} frames, not {expected_count}")));
         }
-        let [section_prefix_size, frame_prefix_size] =
-            if has_prefixes { [SECTION_PREFIX_SIZE, FRAME_PREFIX_SIZE] } else { [0; 2] };
+        let section_prefix_size = if version == Version::V1 { 0 } else { SECTION_PREFIX_SIZE };
+        let min_size = if version == Version::V3 { 0 } else { FRAME_HEADER_SIZE as u64 };
         let mut offsets = vec![start + section_prefix_size];
         for (index, &size) in entry.frame_sizes.iter().enumerate() {
-            let (elements, min_size) = (grid.get_elements(index), FRAME_HEADER_SIZE as u64);
-            let sizes = min_size
-                ..=min_size + (elements.end - elements.start) * tensor.dtype.get_size() as u64;
+            let elements = grid.get_elements(index);
+            let raw_size = (elements.end - elements.start) * tensor.dtype.get_size() as u64;
+            let sizes = min_size..=FRAME_HEADER_SIZE as u64 + raw_size;
             if !sizes.contains(&size.into()) {
                 let cause = format!("frame {index} has {size} bytes; the range is {sizes:?}");
                 return Err(describe_malformed(cause));
             }
-            offsets.push(offsets[index] + frame_prefix_size + u64::from(size));
+            offsets.push(offsets[index] + version.get_frame_prefix_size(size) + u64::from(size));
         }
-        Ok(Self { content, grid, offsets, frame_prefix_size })
+        Ok(Self { content, grid, offsets, version })
     }
 
     pub fn get_frame_range(&self, frame_index: usize) -> Range<u64> {
-        self.offsets[frame_index] + self.frame_prefix_size..self.offsets[frame_index + 1]
+        let (start, end) = (self.offsets[frame_index], self.offsets[frame_index + 1]);
+        let is_prefix_size =
+            |&size: &u64| self.version.get_frame_prefix_size((end - start - size) as u32) == size;
+        let prefix_size = (0..=MAX_FRAME_PREFIX_SIZE).find(is_prefix_size);
+        start + prefix_size.expect("the offsets include a prefix")..end
+    }
+
+    /// Returns the offset after the last frame.
+    pub fn get_end(&self) -> u64 {
+        self.offsets[self.offsets.len() - 1]
     }
 }
 
 /// Fails unless `entries` describe each tensor of `layout` once, and exactly the bytes of `frames`.
 pub(super) fn create_sections(
-    Header { layout, has_prefixes, .. }: &Header,
+    Header { layout, version, .. }: &Header,
     entries: &[IndexEntry],
     frames: Range<u64>,
 ) -> io::Result<Vec<Option<Arc<Section>>>> {
@@ -158,9 +178,9 @@ pub(super) fn create_sections(
         let tensor = tensor.ok_or_else(|| {
             describe_malformed(format!("tensor {index} of its index is unknown, empty or repeated"))
         })?;
-        let section = Section::new(entry, tensor, offset, *has_prefixes)
+        let section = Section::new(entry, tensor, offset, *version)
             .map_err(|error| add_context(error, &format!("tensor {:?}", tensor.name)))?;
-        offset = section.offsets[section.offsets.len() - 1];
+        offset = section.get_end();
         sections[index] = Some(Arc::new(section));
     }
     let mut pairs = tensors.iter().zip(&sections);

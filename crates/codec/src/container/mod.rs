@@ -9,24 +9,25 @@ mod writer;
 use std::{io, ops::Range, sync::Arc};
 
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, chunk::visit_ranges};
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobRef, Hash};
 use twox_hash::XxHash3_64;
 
 pub use self::header::{Header, MAGIC_SIZE, is_encoded};
-use self::{
-    header::{MAGIC, PREFIX_SIZES},
-    index::{FRAME_PREFIX_SIZE, Index, IndexEntry, SECTION_PREFIX_SIZE, create_sections},
-};
 pub(crate) use self::{
+    header::Version,
     index::{Content, Section},
     partial::PartialContainer,
     writer::ContainerWriter,
+};
+use self::{
+    header::{MAGIC, PREFIX_SIZES},
+    index::{Index, IndexEntry, MAX_FRAME_PREFIX_SIZE, SECTION_PREFIX_SIZE, create_sections},
 };
 use crate::{
     FRAME_LENGTH,
     error::{classify_error, describe_malformed},
     fields::Input,
-    frame::FRAME_HEADER_SIZE,
+    frame::{Dependency, FRAME_HEADER_SIZE},
 };
 
 /// The media type of an encoded upload.
@@ -50,8 +51,8 @@ fn compute_max_index_size(layout: &Layout) -> u64 {
 /// Returns a size that no encoding of a payload with `layout` exceeds.
 pub fn compute_max_size(layout: &Layout) -> u64 {
     let frame_header_size =
-        count_max_frames(layout) * (FRAME_PREFIX_SIZE + FRAME_HEADER_SIZE as u64);
-    let fixed_size = (PREFIX_SIZES[1] + TRAILER_SIZE) as u64
+        count_max_frames(layout) * (MAX_FRAME_PREFIX_SIZE + FRAME_HEADER_SIZE as u64);
+    let fixed_size = (PREFIX_SIZES[2] + TRAILER_SIZE) as u64
         + layout.get_tensors().len() as u64 * SECTION_PREFIX_SIZE;
     layout.get_size() + frame_header_size + compute_max_index_size(layout) + fixed_size
 }
@@ -66,7 +67,7 @@ fn compute_checksum(header: &[u8], index_and_trailer: &[u8]) -> [u8; 8] {
 pub struct Container {
     header: Header,
     claimed_hash: Option<Hash>,
-    needs_base: bool,
+    dependency: Dependency,
     /// By tensor index. A tensor without elements has none.
     sections: Vec<Option<Arc<Section>>>,
 }
@@ -125,12 +126,15 @@ impl Container {
         }
         let index: Index = postcard::from_bytes(&checked_bytes[..index_size as usize])
             .map_err(|cause| describe_malformed(format!("its index does not parse: {cause}")))?;
-        if index.needs_base && header.base_hash.is_none() {
+        if index.dependency >= Dependency::Base && header.base_hash.is_none() {
             return Err(describe_malformed("it needs a base, but names none"));
+        }
+        if index.dependency == Dependency::Reference && header.reference.is_none() {
+            return Err(describe_malformed("it needs a reference payload, but names none"));
         }
         let sections = create_sections(&header, &index.entries, frames)?;
         let claimed_hash = (payload_hash != Hash::default()).then_some(payload_hash);
-        Ok(Self { header, claimed_hash, needs_base: index.needs_base, sections })
+        Ok(Self { header, claimed_hash, dependency: index.dependency, sections })
     }
 
     pub fn get_header(&self) -> &Header {
@@ -150,7 +154,12 @@ impl Container {
 
     /// Returns the base that decoding needs, if any.
     pub fn get_base_hash(&self) -> Option<Hash> {
-        self.header.base_hash.filter(|_| self.needs_base)
+        self.header.base_hash.filter(|_| self.dependency >= Dependency::Base)
+    }
+
+    /// Returns the reference payload that decoding needs, if any. It then needs the base too.
+    pub fn get_reference(&self) -> Option<BlobRef> {
+        self.header.reference.filter(|_| self.dependency == Dependency::Reference)
     }
 
     pub(crate) fn get_section(&self, tensor_index: usize) -> Option<&Section> {

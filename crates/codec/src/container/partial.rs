@@ -5,13 +5,13 @@ use std::{io, sync::Arc};
 use mergemesh_tensor::ChunkSource;
 
 use super::{
-    Container, Content, Header, IndexEntry, Section,
-    index::{FRAME_PREFIX_SIZE, SECTION_PREFIX_SIZE},
+    Container, Content, Header, IndexEntry, Section, Version,
+    index::{MAX_FRAME_PREFIX_SIZE, SECTION_PREFIX_SIZE},
     read_header,
 };
 use crate::{
     error::describe_malformed,
-    frame::{FRAME_HEADER_SIZE, is_difference},
+    frame::{Dependency, FRAME_HEADER_SIZE, find_dependency},
 };
 
 /// The complete sections at the start of a container. Only the index has authority, so what was
@@ -20,7 +20,7 @@ pub(crate) struct PartialContainer {
     header: Header,
     /// By tensor index.
     sections: Vec<Option<Arc<Section>>>,
-    needs_base: bool,
+    dependency: Dependency,
     /// The count of leading tensors that lack no section.
     complete_count: usize,
     /// The offset of the first prefix that has not been read.
@@ -44,13 +44,13 @@ impl PartialContainer {
     /// Returns `None` if `source`, the bytes so far, ends within the header.
     pub fn read(source: &dyn ChunkSource) -> io::Result<Option<Self>> {
         let Some((header, bytes)) = read_header(source)? else { return Ok(None) };
-        if !header.has_prefixes {
+        if header.version == Version::V1 {
             return Err(describe_malformed("format 1 can only be read from its end"));
         }
         Ok(Some(Self {
             sections: vec![None; header.layout.get_tensors().len()],
             header,
-            needs_base: false,
+            dependency: Dependency::None,
             complete_count: 0,
             offset: bytes.len() as u64,
             current: None,
@@ -77,7 +77,7 @@ impl PartialContainer {
 
     /// Returns `None` if the source ends within the next section.
     fn read_section(&mut self, source: &dyn ChunkSource) -> io::Result<Option<()>> {
-        let tensors = self.header.layout.get_tensors();
+        let (tensors, version) = (self.header.layout.get_tensors(), self.header.version);
         let (entry, start, frame_count) = match &mut self.current {
             Some(current) => current,
             empty => {
@@ -94,18 +94,27 @@ impl PartialContainer {
             }
         };
         while entry.frame_sizes.len() < *frame_count {
-            const SIZE: usize = FRAME_PREFIX_SIZE as usize + FRAME_HEADER_SIZE;
+            // The index and the trailer follow a frame that is shorter than this.
+            const SIZE: usize = MAX_FRAME_PREFIX_SIZE as usize + FRAME_HEADER_SIZE;
             let Some(bytes) = read_array::<SIZE>(source, self.offset)? else { return Ok(None) };
-            let size = u32::from_le_bytes(bytes.as_chunks().0[0]);
-            self.needs_base |= is_difference(&bytes[FRAME_PREFIX_SIZE as usize..]);
-            self.offset += FRAME_PREFIX_SIZE + u64::from(size);
+            let size = match version {
+                Version::V3 => postcard::from_bytes(&bytes).map_err(describe_malformed)?,
+                _ => u32::from_le_bytes(bytes.as_chunks().0[0]),
+            };
+            let prefix_size = version.get_frame_prefix_size(size);
+            if size > 0 {
+                let dependency = find_dependency(version, &bytes[prefix_size as usize..]);
+                self.dependency = self.dependency.max(dependency);
+            }
+            self.offset += prefix_size + u64::from(size);
             entry.frame_sizes.push(size);
         }
         if self.offset > source.get_size() {
             return Ok(None);
         }
         let index = entry.tensor_index as usize;
-        self.sections[index] = Some(Arc::new(Section::new(entry, &tensors[index], *start, true)?));
+        self.sections[index] =
+            Some(Arc::new(Section::new(entry, &tensors[index], *start, version)?));
         self.current = None;
         Ok(Some(()))
     }
@@ -113,14 +122,14 @@ impl PartialContainer {
     /// Returns a container of which only the complete tensors may be read.
     pub fn create_container(&self) -> Container {
         let (header, sections) = (self.header.clone(), self.sections.clone());
-        Container { header, claimed_hash: None, needs_base: self.needs_base, sections }
+        Container { header, claimed_hash: None, dependency: self.dependency, sections }
     }
 
     /// Returns whether `container` decodes the complete tensors to the same bytes.
     pub fn agrees_with(&self, container: &Container) -> bool {
         let mut pairs = self.sections.iter().zip(&container.sections);
         self.header == container.header
-            && (container.needs_base || !self.needs_base)
+            && container.dependency >= self.dependency
             && pairs.all(|(own, other)| own.is_none() || own == other)
     }
 }

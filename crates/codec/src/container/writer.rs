@@ -2,20 +2,22 @@ use std::io::{self, Write};
 
 use mergemesh_types::Hash;
 
-use super::{Content, Header, Index, IndexEntry, MAGIC, compute_checksum};
+use super::{Content, Header, Index, IndexEntry, MAGIC, Version, compute_checksum};
+use crate::frame::Dependency;
 
 /// Writes a container in one pass. Tensors may come in any order, each with its frames in order.
 pub(crate) struct ContainerWriter<W> {
     output: W,
     header: Vec<u8>,
+    version: Version,
     index: Index,
 }
 
 impl<W: Write> ContainerWriter<W> {
     pub fn new(header: &Header, mut output: W) -> io::Result<Self> {
-        let header = header.serialize_header();
+        let (version, header) = (header.version, header.serialize_header());
         output.write_all(&header)?;
-        Ok(Self { output, header, index: Index::default() })
+        Ok(Self { output, header, version, index: Index::default() })
     }
 
     pub fn get_output(&mut self) -> &mut W {
@@ -28,7 +30,7 @@ impl<W: Write> ContainerWriter<W> {
         (tensor_index, content): (usize, Content),
         frame_sizes: &[u32],
         mut bytes: &[u8],
-        needs_base: bool,
+        dependency: Dependency,
     ) -> io::Result<()> {
         let (tensor_index, entries) = (tensor_index as u32, &mut self.index.entries);
         match entries.last_mut().filter(|entry| entry.tensor_index == tensor_index) {
@@ -38,9 +40,13 @@ impl<W: Write> ContainerWriter<W> {
                 entries.push(IndexEntry { tensor_index, content, frame_sizes: frame_sizes.into() })
             }
         }
-        self.index.needs_base |= needs_base;
+        self.index.dependency = self.index.dependency.max(dependency);
         frame_sizes.iter().try_for_each(|size| {
-            self.output.write_all(&size.to_le_bytes())?;
+            let mut prefix = size.to_le_bytes();
+            self.output.write_all(match self.version {
+                Version::V3 => postcard::to_slice(size, &mut prefix).map_err(io::Error::other)?,
+                _ => &prefix,
+            })?;
             self.output.write_all(
                 bytes.split_off(..*size as usize).expect("the sizes are those of the bytes"),
             )

@@ -3,13 +3,13 @@
 use std::{io, sync::Arc};
 
 use mergemesh_tensor::{ChunkSource, IngestError};
-use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, count_chunks};
 
 use super::{
     Decoder,
     verification::{DeltaLimits, Verification, VerifiedPayload},
 };
-use crate::{Base, container::PartialContainer, error::describe_malformed};
+use crate::{Base, Reference, container::PartialContainer, error::describe_malformed};
 
 /// A step ends with the tensor in which it reaches this many canonical bytes, so that a caller can
 /// change its priority or do more urgent work soon.
@@ -20,6 +20,7 @@ const MAX_STEP_SIZE: u64 = 128 << 20;
 pub struct EarlyVerification {
     container: PartialContainer,
     base: Arc<Base>,
+    reference: Option<Arc<Reference>>,
     verification: Verification,
     /// The count of leading chunks of the canonical form that can be verified.
     ready_count: u32,
@@ -33,13 +34,26 @@ impl EarlyVerification {
         limits: Option<DeltaLimits>,
         open_base: impl FnOnce(Hash) -> io::Result<Arc<Base>>,
     ) -> Result<Option<Self>, IngestError> {
+        Self::start_with_reference(source, limits, open_base, |_| {
+            Err(io::ErrorKind::NotFound.into())
+        })
+    }
+
+    /// Like [`Self::start`]. It calls `open_reference` if the header names a reference payload.
+    pub fn start_with_reference(
+        source: &dyn ChunkSource,
+        limits: Option<DeltaLimits>,
+        open_base: impl FnOnce(Hash) -> io::Result<Arc<Base>>,
+        open_reference: impl FnOnce(BlobRef) -> io::Result<Arc<Reference>>,
+    ) -> Result<Option<Self>, IngestError> {
         let Some(container) = PartialContainer::read(source)? else { return Ok(None) };
         let header = container.get_header();
         let base =
             open_base(header.base_hash.ok_or_else(|| describe_malformed("it names no base"))?)?;
         header.match_base(base.get_layout())?;
+        let reference = header.reference.map(open_reference).transpose()?;
         let verification = Verification::new(header, limits)?;
-        Ok(Some(Self { container, base, verification, ready_count: 0 }))
+        Ok(Some(Self { container, base, reference, verification, ready_count: 0 }))
     }
 
     pub fn get_payload_size(&self) -> u64 {
@@ -81,8 +95,8 @@ impl EarlyVerification {
         thread_count: usize,
     ) -> Result<(), IngestError> {
         self.find_ready_size(&*source)?;
-        let decoder =
-            Decoder::new(source, self.container.create_container(), Some(self.base.clone()))?;
+        let (container, base) = (self.container.create_container(), Some(self.base.clone()));
+        let decoder = Decoder::with_reference(source, container, base, self.reference.clone())?;
         self.verification.verify_chunks(&decoder, self.ready_count, thread_count)
     }
 

@@ -5,7 +5,9 @@ mod canonical;
 mod early;
 mod factors;
 mod reader;
+mod rebase;
 mod verification;
+mod window;
 
 use std::{
     cell::RefCell,
@@ -20,26 +22,28 @@ use std::{
 use fearless_simd::Level;
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
+use mergemesh_types::{BlobRef, Hash};
 
 use self::factors::{FactorParts, FactorTensor};
+pub(crate) use self::window::ReadWindow;
 pub use self::{
     canonical::CanonicalSource,
     early::EarlyVerification,
     verification::{DeltaLimits, VerifiedPayload},
 };
 use crate::{
-    Base, Container,
-    base::read_verified,
-    container::Content,
+    Base, Container, MAX_LINK_COUNT, Reference,
+    container::{Content, Section},
     error::add_context,
-    frame::{Frame, FrameDecoder},
+    frame::{Frame, FrameContext, FrameDecoder},
+    reference::ReferenceTensor,
 };
 
 /// A thread's working memory, about 0.5 MB.
 #[derive(Default)]
 struct Scratch {
     decoder: FrameDecoder,
-    encoded: AlignedBuffer,
+    window: ReadWindow,
 }
 
 /// The last frame of which a read needed only a part. The thread's next read usually needs the rest.
@@ -51,7 +55,7 @@ struct CachedFrame {
 }
 
 thread_local! {
-    /// A stack, because reading a base that is itself encoded nests two reads.
+    /// A stack, because reading a base or a reference payload that is itself encoded nests reads.
     static SCRATCHES: RefCell<Vec<(Scratch, CachedFrame)>> = RefCell::default();
 }
 
@@ -69,6 +73,7 @@ pub struct Decoder {
     source: Arc<dyn ChunkSource>,
     container: Arc<Container>,
     base: Option<Arc<Base>>,
+    reference: Option<Arc<Reference>>,
     factor_parts: Arc<FactorParts>,
 }
 
@@ -79,11 +84,30 @@ impl Decoder {
         container: impl Into<Arc<Container>>,
         base: Option<Arc<Base>>,
     ) -> Result<Self, IngestError> {
+        Self::with_reference(source, container, base, None)
+    }
+
+    /// Like [`Self::new`], and fails unless `reference` is that of [`Container::get_reference`], if any.
+    pub fn with_reference(
+        source: Arc<dyn ChunkSource>,
+        container: impl Into<Arc<Container>>,
+        base: Option<Arc<Base>>,
+        reference: Option<Arc<Reference>>,
+    ) -> Result<Self, IngestError> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let container = container.into();
         let base = base.filter(|base| Some(base.get_hash()) == container.get_base_hash());
         if let (Some(hash), None) = (container.get_base_hash(), &base) {
             let cause = format!("it is a difference from another base, whose hash is {hash}");
+            return Err(PayloadError::MalformedEncoding(cause).into());
+        }
+        let reference = reference.filter(|r| Some(r.get_payload()) == container.get_reference());
+        if let (Some(BlobRef { hash, size }), None) = (container.get_reference(), &reference) {
+            let cause = format!("it needs the reference payload {hash} of {size} bytes");
+            return Err(PayloadError::MalformedEncoding(cause).into());
+        }
+        if reference.as_ref().is_some_and(|reference| reference.count_links() >= MAX_LINK_COUNT) {
+            let cause = format!("its chain has more than {MAX_LINK_COUNT} links");
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
@@ -93,6 +117,7 @@ impl Decoder {
             source,
             container,
             base,
+            reference,
             factor_parts: FactorParts::open_shared(),
         })
     }
@@ -110,8 +135,38 @@ impl Decoder {
         self.container.get_layout()
     }
 
+    /// Returns the count of reference payloads that a read may pass through.
+    pub fn count_links(&self) -> usize {
+        self.reference.as_ref().map_or(0, |reference| reference.count_links() + 1)
+    }
+
+    pub(crate) fn create_context(&self, tensor_index: usize) -> FrameContext<'_> {
+        let tensor = &self.get_layout().get_tensors()[tensor_index];
+        let reference = self.reference.as_ref().and_then(|reference| reference.find_tensor(tensor));
+        FrameContext { level: self.level, version: self.container.get_header().version, reference }
+    }
+
+    /// Returns the unverified bytes of the frame that has exactly `elements`, if there is one, and if
+    /// the base with `base_hash` decodes it.
+    pub(crate) fn read_frame<'a>(
+        &self,
+        (tensor_index, elements): (usize, &Range<u64>),
+        base_hash: Hash,
+        window: &'a mut ReadWindow,
+    ) -> io::Result<Option<&'a [u8]>> {
+        let Some(section) = self.container.get_section(tensor_index) else { return Ok(None) };
+        let frame_index = section.grid.find_frame(elements.start);
+        let is_match = matches!(section.content, Content::Elements { .. })
+            && section.grid.get_elements(frame_index) == *elements
+            && self.container.get_base_hash().is_none_or(|hash| hash == base_hash);
+        if !is_match {
+            return Ok(None);
+        }
+        window.read_range(self, section.get_frame_range(frame_index), section.get_end()).map(Some)
+    }
+
     /// Fills `output` with the tensor's elements from index `start` on.
-    fn decode_elements(
+    pub(crate) fn decode_elements(
         &self,
         tensor_index: usize,
         start: u64,
@@ -160,18 +215,21 @@ impl Decoder {
         &self,
         frame: &Frame<'_>,
         range: Range<u64>,
-        Scratch { decoder, encoded }: &mut Scratch,
+        Scratch { decoder, window }: &mut Scratch,
         output: &mut [u8],
     ) -> io::Result<()> {
-        let encoded = encoded.ensure_length((range.end - range.start) as usize);
-        self.source.read_unverified(range.start, encoded)?;
-        if decoder.decode_frame(self.level, frame, encoded, output).is_ok() {
+        let mut context = self.create_context(frame.tensor_index);
+        let section = frame.base.and_then(|_| self.container.get_section(frame.tensor_index));
+        let encoded =
+            window.read_range(self, range.clone(), section.map_or(0, Section::get_end))?;
+        if decoder.decode_frame(context, frame, encoded, output).is_ok() {
             return Ok(());
         }
-        read_verified(&*self.source, range.start, encoded)?;
+        let encoded = window.read_verified_range(self, range.clone())?;
         let frame =
             Frame { base: frame.base.map(|base| base.with_verified_reads()), ..frame.clone() };
-        decoder.decode_frame(self.level, &frame, encoded, output).map_err(|error| {
+        context.reference = context.reference.map(ReferenceTensor::with_verified_reads);
+        decoder.decode_frame(context, &frame, encoded, output).map_err(|error| {
             let name = &self.get_layout().get_tensors()[frame.tensor_index].name;
             add_context(error, &format!("the frame of tensor {name:?} at offset {}", range.start))
         })

@@ -14,27 +14,81 @@ use fearless_simd::{Level, dispatch};
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::FloatDtype;
 
-use self::values::{compute_deltas, compute_references, recover_checkpoint, subtract_base};
+use self::values::subtract_base;
 pub(crate) use self::{
     split::{BLOCK_LENGTH, SplitBuffers},
-    values::{FloatBits, combine_elements},
+    values::{
+        FloatBits, combine_elements, compute_deltas, compute_references, is_recoverable,
+        recover_checkpoint,
+    },
 };
 use crate::{
-    Codec,
     base::Floats,
-    error::describe_malformed,
     fields::{Input, write_count},
     planes::{ElementFormat, PlaneDecoder, PlaneEncoder},
 };
 
 /// The checkpoint's dtype by its number in a frame, narrowest first.
-const DTYPES: [FloatDtype; 3] = [FloatDtype::BF16, FloatDtype::F16, FloatDtype::F32];
+pub(crate) const DTYPES: [FloatDtype; 3] = [FloatDtype::BF16, FloatDtype::F16, FloatDtype::F32];
+/// An index and an F32 element.
+pub(crate) const EXCEPTION_SIZE: usize = 6;
 /// The count of changed elements that tell whether a dtype is worth a pass over the frame.
 const PROBE_COUNT: usize = 32;
-/// At 6 bytes each, more than one exception in this many elements costs what the difference gains.
+/// More than one exception in this many elements costs what the difference gains.
 const ELEMENTS_PER_EXCEPTION: usize = 16;
 /// Pads the references. Its exponent is the largest, so padding has no raw bits.
 const PADDING_BYTE: u8 = 0xff;
+
+/// How the residuals of a frame are stored.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Coding {
+    Sequence = 0,
+    Split = 1,
+    /// Every residual is 0.
+    Unchanged = 2,
+}
+
+/// The fields of a frame that is a difference.
+#[derive(Clone, Copy)]
+pub(crate) struct Difference<'a> {
+    /// Of the checkpoint.
+    pub dtype: FloatDtype,
+    pub coding: Coding,
+    /// Whether the references come from the reference payload, and not from the base alone.
+    pub is_chained: bool,
+    pub exceptions: &'a [u8],
+    pub residuals: &'a [u8],
+}
+
+/// Elements of a checkpoint in an aligned buffer that has room for their padding.
+pub(crate) struct Checkpoint<'a> {
+    pub dtype: FloatDtype,
+    size: usize,
+    padded: &'a mut [u8],
+}
+
+impl<'a> Checkpoint<'a> {
+    /// The elements are what `buffer` held.
+    pub fn new(dtype: FloatDtype, element_count: usize, buffer: &'a mut AlignedBuffer) -> Self {
+        let padded_size = element_count.next_multiple_of(BLOCK_LENGTH) * dtype.get_size();
+        let padded = buffer.ensure_length(padded_size);
+        Self { dtype, size: element_count * dtype.get_size(), padded }
+    }
+
+    pub fn as_floats(&self) -> Floats<'_> {
+        Floats { dtype: self.dtype, bytes: &self.padded[..self.size] }
+    }
+
+    pub fn as_bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.padded[..self.size]
+    }
+
+    /// Returns the elements, followed by their padding.
+    fn pad_elements(&mut self) -> &mut [u8] {
+        self.padded[self.size..].fill(PADDING_BYTE);
+        self.padded
+    }
+}
 
 /// Returns whether most of the first changed elements of `deltas` come from a checkpoint of `dtype`.
 fn probe_dtype(base: Floats<'_>, deltas: &[u8], dtype: FloatDtype) -> bool {
@@ -51,137 +105,136 @@ fn probe_dtype(base: Floats<'_>, deltas: &[u8], dtype: FloatDtype) -> bool {
     4 * mismatch_count < count
 }
 
+/// Fills `buffer` with the checkpoint that gives `deltas`, and `exceptions` with the elements that it
+/// does not give. Returns its dtype, unless `deltas` are no checkpoint's difference from `base`.
+pub(crate) fn find_checkpoint(
+    level: Level,
+    (base, deltas): (Floats<'_>, &[u8]),
+    [buffer, results]: [&mut AlignedBuffer; 2],
+    exceptions: &mut Vec<u8>,
+) -> Option<FloatDtype> {
+    let (count, mut dtypes) = (deltas.len() / 4, DTYPES);
+    dtypes.sort_by_key(|&dtype| (dtype.get_size(), dtype != base.dtype));
+    dtypes.into_iter().filter(|&dtype| probe_dtype(base, deltas, dtype)).find(|&dtype| {
+        let mut checkpoint = Checkpoint::new(dtype, count, buffer);
+        let results = results.ensure_length(deltas.len());
+        dispatch!(level, _ => recover_checkpoint(base, deltas, dtype, checkpoint.as_bytes_mut()));
+        dispatch!(level, _ => compute_deltas(base, checkpoint.as_floats(), results));
+        exceptions.clear();
+        if results != deltas {
+            let pairs = deltas.as_chunks::<4>().0.iter().zip(results.as_chunks::<4>().0);
+            for (index, (delta, _)) in pairs.enumerate().filter(|(_, (a, b))| a != b) {
+                write_count(index, exceptions);
+                exceptions.extend(delta);
+            }
+        }
+        exceptions.len() / EXCEPTION_SIZE <= count / ELEMENTS_PER_EXCEPTION
+    })
+}
+
+/// Replaces the elements of the F32 `deltas` that `exceptions` list.
+pub(crate) fn apply_exceptions(exceptions: &[u8], deltas: &mut [u8]) -> io::Result<()> {
+    let (mut input, deltas) = (Input(exceptions), deltas.as_chunks_mut::<4>().0);
+    while !input.0.is_empty() {
+        let index = input.read_count("index of an exception", deltas.len() - 1)?;
+        deltas[index] = input.read_array()?;
+    }
+    Ok(())
+}
+
+/// Returns a number that grows with the size of the residuals from `references` to `checkpoint`:
+/// about the sum of their bit lengths, in a sample.
+pub(crate) fn estimate_residual_size(
+    level: Level,
+    checkpoint: &Checkpoint<'_>,
+    references: &Checkpoint<'_>,
+) -> u32 {
+    /// One in this many rows of the frame is sampled.
+    const STEP: usize = 5;
+    const ROW_LENGTH: usize = 4 * BLOCK_LENGTH;
+    #[inline(always)]
+    fn sum_bit_lengths<T: FloatBits + Into<u32>>(elements: [&[u8]; 2]) -> u32 {
+        let [rows, references] =
+            elements.map(|bytes| bytemuck::cast_slice::<u8, T>(bytes).chunks(ROW_LENGTH));
+        let mut sum = 0u32;
+        for (row, references) in rows.zip(references).step_by(STEP) {
+            for (element, &reference) in row.iter().zip(references) {
+                let residual: u32 = element.subtract_reference(reference).into();
+                // The conversion vectorizes, and leaves the logarithm in the exponent.
+                let bits = (((residual.wrapping_add(1) >> 1) as i32) as f32).to_bits();
+                sum = sum.wrapping_add((bits >> 21).saturating_sub(125 << 2));
+            }
+        }
+        sum
+    }
+    let elements = [checkpoint, references].map(|elements| elements.as_floats().bytes);
+    dispatch!(level, _ => match checkpoint.dtype {
+        FloatDtype::F32 => sum_bit_lengths::<u32>(elements),
+        _ => sum_bit_lengths::<u16>(elements),
+    })
+}
+
 #[derive(Default)]
-pub(crate) struct DifferenceCoder {
-    references: AlignedBuffer,
-    /// The checkpoint's elements, or their residuals.
-    elements: AlignedBuffer,
-    deltas: AlignedBuffer,
+pub(crate) struct ResidualCoder {
+    residuals: AlignedBuffer,
     split: SplitBuffers,
 }
 
-/// Returns the padded references of `base`, which is aligned, and a buffer of the same size.
-fn prepare_buffers<'a>(
-    level: Level,
-    base: Floats<'a>,
-    dtype: FloatDtype,
-    [references, elements]: [&'a mut AlignedBuffer; 2],
-) -> (&'a [u8], &'a mut [u8]) {
-    let count = base.bytes.len() / base.dtype.get_size();
-    let padded_size = count.next_multiple_of(BLOCK_LENGTH) * dtype.get_size();
-    if base.dtype == dtype && base.bytes.len() == padded_size {
-        return (base.bytes, elements.ensure_length(padded_size));
-    }
-    let references = references.ensure_length(padded_size);
-    let (used, padding) = references.split_at_mut(count * dtype.get_size());
-    dispatch!(level, _ => compute_references(base, dtype, used));
-    padding.fill(PADDING_BYTE);
-    (references, elements.ensure_length(padded_size))
-}
-
-impl DifferenceCoder {
-    /// Appends `deltas` and returns true, unless they are no checkpoint's difference from `base`.
-    pub fn write_deltas(
+impl ResidualCoder {
+    /// Appends the residuals from `references` to `checkpoint`, which it overwrites.
+    pub fn write_residuals(
         &mut self,
-        (codec, planes): (Codec, &mut PlaneEncoder),
-        base: Floats<'_>,
-        deltas: &[u8],
+        planes: &mut PlaneEncoder,
+        coding: Coding,
+        [checkpoint, references]: [&mut Checkpoint<'_>; 2],
         output: &mut Vec<u8>,
-    ) -> bool {
-        let (start, mut dtypes) = (output.len(), DTYPES);
-        dtypes.sort_by_key(|&dtype| (dtype.get_size(), dtype != base.dtype));
-        dtypes.into_iter().filter(|&dtype| probe_dtype(base, deltas, dtype)).any(|dtype| {
-            let is_written = self.write_as((codec, planes), dtype, base, deltas, output);
-            output.truncate(if is_written { output.len() } else { start });
-            is_written
-        })
-    }
-
-    fn write_as(
-        &mut self,
-        (codec, planes): (Codec, &mut PlaneEncoder),
-        dtype: FloatDtype,
-        base: Floats<'_>,
-        deltas: &[u8],
-        output: &mut Vec<u8>,
-    ) -> bool {
-        let (level, count) = (planes.level, deltas.len() / 4);
-        let (references, elements) =
-            prepare_buffers(level, base, dtype, [&mut self.references, &mut self.elements]);
-        let (checkpoint, padding) = elements.split_at_mut(count * dtype.get_size());
-        padding.fill(PADDING_BYTE);
-        let results = self.deltas.ensure_length(deltas.len());
-        dispatch!(level, _ => recover_checkpoint(base, deltas, dtype, checkpoint));
-        dispatch!(level, _ => compute_deltas(base, Floats { dtype, bytes: checkpoint }, results));
-        let mut exceptions = Vec::new();
-        if results != deltas {
-            let pairs = deltas.as_chunks::<4>().0.iter().zip(results.as_chunks::<4>().0);
-            exceptions.extend(pairs.enumerate().filter(|(_, (delta, result))| delta != result));
+    ) {
+        if coding == Coding::Unchanged {
+            return;
         }
-        if exceptions.len() > count / ELEMENTS_PER_EXCEPTION {
-            return false;
-        }
-        let is_split = dtype != FloatDtype::F32 && codec != Codec::ZstdPlanes;
-        let number = DTYPES.iter().position(|&other| other == dtype).expect("it lists every dtype");
-        output.extend([number as u8, u8::from(is_split)]);
-        write_count(exceptions.len(), output);
-        for (index, (delta, _)) in exceptions {
-            write_count(index, output);
-            output.extend(delta);
-        }
-        dispatch!(level, _ => match dtype {
+        let dtype = checkpoint.dtype;
+        let (elements, references) = (checkpoint.pad_elements(), &*references.pad_elements());
+        dispatch!(planes.level, _ => match dtype {
             FloatDtype::F32 => combine_elements(elements, references, u32::subtract_reference),
             _ => combine_elements(elements, references, u16::subtract_reference),
         });
-        if is_split {
+        if coding == Coding::Split {
             let [references, residuals] = [references, elements].map(bytemuck::cast_slice);
             self.split.write_residuals(planes, dtype, references, residuals, output);
         } else {
             planes.write_elements(ElementFormat::for_integers(dtype.get_size()), elements, output);
         }
-        true
     }
 
-    /// Fills `deltas` with what [`Self::write_deltas`] wrote.
-    pub fn read_deltas(
+    /// Turns `checkpoint` from the references of `difference` into its checkpoint.
+    pub fn apply_residuals(
         &mut self,
         (level, planes): (Level, &mut PlaneDecoder),
-        base: Floats<'_>,
-        input: &mut Input<'_>,
-        deltas: &mut [u8],
+        difference: &Difference<'_>,
+        checkpoint: &mut Checkpoint<'_>,
     ) -> io::Result<()> {
-        let count = deltas.len() / 4;
-        let (dtype, is_split) = match input.read_array()? {
-            [number @ 0..2, 1] => (DTYPES[usize::from(number)], true),
-            [number @ 0..3, 0] => (DTYPES[usize::from(number)], false),
-            [number, coding] => {
-                let cause = format!("dtype {number} with residual coding {coding} is unknown");
-                return Err(describe_malformed(cause));
+        let (dtype, mut input) = (difference.dtype, Input(difference.residuals));
+        let elements = checkpoint.pad_elements();
+        let residuals = self.residuals.ensure_length(elements.len());
+        match difference.coding {
+            Coding::Unchanged => return input.expect_end(),
+            Coding::Sequence => {
+                let format = ElementFormat::for_integers(dtype.get_size());
+                planes.read_elements(level, format, &mut input, residuals)?;
             }
-        };
-        let exception_count = input.read_count("count of exceptions", count)?;
-        let mut exceptions = Input(input.read_bytes(6 * exception_count)?);
-        let (references, elements) =
-            prepare_buffers(level, base, dtype, [&mut self.references, &mut self.elements]);
-        if is_split {
-            let (references, residuals) =
-                (bytemuck::cast_slice(references), bytemuck::cast_slice_mut(elements));
-            self.split.read_residuals((level, planes), dtype, references, input, residuals)?;
-        } else {
-            let format = ElementFormat::for_integers(dtype.get_size());
-            planes.read_elements(level, format, input, elements)?;
+            Coding::Split => self.split.read_residuals(
+                (level, planes),
+                dtype,
+                bytemuck::cast_slice(elements),
+                &mut input,
+                bytemuck::cast_slice_mut(residuals),
+            )?,
         }
         dispatch!(level, _ => match dtype {
-            FloatDtype::F32 => combine_elements(elements, references, u32::add_reference),
-            _ => combine_elements(elements, references, u16::add_reference),
+            FloatDtype::F32 => combine_elements(elements, residuals, u32::add_residual),
+            _ => combine_elements(elements, residuals, u16::add_residual),
         });
-        let checkpoint = Floats { dtype, bytes: &elements[..count * dtype.get_size()] };
-        dispatch!(level, _ => compute_deltas(base, checkpoint, deltas));
-        for _ in 0..exception_count {
-            let index = exceptions.read_count("index of an exception", count - 1)?;
-            deltas.as_chunks_mut::<4>().0[index] = exceptions.read_array()?;
-        }
-        Ok(())
+        input.expect_end()
     }
 }
 

@@ -34,7 +34,7 @@ impl Batch {
             }
             FloatDtype::BF16 => {
                 for (value, &element) in values.iter_mut().zip(bytes.as_chunks().0) {
-                    *value = f32::from_bits(u32::from(u16::from_le_bytes(element)) << 16);
+                    *value = widen_bf16(element);
                 }
             }
             FloatDtype::F16 => {
@@ -47,6 +47,17 @@ impl Batch {
     }
 }
 
+#[inline(always)]
+fn widen_bf16(element: [u8; 2]) -> f32 {
+    f32::from_bits(u32::from(u16::from_le_bytes(element)) << 16)
+}
+
+#[inline(always)]
+fn round_to_bf16(value: f32) -> [u8; 2] {
+    let bits = value.to_bits();
+    ((bits.wrapping_add(0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes()
+}
+
 /// Rounds `values` to nearest, ties to even, into the first elements of `output`, which is aligned.
 #[inline(always)]
 pub(super) fn round_values(dtype: FloatDtype, values: &[f32], output: &mut [u8]) {
@@ -54,10 +65,8 @@ pub(super) fn round_values(dtype: FloatDtype, values: &[f32], output: &mut [u8])
     match dtype {
         FloatDtype::F32 => output.copy_from_slice(bytemuck::cast_slice(values)),
         FloatDtype::BF16 => {
-            for (element, value) in output.as_chunks_mut().0.iter_mut().zip(values) {
-                let bits = value.to_bits();
-                *element =
-                    ((bits.wrapping_add(0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes();
+            for (element, &value) in output.as_chunks_mut().0.iter_mut().zip(values) {
+                *element = round_to_bf16(value);
             }
         }
         FloatDtype::F16 => {
@@ -68,7 +77,7 @@ pub(super) fn round_values(dtype: FloatDtype, values: &[f32], output: &mut [u8])
 
 /// Fills `references` with the base's elements in the checkpoint's `dtype`.
 #[inline(always)]
-pub(super) fn compute_references(base: Floats<'_>, dtype: FloatDtype, references: &mut [u8]) {
+pub(crate) fn compute_references(base: Floats<'_>, dtype: FloatDtype, references: &mut [u8]) {
     if base.dtype == dtype {
         return references.copy_from_slice(base.bytes);
     }
@@ -92,13 +101,12 @@ pub(super) fn subtract_base(value: f32, base: f32) -> f32 {
 
 /// Fills `deltas` with the F32 elements of `checkpoint - base`.
 #[inline(always)]
-pub(super) fn compute_deltas(base: Floats<'_>, checkpoint: Floats<'_>, deltas: &mut [u8]) {
+pub(crate) fn compute_deltas(base: Floats<'_>, checkpoint: Floats<'_>, deltas: &mut [u8]) {
     let deltas = deltas.as_chunks_mut::<4>().0;
     if (base.dtype, checkpoint.dtype) == (FloatDtype::BF16, FloatDtype::BF16) {
-        let widen = |element| f32::from_bits(u32::from(u16::from_le_bytes(element)) << 16);
         let pairs = checkpoint.bytes.as_chunks().0.iter().zip(base.bytes.as_chunks().0);
         for (delta, (&value, &base)) in deltas.iter_mut().zip(pairs) {
-            *delta = subtract_base(widen(value), widen(base)).to_le_bytes();
+            *delta = subtract_base(widen_bf16(value), widen_bf16(base)).to_le_bytes();
         }
         return;
     }
@@ -112,25 +120,78 @@ pub(super) fn compute_deltas(base: Floats<'_>, checkpoint: Floats<'_>, deltas: &
     }
 }
 
-/// Fills `checkpoint` with the elements of `dtype` that are nearest to `base + deltas`.
+/// Returns `base + delta`, and whether an element is rounded from that sum.
 #[inline(always)]
-pub(super) fn recover_checkpoint(
+fn add_delta(base: f32, delta: [u8; 4]) -> (f32, bool) {
+    let delta = f32::from_le_bytes(delta);
+    (base + delta, (delta != 0.0) & (base + delta).is_finite())
+}
+
+/// Fills `checkpoint` with the elements of `dtype` that are nearest to `base + deltas`. Where a delta
+/// is 0 or the sum is not finite, the element is that of [`compute_references`].
+///
+/// For the deltas of a reference payload, these are the references of a chained frame.
+#[inline(always)]
+pub(crate) fn recover_checkpoint(
     base: Floats<'_>,
     deltas: &[u8],
     dtype: FloatDtype,
     checkpoint: &mut [u8],
 ) {
-    let (mut batch, outputs) =
-        (Batch::new(), checkpoint.chunks_mut(BATCH_LENGTH * dtype.get_size()));
+    #[inline(always)]
+    fn select_elements<const N: usize>(elements: &mut [u8], rounded: &[u8], flags: &[bool]) {
+        let pairs = rounded.as_chunks::<N>().0.iter().zip(flags);
+        for (element, (&rounded, &is_rounded)) in elements.as_chunks_mut().0.iter_mut().zip(pairs) {
+            *element = select_unpredictable(is_rounded, rounded, *element);
+        }
+    }
+    let deltas = deltas.as_chunks().0;
+    if (base.dtype, dtype) == (FloatDtype::BF16, FloatDtype::BF16) {
+        let pairs = base.bytes.as_chunks().0.iter().zip(deltas);
+        for (element, (&base, &delta)) in checkpoint.as_chunks_mut().0.iter_mut().zip(pairs) {
+            let (sum, is_rounded) = add_delta(widen_bf16(base), delta);
+            *element = round_to_bf16(select_unpredictable(is_rounded, sum, widen_bf16(base)));
+        }
+        return;
+    }
+    compute_references(base, dtype, checkpoint);
+    let (mut batch, mut rounded, mut flags) = (Batch::new(), Batch::new(), [false; BATCH_LENGTH]);
+    let rounded = bytemuck::cast_slice_mut(&mut rounded.0);
+    let outputs = checkpoint.chunks_mut(BATCH_LENGTH * dtype.get_size());
     for (start, output) in (0..).step_by(BATCH_LENGTH).zip(outputs) {
         let values = batch.load_values(base, start);
-        for (value, &delta) in values.iter_mut().zip(&deltas.as_chunks().0[start..]) {
-            let delta = f32::from_le_bytes(delta);
-            // A delta that is not finite becomes an exception, which keeps the bits of a NaN.
-            *value = if delta != 0.0 && delta.is_finite() { *value + delta } else { *value };
+        for ((value, flag), &delta) in values.iter_mut().zip(&mut flags).zip(&deltas[start..]) {
+            (*value, *flag) = add_delta(*value, delta);
         }
-        round_values(dtype, values, output);
+        round_values(dtype, values, rounded);
+        match dtype {
+            FloatDtype::F32 => select_elements::<4>(output, rounded, &flags),
+            _ => select_elements::<2>(output, rounded, &flags),
+        }
     }
+}
+
+/// Returns true only if [`recover_checkpoint`] gives `checkpoint` for its own deltas. Both are aligned.
+///
+/// That holds for an element that equals the base's. It holds for another if the F32 subtraction is
+/// exact, which near exponents ensure, and the element is not a zero, whose sign the sum would lose.
+#[inline(always)]
+pub(crate) fn is_recoverable(base: Floats<'_>, checkpoint: Floats<'_>) -> bool {
+    // The magnitudes' largest distance, and the magnitude from which the difference may overflow.
+    let (max_distance, max_magnitude): (i16, i16) = match (base.dtype, checkpoint.dtype) {
+        (FloatDtype::BF16, FloatDtype::BF16) => (15 << 7, 0x7f00),
+        (FloatDtype::F16, FloatDtype::F16) => (12 << 10, 0x7c00),
+        _ => return false,
+    };
+    let [base, checkpoint] = [base.bytes, checkpoint.bytes].map(bytemuck::cast_slice::<u8, i16>);
+    let mut has_failure = 0i16;
+    for (&base, &element) in base.iter().zip(checkpoint) {
+        let (base_magnitude, magnitude) = (base & i16::MAX, element & i16::MAX);
+        let (low, high) = (base_magnitude.min(magnitude), base_magnitude.max(magnitude));
+        let is_exact = (high.wrapping_sub(low) < max_distance) & (high < max_magnitude) & (low > 0);
+        has_failure |= select_unpredictable(is_exact, 0, element ^ base);
+    }
+    has_failure == 0
 }
 
 /// The bits of a float, whose neighbors in value differ by one unit in the last place.
@@ -140,6 +201,11 @@ pub(crate) trait FloatBits: bytemuck::Pod {
 
     /// Reverses [`Self::subtract_reference`].
     fn add_reference(self, reference: Self) -> Self;
+
+    #[inline(always)]
+    fn add_residual(self, residual: Self) -> Self {
+        residual.add_reference(self)
+    }
 }
 
 macro_rules! implement_float_bits {

@@ -15,9 +15,9 @@ use mergemesh_types::Hash;
 
 pub use self::stream::StreamEncoder;
 use crate::{
-    Base, FRAME_LENGTH, Factors, Header,
-    container::{ContainerWriter, Content},
-    frame::{Frame, FrameEncoder, FrameGrid},
+    Base, FRAME_LENGTH, Factors, Header, Reference,
+    container::{ContainerWriter, Content, Version},
+    frame::{Dependency, Frame, FrameContext, FrameEncoder, FrameGrid},
     low_rank::count_factor_elements,
     parallel::map_in_order,
 };
@@ -44,6 +44,11 @@ pub enum Codec {
 pub struct EncodeOptions {
     /// With a base, a checkpoint's delta is encoded as its difference, and frames fit the tiles.
     pub base: Option<Arc<Base>>,
+    /// With the slot's previous payload, each frame is encoded against that or `base`, whichever is
+    /// smaller. It needs `base`, and implies `is_fleet_finalized`.
+    pub reference: Option<Arc<Reference>>,
+    /// Selects container 3, which is smaller and faster, but which only a finalized fleet accepts.
+    pub is_fleet_finalized: bool,
     /// The density of `ties` in the pool, for which nodes find the trims while they verify.
     pub trim_density: Option<Density>,
     pub codec: Codec,
@@ -57,6 +62,8 @@ impl Default for EncodeOptions {
     fn default() -> Self {
         Self {
             base: None,
+            reference: None,
+            is_fleet_finalized: false,
             trim_density: None,
             codec: Codec::default(),
             thread_count: 0,
@@ -89,7 +96,9 @@ impl PayloadSource for CheckpointReader {
 /// Divides the tensors of one payload into frames.
 struct Planner {
     header: Header,
+    level: Level,
     base: Option<Arc<Base>>,
+    reference: Option<Arc<Reference>>,
     /// By how many bytes the header of a merged model is longer than its base's.
     metadata_size: u64,
 }
@@ -101,8 +110,22 @@ impl Planner {
         let model = base.as_ref().map_or(&layout, |base| base.get_layout());
         let metadata_size = compute_model_size(model).map_or(0, |size| size - model.get_size());
         let base_hash = base.as_ref().map(|base| base.get_hash());
-        let header = Header { layout, base_hash, trim_density, has_prefixes: true };
-        Self { header, base, metadata_size }
+        let reference = options.reference.clone().filter(|_| base.is_some());
+        let is_version_3 = options.is_fleet_finalized || reference.is_some();
+        let header = Header {
+            layout,
+            base_hash,
+            trim_density,
+            reference: reference.as_ref().map(|reference| reference.get_payload()),
+            version: if is_version_3 { Version::V3 } else { Version::V2 },
+        };
+        Self { header, level: options.simd_level, base, reference, metadata_size }
+    }
+
+    fn create_context(&self, tensor_index: usize) -> FrameContext<'_> {
+        let tensor = self.get_tensor(tensor_index);
+        let reference = self.reference.as_ref().and_then(|reference| reference.find_tensor(tensor));
+        FrameContext { level: self.level, version: self.header.version, reference }
     }
 
     fn get_tensor(&self, tensor_index: usize) -> &Tensor {
@@ -132,13 +155,13 @@ struct Batch {
     section: (usize, Content),
     bytes: Vec<u8>,
     frame_sizes: Vec<u32>,
-    needs_base: bool,
+    dependency: Dependency,
 }
 
 impl Batch {
     fn new(tensor_index: usize, content: Content) -> Self {
         let (bytes, frame_sizes) = (Vec::new(), Vec::new());
-        Self { section: (tensor_index, content), bytes, frame_sizes, needs_base: false }
+        Self { section: (tensor_index, content), bytes, frame_sizes, dependency: Dependency::None }
     }
 
     fn for_elements(tensor_index: usize, grid: FrameGrid) -> Self {
@@ -147,18 +170,19 @@ impl Batch {
 
     fn add_frame(
         &mut self,
-        encoder: &mut FrameEncoder,
+        (encoder, context): (&mut FrameEncoder, FrameContext<'_>),
         frame: &Frame<'_>,
         bytes: &[u8],
     ) -> io::Result<()> {
         let start = self.bytes.len();
-        self.needs_base |= encoder.encode_frame(frame, bytes, &mut self.bytes)?;
+        let dependency = encoder.encode_frame(context, frame, bytes, &mut self.bytes)?;
+        self.dependency = self.dependency.max(dependency);
         self.frame_sizes.push((self.bytes.len() - start) as u32);
         Ok(())
     }
 
     fn write_to(&self, writer: &mut ContainerWriter<impl Write>) -> io::Result<()> {
-        writer.write_frames(self.section, &self.frame_sizes, &self.bytes, self.needs_base)
+        writer.write_frames(self.section, &self.frame_sizes, &self.bytes, self.dependency)
     }
 }
 
@@ -212,12 +236,13 @@ fn run_job(
             let (tensor, grid) =
                 (planner.get_tensor(tensor_index), planner.create_grid(tensor_index));
             let mut batch = Batch::for_elements(tensor_index, grid);
+            let context = planner.create_context(tensor_index);
             for frame_index in frame_indexes.clone() {
                 let frame = planner.create_frame(tensor_index, grid.get_elements(frame_index));
                 let offset = frame.elements.start * tensor.dtype.get_size() as u64;
                 let bytes = buffer.ensure_length(frame.get_size());
                 source.read_unverified(tensor.range.start + offset, bytes)?;
-                batch.add_frame(encoder, &frame, bytes)?;
+                batch.add_frame((encoder, context), &frame, bytes)?;
             }
             Ok(batch)
         }
@@ -225,11 +250,12 @@ fn run_job(
             let factors = source.load_factors(tensor_index)?;
             let content = Content::Factors { rank: rank as u32, scale: factors.get_scale() };
             let mut batch = Batch::new(tensor_index, content);
+            let context = planner.create_context(tensor_index);
             let (values, length) = (factors.list_elements(), FRAME_LENGTH as usize);
             for (start, values) in (0..).step_by(length).zip(values.chunks(length)) {
                 let elements = start..start + values.len() as u64;
                 let frame = Frame { tensor_index, dtype: Dtype::F32, elements, base: None };
-                batch.add_frame(encoder, &frame, bytemuck::cast_slice(values))?;
+                batch.add_frame((encoder, context), &frame, bytemuck::cast_slice(values))?;
             }
             Ok(batch)
         }

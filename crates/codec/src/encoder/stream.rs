@@ -71,6 +71,7 @@ impl<W: Write> StreamEncoder<W> {
         let grid = self.planner.create_grid(tensor_index);
         let element_size = self.planner.get_tensor(tensor_index).dtype.get_size() as u64;
         let mut batch = Batch::for_elements(tensor_index, grid);
+        let context = self.planner.create_context(tensor_index);
         let mut frame_index = grid.find_frame(offset / element_size);
         while !piece.is_empty() {
             let frame = self.planner.create_frame(tensor_index, grid.get_elements(frame_index));
@@ -82,7 +83,7 @@ impl<W: Write> StreamEncoder<W> {
                 self.pending.extend_from_slice(bytes);
                 bytes = &self.pending;
             }
-            batch.add_frame(&mut self.encoder, &frame, bytes)?;
+            batch.add_frame((&mut self.encoder, context), &frame, bytes)?;
             self.pending.clear();
             frame_index += 1;
         }

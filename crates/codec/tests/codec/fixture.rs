@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use mergemesh_codec::{
-    Base, CanonicalSource, Container, Decoder, EncodeOptions, Factors, PayloadSource,
+    Base, CanonicalSource, Container, Decoder, EncodeOptions, Factors, PayloadSource, Reference,
     encode_payload,
 };
 use mergemesh_tensor::{ChunkSource, Dtype, FloatDtype, IngestError, Layout, TensorSpec};
@@ -39,11 +39,15 @@ pub fn sample_values(rng: &mut StdRng, count: usize, scale: f32) -> Vec<f32> {
 /// The arithmetic of `docs/checkpoints.md`, for a checkpoint of `dtype` that is `base + updates`.
 pub fn compute_delta(base: &[f32], updates: &[f32], dtype: FloatDtype) -> Vec<f32> {
     let sums: Vec<f32> = base.iter().zip(updates).map(|(base, update)| base + update).collect();
-    let subtract = |(value, &base): (f32, &f32)| match base.is_finite() {
+    subtract_values(&round_values(dtype, &sums), base)
+}
+
+pub fn subtract_values(checkpoint: &[f32], base: &[f32]) -> Vec<f32> {
+    let subtract = |(&value, &base): (&f32, &f32)| match base.is_finite() {
         true => (0.0 + (f64::from(value) - f64::from(base))) as f32,
         false => 0.0,
     };
-    round_values(dtype, &sums).into_iter().zip(base).map(subtract).collect()
+    checkpoint.iter().zip(base).map(subtract).collect()
 }
 
 /// The arithmetic of `docs/checkpoints.md` for LoRA factors.
@@ -102,6 +106,15 @@ impl TestPayload {
         self.encode_with(&EncodeOptions { base: Some(base.clone()), ..Default::default() })
     }
 
+    pub fn open_as_reference(&self) -> Arc<Reference> {
+        Reference::from_canonical(self.compute_hash(), Arc::new(self.bytes.clone())).unwrap()
+    }
+
+    pub fn encode_against(&self, base: &Arc<Base>, reference: &Arc<Reference>) -> Vec<u8> {
+        let (base, reference) = (Some(base.clone()), Some(reference.clone()));
+        self.encode_with(&EncodeOptions { base, reference, ..Default::default() })
+    }
+
     fn find_factors(&self, tensor_index: usize) -> Option<&(usize, Arc<Factors>)> {
         self.factors.get(&self.layout.get_tensors()[tensor_index].name)
     }
@@ -134,6 +147,16 @@ impl PayloadSource for TestPayload {
 pub fn open_decoder(encoded: &[u8], base: &Arc<Base>) -> Result<Decoder, IngestError> {
     let source = Arc::new(encoded.to_vec());
     Decoder::new(source.clone(), Container::read(&*source)?, Some(base.clone()))
+}
+
+pub fn open_chained(
+    encoded: &[u8],
+    base: &Arc<Base>,
+    reference: &Arc<Reference>,
+) -> Result<Decoder, IngestError> {
+    let source = Arc::new(encoded.to_vec());
+    let container = Container::read(&*source)?;
+    Decoder::with_reference(source, container, Some(base.clone()), Some(reference.clone()))
 }
 
 /// Does what an entry node does.

@@ -154,9 +154,10 @@ proptest! {
         let options = EncodeOptions {
             base: rng.random_bool(0.9).then(|| base.clone()),
             codec: choose_item(rng, &CODECS),
-            trim_density: None,
             thread_count: 3,
             simd_level: choose_item(rng, &levels),
+            is_fleet_finalized: rng.random(),
+            ..Default::default()
         };
         prop_assert_eq!(compute_payload_hash(&delta, 2).unwrap(), delta.compute_hash());
         let encoded = delta.encode_with(&options);

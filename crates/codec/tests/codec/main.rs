@@ -1,3 +1,4 @@
+mod chains;
 mod early;
 mod factors;
 mod fixture;

@@ -165,8 +165,8 @@ fn a_delta_of_zeros_and_another_version_or_base_are_refused() {
     let zeros = TestPayload::new(&[create_tensor("a", F32, &SHAPE, &[0.0; COUNT])]);
     assert_refused(&zeros.encode_for(&base), &base, "is zero");
     assert_refused(&encoded, &zeros.open_as_base(), "a difference from another base");
-    encoded[8] = 3;
-    assert_refused(&encoded, &base, "format version is 3");
+    encoded[8] = 4;
+    assert_refused(&encoded, &base, "format version is 4");
 }
 
 /// Fails a verified read, as a stored blob with a damaged chunk does.

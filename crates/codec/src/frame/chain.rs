@@ -1,0 +1,166 @@
+//! Computes a frame's checkpoint through its chain of reference payloads.
+//!
+//! The references of a chained frame are [`recover_checkpoint`] of the reference payload's deltas. If
+//! that payload's frame is a difference too, they are nearly always its checkpoint, so a link only
+//! applies its residuals in place. The checksum of the last link then verifies the whole chain.
+
+use std::{io, ops::Range};
+
+use fearless_simd::{Level, dispatch};
+use mergemesh_merge::AlignedBuffer;
+use mergemesh_types::Hash;
+
+use super::{
+    FrameContext,
+    fields::{Body, parse_frame},
+};
+use crate::{
+    Decoder,
+    base::Floats,
+    decoder::ReadWindow,
+    difference::{
+        Checkpoint, Difference, ResidualCoder, compute_deltas, compute_references, is_recoverable,
+        recover_checkpoint,
+    },
+    error::describe_malformed,
+    planes::PlaneDecoder,
+    reference::{ReferenceTensor, TensorSource},
+};
+
+/// The base's part of a frame, which every link of its chain shares.
+#[derive(Clone, Copy)]
+pub(super) struct BaseRange<'a> {
+    pub hash: Hash,
+    pub elements: &'a Range<u64>,
+    pub floats: Floats<'a>,
+}
+
+#[derive(Default)]
+pub(super) struct ChainDecoder {
+    pub planes: PlaneDecoder,
+    residuals: ResidualCoder,
+    /// A stack with one for each link, so that each keeps reading its own payload.
+    windows: Vec<ReadWindow>,
+    deltas: AlignedBuffer,
+    values: AlignedBuffer,
+}
+
+/// Fills `references` with those of a frame that is not chained.
+pub(super) fn copy_base(level: Level, base: BaseRange<'_>, references: &mut Checkpoint<'_>) {
+    let (dtype, bytes) = (references.dtype, references.as_bytes_mut());
+    dispatch!(level, _ => compute_references(base.floats, dtype, bytes));
+}
+
+impl ChainDecoder {
+    /// Fills `checkpoint`, which has the dtype of `difference`.
+    pub fn decode_checkpoint(
+        &mut self,
+        context: FrameContext<'_>,
+        base: BaseRange<'_>,
+        difference: &Difference<'_>,
+        checkpoint: &mut Checkpoint<'_>,
+    ) -> io::Result<()> {
+        let level = context.level;
+        match (difference.is_chained, context.reference) {
+            (false, _) => copy_base(level, base, checkpoint),
+            (true, Some(reference)) => self.read_references(level, reference, base, checkpoint)?,
+            (true, None) => {
+                let cause = "it is chained, but no tensor of a reference payload matches";
+                return Err(describe_malformed(cause));
+            }
+        }
+        self.residuals.apply_residuals((level, &mut self.planes), difference, checkpoint)
+    }
+
+    /// Fills `references` with those of a frame that is chained to `reference`.
+    pub fn read_references(
+        &mut self,
+        level: Level,
+        reference: ReferenceTensor<'_>,
+        base: BaseRange<'_>,
+        references: &mut Checkpoint<'_>,
+    ) -> io::Result<()> {
+        let result = self.read_deltas(level, reference, base, references);
+        if let Some(deltas) = result.map_err(|error| reference.describe_error(error))? {
+            let (dtype, bytes) = (references.dtype, references.as_bytes_mut());
+            dispatch!(level, _ => recover_checkpoint(base.floats, deltas, dtype, bytes));
+        }
+        Ok(())
+    }
+
+    /// Either returns the deltas of `reference`, or fills `references` without computing them.
+    fn read_deltas(
+        &mut self,
+        level: Level,
+        reference: ReferenceTensor<'_>,
+        base: BaseRange<'_>,
+        references: &mut Checkpoint<'_>,
+    ) -> io::Result<Option<&[u8]>> {
+        let size = (base.elements.end - base.elements.start) as usize * size_of::<f32>();
+        let checkpoint = match reference.source {
+            TensorSource::Canonical(source, offset) => {
+                let deltas = self.deltas.ensure_length(size);
+                reference.read_canonical((source, offset), base.elements, deltas)?;
+                return Ok(Some(deltas));
+            }
+            TensorSource::Encoded(decoder, tensor_index) => {
+                if reference.is_verified
+                    || !self.decode_link(decoder, tensor_index, base, references)?
+                {
+                    let deltas = self.deltas.ensure_length(size);
+                    decoder.decode_elements(tensor_index, base.elements.start, deltas)?;
+                    return Ok(Some(deltas));
+                }
+                references.as_floats()
+            }
+            TensorSource::Checkpoint(tensor) => {
+                let values = tensor.read_elements(base.elements, &mut self.values)?;
+                if values.dtype == references.dtype {
+                    references.as_bytes_mut().copy_from_slice(values.bytes);
+                }
+                values
+            }
+        };
+        if checkpoint.dtype == references.dtype
+            && dispatch!(level, _ => is_recoverable(base.floats, checkpoint))
+        {
+            return Ok(None);
+        }
+        let deltas = self.deltas.ensure_length(size);
+        dispatch!(level, _ => compute_deltas(base.floats, checkpoint, deltas));
+        Ok(Some(deltas))
+    }
+
+    /// Returns true if it has filled `checkpoint` with elements whose difference from the base is
+    /// the payload of `decoder`.
+    fn decode_link(
+        &mut self,
+        decoder: &Decoder,
+        tensor_index: usize,
+        base: BaseRange<'_>,
+        checkpoint: &mut Checkpoint<'_>,
+    ) -> io::Result<bool> {
+        let mut window = self.windows.pop().unwrap_or_default();
+        let mut decode_frame = || {
+            let encoded = decoder.read_frame((tensor_index, base.elements), base.hash, &mut window);
+            let Some(encoded) = encoded? else { return Ok(false) };
+            let context = decoder.create_context(tensor_index);
+            let element_count = (base.elements.end - base.elements.start) as usize;
+            match parse_frame(context.version, encoded, element_count)?.1 {
+                Body::Zeros if base.floats.dtype == checkpoint.dtype => {
+                    copy_base(context.level, base, checkpoint)
+                }
+                Body::Difference(difference)
+                    if difference.dtype == checkpoint.dtype && difference.exceptions.is_empty() =>
+                {
+                    self.decode_checkpoint(context, base, &difference, checkpoint)?
+                }
+                _ => return Ok(false),
+            }
+            Ok(true)
+        };
+        let result = decode_frame();
+        self.windows.push(window);
+        result
+    }
+}

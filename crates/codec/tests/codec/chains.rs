@@ -1,0 +1,123 @@
+//! A chained payload decodes to its canonical bytes, whatever form each reference payload has.
+
+use std::sync::Arc;
+
+use mergemesh_codec::{Base, Container, Decoder, EncodeOptions, Factors, Reference};
+use mergemesh_merge::list_simd_levels;
+use mergemesh_tensor::FloatDtype::{self, BF16, F16, F32};
+use proptest::{prelude::*, test_runner::RngSeed};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::fixture::*;
+
+const DTYPES: [FloatDtype; 5] = [BF16, BF16, BF16, F16, F32];
+/// Values whose difference from an ordinary one is inexact, overflows or loses a sign.
+const EDGE_VALUES: [f32; 9] =
+    [0.0, -0.0, 1e-40, -6e-8, 3e-7, 60_000.0, -3.3e38, 3.3e38, f32::INFINITY];
+
+fn scatter_edge_values(rng: &mut StdRng, values: &mut [f32]) {
+    let probability = *[0.0, 0.0, 0.0002, 0.02].choose(rng).unwrap();
+    for value in values {
+        if rng.random_bool(probability) {
+            *value = *EDGE_VALUES.choose(rng).unwrap();
+        }
+    }
+}
+
+/// Returns a base, and successive deltas whose tensors change in every way.
+fn generate_run(rng: &mut StdRng, length: usize) -> (TestPayload, Vec<TestPayload>) {
+    let (mut bases, mut steps) = (Vec::new(), vec![(Vec::new(), Vec::new()); length]);
+    for name in ["a", "b", "c"] {
+        let shape = [rng.random_range(1..200), *[3, 64, 201].choose(rng).unwrap()];
+        let (count, base_dtype) = ((shape[0] * shape[1]) as usize, *DTYPES.choose(rng).unwrap());
+        let mut base = sample_values(rng, count, 0.03);
+        scatter_edge_values(rng, &mut base);
+        let base = round_values(base_dtype, &base);
+        bases.push(create_tensor(name, base_dtype, &shape, &base));
+        let (mut weights, mut dtype) = (base.clone(), base_dtype);
+        for (index, (tensors, factors)) in steps.iter_mut().enumerate() {
+            let scale = *[1e-12, 2e-7, 1e-5, 2e-4, 0.1].choose(rng).unwrap();
+            let updates = sample_values(rng, count, if index == 0 { 3e-4 } else { scale });
+            weights.iter_mut().zip(&updates).for_each(|(weight, update)| *weight += update);
+            scatter_edge_values(rng, &mut weights);
+            dtype = if rng.random_bool(0.1) { *DTYPES.choose(rng).unwrap() } else { dtype };
+            let mut values = subtract_values(&round_values(dtype, &weights), &base);
+            match rng.random_range(0..20) {
+                0 if name != "a" => continue,
+                1 => values.fill(0.0),
+                2 => values = updates,
+                3 => values[0] = -0.0,
+                4 => {
+                    let [left, right] = shape.map(|n| sample_values(rng, n as usize, 0.01));
+                    values = multiply_factors(&left, &right, 1, 2.0);
+                    factors.push((name.into(), (1, Arc::new(Factors::new(left, &right, 1, 2.0)))));
+                }
+                _ => {}
+            }
+            tensors.push(create_tensor(name, F32, &shape, &values));
+        }
+    }
+    let create_payload = |(tensors, factors): (Vec<_>, Vec<_>)| TestPayload {
+        factors: factors.into_iter().collect(),
+        ..TestPayload::new(&tensors)
+    };
+    (TestPayload::new(&bases), steps.into_iter().map(create_payload).collect())
+}
+
+fn rebase_payload(decoder: &Decoder, payload: &TestPayload, thread_count: usize) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    decoder.rebase_payload(payload.compute_hash(), thread_count, &mut encoded).unwrap();
+    encoded
+}
+
+/// Returns `payload` in each form that needs no other payload.
+fn list_forms(payload: &TestPayload, base: &Arc<Base>) -> Vec<Arc<Reference>> {
+    let hash = payload.compute_hash();
+    let encodings = [payload.encode_for(base), payload.encode_with(&EncodeOptions::default())];
+    let open_reference = |encoded: Vec<u8>| {
+        Reference::from_decoder(hash, open_decoder(&encoded, base).unwrap().into())
+    };
+    [payload.open_as_reference()].into_iter().chain(encodings.map(open_reference)).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 60,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        max_shrink_iters: 0,
+        ..ProptestConfig::default()
+    })]
+
+    /// The canonical form gives the references by their definition, and a chain by the fast path.
+    #[test]
+    fn every_form_of_the_reference_gives_the_same_encoding_and_values(seed: u64) {
+        let (rng, levels) = (&mut StdRng::seed_from_u64(seed), list_simd_levels());
+        let (base, payloads) = generate_run(rng, 5);
+        let base = base.open_as_base();
+        let mut forms = list_forms(&payloads[0], &base);
+        for payload in &payloads[1..] {
+            let (hash, encoded) = (payload.compute_hash(), payload.encode_against(&base, &forms[0]));
+            let options =
+                EncodeOptions { base: Some(base.clone()), is_fleet_finalized: true, ..Default::default() };
+            let unchained = payload.encode_with(&options);
+            let mut next_forms = list_forms(payload, &base);
+            for reference in &forms {
+                let simd_level = *levels.choose(rng).unwrap();
+                let options =
+                    EncodeOptions { reference: Some(reference.clone()), simd_level, ..options.clone() };
+                prop_assert!(payload.encode_with(&options) == encoded);
+                let decoder = open_chained(&encoded, &base, reference).unwrap();
+                let decoder = decoder.with_simd_level(simd_level);
+                prop_assert!(decode_payload(&decoder) == payload.bytes);
+                if decoder.get_container().get_base_hash().is_some() {
+                    prop_assert!(rebase_payload(&decoder, payload, rng.random_range(1..4)) == unchained);
+                }
+                next_forms.push(Reference::from_decoder(hash, decoder.into()));
+            }
+            prop_assert_eq!(Container::read(&unchained).unwrap().get_header().reference, None);
+            next_forms.push(Reference::from_decoder(hash, open_decoder(&unchained, &base).unwrap().into()));
+            forms = next_forms;
+        }
+    }
+}
