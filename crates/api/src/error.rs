@@ -37,6 +37,9 @@ pub enum ErrorCode {
     /// The write may or may not take effect. A retry is safe.
     OutcomeUnknown,
     DiskFull,
+    /// The upload is encoded against a payload that this node cannot use. Nothing was changed, and the
+    /// encoding against the base will be accepted.
+    ReferenceUnavailable,
 }
 
 impl ErrorCode {
@@ -47,7 +50,7 @@ impl ErrorCode {
             Self::PoolNotFound | Self::VersionNotFound | Self::NotObserved | Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
-            Self::Retracted | Self::Conflict => 409,
+            Self::Retracted | Self::Conflict | Self::ReferenceUnavailable => 409,
             Self::VersionGone => 410,
             Self::PreconditionFailed => 412,
             Self::TooLarge => 413,

@@ -1,6 +1,6 @@
 //! The file of one blob: its bytes, then the hash of each chunk, then a trailer with the blob's hash
 //! and size. A chunk can thus be verified alone, also in a file that is incomplete. The trailer of an
-//! encoded blob starts with its payload and its base.
+//! encoded blob starts with its payload, its base and, if it is chained, its reference.
 
 mod copy;
 mod defects;
@@ -25,7 +25,7 @@ pub use self::memory::MemoryFile;
 use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
 
 const HASH_SIZE: u64 = 32;
-/// Of a hash and a size. An encoded blob's trailer has three such entries.
+/// Of a hash and a size. An encoded blob's trailer has three such entries, and a chained one's four.
 const TRAILER_SIZE: u64 = HASH_SIZE + 8;
 const NO_BASE: BlobRef = BlobRef { hash: Hash([0; 32]), size: 0 };
 
@@ -64,6 +64,11 @@ pub(crate) fn read_trailer(file: &File) -> io::Result<StoredBlob> {
             payload: read_trailer_entry(file, start)?,
             base: Some(read_trailer_entry(file, start + TRAILER_SIZE)?)
                 .filter(|base| *base != NO_BASE),
+        },
+        Some(start) if start + 3 * TRAILER_SIZE == offset => StoredForm::Chained {
+            payload: read_trailer_entry(file, start)?,
+            base: read_trailer_entry(file, start + TRAILER_SIZE)?,
+            reference: read_trailer_entry(file, start + 2 * TRAILER_SIZE)?,
         },
         _ => return Err(describe_corruption("the file has no trailer".to_owned())),
     };
@@ -200,10 +205,11 @@ impl BlobWriter {
     }
 
     pub(crate) fn write_trailer_of(&self, form: StoredForm, blob_hash: &Hash) -> io::Result<()> {
-        let mut entries = Vec::new();
-        if let StoredForm::Encoded { payload, base } = form {
-            entries.extend([payload, base.unwrap_or(NO_BASE)]);
-        }
+        let mut entries = match form {
+            StoredForm::Canonical | StoredForm::Growing => Vec::new(),
+            StoredForm::Encoded { payload, base } => vec![payload, base.unwrap_or(NO_BASE)],
+            StoredForm::Chained { payload, base, reference } => vec![payload, base, reference],
+        };
         entries.push(BlobRef { hash: *blob_hash, size: self.blob_size });
         let encode_entry =
             |entry: &BlobRef| [&entry.hash.0[..], &entry.size.to_le_bytes()].concat();

@@ -44,6 +44,27 @@ pub enum StoredForm {
     },
     /// An upload that is being encoded. The blob's size is an upper bound.
     Growing,
+    /// The bytes decode to `payload`, and need `base` and the payload `reference` for that, each in any
+    /// form. Only a finalized fleet has it.
+    Chained {
+        payload: BlobRef,
+        base: BlobRef,
+        reference: BlobRef,
+    },
+}
+
+impl StoredForm {
+    /// Describes an encoding of `payload`. A `reference` without a `base` is ignored, since no container has that.
+    pub fn for_encoding(
+        payload: BlobRef,
+        base: Option<BlobRef>,
+        reference: Option<BlobRef>,
+    ) -> Self {
+        match base.zip(reference) {
+            Some((base, reference)) => Self::Chained { payload, base, reference },
+            None => Self::Encoded { payload, base },
+        }
+    }
 }
 
 /// Identifies a stored blob in the header of a chunk.
@@ -73,7 +94,7 @@ impl StoredBlob {
     /// Returns the payload that these bytes decode to.
     pub fn get_payload(&self) -> BlobRef {
         match self.form {
-            StoredForm::Encoded { payload, .. } => payload,
+            StoredForm::Encoded { payload, .. } | StoredForm::Chained { payload, .. } => payload,
             _ => BlobRef { hash: self.hash, size: self.size },
         }
     }
@@ -82,13 +103,35 @@ impl StoredBlob {
         self.get_payload().get_payload_id()
     }
 
-    /// Returns the payload without which these bytes cannot be decoded.
+    /// Returns the model against which these bytes are encoded.
     pub fn get_base(&self) -> Option<BlobRef> {
-        if let StoredForm::Encoded { base, .. } = self.form { base } else { None }
+        match self.form {
+            StoredForm::Encoded { base, .. } => base,
+            StoredForm::Chained { base, .. } => Some(base),
+            StoredForm::Canonical | StoredForm::Growing => None,
+        }
     }
 
     pub fn get_base_id(&self) -> Option<PayloadId> {
         self.get_base().map(|base| base.get_payload_id())
+    }
+
+    /// Returns the payload against which these bytes are encoded, which is a link of their chain.
+    pub fn get_reference(&self) -> Option<BlobRef> {
+        if let StoredForm::Chained { reference, .. } = self.form { Some(reference) } else { None }
+    }
+
+    pub fn get_reference_id(&self) -> Option<PayloadId> {
+        self.get_reference().map(|reference| reference.get_payload_id())
+    }
+
+    /// Iterates over the payloads without which these bytes cannot be decoded: the base, then the reference.
+    pub fn iter_dependencies(&self) -> impl Iterator<Item = BlobRef> + use<> {
+        self.get_base().into_iter().chain(self.get_reference())
+    }
+
+    pub fn iter_dependency_ids(&self) -> impl Iterator<Item = PayloadId> + use<> {
+        self.iter_dependencies().map(|dependency| dependency.get_payload_id())
     }
 
     pub fn get_name(&self) -> BlobName {

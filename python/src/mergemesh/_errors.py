@@ -63,6 +63,7 @@ _ERROR_CODES: dict[type[MergemeshError], tuple[str, ...]] = {
         "too_large",
         "method_not_allowed",
         "range_not_satisfiable",
+        "reference_unavailable",
     ),
     UnavailableError: (
         "unreachable",

@@ -3,9 +3,10 @@
 //! A file is created as `FILE_ID.partial`. Once it is verified it is fsynced, renamed to
 //! `HASH.SIZE.FILE_ID`, and the directory is fsynced. So a final name proves complete, durable
 //! content, and a [`BlobFile`] determines both names. The name of an encoded blob
-//! ends with its payload and its base. Small blobs share one file instead; see [`Pack`].
+//! ends with its payload and its dependencies. Small blobs share one file instead; see [`Pack`].
 
 mod growing;
+mod names;
 mod packed;
 mod prefault;
 mod scan;
@@ -24,11 +25,12 @@ use std::{
 };
 
 use mergemesh_tensor::ChunkSink;
-use mergemesh_types::{BlobFile, BlobRef, Hash, MAX_BLOB_SIZE, StoredBlob, StoredForm};
+use mergemesh_types::{BlobFile, Hash, StoredBlob};
 pub use prefault::PrefaultedPages;
 pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
+use self::names::{format_final_name, parse_final_name};
 use crate::{
     BlobReader, BlobWriter, Purpose, Reserve, TemporaryPath,
     blob_file::{append_chunk, read_chunk_hash, read_trailer},
@@ -50,25 +52,6 @@ pub struct StoredFiles {
     /// Those of `durable` whose size or chunk hashes are wrong.
     pub damaged: Vec<BlobFile>,
     pub partial: Vec<BlobFile>,
-}
-
-fn parse_final_name(name: &str) -> Option<BlobFile> {
-    let parse_entry = |parts: &[&str]| {
-        let [hash, size] = parts else { return None };
-        let size = size.parse().ok().filter(|size| *size <= MAX_BLOB_SIZE)?;
-        Some(BlobRef { hash: hash.parse().ok()?, size })
-    };
-    let parts: Vec<_> = name.split('.').collect();
-    let ([hash, size, file_id], encoding) = parts.split_first_chunk()?;
-    let BlobRef { hash, size } = parse_entry(&[hash, size])?;
-    let form = match encoding.chunks(2).map(parse_entry).collect::<Option<Vec<_>>>()?[..] {
-        [] => StoredForm::Canonical,
-        [payload] => StoredForm::Encoded { payload, base: None },
-        [payload, base] => StoredForm::Encoded { payload, base: Some(base) },
-        _ => return None,
-    };
-    let file_id = u64::from_str_radix(file_id, 16).ok()?;
-    Some(BlobFile { blob: StoredBlob { hash, size, form }, file_id })
 }
 
 fn is_not_found<T>(result: &io::Result<T>) -> bool {
@@ -127,13 +110,8 @@ impl BlobStore {
         self.directory.join(format!("{file_id:016x}.partial"))
     }
 
-    fn get_final_path(&self, BlobFile { blob, file_id }: BlobFile) -> PathBuf {
-        let mut name = format!("{}.{}.{file_id:016x}", blob.hash, blob.size);
-        let payload = (!blob.is_canonical()).then(|| blob.get_payload());
-        for BlobRef { hash, size } in payload.into_iter().chain(blob.get_base()) {
-            name += &format!(".{hash}.{size}");
-        }
-        self.directory.join(name)
+    fn get_final_path(&self, file: BlobFile) -> PathBuf {
+        self.directory.join(format_final_name(file))
     }
 
     /// Tries the first name twice, so that a concurrent rename in either direction cannot hide the file.
