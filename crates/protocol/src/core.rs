@@ -124,6 +124,7 @@ impl Core {
             || self.records.get_slow_stores().is_busy()
             || self.queries.is_busy()
             || self.transfers.is_busy()
+            || self.publishers.is_busy()
             || self.is_recovering()
             || self.is_stopping()
             || self.peers.get_membership().has_updates();
@@ -260,6 +261,9 @@ impl Core {
             }
 
             Event::MergeFinished { pool_id, result } => self.handle_merge_finished(pool_id, result),
+            Event::CutMessage { sender, pool_id, message } => {
+                self.publishers.handle_cut_message(context, sender, &pool_id, message)
+            }
             Event::SnapshotUpdated { pool_id, job_number } => {
                 self.publishers.handle_snapshot_updated(&pool_id, job_number)
             }

@@ -4,7 +4,8 @@ use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId, VersionSlots};
 
 use crate::{
-    LinkId, Member, Message, QueryId, QueryResult, RequestId, RetentionAge, WriteAck, WriteError,
+    CutMessage, LinkId, Member, Message, QueryId, QueryResult, RequestId, RetentionAge, WriteAck,
+    WriteError,
 };
 
 /// Work for the driver. Each effect names the [`Event`](crate::Event) that reports its result.
@@ -72,6 +73,12 @@ pub enum Effect {
     CancelMerge {
         pool_id: Hash,
     },
+    /// Send the message on the connection of shared merges, which is dialed if necessary. It may be lost.
+    SendCutMessage {
+        address: Arc<str>,
+        pool_id: Hash,
+        message: CutMessage,
+    },
     /// Serve the result of the pool's last merge, before any later effect is executed.
     Publish {
         pool_id: Hash,
@@ -125,9 +132,11 @@ pub struct MergeJob {
     pub must_rebuild: bool,
     /// Whether a contribution has left the set since the previous job.
     pub has_removal: bool,
-    /// Whether only the slots of retracted contributions advance, although other writes are ready.
-    /// Another job always follows.
+    /// Whether ready writes are left to a later job.
+    pub is_partial: bool,
+    /// Whether that is for a retraction, so that a cancelled job may have begun to merge them. Another
+    /// job always follows.
     pub is_deferring: bool,
-    /// The duration of the jobs since a version last had all ready writes.
+    /// How long the job's writes have already waited for peers, in earlier jobs or beyond a cut's timeout.
     pub discarded_time: Duration,
 }

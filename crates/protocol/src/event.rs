@@ -4,7 +4,8 @@ use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, UploadKey};
 
 use crate::{
-    ChunkSet, Identity, LinkId, Message, QueryId, QueryRequest, Release, RequestId, WriteRequest,
+    ChunkSet, CutMessage, Identity, LinkId, Message, QueryId, QueryRequest, Release, RequestId,
+    WriteRequest,
 };
 
 /// An input to [`Core::handle_event`](crate::Core::handle_event).
@@ -116,6 +117,12 @@ pub enum Event {
         pool_id: Hash,
         result: Result<MergeOutput, MergeFailure>,
     },
+    /// Another member's `SendCutMessage`. `sender` is the address that it advertises.
+    CutMessage {
+        sender: Arc<str>,
+        pool_id: Hash,
+        message: CutMessage,
+    },
     /// The merge no longer needs payloads that left the set before job `job_number` started.
     SnapshotUpdated {
         pool_id: Hash,
@@ -200,6 +207,8 @@ pub struct MergeOutput {
     pub is_copy: bool,
     /// The estimated duration of a local merge, if the merge was shared.
     pub local_time: Option<Duration>,
+    /// Whether the node expects to share its next merge too.
+    pub is_sharing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

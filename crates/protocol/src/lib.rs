@@ -18,7 +18,7 @@
 //! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
 //! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
 //! | `replication` | Which peers hold what durably: for a stopping node, and for the metrics | `peers`, `records`, `blobs`, `transfer`, `write` |
-//! | `publish` | Which set to merge and serve | `records`, `blobs`, `transfer` |
+//! | `publish` | Which set to merge and serve | `peers`, `records`, `blobs`, `transfer` |
 //! | `share` | Dividing one merge among nodes. The driver's merge job runs it | |
 //!
 //! A component reads only those above it, through shared references. It emits effects into the
@@ -75,9 +75,10 @@ pub use self::{
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, Overload, UNAVAILABLE_TIMEOUT},
     upgrade::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization},
     wire::{
-        FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member, Message,
-        PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope, REPLICA_COUNT,
-        Release, ReplicaStatus, StartReport, Summary, VersionReport, compute_team_id,
+        CutMessage, FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member,
+        Message, PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope,
+        REPLICA_COUNT, Release, ReplicaStatus, StartReport, Summary, VersionReport,
+        compute_team_id,
     },
     write::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,

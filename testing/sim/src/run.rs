@@ -69,6 +69,7 @@ pub struct SharingReport {
     /// Those of them in which an owner was late, unreachable or wrong.
     pub late_owner_count: u64,
     pub cancellation_count: u64,
+    pub cut_message_count: u64,
     pub failure_count: u64,
     pub outvoted_count: u64,
     pub stripe_count: u64,

@@ -53,6 +53,9 @@ impl Driver {
                 let pool = state.pools.entry(job.pool_id).or_default();
                 merger.start_merge(job, pool.latest.clone(), pool.unpublished.take());
             }
+            Effect::SendCutMessage { address, pool_id, message } => {
+                transport.send_cut_message(&address, pool_id, message)
+            }
             Effect::CancelMerge { pool_id } => merger.cancel_merge(&pool_id),
             Effect::Publish { pool_id } => {
                 let Some(pool) = state.pools.get_mut(&pool_id) else { return };

@@ -5,7 +5,8 @@
 
 use std::{collections::HashMap, io, sync::Arc, task::Waker, time::Duration};
 
-use mergemesh_protocol::{MAX_STRIPE_FRAME_SIZE, StripeReply, StripeRequest};
+use mergemesh_protocol::{CutMessage, Event, MAX_STRIPE_FRAME_SIZE, StripeReply, StripeRequest};
+use mergemesh_types::Hash;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -84,13 +85,12 @@ impl Drop for RemoteSession {
 }
 
 impl Transport {
-    /// Dials `address` unless it has a connection. If that fails, `handler` gets `Refused`.
-    pub fn open_stripe_session(
+    /// Dials `address` unless it has one of `connections`.
+    fn get_owner_connection(
         self: &Arc<Self>,
+        connections: &mut HashMap<Arc<str>, Arc<OwnerConnection>>,
         address: &Arc<str>,
-        handler: ReplyHandler,
-    ) -> Box<dyn StripeSession> {
-        let mut connections = self.owner_connections.0.lock();
+    ) -> Arc<OwnerConnection> {
         let connection = connections.entry(address.clone()).or_insert_with(|| {
             let connection =
                 Arc::new(OwnerConnection { sender: FrameSender::new(), state: Mutex::default() });
@@ -98,6 +98,28 @@ impl Transport {
             self.tasks.spawn_on(self.get_bulk_runtime(), task);
             connection
         });
+        connection.clone()
+    }
+
+    /// Uses the dialed connection, in whose direction no patch is queued.
+    pub fn send_cut_message(
+        self: &Arc<Self>,
+        address: &Arc<str>,
+        pool_id: Hash,
+        message: CutMessage,
+    ) {
+        let connection = self.get_owner_connection(&mut self.owner_connections.0.lock(), address);
+        connection.sender.send_frame(0, StripeRequest::Cut { pool_id, message });
+    }
+
+    /// If the dial fails, `handler` gets `Refused`.
+    pub fn open_stripe_session(
+        self: &Arc<Self>,
+        address: &Arc<str>,
+        handler: ReplyHandler,
+    ) -> Box<dyn StripeSession> {
+        let mut connections = self.owner_connections.0.lock();
+        let connection = self.get_owner_connection(&mut connections, address);
         let mut state = connection.state.lock();
         state.last_session_id += 1;
         let session_id = state.last_session_id;
@@ -160,7 +182,11 @@ impl Transport {
             let mut sessions = HashMap::<u64, Box<dyn StripeSession>>::new();
             let deliver = |frames: Vec<(u64, StripeRequest)>| {
                 for (session_id, request) in frames {
-                    if let StripeRequest::Open(_) = request {
+                    if let StripeRequest::Cut { pool_id, message } = request {
+                        let sender = peer.address.clone();
+                        transport.host.send_event(Event::CutMessage { sender, pool_id, message });
+                        continue;
+                    } else if let StripeRequest::Open(_) = request {
                         let sender = sender.clone();
                         let handler = Box::new(move |reply| sender.send_frame(session_id, reply));
                         let session = transport.host.accept_stripe_session(handler);

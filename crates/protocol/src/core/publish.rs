@@ -131,8 +131,9 @@ impl Core {
     }
 
     pub(super) fn schedule_merges(&mut self) {
-        let gossip = self.records.get_gossip();
-        self.publishers.schedule_merges(&mut self.context, publish_view!(self), gossip);
+        let (gossip, peers) =
+            (self.records.get_gossip(), self.is_finalized().then_some(&self.peers));
+        self.publishers.schedule_merges(&mut self.context, publish_view!(self), gossip, peers);
     }
 
     pub(super) fn handle_merge_finished(

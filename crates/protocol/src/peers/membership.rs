@@ -377,6 +377,11 @@ impl Membership {
         self.get_dial_table().sample_members(MEMBER_SAMPLE_SIZE, rng)
     }
 
+    /// Returns a number that changes whenever [`Self::iter_members`] does.
+    pub fn get_view_number(&self) -> u64 {
+        self.view_number
+    }
+
     /// Iterates over (address key, identity, whether live) of one member for each address, this node
     /// included. Whatever counts members needs [`Self::iter_entries`] instead.
     pub fn iter_members(&self) -> impl Iterator<Item = (u64, &Identity, bool)> {

@@ -30,23 +30,12 @@ impl Assignments {
         }
     }
 
-    /// Returns the slots of the job that starts now.
-    pub fn record_job(&mut self) -> VersionSlots {
+    /// Returns the slots of the job that starts now, in which `deferred_ids` keep their published ones.
+    pub fn record_job(&mut self, deferred_ids: &BTreeSet<Hash>) -> VersionSlots {
         self.job = self.next.clone();
-        self.job.clone()
-    }
-
-    /// Returns the slots of a job that changes only `ids` in the published version.
-    pub fn record_retraction_job(
-        &mut self,
-        slots: &Slots,
-        set: &OrSet,
-        ids: &BTreeSet<Hash>,
-    ) -> VersionSlots {
-        self.job = self.published.clone().unwrap_or_default();
-        for id in ids {
-            self.job
-                .set_slots(id, slots.list_next_slots(set, id).iter().map(SlotKey::compute_prefix));
+        for id in deferred_ids {
+            let prefixes = self.published.iter().flat_map(|published| published.list_slots(id));
+            self.job.set_slots(id, prefixes);
         }
         self.job.clone()
     }

@@ -190,7 +190,13 @@ mod tests {
             (Divergence::default(), &mut Context::new(0, Now::default()));
         let hash = Hash::default();
         divergence.record_version(
-            MergeOutput { set_digest: hash, model_hash: hash, is_copy: false, local_time: None },
+            MergeOutput {
+                set_digest: hash,
+                model_hash: hash,
+                is_copy: false,
+                local_time: None,
+                is_sharing: false,
+            },
             false,
         );
         for (index, &(agrees, is_copy)) in reports.iter().enumerate() {

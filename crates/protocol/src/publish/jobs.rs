@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use super::tuning::{
-    MAX_DEFERRAL_TIME, MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY,
-};
+use super::tuning::{MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY};
 use crate::{MergeFailure, MergeOutput};
 
 #[derive(Default)]
@@ -20,17 +18,11 @@ pub(super) struct Jobs {
     /// The duration of the last job that succeeded. A shared one counts as at most a local merge, since
     /// the jobs after a cancelled one do not repeat its wait for peers.
     merge_time: Duration,
-    /// The duration of the jobs since a version last had the whole ready set.
+    /// The duration of the jobs since the last version that deferred no write for a retraction.
     unpublished_time: Duration,
-    /// The part of `unpublished_time` in which jobs deferred writes.
-    deferral_time: Duration,
-    /// When a job may defer writes despite `deferral_time`. `None` unless the last such job was valid,
-    /// since a discarded one has delayed the writes without publishing a retraction.
-    next_deferral_time: Option<Duration>,
-    /// The duration of the last job that deferred writes, until a job with those writes has outlasted it.
-    /// Before that, nothing shows that another such job would publish a retraction sooner.
-    unexceeded_duration: Option<Duration>,
-    /// Whether the last job defers writes.
+    /// The versions since then.
+    deferral_count: u32,
+    /// Whether the last job defers writes for a retraction.
     is_deferring: bool,
 }
 
@@ -44,6 +36,7 @@ struct RunningJob {
 }
 
 pub(super) struct EndedJob {
+    pub duration: Duration,
     pub is_rebuild: bool,
     /// Whether it was cancelled for a retraction's job, although its set was valid.
     pub is_preempted: bool,
@@ -118,6 +111,10 @@ impl Jobs {
             && !self.is_waiting_to_retry(now)
     }
 
+    pub fn is_rebuild_due(&self) -> bool {
+        self.must_rebuild
+    }
+
     /// Returns whether the job is a rebuild.
     pub fn start_job(&mut self, now: Duration) -> bool {
         let is_rebuild = std::mem::take(&mut self.must_rebuild);
@@ -132,22 +129,14 @@ impl Jobs {
         is_rebuild
     }
 
-    pub fn may_defer_writes(&self, now: Duration) -> bool {
-        self.deferral_time < MAX_DEFERRAL_TIME
-            || self.next_deferral_time.is_some_and(|time| now >= time)
-                && self.get_unexceeded_duration(now).is_none()
-    }
-
-    /// Returns `unexceeded_duration`, unless the running job has outlasted it.
-    fn get_unexceeded_duration(&self, now: Duration) -> Option<Duration> {
-        let elapsed = self.running.as_ref().map_or(Duration::ZERO, |job| now - job.start_time);
-        self.unexceeded_duration.filter(|duration| elapsed <= *duration)
+    pub fn get_deferral_count(&self) -> u32 {
+        self.deferral_count
     }
 
     /// Notes that the running job defers writes. Another one follows even if those are undone, since
     /// the merger keeps their sums and the retracted payloads until then.
     pub fn defer_writes(&mut self) {
-        (self.is_deferring, self.must_merge, self.next_deferral_time) = (true, true, None);
+        (self.is_deferring, self.must_merge) = (true, true);
     }
 
     pub fn is_deferring(&self) -> bool {
@@ -155,14 +144,9 @@ impl Jobs {
     }
 
     pub fn end_job(&mut self, now: Duration, output: Option<MergeOutput>) -> Option<EndedJob> {
-        self.unexceeded_duration = self.get_unexceeded_duration(now);
         let RunningJob { start_time, is_rebuild, is_preempted, .. } = self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
-        if self.is_deferring {
-            self.deferral_time += duration;
-            self.unexceeded_duration = Some(duration);
-        }
         if let Some(output) = output {
             self.merge_time = duration.min(output.local_time.unwrap_or(Duration::MAX));
             self.failure = None;
@@ -170,7 +154,7 @@ impl Jobs {
             self.must_merge = true;
             self.must_rebuild |= is_rebuild;
         }
-        Some(EndedJob { is_rebuild, is_preempted })
+        Some(EndedJob { duration, is_rebuild, is_preempted })
     }
 
     pub fn record_failure(&mut self, now: Duration, failure: MergeFailure) {
@@ -182,12 +166,11 @@ impl Jobs {
         self.next_attempt = now + RETRY_DELAY;
     }
 
-    pub fn record_valid_result(&mut self, now: Duration) {
-        // A continued job takes about `merge_time` to reach the point of its cancellation.
-        self.next_deferral_time =
-            self.is_deferring.then(|| now + MAX_DEFERRAL_TIME + self.merge_time);
-        if !self.is_deferring {
-            (self.unpublished_time, self.deferral_time) = Default::default();
+    pub fn record_valid_result(&mut self) {
+        if self.is_deferring {
+            self.deferral_count += 1;
+        } else {
+            (self.unpublished_time, self.deferral_count) = Default::default();
         }
     }
 }

@@ -7,7 +7,9 @@
 //! A job whose set has a contribution that has since been retracted is cancelled, and its result is
 //! discarded even if the retraction is not stored yet. While retractions arrive faster than merges
 //! finish, nothing is published, so the served version is withdrawn if it has a retracted contribution.
-//! If several pushes are ready too, a job for only the retractions' slots runs first, and preempts theirs.
+//!
+//! A job may defer ready writes, in the groups of `write_groups`. It does so for a retraction
+//! (`retraction_job`), or to merge the same set as the other members of its cell (`cuts`).
 //!
 //! Merges pause while a slot permits no version, or a record lacks a prerequisite. A pool that cannot be merged at all is stopped. In
 //! both cases it is served until its version has a retracted contribution, and never affects another
@@ -15,6 +17,7 @@
 
 mod assignments;
 mod channels;
+mod cuts;
 mod divergence;
 mod jobs;
 mod lag;
@@ -27,6 +30,7 @@ mod slots;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod write_groups;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -34,12 +38,17 @@ use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 
 pub(crate) use self::channels::ServedChannels;
-use self::{publisher::Publisher, slots::PoolView, tuning::POOLS_PER_SUMMARY};
+use self::{
+    cuts::{CellCache, CellView},
+    publisher::Publisher,
+    slots::PoolView,
+    tuning::POOLS_PER_SUMMARY,
+};
 use crate::{
-    Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport,
+    CutMessage, Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport,
     blobs::Blobs,
     context::Context,
-    peers::HEARTBEAT_INTERVAL,
+    peers::{HEARTBEAT_INTERVAL, Peers},
     records::Gossip,
     transfer::{SlotBacklog, Transfers},
 };
@@ -51,6 +60,7 @@ pub(crate) struct Publishers {
     /// The last published sets of the pools that have no publisher.
     last_versions: BTreeMap<Hash, ContributionSet>,
     last_job_number: u64,
+    cell: CellCache,
     /// See [`PoolView::sync_time`].
     sync_time: Duration,
 }
@@ -207,6 +217,11 @@ impl Publishers {
         })
     }
 
+    /// Returns whether a cut, or the answer to a report, is awaited.
+    pub fn is_busy(&self) -> bool {
+        self.publishers.values().any(Publisher::has_cut_timeout)
+    }
+
     /// Returns whether a pool is withdrawn because retractions keep invalidating its merges.
     pub fn is_outpaced(&self) -> bool {
         self.publishers.values().any(Publisher::is_outpaced)
@@ -297,14 +312,34 @@ impl Publishers {
         }
     }
 
-    pub fn schedule_merges(&mut self, context: &mut Context, view: PublishView, gossip: &Gossip) {
-        let mut job_number = self.last_job_number;
+    /// `peers` is `None` while a member may run a release without cuts.
+    pub fn schedule_merges(
+        &mut self,
+        context: &mut Context,
+        view: PublishView,
+        gossip: &Gossip,
+        peers: Option<&Peers>,
+    ) {
+        let (mut job_number, mut cache) = (self.last_job_number, std::mem::take(&mut self.cell));
+        let mut cell = peers.map(|peers| CellView { peers, cache: &mut cache });
         for (publisher, view, _) in self.iter_with_views(context.now, view) {
-            if publisher.schedule_merge(context, view, job_number + 1, gossip) {
+            if publisher.schedule_merge(context, view, job_number + 1, gossip, cell.as_mut()) {
                 job_number += 1;
             }
         }
-        self.last_job_number = job_number;
+        (self.last_job_number, self.cell) = (job_number, cache);
+    }
+
+    pub fn handle_cut_message(
+        &mut self,
+        context: &mut Context,
+        sender: Arc<str>,
+        pool_id: &Hash,
+        message: CutMessage,
+    ) {
+        if let Some(publisher) = self.publishers.get_mut(pool_id) {
+            publisher.handle_cut_message(context, sender, message);
+        }
     }
 
     pub fn handle_merge_finished(

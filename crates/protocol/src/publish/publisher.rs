@@ -1,5 +1,7 @@
 //! The publisher of one pool.
 
+mod scheduling;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
@@ -11,12 +13,12 @@ use mergemesh_types::{
 use super::{
     PublishOutput, PublishView,
     assignments::Assignments,
+    cuts::Cuts,
     divergence::Divergence,
     jobs::Jobs,
     lag::UnpublishedWrites,
     prerequisites::Prerequisites,
     ready_set::ReadySet,
-    retraction_job::RetractionJob,
     slots::{PoolView, Slots},
     tuning::{
         MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY,
@@ -24,7 +26,7 @@ use super::{
     },
 };
 use crate::{
-    Effect, MergeFailure, MergeJob, MergeOutput, PoolProblem, VersionReport, context::Context,
+    Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport, context::Context,
     records::Gossip, transfer::SlotBacklog,
 };
 
@@ -37,6 +39,9 @@ pub(super) struct Publisher {
     prerequisites: Prerequisites,
     ready: ReadySet,
     jobs: Jobs,
+    cuts: Cuts,
+    /// Whether the follower of `cuts` has the current unpublished writes.
+    is_follower_current: bool,
     divergence: Divergence,
     unpublished: UnpublishedWrites,
     /// When the last rollback was stored, or else the publisher started.
@@ -46,7 +51,7 @@ pub(super) struct Publisher {
     is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
-    /// Whether such a retraction was stored since the last attempt to plan a [`RetractionJob`].
+    /// Whether such a retraction was stored since the last job started, or was checked for a preemption.
     has_unplanned_retraction: bool,
     /// A plan visits every unpublished write, so a running job is not preempted before this time.
     next_preemption_check: Duration,
@@ -120,6 +125,7 @@ impl Publisher {
 
     fn update_ready_set(&mut self, view: PoolView) {
         for id in self.slots.take_affected_ids() {
+            self.is_follower_current = false;
             self.assignments.update_contribution(&self.slots, view.set, &id);
             let Some(tag) = view.set.get_tag(&id) else { continue };
             let is_retracted = view.set.is_removed(&tag.payload_hash, tag.revision);
@@ -145,6 +151,7 @@ impl Publisher {
         for slot in &change.slots {
             self.unpublished.record_slot_write(slot.head.clone(), view.now);
         }
+        self.is_follower_current = false;
         self.slots.apply_change(view, change.slots, &change.contribution_ids);
         self.update_ready_set(view);
         for id in change.contribution_ids {
@@ -257,109 +264,6 @@ impl Publisher {
                 || self.old_snapshot_expiry.is_some_and(|expiry| now < expiry))
     }
 
-    /// Cancels an obsolete job, or starts job `job_number` if one is due. Returns whether it did start.
-    pub fn schedule_merge(
-        &mut self,
-        context: &mut Context,
-        view: PoolView,
-        job_number: u64,
-        gossip: &Gossip,
-    ) -> bool {
-        let pool_id = self.pool_id;
-        if self.retraction_time.is_some() && self.ready.has_removal() {
-            // The retracted payload may be what failed the last job.
-            self.jobs.end_retry_delay();
-        }
-        if self.jobs.poll_cancellation() {
-            context.emit_effect(Effect::CancelMerge { pool_id });
-        }
-        self.update_prerequisites(view);
-        if self.prerequisites.is_waiting() {
-            return false;
-        }
-        self.preempt_burst(context, view);
-        if self.slots.has_unpublished_values()
-            && !self.ready.has_changes()
-            && !self.slots.is_blocked()
-            && self.slots.get_published() == Some(self.ready.get_merged())
-        {
-            // The writes have not changed the set, so no job will publish them.
-            self.slots.record_job();
-            self.assignments.record_job();
-            self.record_publication(view);
-        }
-        if !self.jobs.is_due(context.now, self.ready.has_changes())
-            || self.is_blocked()
-            // The result would be discarded. A stored removal starts a job even so, since only a
-            // discarded job shows that the node is outpaced.
-            || !self.ready.has_removal() && self.has_unstored_retraction(view.set, gossip)
-        {
-            return false;
-        }
-        let pool = view.node.pools.get_pool(&pool_id);
-        let Some(definition) = pool.and_then(Pool::get_definition) else { return false };
-        let (must_rebuild, has_removal) =
-            (self.jobs.start_job(context.now), self.ready.has_removal());
-        let slots = self.record_job(view, job_number, must_rebuild);
-        context.emit_effect(Effect::Merge(MergeJob {
-            pool_id,
-            number: job_number,
-            definition: definition.clone(),
-            contributions: self.ready.get_merged().clone(),
-            slots,
-            published_slots: self.assignments.get_published(),
-            must_rebuild,
-            has_removal: has_removal || self.jobs.is_deferring(),
-            is_deferring: self.jobs.is_deferring(),
-            discarded_time: self.jobs.get_unpublished_time(),
-        }));
-        true
-    }
-
-    /// Cancels the merge of a burst that a retraction waits for, although its set lacks the contribution.
-    fn preempt_burst(&mut self, context: &mut Context, view: PoolView) {
-        if !self.has_unplanned_retraction
-            || view.now < self.next_preemption_check
-            || !self.jobs.is_preemptible()
-            || self.is_blocked()
-        {
-            return;
-        }
-        self.next_preemption_check = view.now + TIMEOUT_CHECK_INTERVAL;
-        let job = self.plan_retraction_job(view);
-        if job.is_some_and(|job| job.is_shorter_than_last_job(&self.ready)) {
-            self.jobs.record_preemption();
-            context.emit_effect(Effect::CancelMerge { pool_id: self.pool_id });
-        }
-    }
-
-    fn plan_retraction_job(&mut self, view: PoolView) -> Option<RetractionJob> {
-        let may_defer = self.retraction_time.is_some()
-            && !self.divergence.is_withdrawn()
-            && self.jobs.may_defer_writes(view.now);
-        self.has_unplanned_retraction &= !may_defer;
-        may_defer.then(|| RetractionJob::plan(view, &self.slots, &self.ready)).flatten()
-    }
-
-    /// Selects the set of job `job_number`, and returns its slots.
-    fn record_job(&mut self, view: PoolView, job_number: u64, must_rebuild: bool) -> VersionSlots {
-        let job = if must_rebuild { None } else { self.plan_retraction_job(view) };
-        let Some(RetractionJob { retracted_ids, successor_ids, entries }) = job else {
-            self.ready.apply_changes(job_number);
-            self.slots.record_job();
-            return self.assignments.record_job();
-        };
-        self.jobs.defer_writes();
-        self.ready.apply_changes_except(job_number, &entries);
-        self.slots.record_retraction_job(view, &retracted_ids);
-        self.update_ready_set(view);
-        self.assignments.record_retraction_job(
-            &self.slots,
-            view.set,
-            &(&retracted_ids | &successor_ids),
-        )
-    }
-
     pub fn handle_merge_finished(
         &mut self,
         context: &mut Context,
@@ -368,6 +272,8 @@ impl Publisher {
         gossip: &Gossip,
     ) -> Option<PublishOutput> {
         let job = self.jobs.end_job(context.now, result.ok())?;
+        self.cuts.follower.end_job(context.now, job.duration, result.ok());
+        self.is_follower_current = false;
         match result {
             Ok(output) => self.divergence.record_version(output, job.is_rebuild),
             Err(MergeFailure::Cancelled) => {}
@@ -380,7 +286,7 @@ impl Publisher {
             self.discard_result(context, job.is_preempted && result.is_err());
             return None;
         };
-        self.jobs.record_valid_result(context.now);
+        self.jobs.record_valid_result();
         self.is_outpaced = false;
         if !self.divergence.is_withdrawn() {
             self.publish_version(context, view, output);
@@ -402,6 +308,7 @@ impl Publisher {
     fn record_publication(&mut self, view: PoolView) {
         self.slots.record_publication(view, self.ready.get_merged());
         self.assignments.record_publication();
+        self.cuts.follower.record_publication(view.now);
         self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
         self.update_ready_set(view);
     }
@@ -535,6 +442,7 @@ impl Publisher {
         self.prerequisites.check_timeouts(view.sync_time);
         if now >= self.next_timeout_check {
             self.next_timeout_check = now + TIMEOUT_CHECK_INTERVAL;
+            self.is_follower_current = false;
             self.slots.check_timeouts(view);
             self.update_ready_set(view);
             self.update_pause_cause(view);

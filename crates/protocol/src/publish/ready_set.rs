@@ -44,6 +44,10 @@ impl ReadySet {
         self.invalid_payloads.contains(payload_id)
     }
 
+    pub fn count_changes(&self) -> usize {
+        self.changes.len()
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }
@@ -87,26 +91,21 @@ impl ReadySet {
         true
     }
 
-    /// Makes the ready set that of job `job_number`.
-    pub fn apply_changes(&mut self, job_number: u64) {
-        let changes = std::mem::take(&mut self.changes);
-        self.removed_ids.clear();
-        for previous in changes.keys().filter_map(|id| self.merged.find_contribution(id)) {
-            self.retired_payloads.insert(previous.get_payload_id(), job_number);
-        }
-        self.merged.apply_changes(changes.keys().copied(), changes.values().flatten().copied());
-    }
-
-    /// Like [`Self::apply_changes`], but the job has `entries` instead of the ready set's. The ready set
-    /// keeps its own for the next job.
-    pub fn apply_changes_except(
+    /// Makes the ready set that of job `job_number`, except that the job has `entries` instead of the
+    /// ready set's. The ready set keeps its own for the next job.
+    pub fn apply_changes(
         &mut self,
         job_number: u64,
         entries: &BTreeMap<Hash, Option<Contribution>>,
     ) {
         let deferred = Vec::from_iter(entries.keys().map(|id| (*id, self.find_entry(id))));
         entries.iter().for_each(|(id, entry)| self.set_entry(*id, *entry));
-        self.apply_changes(job_number);
+        let changes = std::mem::take(&mut self.changes);
+        self.removed_ids.clear();
+        for previous in changes.keys().filter_map(|id| self.merged.find_contribution(id)) {
+            self.retired_payloads.insert(previous.get_payload_id(), job_number);
+        }
+        self.merged.apply_changes(changes.keys().copied(), changes.values().flatten().copied());
         deferred.into_iter().for_each(|(id, entry)| self.set_entry(id, entry));
     }
 

@@ -1,58 +1,28 @@
-//! The job that advances only the slots of the published version's retracted contributions.
+//! Bounds the work of a version that a retraction waits for, in a pool without cuts.
 //!
-//! A retraction must not wait for the merge of a burst of pushes. This job gives the version that the
-//! node would have published if the retractions, and the writes to their slots, had arrived first.
-
-use std::collections::{BTreeMap, BTreeSet};
-
-use mergemesh_types::{Contribution, Hash};
+//! Such a version has the retraction's group and the oldest eighth of the other groups, at least one.
+//! Each further one has twice that share, so the fourth has all and no push starves.
 
 use super::{
-    ready_set::ReadySet,
-    slots::{PoolView, Slots},
-    tuning::MAX_ADDITIONS_WITH_RETRACTION,
+    lag::UnpublishedWrites,
+    tuning::MAX_DEFERRAL_COUNT,
+    write_groups::{DeferredWrites, WriteGroup},
 };
 
-pub(super) struct RetractionJob {
-    pub retracted_ids: BTreeSet<Hash>,
-    /// The contributions that replace them in their slots.
-    pub successor_ids: BTreeSet<Hash>,
-    /// The job's entry for each id in which the ready set differs from the published one, except for
-    /// `successor_ids`.
-    pub entries: BTreeMap<Hash, Option<Contribution>>,
-}
-
-impl RetractionJob {
-    /// Returns `None` if the job of the ready set is about as short, or if the retractions
-    /// permit no version without the other writes.
-    pub fn plan(view: PoolView, slots: &Slots, ready: &ReadySet) -> Option<Self> {
-        let published = slots.get_published()?;
-        let (mut retracted_ids, mut entries) = (BTreeSet::new(), BTreeMap::new());
-        for id in ready.list_differing_ids(published) {
-            let tag = view.set.get_tag(&id)?;
-            let mut entry = published.find_contribution(&id).copied();
-            if entry.take_if(|_| view.set.is_removed(&tag.payload_hash, tag.revision)).is_some() {
-                retracted_ids.insert(id);
-            }
-            let payload_id = entry.map(|entry| entry.get_payload_id());
-            if payload_id.is_some_and(|it| !view.node.blobs.is_held(&it) || ready.is_excluded(&it))
-            {
-                return None;
-            }
-            entries.insert(id, entry);
-        }
-        let successor_ids = slots.find_successors(view, &retracted_ids)?;
-        entries.retain(|id, _| !successor_ids.contains(id));
-        let addition_count = entries.keys().filter(|id| ready.contains_id(id)).count();
-        let is_planned =
-            addition_count > MAX_ADDITIONS_WITH_RETRACTION && !retracted_ids.is_empty();
-        is_planned.then_some(Self { retracted_ids, successor_ids, entries })
+/// `deferral_count` is the number of versions that have deferred writes since one had them all.
+pub(super) fn select_deferred_writes(
+    mut groups: Vec<WriteGroup>,
+    unpublished: &UnpublishedWrites,
+    deferral_count: u32,
+) -> DeferredWrites {
+    if groups.iter().any(|group| group.is_mandatory && group.has_rollback()) {
+        return DeferredWrites::default();
     }
-
-    /// Returns whether the last job has a burst of the pushes that this one defers.
-    pub fn is_shorter_than_last_job(&self, ready: &ReadySet) -> bool {
-        let deferred_ids = self.entries.keys().filter(|id| ready.contains_id(id));
-        deferred_ids.filter(|id| ready.get_merged().contains_id(id)).count()
-            > MAX_ADDITIONS_WITH_RETRACTION
-    }
+    groups.retain(|group| !group.is_mandatory);
+    groups.sort_by_cached_key(|group| {
+        let times = group.published_entries.keys().filter_map(|id| unpublished.get_write_time(id));
+        (group.has_rollback(), times.min())
+    });
+    let included_count = groups.len() >> MAX_DEFERRAL_COUNT.saturating_sub(deferral_count);
+    DeferredWrites::new(groups.iter().skip(included_count.max(1)))
 }

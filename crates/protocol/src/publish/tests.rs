@@ -29,6 +29,7 @@ const OUTPUT: MergeOutput = MergeOutput {
     model_hash: Hash([2; 32]),
     is_copy: false,
     local_time: None,
+    is_sharing: false,
 };
 
 macro_rules! get_view {
@@ -162,6 +163,7 @@ impl Node {
             &mut self.context,
             get_view!(self),
             self.records.get_gossip(),
+            None,
         );
     }
 

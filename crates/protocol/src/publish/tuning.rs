@@ -1,6 +1,6 @@
 //! The tuning constants of merging and publishing.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 // Jobs and waits
 
@@ -23,17 +23,54 @@ pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
 /// after the retraction of one of its contributions. So a short burst of retractions ends no event stream.
 pub const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
 pub const OUTPACED_MERGE_COUNT: u32 = 2;
-/// A retraction's job adds at most this many contributions of other slots, which costs about as much as
-/// the retraction.
-pub const MAX_ADDITIONS_WITH_RETRACTION: usize = 1;
-/// Once jobs have deferred writes this long in total, those writes are merged for this long plus one
-/// merge before each further such job, so that they cannot starve.
-pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(2);
+/// At most this many versions in a row defer writes for retractions. The first has an eighth of them.
+pub const MAX_DEFERRAL_COUNT: u32 = 3;
+/// A retraction preempts a job that has more additions than this beyond those of its own job.
+pub const MAX_UNPREEMPTED_ADDITION_COUNT: usize = 1;
 /// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
 /// Subtracting them is cheaper than a rebuild, but they must not stay for good.
 pub const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A saturated node keeps a slot's deferred transfers while fewer than this many writes follow them.
 pub const MAX_DEFERRED_PAYLOADS: usize = 32;
+
+// Cuts
+
+/// The proposer and its substitutes. If none answers, a member goes on alone.
+pub const PROPOSER_CANDIDATE_COUNT: usize = 3;
+/// A round trip of 200 ms, with full queues in both directions and one retransmission.
+pub const PROPOSER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a member with work repeats its report, which replaces lost messages.
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A member that has missed this many reports is down or paused, and delays no cut.
+pub const REPORT_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
+/// A poll visits every report, so other events than reports cause at most one in this time.
+pub const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// A cut waits for all members but this fraction: 2 of 16.
+pub const STRAGGLER_DIVISOR: usize = 8;
+/// Once half of the members have finished a cut, the next one waits this long for the others.
+pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Every running member has reported a write this long after the first one.
+pub const RECORD_SPREAD_TIME: Duration = Duration::from_millis(600);
+/// How long a member waits for a payload of a cut, before it merges the cut's other writes.
+pub const MAX_CUT_PAYLOAD_WAIT: Duration = Duration::from_secs(2);
+/// A ready write waits for a cut as long as a local merge takes, which is the cost of going on alone,
+/// but within these limits.
+pub const CUT_TIMEOUTS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
+/// From the end of a job to the arrival of the next cut.
+pub const CUT_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// Bounds the pause between two versions while payloads arrive.
+pub const MAX_PACING_INTERVAL: Duration = Duration::from_millis(1500);
+/// The pause is as long as the shortest of this many merges, since the others waited for owners.
+pub const MERGE_TIME_SAMPLE_COUNT: usize = 7;
+/// A transfer with progress this recently competes with patches.
+pub const RECEPTION_WINDOW: Duration = Duration::from_secs(1);
+/// A cut has at most this many writes, or half of a larger backlog. That bounds the work that a
+/// retraction waits for to about a second.
+pub const MIN_CUT_WRITE_LIMIT: usize = 8;
+/// How long the writes of a cut are remembered for members that are behind.
+pub const APPROVAL_LIFETIME: Duration = Duration::from_secs(60);
+/// A member with more unpublished writes is catching up, and follows no cut. It bounds a report too.
+pub const MAX_REPORTED_WRITE_COUNT: usize = 256;
 
 // Divergence
 

@@ -6,6 +6,7 @@ use mergemesh_types::{CHUNK_SIZE, ContributionSet, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::tuning::MAX_STRIPE_CHUNK_COUNT;
+use crate::CutMessage;
 
 /// Twice a stripe, which leaves room for a patch that does not compress.
 pub const MAX_STRIPE_FRAME_SIZE: usize = 2 * MAX_STRIPE_CHUNK_COUNT as usize * CHUNK_SIZE;
@@ -28,6 +29,8 @@ pub enum StripeRequest {
     Fetch { stripe_index: u32 },
     /// Drops the session's remaining work.
     Close,
+    /// It belongs to no session, and has no reply.
+    Cut { pool_id: Hash, message: CutMessage },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What nodes send each other, and the values on which they must agree.
 
 mod blob;
+mod cut;
 mod guard;
 mod hello;
 mod holdings;
@@ -15,6 +16,7 @@ mod tests;
 pub(crate) use self::previous::PreviousWireLinks;
 pub use self::{
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
+    cut::{CutMessage, CutReport, WriteKey},
     guard::{Guard, Topic},
     hello::FleetHello,
     holdings::{HolderStatus, HoldingPurpose, HoldingReport, HoldingRequest, ItemSet},

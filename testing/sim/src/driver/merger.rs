@@ -66,7 +66,13 @@ impl Version {
         let error_bytes = Vec::from_iter(errors.iter().flat_map(|error| error.to_le_bytes()));
         let model_hash = Hash::hash_parts(&[&set_digest.0, &error_bytes]);
         Self {
-            output: MergeOutput { set_digest, model_hash, is_copy, local_time: None },
+            output: MergeOutput {
+                set_digest,
+                model_hash,
+                is_copy,
+                local_time: None,
+                is_sharing: false,
+            },
             contributions: job.contributions.to_vec().into(),
             slots: job.slots.clone(),
             is_faulty: false,

@@ -284,6 +284,9 @@ impl World {
                 self.check_version_slots(node, &job);
                 self.start_merge(node, job);
             }
+            Effect::SendCutMessage { address, pool_id, message } => {
+                self.send_cut_message(node, &address, pool_id, message)
+            }
             Effect::CancelMerge { pool_id } => self.cancel_merge(node, pool_id),
             Effect::Publish { pool_id } => self.publish_candidate(node, pool_id),
             Effect::ServeChannel { pool_id, name, version } => {

@@ -177,12 +177,20 @@ impl<'a> JobCheck<'a> {
         slots.filter(|slot| self.find_value(slot, id).is_some()).collect()
     }
 
+    /// Returns whether a partial job may keep the contribution through a slot that it leaves unchanged.
+    fn may_be_in_deferred_slot(&self, id: Hash) -> bool {
+        let slots = self.slots.list_slots(&id);
+        self.job.is_partial
+            && self.previous_ids.contains(&id)
+            && (slots.is_empty() || slots.iter().any(|slot| !self.values.contains_key(slot)))
+    }
+
     /// Returns the slots that can show each contribution, unless a plain push selects it.
     fn check_entries(&self) -> Result<BTreeMap<Hash, Vec<&'a SlotKey>>, Failure> {
         let ids = self.job.contributions.iter().map(|entry| entry.contribution_id);
         let candidates: BTreeMap<_, _> = ids
             .filter(|id| self.slots.get_plain_weight(*id).is_none())
-            .filter(|id| !(self.job.is_deferring && self.previous_ids.contains(id)))
+            .filter(|id| !self.may_be_in_deferred_slot(*id))
             .map(|id| (id, self.list_candidate_slots(id)))
             .collect();
         let mut assignment = BTreeMap::new();
@@ -242,7 +250,7 @@ impl<'a> JobCheck<'a> {
         let live = process.observation.ledger.iter_live(job.pool_id);
         let mut selected_ids = (slots.iter_heads().filter_map(|head| head.get_selected_id()))
             .chain(live.map(|(_, entry)| entry.contribution_id));
-        job.is_deferring
+        job.is_partial
             || world.may_rollback_wait_for_record(node, job.pool_id)
             || selected_ids.any(|id| !self.is_held(id) && !self.is_retracted(id))
     }
@@ -420,36 +428,25 @@ impl<'a> JobCheck<'a> {
             .or_else(|| push.map(|((_, id), _)| format!("of {id:?}, whose payload may arrive")))
     }
 
-    /// A deferring job advances only the slots of the last version's retracted contributions. That of a
-    /// winner becomes empty, and that of a replaced one follows the rules of every job.
-    fn check_deferring_job(mut self) -> Result<SlotHistories, Failure> {
+    /// A partial job follows the rules of every job in each slot of a contribution that it adds or
+    /// removes. It has no part of a rollback or of a team-wide write, and it follows a version.
+    fn check_partial_job(mut self) -> Result<SlotHistories, Failure> {
         let Self { process, job, slots, .. } = self;
-        let latest = process.pools.get(&job.pool_id).and_then(|pool| pool.latest.as_ref());
-        let published = latest.map_or(&[][..], |latest| &latest.contributions);
+        let Some(latest) = process.get_latest(&job.pool_id) else {
+            return Err((Check::CatchUpBeforeServing, "with deferred writes".to_owned()));
+        };
         let (kept, removed): (Vec<&Contribution>, Vec<_>) =
-            published.iter().partition(|entry| job.contributions.contains(entry));
-        let mut histories = self.histories.clone();
-        for id in removed.iter().map(|entry| entry.contribution_id) {
-            if !self.is_retracted(id) {
-                return Err((Check::NoSlotGap, format!("without {id:?}, which is not retracted")));
-            }
-            for slot in slots.iter_heads().map(|head| &head.content.slot) {
-                let values = slots.list_values(slot);
-                if let Some(winner) = values.last().filter(|it| it.selected_id == Some(id)) {
-                    // If the slot still shows a predecessor, `id` was served through another slot.
-                    let min_order = self.histories.get(slot).map(|it| it.order).unwrap_or_default();
-                    let shown = values.iter().filter(|value| {
-                        value.order >= min_order
-                            && kept.iter().any(|it| value.selected_id == Some(it.contribution_id))
-                    });
-                    let possible = Vec::from_iter(shown.chain([winner]).copied());
-                    let history = self.extend_history(slot, &possible);
-                    histories.extend(history.map(|history| (slot.clone(), history)));
-                } else if values.iter().any(|value| value.selected_id == Some(id)) {
-                    self.values.insert(slot, self.list_permitted_values(slot));
-                }
+            latest.contributions.iter().partition(|entry| job.contributions.contains(entry));
+        let added = job.contributions.iter().filter(|entry| !kept.contains(entry));
+        let changed_ids = added.chain(removed.iter().copied()).map(|entry| entry.contribution_id);
+        let changed_ids = BTreeSet::from_iter(changed_ids);
+        for slot in slots.iter_heads().map(|head| &head.content.slot) {
+            let mut ids = slots.list_values(slot).into_iter().filter_map(|value| value.selected_id);
+            if ids.any(|id| changed_ids.contains(&id)) {
+                self.values.insert(slot, self.list_permitted_values(slot));
             }
         }
+        let mut histories = self.histories.clone();
         let find_deactivation_batch = |entry: &&Contribution| {
             let id = entry.contribution_id;
             let has_one_slot =
@@ -466,20 +463,6 @@ impl<'a> JobCheck<'a> {
                 Check::AtomicRollback,
                 format!("with a part of the deactivations of {id:?}"),
             ));
-        }
-        // A kept contribution is served through another slot, so it explains none of these.
-        for values in self.values.values_mut() {
-            values.retain(|value| {
-                kept.iter().all(|it| value.selected_id != Some(it.contribution_id))
-            });
-        }
-        let mut added = job.contributions.iter().filter(|entry| !kept.contains(entry));
-        if removed.is_empty()
-            || added.any(|entry| self.list_candidate_slots(entry.contribution_id).is_empty())
-        {
-            let message =
-                "with deferred writes, but not only for the slots of retractions".to_owned();
-            return Err((Check::SlotOrder, message));
         }
         for (slot, values) in self.infer_values()? {
             let is_new_rollback = |value: &SlotValue| {
@@ -541,8 +524,8 @@ impl World {
         let values = SlotValues::new();
         let mut check =
             JobCheck { world: self, node, process, job, slots, histories, previous_ids, values };
-        if job.is_deferring {
-            return check.check_deferring_job();
+        if job.is_partial {
+            return check.check_partial_job();
         }
         let keys = slots.iter_heads().map(|head| &head.content.slot);
         check.values = keys.map(|slot| (slot, check.list_permitted_values(slot))).collect();

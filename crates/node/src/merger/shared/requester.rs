@@ -182,7 +182,8 @@ impl Merger {
         self.record_outcome(pool, outcome);
         let set_digest = engine.compute_set_digest(&job.contributions);
         let model_hash = combine_chunk_hashes(&chunk_hashes);
-        Ok(MergeOutput { set_digest, model_hash, is_copy, local_time: Some(local_time) })
+        let local_time = Some(local_time);
+        Ok(MergeOutput { set_digest, model_hash, is_copy, local_time, is_sharing: !is_once })
     }
 
     /// Returns the hashes of the model's chunks.

@@ -6,9 +6,9 @@
 
 mod earlier_writes;
 mod older;
-mod retractions;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod view;
 
 use std::{
@@ -29,6 +29,7 @@ use super::selection::{
     Blocker, ContributionState, LastVersion, SlotInput, SlotValue, blocks_rollback,
     list_fetched_predecessors, select_value,
 };
+use super::write_groups::DeferredWrites;
 use crate::{publish::tuning::MAX_DEFERRED_PAYLOADS, transfer::SlotBacklog};
 
 #[derive(Clone, Default)]
@@ -261,20 +262,23 @@ impl Slots {
         self.unsettled.keys().take_while(|_| has_ended).cloned().collect()
     }
 
-    /// Notes that a job has the slots' next values.
-    pub fn record_job(&mut self) {
-        let values = self.changed.iter().map(|key| (key.clone(), self.unsettled[key].next));
-        let values = values.collect::<Vec<_>>();
+    /// Notes that a job has the next values of all slots but those of `deferred`.
+    pub fn record_job(&mut self, view: PoolView<impl Payloads>, deferred: &DeferredWrites) {
         // A slot whose job was discarded is in the new one too, with the value that it has now.
-        self.job_values.iter_mut().for_each(|(key, value)| *value = self.unsettled[key].next);
-        self.job_values.extend(values);
+        let keys = self.changed.iter().chain(self.job_values.keys());
+        let (deferred_keys, keys): (BTreeSet<_>, BTreeSet<_>) =
+            keys.cloned().partition(|key| deferred.slot_keys.contains(key));
+        self.job_values = keys.iter().map(|key| (key.clone(), self.unsettled[key].next)).collect();
         self.unsettled.values_mut().for_each(|slot| slot.unpublished_winner = None);
-        let applied = self.unsettled.iter().take_while(|_| !self.is_rollback_blocked());
+        let has_rollbacks = deferred.is_empty() && !self.is_rollback_blocked();
+        let applied = self.unsettled.iter().take_while(|_| has_rollbacks);
         let omissions = applied.filter_map(|(key, slot)| {
             let winner = slot.missing.first().filter(|missing| missing.is_winner)?;
             (winner.state == ContributionState::Unavailable).then(|| (key.clone(), winner.order))
         });
         self.job_omissions = omissions.collect();
+        // Only the discarded job may have kept these slots unsettled.
+        self.update_slots(view, deferred_keys);
     }
 
     /// Notes that `set`, that of the last job, is published.

@@ -352,7 +352,7 @@ impl Node {
         let entries = ids.iter().filter_map(|id| self.slots.get_next_entry(view.set, id));
         self.ready.apply_changes(ids.iter().copied(), entries);
         (!self.slots.is_blocked()).then_some(())?;
-        self.slots.record_job();
+        self.slots.record_job(view, &Default::default());
         Some(())
     }
 
@@ -722,7 +722,7 @@ fn a_write_is_published_with_the_first_job_that_has_it_or_a_later_one() {
     node.apply_event(PUSH);
     let key = SlotKey { team: "t".into(), name: SlotName::Named("a".into()) };
     let write = get_view!(node).set.get_head_write(&key).unwrap().clone();
-    node.slots.record_job();
+    node.slots.record_job(get_view!(node), &Default::default());
     node.apply_event(PUSH);
     node.apply_event(set_state(0, Held));
     node.slots.record_publication(get_view!(node), &node.ready);

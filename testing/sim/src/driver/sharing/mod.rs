@@ -1,6 +1,7 @@
 //! Shared merges. A job runs the production [`SharedMerge`](mergemesh_protocol::SharedMerge), and the
 //! owners, their connections and the bytes are models of `crates/node/src/merger/shared`.
 
+mod cuts;
 mod owner;
 mod requester;
 mod session;

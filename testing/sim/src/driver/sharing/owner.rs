@@ -98,6 +98,7 @@ impl World {
         let (node, pool_id) = (session.owner.node, session.job.pool_id);
         let owner = self.get_owner(node, &pool_id).filter(|owner| owner.has_engine);
         match (request, owner) {
+            (StripeRequest::Cut { .. }, _) => unreachable!("a cut message has no session"),
             (StripeRequest::Close, _) => session.is_open.set(false),
             (StripeRequest::Open(_), Some(_)) => {
                 session.is_open.set(true);

@@ -268,6 +268,7 @@ impl World {
         let errors = requester.written.iter().map(|it| it.expect("it was accepted").error);
         let mut version = Version::new(&job, errors.collect(), outcome.received_size > 0);
         version.output.local_time = Some(self.scenario.merge_time);
+        version.output.is_sharing = true;
         let version = self.check_shared_version(node, version, &outcome);
 
         let report = &mut self.report.sharing;

@@ -14,7 +14,7 @@ use super::Patch;
 use crate::{driver::transport::RETRANSMISSION_TIMEOUT, world::World};
 
 /// The size of every frame but a patch.
-const FRAME_SIZE: u64 = 100;
+pub(super) const FRAME_SIZE: u64 = 100;
 /// The share of the lost packets that end their connection.
 const RESET_SHARE: f64 = 0.02;
 /// The kernel abandons the unsent data of a closed socket after a few retransmissions.

@@ -1,0 +1,235 @@
+//! Reports a member's writes to the proposer, and selects those of its next job.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use mergemesh_types::Hash;
+
+use crate::{
+    MergeOutput,
+    publish::{
+        tuning::{
+            APPROVAL_LIFETIME, CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_CUT_PAYLOAD_WAIT,
+            MERGE_TIME_SAMPLE_COUNT, PROPOSER_TIMEOUT, REPORT_INTERVAL,
+        },
+        write_groups::{DeferredWrites, Item, WriteGroup},
+    },
+    wire::{CutReport, WriteKey},
+};
+
+pub(in crate::publish) struct MemberState<F> {
+    pub is_merging: bool,
+    /// Returns [`CutReport::is_receiving`]. It visits every transfer.
+    pub is_receiving: F,
+}
+
+struct ReadyGroup {
+    writes: WriteGroup,
+    keys: Vec<WriteKey>,
+    /// Since when one of its slots or contributions has had a ready write.
+    ready_time: Duration,
+}
+
+#[derive(Default)]
+pub(in crate::publish) struct Follower {
+    /// How long a ready write waits for a cut. `None` unless the node shares the pool's merges.
+    cut_timeout: Option<Duration>,
+    merge_times: VecDeque<Duration>,
+    /// When the last job ended.
+    idle_time: Duration,
+
+    groups: Vec<ReadyGroup>,
+    pending_keys: BTreeSet<WriteKey>,
+    /// The items of the last job, whose later writes have waited only since its publication.
+    job_items: BTreeSet<Item>,
+    proposed_keys: BTreeSet<WriteKey>,
+    /// When each write was first heard in a cut. The writes of one cut have one time.
+    cut_times: BTreeMap<WriteKey, Duration>,
+
+    last_report: CutReport,
+    has_changed: bool,
+    next_report_time: Duration,
+    /// The candidates at the last report. The first that is no suspect is the proposer.
+    ranking: Vec<Arc<str>>,
+    suspects: BTreeSet<Arc<str>>,
+    /// When the first report was sent that the proposer has not answered.
+    unanswered_time: Option<Duration>,
+}
+
+fn list_keys(group: &WriteGroup) -> Vec<WriteKey> {
+    if group.added_ids.is_empty() {
+        group.published_entries.keys().map(|id| WriteKey::new(id, false)).collect()
+    } else {
+        group.added_ids.iter().map(|id| WriteKey::new(id, true)).collect()
+    }
+}
+
+/// The next job.
+impl Follower {
+    pub fn is_sharing(&self) -> bool {
+        self.cut_timeout.is_some()
+    }
+
+    /// Returns whether [`Self::select_deferred_writes`] decides on the next job.
+    pub fn is_following(&self) -> bool {
+        !self.groups.is_empty() && (self.ranking.is_empty() || self.get_proposer().is_some())
+    }
+
+    /// `duration` is that of the job, and `output` its result unless it failed.
+    pub fn end_job(&mut self, now: Duration, duration: Duration, output: Option<MergeOutput>) {
+        (self.idle_time, self.has_changed) = (now, true);
+        self.proposed_keys.clear();
+        let Some(output) = output else { return };
+        let local_time = output.local_time.filter(|_| output.is_sharing);
+        self.cut_timeout = local_time.map(|time| time.clamp(CUT_TIMEOUTS.start, CUT_TIMEOUTS.end));
+        self.merge_times.truncate(MERGE_TIME_SAMPLE_COUNT - 1);
+        self.merge_times.push_front(duration);
+    }
+
+    pub fn record_publication(&mut self, now: Duration) {
+        let job_items = std::mem::take(&mut self.job_items);
+        let published =
+            self.groups.iter_mut().filter(|it| !it.writes.items.is_disjoint(&job_items));
+        published.for_each(|group| group.ready_time = now);
+    }
+
+    /// Replaces the unpublished writes. Both are empty if the next job can follow no cut.
+    pub fn set_writes(&mut self, now: Duration, groups: Vec<WriteGroup>, pending_ids: &[Hash]) {
+        let previous = std::mem::take(&mut self.groups);
+        let ready_times = BTreeMap::from_iter(
+            previous
+                .iter()
+                .flat_map(|group| group.writes.items.iter().map(|item| (item, group.ready_time))),
+        );
+        self.groups = Vec::from_iter(groups.into_iter().map(|writes| {
+            let times = writes.items.iter().filter_map(|item| ready_times.get(item).copied());
+            ReadyGroup { ready_time: times.min().unwrap_or(now), keys: list_keys(&writes), writes }
+        }));
+        self.pending_keys = pending_ids.iter().map(|id| WriteKey::new(id, true)).collect();
+        self.has_changed = true;
+    }
+
+    /// Returns how long the oldest ready write has waited beyond its timeout.
+    pub fn get_overdue_time(&self, now: Duration) -> Duration {
+        let ready_time = self.groups.iter().map(|group| group.ready_time).min();
+        let deadline = ready_time.zip(self.cut_timeout).map(|(time, timeout)| time + timeout);
+        now.saturating_sub(deadline.unwrap_or(now))
+    }
+
+    /// Returns `None` while the next job must wait for a cut, or for a payload of one. Otherwise that
+    /// job must start now.
+    pub fn select_deferred_writes(
+        &mut self,
+        now: Duration,
+        is_receiving: impl FnOnce() -> bool,
+    ) -> Option<DeferredWrites> {
+        // Owners keep the stripes of earlier cuts, so a member that lacks a payload merges the last
+        // cut before that payload's.
+        let incomplete_time = (self.pending_keys.iter().filter_map(|key| self.cut_times.get(key)))
+            .filter(|time| now < **time + MAX_CUT_PAYLOAD_WAIT)
+            .min();
+        let is_in_cut = |key: &WriteKey| {
+            (self.cut_times.get(key)).is_some_and(|time| {
+                now < *time + APPROVAL_LIFETIME && incomplete_time.is_none_or(|end| time < end)
+            })
+        };
+        let is_due =
+            |group: &ReadyGroup| group.writes.is_mandatory || group.keys.iter().any(is_in_cut);
+        let is_overdue = |group: &ReadyGroup| {
+            self.cut_timeout.is_none_or(|timeout| now >= group.ready_time + timeout)
+        };
+        let (mut included, mut deferred): (Vec<_>, Vec<_>) =
+            self.groups.iter().partition(|group| is_due(group) || is_overdue(group));
+        // After a long job every write is overdue, but the next cut is about to arrive.
+        let may_start = included.iter().any(|group| is_due(group))
+            || !included.is_empty() && now >= self.idle_time + CUT_ROUND_TRIP;
+        if !may_start {
+            // Every member selects the same set for an isolated write.
+            let [group] = &self.groups[..] else { return None };
+            let is_new = group.ready_time == now && self.idle_time < now;
+            if !is_new || !self.pending_keys.is_empty() || is_receiving() {
+                return None;
+            }
+            (included, deferred) = (vec![group], Vec::new());
+            self.proposed_keys.extend(&group.keys);
+        }
+        self.job_items = included.iter().flat_map(|it| it.writes.items.iter().cloned()).collect();
+        Some(DeferredWrites::new(deferred.iter().map(|group| &group.writes)))
+    }
+}
+
+/// The messages.
+impl Follower {
+    pub(super) fn is_reporting(&self) -> bool {
+        !self.last_report.is_empty()
+    }
+
+    fn get_proposer(&self) -> Option<&Arc<str>> {
+        self.ranking.iter().find(|address| !self.suspects.contains(*address))
+    }
+
+    pub(super) fn handle_cut(&mut self, now: Duration, sender: &Arc<str>, keys: &[WriteKey]) {
+        self.suspects.remove(sender);
+        if self.get_proposer() == Some(sender) {
+            self.unanswered_time = None;
+            self.cut_times.retain(|_, time| now < *time + APPROVAL_LIFETIME);
+            keys.iter().for_each(|key| _ = self.cut_times.entry(*key).or_insert(now));
+        }
+    }
+
+    /// Returns a report after each change, and at an interval while the member has work.
+    pub(super) fn poll_report(
+        &mut self,
+        now: Duration,
+        state: MemberState<impl FnOnce() -> bool>,
+    ) -> Option<CutReport> {
+        let is_merging = state.is_merging && self.is_sharing();
+        let has_timed_out = self.unanswered_time.is_some_and(|time| now >= time + PROPOSER_TIMEOUT);
+        let is_due = self.is_reporting() && (now >= self.next_report_time || has_timed_out);
+        let has_changed = std::mem::take(&mut self.has_changed);
+        if !is_due && !has_changed && is_merging == self.last_report.is_merging {
+            return None;
+        }
+        if has_timed_out {
+            self.suspects.extend(self.get_proposer().cloned());
+            self.unanswered_time = None;
+        }
+        let mut report = CutReport {
+            ready_keys: self.groups.iter().flat_map(|group| &group.keys).copied().collect(),
+            pending_keys: self.pending_keys.clone(),
+            proposed_keys: self.proposed_keys.clone(),
+            is_merging,
+            ..CutReport::default()
+        };
+        if !report.is_empty() {
+            let min_merge_time = self.merge_times.iter().min().copied().unwrap_or_default();
+            report.min_merge_ms = min_merge_time.as_millis().try_into().unwrap_or(u32::MAX);
+            report.is_receiving = (state.is_receiving)();
+        }
+        (is_due || report != self.last_report).then(|| {
+            (self.last_report, self.next_report_time) = (report.clone(), now + REPORT_INTERVAL);
+            report
+        })
+    }
+
+    /// Returns who gets the last report: the proposer, and the suspects before it, which return to
+    /// their role with their next answer.
+    pub(super) fn select_recipients(
+        &mut self,
+        now: Duration,
+        ranking: Vec<Arc<str>>,
+    ) -> Vec<Arc<str>> {
+        let previous_proposer = self.get_proposer().cloned();
+        self.suspects.retain(|address| ranking.contains(address));
+        self.ranking = ranking;
+        let is_unchanged = self.get_proposer() == previous_proposer.as_ref();
+        self.unanswered_time = (self.is_reporting() && self.get_proposer().is_some())
+            .then(|| self.unanswered_time.filter(|_| is_unchanged).unwrap_or(now));
+        let suspect_count =
+            self.ranking.iter().take_while(|it| self.suspects.contains(*it)).count();
+        self.ranking.iter().take(suspect_count + 1).cloned().collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! Decides when a cell merges which writes. It needs no record or payload, only the members' reports,
+//! so a substitute takes over with its first reports.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use crate::{
+    publish::tuning::{
+        APPROVAL_LIFETIME, MAX_CUT_PAYLOAD_WAIT, MAX_PACING_INTERVAL, MIN_CUT_WRITE_LIMIT,
+        PROPOSER_POLL_INTERVAL, RECORD_SPREAD_TIME, REPORT_LIFETIME, STRAGGLER_DIVISOR,
+        STRAGGLER_TIMEOUT,
+    },
+    wire::{CutReport, WriteKey},
+};
+
+#[derive(Default)]
+pub(super) struct Proposer {
+    /// By address, each member's last report and its arrival. A member without work has none.
+    reports: BTreeMap<Arc<str>, (CutReport, Duration)>,
+    /// When each write that is in no cut was first reported.
+    report_times: BTreeMap<WriteKey, Duration>,
+    /// When each write of a recent cut entered it.
+    cut_times: BTreeMap<WriteKey, Duration>,
+    /// Since when at most half of the members have been busy.
+    majority_idle_time: Option<Duration>,
+    is_cell_busy: bool,
+    /// When the cell last ceased to be busy.
+    idle_time: Option<Duration>,
+    next_poll: Duration,
+}
+
+impl Proposer {
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
+    pub fn is_poll_due(&self, now: Duration) -> bool {
+        (self.has_reports() || self.is_cell_busy) && now >= self.next_poll
+    }
+
+    /// Returns the report's writes that are in earlier cuts, unless it needs no answer.
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        sender: &Arc<str>,
+        report: CutReport,
+    ) -> Option<Vec<WriteKey>> {
+        self.next_poll = now;
+        if report.is_empty() {
+            self.reports.remove(sender);
+            return None;
+        }
+        self.cut_times.retain(|_, time| now < *time + APPROVAL_LIFETIME);
+        let keys = report.ready_keys.union(&report.pending_keys).copied();
+        let (cut_keys, new_keys): (Vec<_>, Vec<_>) =
+            keys.partition(|key| self.cut_times.contains_key(key));
+        if self.reports.is_empty() {
+            self.report_times.clear();
+        }
+        new_keys.into_iter().for_each(|key| _ = self.report_times.entry(key).or_insert(now));
+        self.reports.insert(sender.clone(), (report, now));
+        Some(cut_keys)
+    }
+
+    fn count_reports(&self, is_match: impl Fn(&CutReport) -> bool) -> usize {
+        self.reports.values().filter(|(report, _)| is_match(report)).count()
+    }
+
+    /// Returns the next cut, if one is due in a cell of `member_count`.
+    pub fn poll_cut(&mut self, now: Duration, member_count: usize) -> Option<Vec<WriteKey>> {
+        self.next_poll = now + PROPOSER_POLL_INTERVAL;
+        self.reports.retain(|_, (_, time)| now < *time + REPORT_LIFETIME);
+        self.report_times.retain(|key, _| {
+            (self.reports.values())
+                .any(|(it, _)| it.ready_keys.contains(key) || it.pending_keys.contains(key))
+        });
+        self.update_idle_time(now, member_count);
+        let is_proposed =
+            |key: &WriteKey| self.count_reports(|report| report.proposed_keys.contains(key)) > 0;
+        let mut keys = Vec::from_iter(self.report_times.keys().copied().filter(is_proposed));
+        if keys.is_empty() && !self.is_cell_busy && !self.is_pacing(now) {
+            keys = self.select_writes(now, member_count);
+        }
+        for key in &keys {
+            self.report_times.remove(key);
+            self.cut_times.insert(*key, now);
+        }
+        (!keys.is_empty()).then_some(keys)
+    }
+
+    /// The cell is busy until nearly all members have finished the last cut, or most have for a while.
+    fn update_idle_time(&mut self, now: Duration, member_count: usize) {
+        let is_awaited = |key: &WriteKey| {
+            self.cut_times.get(key).is_some_and(|time| now < *time + MAX_CUT_PAYLOAD_WAIT)
+        };
+        let busy_count = self.count_reports(|report| {
+            report.is_merging
+                || report.ready_keys.iter().any(|key| self.cut_times.contains_key(key))
+                || report.pending_keys.iter().any(is_awaited)
+        });
+        let max_straggler_count = member_count / STRAGGLER_DIVISOR;
+        let has_stragglers = busy_count > max_straggler_count;
+        self.majority_idle_time = (has_stragglers && 2 * busy_count <= member_count)
+            .then(|| self.majority_idle_time.unwrap_or(now));
+        let is_cell_busy = has_stragglers
+            && self.majority_idle_time.is_none_or(|time| now < time + STRAGGLER_TIMEOUT);
+        if std::mem::replace(&mut self.is_cell_busy, is_cell_busy) && !is_cell_busy {
+            self.idle_time = Some(now);
+        }
+    }
+
+    /// While most members receive payloads, a pause as long as a version leaves those half of each link.
+    fn is_pacing(&self, now: Duration) -> bool {
+        let mut times = Vec::from_iter(self.reports.values().map(|(it, _)| it.min_merge_ms));
+        times.sort_unstable();
+        let median_ms = times.get(times.len() / 2).copied().unwrap_or_default();
+        let interval = Duration::from_millis(median_ms.into()).min(MAX_PACING_INTERVAL);
+        2 * self.count_reports(|report| report.is_receiving) > self.reports.len()
+            && self.idle_time.is_some_and(|time| now < time + interval)
+    }
+
+    /// Returns the oldest writes that nearly all members have ready. Once a write's record has had time
+    /// to spread, a member that omits it is down, merges locally, or has published it.
+    fn select_writes(&self, now: Duration, member_count: usize) -> Vec<WriteKey> {
+        let mut writes = Vec::from_iter(self.report_times.iter().filter(|(key, time)| {
+            let ready_count = self.count_reports(|report| report.ready_keys.contains(key));
+            let lacking_count = if now < **time + RECORD_SPREAD_TIME {
+                member_count.saturating_sub(ready_count)
+            } else {
+                self.count_reports(|report| report.pending_keys.contains(key))
+            };
+            ready_count > 0 && lacking_count <= member_count / STRAGGLER_DIVISOR
+        }));
+        writes.sort_by_key(|(_, time)| **time);
+        writes.truncate(MIN_CUT_WRITE_LIMIT.max(writes.len() / 2));
+        writes.into_iter().map(|(key, _)| *key).collect()
+    }
+}

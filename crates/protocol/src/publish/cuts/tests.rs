@@ -1,0 +1,211 @@
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::{Follower, MemberState, Proposer};
+use crate::{
+    MergeOutput,
+    publish::{
+        tuning::{
+            CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_CUT_PAYLOAD_WAIT, PROPOSER_TIMEOUT,
+            RECORD_SPREAD_TIME, REPORT_LIFETIME, STRAGGLER_TIMEOUT,
+        },
+        write_groups::{Item, WriteGroup},
+    },
+    wire::{CutReport, WriteKey},
+};
+
+const MEMBER_COUNT: usize = 16;
+const START: Duration = Duration::from_secs(100);
+const MERGE_TIME: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(10);
+
+fn get_id(number: u8) -> Hash {
+    Hash([number; 32])
+}
+
+fn list_keys(numbers: &[u8]) -> Vec<WriteKey> {
+    numbers.iter().map(|number| WriteKey::new(&get_id(*number), true)).collect()
+}
+
+fn create_report(ready: &[u8], pending: &[u8]) -> CutReport {
+    let [ready_keys, pending_keys] = [ready, pending].map(|it| BTreeSet::from_iter(list_keys(it)));
+    let min_merge_ms = MERGE_TIME.as_millis() as u32;
+    CutReport { ready_keys, pending_keys, min_merge_ms, ..CutReport::default() }
+}
+
+fn create_merging_report(ready: &[u8]) -> CutReport {
+    CutReport { is_merging: true, ..create_report(ready, &[]) }
+}
+
+impl Proposer {
+    /// Consecutive members send `reports`, each as many as its count. Returns the cut.
+    fn run_round(&mut self, now: Duration, reports: &[(usize, CutReport)]) -> Vec<WriteKey> {
+        let reports =
+            reports.iter().flat_map(|(count, report)| std::iter::repeat_n(report, *count));
+        for (index, report) in reports.enumerate() {
+            self.handle_report(now, &index.to_string().into(), report.clone());
+        }
+        self.poll_cut(now, MEMBER_COUNT).unwrap_or_default()
+    }
+}
+
+#[test]
+fn a_cut_has_the_writes_that_nearly_all_members_have_ready() {
+    let reports = [
+        (13, create_report(&[1, 2, 3], &[])),
+        (1, create_report(&[1, 2], &[3])),
+        (2, create_report(&[1], &[2, 3])),
+    ];
+    assert_eq!(Proposer::default().run_round(START, &reports), list_keys(&[1, 2]));
+}
+
+#[test]
+fn silent_members_delay_a_cut_only_while_the_record_spreads() {
+    let (mut proposer, reports) = (Proposer::default(), [(8, create_report(&[1], &[]))]);
+    assert_eq!(proposer.run_round(START, &reports), []);
+    assert_eq!(proposer.run_round(START + RECORD_SPREAD_TIME, &reports), list_keys(&[1]));
+}
+
+#[test]
+fn a_cut_waits_for_the_previous_one_but_not_for_slow_or_dead_members() {
+    for (busy_count, is_dead, delay) in
+        [(2, false, Duration::ZERO), (8, false, STRAGGLER_TIMEOUT), (9, true, REPORT_LIFETIME)]
+    {
+        let mut proposer = Proposer::default();
+        assert_eq!(proposer.run_round(START, &[(16, create_report(&[1], &[]))]), list_keys(&[1]));
+        // The cut has not arrived yet.
+        assert_eq!(proposer.run_round(START, &[(16, create_report(&[1, 2], &[]))]), []);
+        assert_eq!(proposer.run_round(START, &[(16, create_merging_report(&[1, 2]))]), []);
+        let reports = [
+            (16 - busy_count, create_report(&[2], &[])),
+            (if is_dead { 0 } else { busy_count }, create_merging_report(&[1, 2])),
+        ];
+        let mut delays = (0..200).map(|index| STEP * index);
+        let first_delay = delays.find(|it| !proposer.run_round(START + *it, &reports).is_empty());
+        assert_eq!(first_delay, Some(delay));
+    }
+}
+
+#[test]
+fn versions_are_paced_only_while_payloads_arrive() {
+    for (is_receiving, delay) in [(false, Duration::ZERO), (true, MERGE_TIME)] {
+        let mut proposer = Proposer::default();
+        assert_eq!(proposer.run_round(START, &[(16, create_merging_report(&[1]))]), []);
+        let reports = [(16, CutReport { is_receiving, ..create_report(&[2], &[]) })];
+        let mut delays = (0..200).map(|index| STEP * index);
+        let first_delay = delays.find(|it| !proposer.run_round(START + *it, &reports).is_empty());
+        assert_eq!(first_delay, Some(delay));
+    }
+}
+
+#[test]
+fn a_proposed_write_becomes_a_cut_at_once_and_a_late_member_hears_it() {
+    let mut proposer = Proposer::default();
+    let proposed_keys = BTreeSet::from_iter(list_keys(&[1]));
+    let reports = [(1, CutReport { proposed_keys, ..create_merging_report(&[1]) })];
+    assert_eq!(proposer.run_round(START, &reports), list_keys(&[1]));
+    let answer = proposer.handle_report(START, &"late".into(), create_report(&[2], &[1]));
+    assert_eq!(answer, Some(list_keys(&[1])));
+}
+
+impl Follower {
+    /// Returns a follower whose last merge was shared and ended at `end_time`.
+    fn create_idle(end_time: Duration) -> Self {
+        let (mut follower, hash) = (Self::default(), Hash::default());
+        let output = MergeOutput {
+            set_digest: hash,
+            model_hash: hash,
+            is_copy: true,
+            local_time: Some(MERGE_TIME),
+            is_sharing: true,
+        };
+        follower.end_job(end_time, MERGE_TIME, Some(output));
+        follower
+    }
+
+    fn set_pushes(&mut self, now: Duration, ready: &[u8], pending: &[u8]) {
+        let groups = ready.iter().map(|number| get_id(*number)).map(|id| WriteGroup {
+            items: [Item::Contribution(id)].into(),
+            published_entries: [(id, None)].into(),
+            added_ids: vec![id],
+            is_mandatory: false,
+        });
+        let pending_ids = Vec::from_iter(pending.iter().map(|number| get_id(*number)));
+        self.set_writes(now, groups.collect(), &pending_ids);
+    }
+
+    /// Returns the pushes that the job defers, if one starts.
+    fn list_deferred(&mut self, now: Duration, is_receiving: bool) -> Option<Vec<u8>> {
+        let deferred = self.select_deferred_writes(now, || is_receiving)?;
+        Some(deferred.ids.iter().map(|id| id.0[0]).collect())
+    }
+
+    /// Returns the recipients of the report that is due.
+    fn send_report(&mut self, now: Duration) -> String {
+        let report =
+            self.poll_report(now, MemberState { is_merging: false, is_receiving: || false });
+        let ranking = ["a", "b", "c"].map(Arc::from).into();
+        report.map(|_| self.select_recipients(now, ranking).concat()).unwrap_or_default()
+    }
+}
+
+#[test]
+fn only_an_isolated_write_starts_without_a_cut() {
+    for (end_time, ready, pending, is_receiving, expected) in [
+        (Duration::ZERO, &[1][..], &[][..], false, Some(vec![])),
+        (Duration::ZERO, &[1], &[], true, None),
+        (Duration::ZERO, &[1], &[2], false, None),
+        (Duration::ZERO, &[1, 2], &[], false, None),
+        (START, &[1], &[], false, None),
+    ] {
+        let mut follower = Follower::create_idle(end_time);
+        follower.set_pushes(START, ready, pending);
+        assert_eq!(follower.list_deferred(START, is_receiving), expected);
+    }
+}
+
+#[test]
+fn a_member_skips_to_the_newest_cut_whose_payloads_it_holds() {
+    let mut follower = Follower::create_idle(Duration::ZERO);
+    follower.set_pushes(START, &[1, 2, 4, 5], &[3]);
+    follower.send_report(START);
+    for (index, numbers) in [(0, &[1][..]), (1, &[2]), (2, &[3, 4])] {
+        follower.handle_cut(START + STEP * index, &"a".into(), &list_keys(numbers));
+    }
+    follower.handle_cut(START, &"b".into(), &list_keys(&[5]));
+    let now = START + STEP * 2;
+    assert_eq!(follower.list_deferred(now, false), Some(vec![4, 5]));
+    follower.set_pushes(now, &[4], &[3]);
+    assert_eq!(follower.list_deferred(now, false), None);
+    assert_eq!(follower.list_deferred(now + MAX_CUT_PAYLOAD_WAIT, false), Some(vec![]));
+}
+
+#[test]
+fn a_member_that_hears_no_cut_merges_its_overdue_writes_alone() {
+    let (mut follower, deadline) = (Follower::create_idle(START), START + CUT_TIMEOUTS.start);
+    follower.set_pushes(START, &[1], &[]);
+    follower.set_pushes(START + STEP, &[1, 2], &[]);
+    assert_eq!(follower.list_deferred(deadline - STEP, false), None);
+    assert_eq!(follower.list_deferred(deadline, false), Some(vec![2]));
+    follower.end_job(deadline + MERGE_TIME, MERGE_TIME, None);
+    assert_eq!(follower.list_deferred(deadline + MERGE_TIME, false), None);
+    assert_eq!(follower.list_deferred(deadline + MERGE_TIME + CUT_ROUND_TRIP, false), Some(vec![]));
+}
+
+#[test]
+fn a_silent_proposer_is_replaced_until_it_answers() {
+    let mut follower = Follower::create_idle(Duration::ZERO);
+    follower.set_pushes(START, &[1, 2], &[]);
+    for (index, expected) in [(0, "a"), (1, "ab"), (2, "abc"), (3, "abc")] {
+        assert_eq!(follower.send_report(START + PROPOSER_TIMEOUT * index), expected);
+        assert_eq!(follower.is_following(), index < 3);
+    }
+    let now = START + PROPOSER_TIMEOUT * 4;
+    follower.handle_cut(now, &"a".into(), &[]);
+    assert_eq!(follower.send_report(now), "a");
+
+    follower.set_pushes(now, &[], &[]);
+    assert_eq!(follower.send_report(now), "a");
+    assert_eq!(follower.send_report(now + START), "");
+}

@@ -1,0 +1,47 @@
+//! What ties a slot's unpublished writes to those of other slots.
+
+use mergemesh_types::Hash;
+
+use super::{ContributionState, PoolView, Slots};
+use crate::publish::write_groups::Item;
+
+impl Slots {
+    /// Lists the pairs of items that a version must advance together. `differing_ids` are the
+    /// contributions in which the ready set differs from the published one.
+    pub fn list_ties<'a>(
+        &self,
+        view: PoolView,
+        differing_ids: impl Iterator<Item = &'a Hash>,
+    ) -> Vec<(Item, Item)> {
+        let mut ties = Vec::new();
+        for key in &self.changed {
+            let slot = &self.unsettled[key];
+            let is_applied = |order| slot.published.order < order && order <= slot.next.order;
+            let ids = slot.published.get_id().into_iter().chain(slot.next.get_id());
+            let writes = view.set.list_recent_writes(key).iter().filter(|it| is_applied(it.order));
+            let has_rollback = (view.list_all_values(key, slot.iter_known_values()).iter())
+                .any(|(value, is_rollback)| *is_rollback && is_applied(value.order));
+            let items = (ids.map(Item::Contribution))
+                .chain(writes.map(|write| Item::Batch(write.batch)))
+                .chain(has_rollback.then_some(Item::Rollback));
+            ties.extend(items.map(|item| (Item::Slot(key.clone()), item)));
+        }
+        // A version may have a contribution through a slot that it has since left.
+        for id in differing_ids {
+            let keys = view.set.list_slots(id).into_iter();
+            let keys = keys.filter(|key| self.unsettled.contains_key(key));
+            ties.extend(keys.map(|key| (Item::Slot(key), Item::Contribution(*id))));
+        }
+        ties
+    }
+
+    pub fn count_unsettled_slots(&self) -> usize {
+        self.unsettled.len()
+    }
+
+    /// Iterates over the contributions that enter a slot once their payloads have arrived.
+    pub fn iter_pending_ids(&self) -> impl Iterator<Item = Hash> {
+        let missing = self.unsettled.values().flat_map(|slot| &slot.missing);
+        missing.filter(|it| it.state == ContributionState::Pending).map(|it| it.id)
+    }
+}
