@@ -21,6 +21,7 @@ pub(crate) const POSITION_ALIGNMENT: usize = INTERLEAVED_COUNT * 16;
 #[derive(Clone, Copy)]
 pub(crate) struct Prf([u32; 4]);
 
+#[expect(clippy::needless_range_loop, reason = "see `engine::vector`")]
 impl Prf {
     pub fn new(key: Hash) -> Self {
         Self(std::array::from_fn(|index| u32::from_le_bytes(key.0.as_chunks().0[index])))
@@ -38,26 +39,52 @@ impl Prf {
     /// only signed comparisons.
     #[inline(always)]
     pub fn generate_positions<S: Simd>(self, simd: S, first_counter: u32, positions: &mut [i32]) {
-        let Self(mut keys) = self;
-        // The multiplier is odd, so this flips the result's top bit.
-        keys[3] ^= TOP_BIT;
         // A counter has 16 bits, so the first round is linear in it.
         let counters = S::u32s::from_fn(simd, |lane| first_counter + lane as u32);
-        let mut first_round = (counters + keys[0]) * MULTIPLIERS[0];
+        let mut first_round = (counters + self.0[0]) * MULTIPLIERS[0];
         for positions in positions.chunks_exact_mut(INTERLEAVED_COUNT * S::u32s::LEN) {
             let mut states = [first_round; INTERLEAVED_COUNT];
             for state in &mut states {
                 *state = first_round;
                 first_round += MULTIPLIERS[0].wrapping_mul(S::u32s::LEN as u32);
             }
-            for (&key, &multiplier) in keys[1..].iter().zip(&MULTIPLIERS[1..]) {
-                for state in &mut states {
-                    *state = ((*state ^ (*state >> 16)) + key) * multiplier;
-                }
+            self.finish_rounds::<S>(states, positions);
+        }
+    }
+
+    /// Like [`Self::generate_positions`], for the counters that `positions` holds.
+    #[inline(always)]
+    pub fn convert_counters<S: Simd>(self, simd: S, positions: &mut [i32]) {
+        for positions in positions.chunks_exact_mut(INTERLEAVED_COUNT * S::u32s::LEN) {
+            let mut states = [S::u32s::splat(simd, 0); INTERLEAVED_COUNT];
+            for index in 0..INTERLEAVED_COUNT {
+                let counters = &positions[index * S::u32s::LEN..][..S::u32s::LEN];
+                let counters: S::u32s = S::i32s::from_slice(simd, counters).bitcast();
+                states[index] = (counters + self.0[0]) * MULTIPLIERS[0];
             }
-            for (state, vector) in states.iter().zip(positions.chunks_exact_mut(S::u32s::LEN)) {
-                state.bitcast::<S::i32s>().store_slice(vector);
+            self.finish_rounds::<S>(states, positions);
+        }
+    }
+
+    /// `states` are the results of the first round.
+    #[inline(always)]
+    fn finish_rounds<S: Simd>(
+        self,
+        mut states: [S::u32s; INTERLEAVED_COUNT],
+        positions: &mut [i32],
+    ) {
+        let Self(mut keys) = self;
+        // The multiplier is odd, so this flips the result's top bit.
+        keys[3] ^= TOP_BIT;
+        for round in 1..keys.len() {
+            for index in 0..INTERLEAVED_COUNT {
+                let state = states[index];
+                states[index] = ((state ^ (state >> 16)) + keys[round]) * MULTIPLIERS[round];
             }
+        }
+        for index in 0..INTERLEAVED_COUNT {
+            let vector = &mut positions[index * S::u32s::LEN..][..S::u32s::LEN];
+            states[index].bitcast::<S::i32s>().store_slice(vector);
         }
     }
 }

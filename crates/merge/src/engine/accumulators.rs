@@ -7,7 +7,9 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{MemoryBudget, options::Reservation, summed_set::SummedSet, sums::TileSums};
+use super::{
+    MemoryBudget, options::Reservation, output::TileOutput, summed_set::SummedSet, sums::TileSums,
+};
 
 /// Twice the interval between the writes to a busy pool, so that one pause does not make it idle.
 const DEMAND_HALF_LIFE: Duration = Duration::from_secs(60);
@@ -19,6 +21,7 @@ pub(super) struct ResidentTile {
     pub summed_set: Arc<SummedSet>,
     pub sums: TileSums,
     pub reservation: Reservation,
+    pub output: Option<TileOutput>,
     /// The sums of another set. They have no alternate themselves.
     pub alternate: Option<Box<ResidentTile>>,
 }

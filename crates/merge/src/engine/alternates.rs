@@ -42,8 +42,13 @@ impl Engine {
             let mut sums = TileSums::new(tile.sums.shape, SumBuffers::default());
             sums.copy_from(&tile.sums);
             let summed_set = tile.summed_set.clone();
-            tile.alternate =
-                Some(Box::new(ResidentTile { summed_set, sums, reservation, alternate: None }));
+            tile.alternate = Some(Box::new(ResidentTile {
+                summed_set,
+                sums,
+                reservation,
+                output: None,
+                alternate: None,
+            }));
         }
     }
 

@@ -194,7 +194,13 @@ impl<'a> Derivation<'a> {
             .collect::<Result<Vec<_>, _>>()?;
         let mut updates: Vec<_> = (batch.iter().zip(&mut copies))
             .filter_map(|(BatchTile { tile, mask, .. }, (sums, changes))| {
-                Some(TileUpdate { changes, tile, mask: mask.as_ref(), sums: sums.as_mut()? })
+                Some(TileUpdate {
+                    changes,
+                    tile,
+                    mask: mask.as_ref(),
+                    sums: sums.as_mut()?,
+                    stale_quads: &mut [],
+                })
             })
             .collect();
         pass.updater.apply_changes(&mut updates, CancellationFlag::get_unset(), scratch)?;

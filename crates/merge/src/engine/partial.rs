@@ -59,7 +59,7 @@ impl BaseModel<'_> {
             header,
             range,
             &mut scratch.output,
-            &mut scratch.input,
+            &mut scratch.inputs[0],
         )?);
         Ok(())
     }

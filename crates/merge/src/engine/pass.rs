@@ -11,6 +11,7 @@ use super::{
     accumulators::ResidentTile,
     batch::BatchLength,
     options::Reservation,
+    output::TileOutput,
     snapshot::Snapshot,
     summed_set::Change,
     sums::{Shape, TileSums},
@@ -42,6 +43,8 @@ pub(super) struct BatchTile<'a> {
     pub tile: Tile<'a>,
     pub mask: Option<TileMask>,
     bytes: &'a mut [u8],
+    /// It is outside the tile's slot while it has stale quads.
+    output: Option<TileOutput>,
 }
 
 /// The accumulators of a tile that have left its slot, and the changes that they need.
@@ -65,6 +68,8 @@ pub(super) struct Pass<'a> {
     tile_plans: Vec<TilePlan>,
     /// The hash of each chunk that the sink already holds.
     reused_hashes: Vec<Option<Hash>>,
+    /// Whether all sums that it needs are in memory, so that outputs take no memory from those.
+    has_resident_sums: bool,
     /// Whether the model needs masks that the accumulators don't have.
     pub is_redrawn: bool,
 }
@@ -73,9 +78,19 @@ impl<'a> Pass<'a> {
     /// Returns a pass that reads no accumulators itself.
     pub fn without_origins(engine: &'a Engine, plan: &'a SetPlan, updater: Updater<'a>) -> Self {
         let is_redrawn = plan.masks.as_ref().is_some_and(|masks| !masks.is_rotating());
-        let (snapshot, tile_plans, reused_hashes) = Default::default();
+        let (snapshot, tile_plans, reused_hashes, has_resident_sums) = Default::default();
         let chunks = 0..count_chunks(engine.get_model_size()) as usize;
-        Self { engine, plan, chunks, updater, snapshot, tile_plans, reused_hashes, is_redrawn }
+        Self {
+            engine,
+            plan,
+            chunks,
+            updater,
+            snapshot,
+            tile_plans,
+            reused_hashes,
+            has_resident_sums,
+            is_redrawn,
+        }
     }
 
     pub fn prepare(
@@ -106,7 +121,7 @@ impl<'a> Pass<'a> {
             pass.tile_plans.push(tile_plan);
         }
         engine.accumulators.evict_other_tiles(&engine.memory_budget, missing_size);
-        Ok(pass)
+        Ok(Self { has_resident_sums: missing_size == 0, ..pass })
     }
 
     /// Opens the deltas that the tile needs, and drops its sums in memory if they are of no use.
@@ -226,7 +241,8 @@ impl<'a> Pass<'a> {
         let [first, last] =
             [chunks.start, chunks.end - 1].map(|it| get_chunk_range(size, it as u32));
         let (range, mut output) = (first.start..last.end, std::mem::take(&mut scratch.output));
-        let bytes = self.engine.read_base(base, header, range, &mut output, &mut scratch.input)?;
+        let bytes =
+            self.engine.read_base(base, header, range, &mut output, &mut scratch.inputs[0])?;
         let tile_size = self.engine.tile_size as usize;
         let mut tile_indexes = first.start as usize / tile_size..;
         for bytes in bytes.chunks_mut(batch_length.tile_count * tile_size) {
@@ -260,7 +276,7 @@ impl<'a> Pass<'a> {
         // The locks make a snapshot wait, so it sees each tile before or after its update.
         let mut slots: Vec<_> =
             batch.iter().map(|entry| self.engine.accumulators.tiles[entry.index].lock()).collect();
-        let transients = self.update_accumulators(&batch, &mut slots, scratch)?;
+        let transients = self.update_accumulators(&mut batch, &mut slots, scratch)?;
         let inputs =
             (batch.iter().zip(&slots).zip(&transients)).map(|((entry, slot), transient)| {
                 let accumulators =
@@ -269,6 +285,11 @@ impl<'a> Pass<'a> {
             });
         let inputs: Vec<_> = inputs.collect();
         self.finalize_batch(&mut batch, &inputs, scratch)?;
+        for (entry, slot) in batch.into_iter().zip(&mut slots) {
+            if let Some(resident) = slot.as_mut() {
+                resident.output = entry.output;
+            }
+        }
         transients.into_iter().flatten().for_each(|sums| scratch.release_sums(sums));
         Ok(())
     }
@@ -283,7 +304,7 @@ impl<'a> Pass<'a> {
         let create_entry = |(index, bytes)| {
             let (tile, masks) = (self.engine.create_tile(index), self.plan.masks.as_ref());
             let mask = masks.map(|masks| tile.derive_mask(masks, masks.is_rotating()));
-            BatchTile { index, tile, mask, bytes }
+            BatchTile { index, tile, mask, bytes, output: None }
         };
         tiles.into_iter().map(create_entry).collect()
     }
@@ -299,14 +320,16 @@ impl<'a> Pass<'a> {
         let Self { engine, plan, .. } = self;
         let mut direct_tiles = Vec::new();
         for (entry, &(accumulators, additions)) in batch.iter_mut().zip(inputs) {
-            let BatchTile { tile, mask, bytes, .. } = entry;
+            let BatchTile { tile, mask, bytes, output, .. } = entry;
             let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
             match (accumulators.filter(|_| !self.is_redrawn), mask) {
-                (Some(sums), None) => tile.finalize_bytes(sums, plan, bytes, &mut scratch.batch),
+                (Some(sums), None) => {
+                    tile.finalize_bytes(sums, plan, bytes, output.as_mut(), &mut scratch.batch)
+                }
                 (Some(groups), Some(mask)) => {
                     let mut sums = scratch.take_sums(shape);
                     groups.gather_groups(&mask.rotations, &mut sums);
-                    tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
+                    tile.finalize_bytes(&sums, plan, bytes, None, &mut scratch.batch);
                     scratch.release_sums(sums);
                 }
                 (None, _) => direct_tiles.push((entry, additions, scratch.take_sums(shape))),
@@ -318,11 +341,12 @@ impl<'a> Pass<'a> {
                 tile: &entry.tile,
                 mask: entry.mask.as_ref(),
                 sums,
+                stale_quads: &mut [],
             })
             .collect();
         self.updater.apply_changes(&mut updates, self.updater.cancellation, scratch)?;
         for (BatchTile { tile, bytes, .. }, _, sums) in direct_tiles {
-            tile.finalize_bytes(&sums, plan, bytes, &mut scratch.batch);
+            tile.finalize_bytes(&sums, plan, bytes, None, &mut scratch.batch);
             scratch.release_sums(sums);
         }
         Ok(())
@@ -332,7 +356,7 @@ impl<'a> Pass<'a> {
     /// budget has no room. Does neither if a direct merge of the tile is better.
     fn update_accumulators(
         &self,
-        batch: &[BatchTile<'_>],
+        batch: &mut [BatchTile<'_>],
         slots: &mut [MutexGuard<'_, Option<Box<ResidentTile>>>],
         scratch: &mut Scratch,
     ) -> Result<Vec<Option<TileSums>>, PassError> {
@@ -343,14 +367,15 @@ impl<'a> Pass<'a> {
         } else {
             self.updater.cancellation
         };
-        let mut taken_sums = (batch.iter().zip(&mut *slots))
+        let mut taken_sums = (batch.iter_mut().zip(&mut *slots))
             .map(|(entry, slot)| self.take_accumulators(entry, slot, scratch))
             .collect::<Result<Vec<_>, _>>()?;
-        let mut updates: Vec<_> = (batch.iter().zip(&mut taken_sums))
-            .filter_map(|(BatchTile { tile, mask, .. }, taken)| {
+        let mut updates: Vec<_> = (batch.iter_mut().zip(&mut taken_sums))
+            .filter_map(|(BatchTile { tile, mask, output, .. }, taken)| {
                 let TakenSums { sums, changes, rotating_mask, .. } = taken.as_mut()?;
                 let mask = rotating_mask.as_ref().or(mask.as_ref());
-                Some(TileUpdate { changes, tile, mask, sums })
+                let stale_quads = output.as_mut().map_or(&mut [][..], |it| &mut it.stale_quads);
+                Some(TileUpdate { changes, tile, mask, sums, stale_quads })
             })
             .collect();
         self.updater.apply_changes(&mut updates, cancellation, scratch)?;
@@ -361,7 +386,7 @@ impl<'a> Pass<'a> {
     /// Returns `None` if a direct merge of the tile is better.
     fn take_accumulators(
         &self,
-        BatchTile { index, tile, .. }: &BatchTile<'_>,
+        BatchTile { index, tile, bytes, output, .. }: &mut BatchTile<'_>,
         slot: &mut Option<Box<ResidentTile>>,
         scratch: &mut Scratch,
     ) -> Result<Option<TakenSums<'_>>, PassError> {
@@ -373,6 +398,7 @@ impl<'a> Pass<'a> {
             engine.create_alternate(resident, changes);
         }
         let alternate = slot.as_mut().and_then(|resident| resident.alternate.take());
+        let previous_output = slot.as_mut().and_then(|resident| resident.output.take());
         // Emptying the slot first means that an error or a panic leaves no half-updated sums.
         let (mut sums, reservation) = match slot.take().map(|resident| *resident) {
             Some(ResidentTile { sums, reservation, .. }) => (sums, Some(reservation)),
@@ -386,6 +412,9 @@ impl<'a> Pass<'a> {
                 (scratch.take_sums(shape), reservation)
             }
         };
+        if self.has_resident_sums || previous_output.is_some() {
+            *output = engine.prepare_output(previous_output, tile, bytes.len(), self.plan);
+        }
         let changes: &[Change] = match (origin, &self.snapshot) {
             (Origin::Memory(changes), _) => changes,
             (Origin::Snapshot(changes), Some(snapshot)) => {
@@ -416,6 +445,7 @@ impl<'a> Pass<'a> {
             summed_set: self.updater.target.clone(),
             sums,
             reservation,
+            output: None,
             alternate,
         }));
         None

@@ -4,6 +4,8 @@ use mergemesh_types::ContributionSet;
 use num_integer::Integer;
 use serde::{Deserialize, Serialize};
 
+use super::decimal::{DecimalCode, DecimalRange};
+
 /// The largest magnitude of an i64 sum.
 pub(super) const MAX_NARROW_SUM: u128 = i64::MAX as u128;
 /// For each of the two sums of weights that share a plane.
@@ -17,30 +19,85 @@ pub(super) struct WeightRange {
     /// Divides every weight. It is 0 for the empty set.
     unit: i64,
     total: i128,
+    decimal: DecimalRange,
 }
 
 impl WeightRange {
     pub fn for_set(contributions: &ContributionSet) -> Self {
-        let weights = contributions.iter().map(|entry| entry.weight.to_integer());
-        let unit = weights.fold(0, |unit: i64, weight| match weight.checked_rem(unit) {
-            Some(0) => unit,
-            _ => unit.gcd(&weight),
-        });
-        Self { unit, total: contributions.get_total_weight() }
+        let mut weights: Vec<_> = contributions.iter().map(|it| it.weight.to_integer()).collect();
+        weights.sort_unstable();
+        let mut range = Self { total: contributions.get_total_weight(), ..Self::default() };
+        for equal_weights in weights.chunk_by(i64::eq) {
+            range.unit = range.unit.gcd(&equal_weights[0]);
+            range.decimal.add_weight(equal_weights[0], equal_weights.len());
+        }
+        range
     }
 
     /// Returns a range that covers the subsets of either set.
     pub fn join_range(self, other: Self) -> Self {
-        Self { unit: self.unit.gcd(&other.unit), total: self.total.max(other.total) }
-    }
-
-    fn fits_in(self, unit: i64, bit_count: u32) -> bool {
-        self.unit % unit == 0 && self.total < (i128::from(unit) << bit_count).min(i64::MAX.into())
+        Self {
+            unit: self.unit.gcd(&other.unit),
+            total: self.total.max(other.total),
+            decimal: self.decimal.join_range(other.decimal),
+        }
     }
 }
 
-/// The planes of one group. A sum of weights counts multiples of `unit`, which has at most 24
-/// significant bits, like every weight.
+/// Maps a sum of weights to a small number, and adds like the weights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum WeightCode {
+    /// Counts multiples of this, which has at most 24 significant bits, like every weight.
+    Unit(i64),
+    Decimal(DecimalCode),
+}
+
+/// What turns a [`WeightCode`] into its weight in f64.
+#[derive(Clone, Copy)]
+pub(super) enum WeightFactors {
+    Unit(f64),
+    /// The weight is `round(round(code * step_share) * step_factor + code * code_factor)`.
+    Decimal {
+        step_share: f64,
+        step_factor: f64,
+        code_factor: f64,
+    },
+}
+
+impl WeightCode {
+    /// Returns how many bits the code of any sum of `weights` has, unless one has no code.
+    fn count_bits(self, WeightRange { unit, total, decimal }: WeightRange) -> Option<u32> {
+        let max_code = match self {
+            Self::Unit(divisor) => (unit % divisor == 0 && total < i64::MAX.into())
+                .then(|| total / i128::from(divisor)),
+            Self::Decimal(code) => code.find_max_code(decimal, total),
+        };
+        Some(max_code?.max(1).ilog2() + 1)
+    }
+
+    pub fn encode_weight(self, weight: i64) -> i64 {
+        match self {
+            Self::Unit(unit) => weight / unit,
+            Self::Decimal(code) => code.encode_weight(weight),
+        }
+    }
+
+    fn decode_weight(self, word: i64) -> i64 {
+        match self {
+            Self::Unit(unit) => word * unit,
+            Self::Decimal(code) => code.decode_weight(word),
+        }
+    }
+
+    pub fn compute_factors(self) -> WeightFactors {
+        match self {
+            Self::Unit(unit) => WeightFactors::Unit(unit as f64),
+            Self::Decimal(code) => code.compute_factors(),
+        }
+    }
+}
+
+/// The planes of one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Planes {
     Terms,
@@ -48,10 +105,10 @@ pub(super) enum Planes {
     SignedTerms,
     /// The low `bit_count` bits of each of those two planes are the weight of its terms.
     InlineWeights {
-        unit: i64,
+        code: WeightCode,
         bit_count: u32,
     },
-    /// The positive terms' weight is in the low half of a third plane.
+    /// The positive terms' weight is in the low half of a third plane, in multiples of `unit`.
     PackedWeights {
         unit: i64,
     },
@@ -63,11 +120,16 @@ impl Planes {
     /// Returns the smallest layout with weights for `weights` and sums of terms up to `max_sum`.
     pub fn for_weights(weights: WeightRange, max_sum: u128) -> Self {
         let unit = weights.unit.max(1);
-        // The spare bit lets the set double before the layout changes again.
-        let bit_count = (weights.total / i128::from(unit)).max(1).ilog2() + 2;
-        let bit_count = bit_count.clamp(MIN_INLINE_BIT_COUNT, PACKED_WEIGHT_BIT_COUNT);
-        [Self::InlineWeights { unit, bit_count }, Self::PackedWeights { unit }]
-            .into_iter()
+        let codes =
+            [WeightCode::Unit(unit), WeightCode::Decimal(DecimalCode::new(weights.decimal))];
+        let inline_planes = codes.into_iter().filter_map(|code| {
+            // The spare bit lets the set double before the layout changes again.
+            let bit_count = code.count_bits(weights)? + 1;
+            let bit_count = bit_count.clamp(MIN_INLINE_BIT_COUNT, PACKED_WEIGHT_BIT_COUNT);
+            Some(Self::InlineWeights { code, bit_count })
+        });
+        (inline_planes.min_by_key(|planes| planes.get_shift()).into_iter())
+            .chain([Self::PackedWeights { unit }])
             .find(|planes| planes.can_hold_weights(weights) && max_sum <= planes.get_sum_limit())
             .unwrap_or(Self::SeparateWeights)
     }
@@ -94,10 +156,11 @@ impl Planes {
         if let Self::InlineWeights { bit_count, .. } = self { bit_count } else { 0 }
     }
 
-    pub fn get_unit(self) -> i64 {
+    pub fn get_weight_code(self) -> WeightCode {
         match self {
-            Self::InlineWeights { unit, .. } | Self::PackedWeights { unit } => unit,
-            _ => 1,
+            Self::InlineWeights { code, .. } => code,
+            Self::PackedWeights { unit } => WeightCode::Unit(unit),
+            _ => WeightCode::Unit(1),
         }
     }
 
@@ -107,11 +170,12 @@ impl Planes {
     }
 
     pub fn can_hold_weights(self, weights: WeightRange) -> bool {
-        match self {
-            Self::InlineWeights { unit, bit_count } => weights.fits_in(unit, bit_count),
-            Self::PackedWeights { unit } => weights.fits_in(unit, PACKED_WEIGHT_BIT_COUNT),
-            _ => true,
-        }
+        let bit_count = match self {
+            Self::InlineWeights { bit_count, .. } => bit_count,
+            Self::PackedWeights { .. } => PACKED_WEIGHT_BIT_COUNT,
+            _ => return true,
+        };
+        self.get_weight_code().count_bits(weights).is_some_and(|count| count <= bit_count)
     }
 
     /// Returns the two sums of terms and their integer weights, from one word of each plane.
@@ -119,8 +183,8 @@ impl Planes {
     pub fn decode_words(self, words: [i64; 4]) -> [i64; 4] {
         let [positive, negative, packed, _] = words;
         match self {
-            Self::InlineWeights { unit, bit_count } => {
-                let get_weight = |word: i64| (word & ((1 << bit_count) - 1)) * unit;
+            Self::InlineWeights { code, bit_count } => {
+                let get_weight = |word: i64| code.decode_weight(word & ((1 << bit_count) - 1));
                 let (positive_weight, negative_weight) =
                     (get_weight(positive), get_weight(negative));
                 [positive >> bit_count, negative >> bit_count, positive_weight, negative_weight]
@@ -139,8 +203,8 @@ impl Planes {
     pub fn encode_words(self, sums: [i64; 4]) -> [i64; 4] {
         let [positive, negative, positive_weight, negative_weight] = sums;
         match self {
-            Self::InlineWeights { unit, bit_count } => {
-                let join = |sum: i64, weight: i64| (sum << bit_count) | (weight / unit);
+            Self::InlineWeights { code, bit_count } => {
+                let join = |sum: i64, weight: i64| (sum << bit_count) | code.encode_weight(weight);
                 [join(positive, positive_weight), join(negative, negative_weight), 0, 0]
             }
             Self::PackedWeights { unit } => {

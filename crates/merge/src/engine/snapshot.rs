@@ -21,7 +21,7 @@ use super::{
 use crate::{AlignedBuffer, payload::compute_checksum};
 
 /// Changes whenever the meaning of a tile's bytes does.
-const LAYOUT_VERSION: u32 = 5;
+const LAYOUT_VERSION: u32 = 6;
 const TRAILER_SIZE: u64 = 8 + 32;
 /// Writes are synced in pieces, so that a write's fsync never waits behind more than this.
 const SYNC_INTERVAL: u64 = 4 << 20;

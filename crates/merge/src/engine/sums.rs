@@ -1,6 +1,6 @@
 //! The exact sums of one tile (the spec's steps 2 to 4).
 //!
-//! They are [`Planes`] of one i64 per element. The accumulators of `rotate` have one such group of
+//! They are [`Planes`] of one i64 per element, interleaved by quads. The accumulators of `rotate` have one such group of
 //! planes for each offset. A tile knows a bound on its sums, which grows with each addend and is
 //! measured again when it reaches the layout's limit. If the sums really need more bits, the tile
 //! converts its own content to a larger layout, and in the end adds an i128 part to each sum. It
@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     kernels::{MAX_SMALL_TERM, round_wide_term},
     planes::{MAX_NARROW_SUM, Planes, WeightRange},
-    vector::{self, MAX_LANE_COUNT, Selector, TermFactors, UpdateFactors},
+    quads::{QUAD_LENGTH, QuadList, TrimmedValues},
+    vector::{self, QuadSums, Selector, TermFactors, UpdateFactors},
 };
 use crate::{
     AlignedBuffer,
@@ -41,7 +42,7 @@ macro_rules! dispatch_planes {
 pub(super) struct Shape {
     pub planes: Planes,
     pub group_count: usize,
-    /// The length of each plane, a multiple of [`MAX_LANE_COUNT`].
+    /// The length of each plane, a multiple of [`vector::MAX_LANE_COUNT`].
     pub plane_length: usize,
 }
 
@@ -51,22 +52,8 @@ impl Shape {
     }
 
     fn get_sum_index(self, group: usize, plane: usize, index: usize) -> usize {
-        (group * self.planes.count_planes() + plane) * self.plane_length + index
-    }
-
-    /// Returns the sums from index `start` on for `length` values, in each of the first `N` planes.
-    #[inline(always)]
-    fn split_planes<const N: usize>(
-        self,
-        sums: &mut [i64],
-        start: usize,
-        length: usize,
-    ) -> [&mut [i64]; N] {
-        let mut planes = sums.chunks_mut(self.plane_length);
-        std::array::from_fn(|_| {
-            &mut planes.next().unwrap_or_default()[start..]
-                [..length.next_multiple_of(MAX_LANE_COUNT)]
-        })
+        let first_index = group * self.plane_length + index / QUAD_LENGTH * QUAD_LENGTH;
+        first_index * self.planes.count_planes() + plane * QUAD_LENGTH + index % QUAD_LENGTH
     }
 }
 
@@ -89,6 +76,28 @@ impl Addend {
 
     fn with_magnitude(self, max_magnitude: f32) -> Self {
         Self { max_term: (self.factor.abs() * f64::from(max_magnitude)) as u128 + 1, ..self }
+    }
+
+    /// Returns this addend with a bound that also covers `other`.
+    pub fn join_bound(self, other: Self) -> Self {
+        Self { max_term: self.max_term + other.max_term, ..self }
+    }
+
+    /// Returns the largest magnitude whose term rounds to zero.
+    pub fn find_largest_vanishing(&self) -> f32 {
+        let magnitude = (0.5 / self.factor.abs()) as f32;
+        let is_vanishing = f64::from(magnitude) * self.factor.abs() <= 0.5;
+        if is_vanishing { magnitude } else { magnitude.next_down() }
+    }
+
+    fn compute_factors(&self, planes: Planes) -> TermFactors {
+        let weight = planes.get_weight_code().encode_weight(self.integer_weight.abs());
+        TermFactors {
+            factor: self.factor,
+            weight: weight * self.integer_weight.signum(),
+            shift: planes.get_shift(),
+            is_large: self.max_term > MAX_SMALL_TERM,
+        }
     }
 
     /// Returns the most that it changes a sum in a plain plane of `planes`.
@@ -270,10 +279,17 @@ impl TileSums {
     }
 
     fn measure_sums(&mut self, level: Level) {
-        let Shape { planes, group_count, plane_length } = self.shape;
-        let sums = &self.get_narrow()[..planes.count_plain_planes() * group_count * plane_length];
-        let max_word =
-            dispatch!(level, _ => sums.iter().fold(0, |max, sum| sum.unsigned_abs().max(max)));
+        let planes = self.shape.planes;
+        let quads = self.get_narrow().chunks_exact(planes.count_planes() * QUAD_LENGTH);
+        let mut maxima = [0; QUAD_LENGTH];
+        dispatch!(level, _ => for quad in quads {
+            for plane in &quad.as_chunks::<QUAD_LENGTH>().0[..planes.count_plain_planes()] {
+                for (max, sum) in maxima.iter_mut().zip(plane) {
+                    *max = sum.unsigned_abs().max(*max);
+                }
+            }
+        });
+        let max_word = maxima.into_iter().fold(0, u64::max);
         self.range.max_sum = max_word.div_ceil(1 << planes.get_shift()).into();
         self.range.is_loose = false;
     }
@@ -286,13 +302,17 @@ impl TileSums {
         }
         let (previous_count, count) = (previous.count_planes(), planes.count_planes());
         let sums = self.narrow.ensure_length::<i64>(previous_count.max(count) * length);
-        for index in 0..length {
-            let words = std::array::from_fn(|plane| {
-                if plane < previous_count { sums[plane * length + index] } else { 0 }
+        let (sums, quad_count) = (sums.as_chunks_mut::<QUAD_LENGTH>().0, length / QUAD_LENGTH);
+        for position in 0..quad_count {
+            // In this order, no quad overwrites one that is still to be read.
+            let index = if count > previous_count { quad_count - 1 - position } else { position };
+            let quad = &sums[index * previous_count..][..previous_count];
+            let elements: [_; QUAD_LENGTH] = std::array::from_fn(|lane| {
+                let words = std::array::from_fn(|plane| quad.get(plane).map_or(0, |it| it[lane]));
+                planes.encode_words(previous.decode_words(words))
             });
-            let words = planes.encode_words(previous.decode_words(words));
-            for (plane, word) in words.into_iter().enumerate().take(count) {
-                sums[plane * length + index] = word;
+            for (plane, words) in sums[index * count..][..count].iter_mut().enumerate() {
+                *words = elements.map(|words| words[plane]);
             }
         }
         self.shape.planes = planes;
@@ -310,7 +330,8 @@ impl TileSums {
     }
 
     /// Adds the selected `values` to the elements of `group` from index `start` on, which is a
-    /// multiple of [`MAX_LANE_COUNT`]. `addend` is from [`Self::reserve_addend`].
+    /// multiple of [`vector::MAX_LANE_COUNT`]. `addend` is from [`Self::reserve_addend`]. The sums have no
+    /// weights, unless its terms need i128 parts.
     #[inline(always)]
     pub fn add_values<S: Simd>(
         &mut self,
@@ -331,24 +352,58 @@ impl TileSums {
                 },
             );
         }
-        let (shape, length) = (self.shape, values.len());
-        let sums =
-            &mut self.narrow.ensure_length(shape.count_sums())[shape.get_sum_index(group, 0, 0)..];
-        let factors = TermFactors {
-            factor: addend.factor,
-            weight: addend.integer_weight / shape.planes.get_unit(),
-            shift: shape.planes.get_shift(),
-            is_large: addend.max_term > MAX_SMALL_TERM,
-        };
-        macro_rules! add_terms {
+        let (planes, start) = (self.shape.planes, self.shape.get_sum_index(group, 0, start));
+        let (sums, factors) = (&mut self.get_narrow_mut()[start..], addend.compute_factors(planes));
+        match planes {
+            Planes::Terms => {
+                vector::add_terms::<S, 1>(simd, values, selector, factors, cast_quads_mut(sums))
+            }
+            Planes::SignedTerms => {
+                vector::add_terms::<S, 2>(simd, values, selector, factors, cast_quads_mut(sums))
+            }
+            _ => unreachable!("sums with weights are updated by quads"),
+        }
+    }
+
+    /// Adds the first of `deltas` with `addend`, and subtracts any second one, at the `quads` of the
+    /// batch at index `start`. The sums have one group, and the terms need no i128 parts.
+    #[inline(always)]
+    pub fn add_quads<S: Simd, const COUNT: usize>(
+        &mut self,
+        simd: S,
+        start: usize,
+        deltas: [TrimmedValues<'_>; COUNT],
+        quads: &QuadList,
+        addend: &Addend,
+    ) {
+        let (shape, factors) = (self.shape, addend.compute_factors(self.shape.planes));
+        let end = shape.plane_length.min(start + deltas[0].values.len());
+        let [start, end] = [start, end].map(|index| shape.get_sum_index(0, 0, index));
+        let sums = &mut self.get_narrow_mut()[start..end];
+        macro_rules! add_quads {
             ($plane_count:literal, $is_inline:literal) => {{
-                let planes = shape.split_planes(sums, start, length);
-                vector::add_terms::<S, $plane_count, $is_inline>(
-                    simd, values, selector, factors, planes,
-                )
+                let sums = cast_quads_mut(sums);
+                let add_quads = vector::add_quads::<S, $plane_count, $is_inline, COUNT>;
+                // Each arm is compiled with its constant.
+                match factors.is_large {
+                    false => add_quads(
+                        simd,
+                        deltas,
+                        TermFactors { is_large: false, ..factors },
+                        quads,
+                        sums,
+                    ),
+                    true => add_quads(
+                        simd,
+                        deltas,
+                        TermFactors { is_large: true, ..factors },
+                        quads,
+                        sums,
+                    ),
+                }
             }};
         }
-        dispatch_planes!(shape.planes, add_terms);
+        dispatch_planes!(shape.planes, add_quads);
     }
 
     #[inline(never)]
@@ -368,13 +423,14 @@ impl TileSums {
     /// Sets `targets`, which has one group, to each element's sums in the group of its rotation.
     pub fn gather_groups(&self, rotations: &[u32], targets: &mut Self) {
         targets.range = self.range;
-        gather_planes(self.get_narrow(), rotations, targets.get_narrow_mut());
+        gather_planes(self.shape, self.get_narrow(), rotations, targets.get_narrow_mut());
         if self.is_wide {
-            gather_planes(self.get_wide(), rotations, targets.widen_sums());
+            gather_planes(self.shape, self.get_wide(), rotations, targets.widen_sums());
         }
     }
 
-    /// Replaces the base's `values`, which start at index `start` of the first group, with the model's.
+    /// Fills `values` with the model's, for the `base` values from index `start` of the first group on.
+    /// With `quads`, both are those of its pairs, and the sums have no i128 parts.
     #[inline(always)]
     pub fn finalize_values<S: Simd>(
         &self,
@@ -382,26 +438,32 @@ impl TileSums {
         finalizer: &Finalizer,
         dtype: FloatDtype,
         start: usize,
-        values: &mut [f32],
+        quads: Option<&QuadList>,
+        (base, values): (&[f32], &mut [f32]),
     ) {
         if self.is_wide {
+            values.copy_from_slice(base);
             return self.finalize_wide_values(finalizer, dtype, start, values);
         }
         let planes = self.shape.planes;
         let factors = UpdateFactors {
             scale: finalizer.scale,
-            weight_unit: planes.get_unit() as f64,
+            weights: planes.get_weight_code().compute_factors(),
             shift: planes.get_shift(),
+            largest: dtype.get_max(),
         };
-        let (sums, length) = (self.get_narrow(), values.len().next_multiple_of(MAX_LANE_COUNT));
-        let get_plane = |plane| &sums[self.shape.get_sum_index(0, plane, start)..][..length];
+        let sums = self.get_narrow()[self.shape.get_sum_index(0, 0, start)..].as_chunks().0;
         macro_rules! finalize_values {
-            ($plane_count:literal, $is_inline:literal) => {{
-                let (planes, largest) = (std::array::from_fn(get_plane), dtype.get_max());
+            ($plane_count:literal, $is_inline:literal) => {
                 vector::finalize_values::<S, $plane_count, $is_inline>(
-                    simd, planes, factors, largest, values,
+                    simd,
+                    sums.as_chunks().0,
+                    quads,
+                    factors,
+                    base,
+                    values,
                 )
-            }};
+            };
         }
         dispatch_planes!(planes, finalize_values);
     }
@@ -413,7 +475,7 @@ impl TileSums {
         i128::from(narrow) + self.get_wide().get(index).unwrap_or(&0)
     }
 
-    /// Like [`Self::finalize_values`] for a running statistic, which is too short to vectorize.
+    /// Replaces the base's `values` of a running statistic, which is too short to vectorize.
     #[inline(never)]
     pub fn finalize_statistics(
         &self,
@@ -449,12 +511,22 @@ impl TileSums {
     }
 }
 
+#[inline(always)]
+fn cast_quads_mut<const N: usize>(sums: &mut [i64]) -> &mut [QuadSums<N>] {
+    sums.as_chunks_mut().0.as_chunks_mut().0
+}
+
 /// `rotations` has the length of a plane, and `targets` that of a group.
-fn gather_planes<T: Copy>(sums: &[T], rotations: &[u32], targets: &mut [T]) {
-    let (group_length, plane_length) = (targets.len(), rotations.len().max(1));
-    for (start, targets) in (0..).step_by(plane_length).zip(targets.chunks_mut(plane_length)) {
-        for ((index, target), &rotation) in (start..).zip(targets).zip(rotations) {
-            *target = sums[rotation as usize * group_length + index];
+fn gather_planes<T: Copy>(shape: Shape, sums: &[T], rotations: &[u32], targets: &mut [T]) {
+    let (group_length, quad_size) = (targets.len(), shape.planes.count_planes() * QUAD_LENGTH);
+    let quads = targets.chunks_exact_mut(quad_size).zip(rotations.as_chunks::<QUAD_LENGTH>().0);
+    for (start, (quad, rotations)) in (0..).step_by(quad_size).zip(quads) {
+        for (start, plane) in
+            (start..).step_by(QUAD_LENGTH).zip(quad.as_chunks_mut::<QUAD_LENGTH>().0)
+        {
+            *plane = std::array::from_fn(|lane| {
+                sums[rotations[lane] as usize * group_length + start + lane]
+            });
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{convert::Infallible, hint::select_unpredictable, io, ops::RangeInclusi
 use fearless_simd::{Level, dispatch, prelude::*};
 use serde::{Deserialize, Serialize};
 
-use super::{bracket::Bracket, vector::Selector};
+use super::bracket::Bracket;
 use crate::{plan::get_magnitude, select_sample_indexes};
 
 /// Bisection is faster than sampling for at most this many values.
@@ -80,20 +80,13 @@ impl Trim {
         Ok(Self { magnitude, last_index: next_index })
     }
 
-    /// Returns the selector for a batch of values, the first of which has `first_index` in its tensor.
-    #[inline(always)]
-    pub fn create_selector<S: Simd>(self, simd: S, first_index: u64) -> impl Selector<S> {
+    /// Returns the largest magnitude that is dropped from `length` values, the first of which has
+    /// `first_index` in its tensor. If it is kept only in the first of them, also returns their count.
+    pub fn find_largest_dropped(self, first_index: u64, length: usize) -> (f32, Option<usize>) {
         let inclusive_count = self.last_index.saturating_add(1).saturating_sub(first_index);
-        let inclusive_count = inclusive_count.min(i32::MAX as u64) as i32;
-        let mut remaining_counts = S::i32s::from_fn(simd, |lane| inclusive_count - lane as i32);
-        let magnitude = S::i32s::splat(simd, self.magnitude as i32);
-        #[inline(always)]
-        move |_, values: S::f32s| {
-            // A true lane is -1.
-            let largest_dropped = magnitude + remaining_counts.simd_gt(0).to_vector();
-            remaining_counts -= S::i32s::LEN as i32;
-            values.abs().bitcast::<S::i32s>().simd_gt(largest_dropped)
-        }
+        let magnitude = self.magnitude.saturating_sub(u32::from(inclusive_count > 0));
+        let is_split = (1..length as u64).contains(&inclusive_count);
+        (f32::from_bits(magnitude), is_split.then_some(inclusive_count as usize))
     }
 }
 

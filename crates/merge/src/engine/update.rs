@@ -1,6 +1,7 @@
 //! Brings the sums of a tile, from whichever set they describe, to those of a target set.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
@@ -15,6 +16,7 @@ use super::{
     batch::BatchLength,
     cancellation::CancellationFlag,
     index::PayloadIndex,
+    pairs::{count_joined_changes, pair_changes},
     planes::WeightRange,
     scan::ScanOptions,
     summed_set::{Change, ChangeGroups, SummedSet, TensorIndexes},
@@ -62,10 +64,13 @@ pub(super) struct TileUpdate<'a> {
     pub tile: &'a Tile<'a>,
     pub mask: Option<&'a TileMask>,
     pub sums: &'a mut TileSums,
+    /// Gains the quads whose sums change, unless it is empty.
+    pub stale_quads: &'a mut [u16],
 }
 
 struct OpenDelta {
     max_factor_size: u64,
+    reference_hash: Option<Hash>,
     index: Arc<PayloadIndex>,
     retained_reader: Option<Arc<dyn PayloadReader>>,
     /// The delta is valid up to this weight.
@@ -210,12 +215,17 @@ impl<'a> Updater<'a> {
         tensors: &Range<usize>,
         is_parallel: bool,
     ) -> Result<Changes, PassError> {
-        let changes = self.list_changes(source, tensors);
         if !self.find_list(source, tensors).is_open {
+            let changes = self.list_changes(source, tensors);
             self.open_deltas(&changes, is_parallel)?;
-            self.find_list(source, tensors).is_open = true;
+            let changes = pair_changes(&changes, |change| {
+                let delta = &self.deltas[&change.contribution.payload_hash];
+                (&*delta.index, delta.reference_hash)
+            });
+            let list = self.find_list(source, tensors);
+            (list.changes, list.is_open) = (changes.into(), true);
         }
-        Ok(changes)
+        Ok(self.list_changes(source, tensors))
     }
 
     /// Prepares the changes of `tensors` from the empty set.
@@ -287,6 +297,7 @@ impl<'a> Updater<'a> {
             Ok(OpenDelta {
                 index,
                 max_factor_size: reader.get_max_factor_size(),
+                reference_hash: reader.get_reference_hash(),
                 retained_reader: is_retained.then_some(reader),
                 weight: contribution.weight,
             })
@@ -306,7 +317,7 @@ impl<'a> Updater<'a> {
         Ok(())
     }
 
-    /// Applies the changes of a batch of tiles, one delta at a time. After an error, which includes
+    /// Applies the changes of a batch of tiles, one delta or replacement at a time. After an error, which includes
     /// `cancellation`, the sums describe no set and must be dropped.
     pub fn apply_changes(
         &self,
@@ -326,25 +337,36 @@ impl<'a> Updater<'a> {
         }
         for group in updates.chunk_by_mut(|a, b| std::ptr::eq(a.changes, b.changes)) {
             let has_elements = |update: &TileUpdate<'_>| update.tile.plane_length > 0;
-            let changes = if group.iter().any(has_elements) { group[0].changes } else { &[] };
-            for change in changes {
+            let mut changes = if group.iter().any(has_elements) { group[0].changes } else { &[] };
+            while !changes.is_empty() {
                 cancellation.ensure_not_cancelled()?;
-                let Contribution { contribution_id, payload_hash, .. } = &change.contribution;
-                let OpenDelta { index, retained_reader, .. } = get_delta(change);
-                let mut add_delta = |reader: &dyn PayloadReader| {
+                let step;
+                (step, changes) = changes.split_at(count_joined_changes(changes));
+                let open_delta = |change: &'_ Change| {
+                    let Contribution { contribution_id, payload_hash, .. } = change.contribution;
+                    let OpenDelta { index, retained_reader, .. } = get_delta(change);
+                    let reader = match retained_reader {
+                        Some(reader) => Cow::Borrowed(reader),
+                        None => Cow::Owned(
+                            (self.open_payload)(&payload_hash)
+                                .map_err(|error| change.describe_failure(error))?,
+                        ),
+                    };
                     let addend = create_addend(change, index);
-                    let delta = DeltaInput { contribution_id, reader, index, addend };
-                    group.iter_mut().try_for_each(|TileUpdate { tile, mask, sums, .. }| {
-                        tile.add_delta(&delta, *mask, sums, &mut scratch.input, &mut scratch.batch)
-                    })
+                    Ok(DeltaInput { contribution_id, reader, index, addend })
                 };
-                let result = match retained_reader {
-                    Some(reader) => add_delta(&**reader),
-                    None => {
-                        (self.open_payload)(payload_hash).and_then(|reader| add_delta(&*reader))
+                let deltas = step.iter().map(open_delta).collect::<Result<Vec<_>, PassError>>()?;
+                for update in &mut *group {
+                    let Scratch { inputs, batch, .. } = scratch;
+                    let mut pieces = [None, None];
+                    for (((pieces, delta), change), input) in
+                        pieces.iter_mut().zip(&deltas).zip(step).zip(inputs)
+                    {
+                        let result = update.tile.read_pieces(delta, update.mask, input);
+                        *pieces = Some(result.map_err(|error| change.describe_failure(error))?);
                     }
-                };
-                result.map_err(|error| change.describe_failure(error))?;
+                    update.tile.add_deltas(pieces, update.sums, update.stale_quads, batch);
+                }
             }
         }
         updates.iter_mut().for_each(|update| update.sums.finish_changes(level, self.weights));

@@ -1,14 +1,28 @@
 //! The loops over i64 sums, in explicit SIMD. They mix 32-bit and 64-bit lanes, where the compiler's
 //! own vectorization uses half of each register or none. `dispatch!` compiles them for every level.
+//!
+//! `N` is the count of planes, and `IS_INLINE` is whether the low bits of a sum are its weight.
 
-use fearless_simd::prelude::*;
+#![expect(
+    clippy::needless_range_loop,
+    reason = "an iterator adapter of another codegen unit is not inlined, and spills the vectors"
+)]
 
-use super::{kernels::ROUNDING_BIAS, planes::PACKED_WEIGHT_BIT_COUNT};
+use fearless_simd::{f32x8, f64x4, f64x8, i64x4, i64x8, prelude::*, u64x8};
+
+use super::{
+    kernels::ROUNDING_BIAS,
+    planes::{PACKED_WEIGHT_BIT_COUNT, WeightFactors},
+    quads::{PREFETCHED_QUAD_COUNT, QUAD_LENGTH, QuadList, TrimmedValues, prefetch_line},
+};
 
 /// The most f32 lanes of any level. A slice of sums is padded to a multiple of this.
 pub(super) const MAX_LANE_COUNT: usize = 16;
 /// In sums. The CPU's own prefetcher starts again at each page.
-const PREFETCH_DISTANCE: usize = 128;
+const PREFETCH_DISTANCE: usize = 256;
+
+/// The sums of one quad, by plane.
+pub(super) type QuadSums<const N: usize> = [[i64; QUAD_LENGTH]; N];
 
 /// Returns which lanes of a vector of values are kept. It is called once for each vector, in order,
 /// with the index of the vector's first value.
@@ -33,25 +47,9 @@ pub(super) fn visit_selected<S: Simd>(
         index += S::f32s::LEN;
     }
     if !remainder.is_empty() {
-        let vector = load_padded(simd, remainder);
+        let mut vector = zero;
+        vector.as_mut_slice()[..remainder.len()].copy_from_slice(remainder);
         visit(index, selector(index, vector).select(vector, zero));
-    }
-}
-
-#[inline(always)]
-fn load_padded<S: Simd>(simd: S, values: &[f32]) -> S::f32s {
-    let mut vector = S::f32s::splat(simd, 0.0);
-    vector.as_mut_slice()[..values.len()].copy_from_slice(values);
-    vector
-}
-
-#[inline(always)]
-fn prefetch_sum(_address: *const i64) {
-    #[cfg(target_arch = "x86_64")]
-    {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 CPU has SSE, and a prefetch of any address has no visible effect.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(_address.cast()) };
     }
 }
 
@@ -60,158 +58,273 @@ fn prefetch_sum(_address: *const i64) {
 pub(super) struct TermFactors {
     /// It and `weight` are negative to subtract, which is exact because the rounding is symmetric.
     pub factor: f64,
-    /// In the layout's unit.
+    /// In the layout's code.
     pub weight: i64,
     pub shift: u32,
     /// Whether a term may exceed [`super::kernels::MAX_SMALL_TERM`].
     pub is_large: bool,
 }
 
-/// Returns `values * factor`, rounded to the nearest integer with ties to even.
-#[inline(always)]
-fn round_terms<S: Simd>(simd: S, values: S::f64s, factor: f64, is_large: bool) -> S::i64s {
-    let bias = S::f64s::splat(simd, ROUNDING_BIAS);
-    // The product is exact, so it makes no difference whether the level fuses it with a sum.
-    if !is_large {
-        return values.mul_add(factor, bias).bitcast::<S::i64s>() - bias.bitcast::<S::i64s>();
+impl TermFactors {
+    /// Returns `values * factor`, rounded to the nearest integer with ties to even.
+    #[inline(always)]
+    fn round_terms<S: Simd, F, I>(self, simd: S, values: F) -> I
+    where
+        F: SimdFloat<S, Element = f64>,
+        I: SimdInt<S, Element = i64, ByteVector = F::ByteVector>,
+    {
+        let (factor, bias) = (self.factor, F::splat(simd, ROUNDING_BIAS));
+        // The product is exact, so it makes no difference whether the level fuses it with a sum.
+        if !self.is_large {
+            return values.mul_add(factor, bias).bitcast::<I>() - bias.bitcast::<I>();
+        }
+        // The nearest multiple of 2^32 is even, so the exact remainder has the product's ties.
+        let high_bias = F::splat(simd, ROUNDING_BIAS * (1u64 << 32) as f64);
+        let high = values.mul_add(factor, high_bias);
+        let low = values.mul_add(factor, high_bias - high) + bias;
+        (high.bitcast::<I>() << 32) + (low.bitcast::<I>() - bias.bitcast::<I>())
     }
-    // The nearest multiple of 2^32 is even, so the exact remainder has the product's ties.
-    let high_bias = S::f64s::splat(simd, ROUNDING_BIAS * (1u64 << 32) as f64);
-    let high = values.mul_add(factor, high_bias);
-    let low = values.mul_add(factor, high_bias - high) + bias;
-    (high.bitcast::<S::i64s>() << 32) + (low.bitcast::<S::i64s>() - bias.bitcast::<S::i64s>())
+
+    /// Adds the `values` above `largest_dropped` in magnitude. One plane takes all values.
+    #[inline(always)]
+    fn add_quad<S: Simd, const N: usize, const IS_INLINE: bool>(
+        self,
+        simd: S,
+        values: &[f32; QUAD_LENGTH],
+        largest_dropped: f64,
+        sums: &mut [i64x4<S>; 4],
+    ) {
+        let [a, b, c, d] = *values;
+        let values = f64x4::load_array(simd, [a.into(), b.into(), c.into(), d.into()]);
+        let (term, weight) = (self.round_terms::<S, _, i64x4<S>>(simd, values), self.weight);
+        if N == 1 {
+            return sums[0] += term;
+        }
+        let word = if IS_INLINE { (term << self.shift) + weight } else { term };
+        let is_positive = values.simd_gt(largest_dropped).to_vector();
+        let is_negative = values.simd_lt(-largest_dropped).to_vector();
+        sums[0] += is_positive & word;
+        sums[1] += is_negative & word;
+        if N == 3 {
+            sums[2] += (is_positive & weight) | (is_negative & (weight << PACKED_WEIGHT_BIT_COUNT));
+        } else if N == 4 {
+            sums[2] += is_positive & weight;
+            sums[3] += is_negative & weight;
+        }
+    }
 }
 
-/// Adds the selected `values` to `N` planes, whose low bits are weights if `IS_INLINE`.
 #[inline(always)]
-pub(super) fn add_terms<S: Simd, const N: usize, const IS_INLINE: bool>(
+fn load_quad<S: Simd, const N: usize>(simd: S, sums: &QuadSums<N>) -> [i64x4<S>; 4] {
+    let mut vectors = [i64x4::splat(simd, 0); 4];
+    for plane in 0..N {
+        vectors[plane] = i64x4::load_array_ref(simd, &sums[plane]);
+    }
+    vectors
+}
+
+#[inline(always)]
+fn store_quad<S: Simd, const N: usize>(vectors: [i64x4<S>; 4], sums: &mut QuadSums<N>) {
+    for plane in 0..N {
+        vectors[plane].store_array(&mut sums[plane]);
+    }
+}
+
+#[inline(always)]
+fn prefetch_quad<const N: usize>(sums: *const QuadSums<N>, index: u16) {
+    let planes = sums.wrapping_add(index.into()).cast::<[i64; QUAD_LENGTH]>();
+    prefetch_line(planes);
+    if N > 2 {
+        prefetch_line(planes.wrapping_add(N - 1));
+    }
+}
+
+/// Adds the selected `values` to all quads of `sums`, which have no weights.
+#[inline(always)]
+pub(super) fn add_terms<S: Simd, const N: usize>(
     simd: S,
     values: &[f32],
     selector: impl Selector<S>,
-    TermFactors { factor, weight, shift, is_large }: TermFactors,
-    mut planes: [&mut [i64]; N],
+    factors: TermFactors,
+    sums: &mut [QuadSums<N>],
 ) {
-    let high_weight = S::i64s::splat(simd, weight << PACKED_WEIGHT_BIT_COUNT);
-    let weight = S::i64s::splat(simd, weight);
-    let zero = S::i64s::splat(simd, 0);
     visit_selected(
         simd,
         values,
         selector,
         #[inline(always)]
         |index, values| {
-            let (low, high) = values.widen();
-            let mut addends = [[zero; 4]; 2];
-            for (addends, values) in addends.iter_mut().zip([low, high]) {
-                let term = round_terms(simd, values, factor, is_large);
-                let is_positive = values.simd_gt(0.0);
-                let weight = if N == 3 { is_positive.select(weight, high_weight) } else { weight };
-                let weight = term.simd_eq(zero).select(zero, weight);
-                let term = if IS_INLINE { (term << shift) + weight } else { term };
-                let positive_term = if N == 1 { term } else { is_positive.select(term, zero) };
-                let positive_weight =
-                    if N == 3 { weight } else { is_positive.select(weight, zero) };
-                *addends = [
-                    positive_term,
-                    term - positive_term,
-                    positive_weight,
-                    weight - positive_weight,
-                ];
+            let quads = &mut sums[index / QUAD_LENGTH..][..S::f32s::LEN / QUAD_LENGTH];
+            if N == 1 {
+                let sums = quads.as_flattened_mut().as_flattened_mut();
+                let (low, high) = values.widen();
+                for half in 0..2 {
+                    let terms: S::i64s = factors.round_terms(simd, [low, high][half]);
+                    let sums = &mut sums[half * S::i64s::LEN..][..S::i64s::LEN];
+                    (S::i64s::from_slice(simd, sums) + terms).store_slice(sums);
+                }
+            } else {
+                for index in 0..quads.len() {
+                    let (values, sums) =
+                        (&values.as_slice().as_chunks().0[index], &mut quads[index]);
+                    let mut vectors = load_quad(simd, sums);
+                    factors.add_quad::<S, N, false>(simd, values, 0.0, &mut vectors);
+                    store_quad(vectors, sums);
+                }
             }
-            for (plane_index, plane) in planes.iter_mut().enumerate() {
-                let sums = &mut plane[index..index + S::f32s::LEN];
-                for (sums, addends) in sums.chunks_exact_mut(S::i64s::LEN).zip(&addends) {
-                    (S::i64s::from_slice(simd, sums) + addends[plane_index]).store_slice(sums);
-                }
-                for sums in sums.chunks(8) {
-                    prefetch_sum(sums.as_ptr().wrapping_add(PREFETCH_DISTANCE));
-                }
+            for line in 0..(N * S::f32s::LEN).div_ceil(8) {
+                prefetch_line(
+                    quads.as_ptr().cast::<i64>().wrapping_add(8 * line + PREFETCH_DISTANCE),
+                );
             }
         },
     );
 }
 
-/// What turns the sums of a layout into an update.
+/// Adds one delta to the `quads` of `sums`. Of two deltas, the second has the opposite `factors`.
+#[inline(always)]
+pub(super) fn add_quads<S: Simd, const N: usize, const IS_INLINE: bool, const COUNT: usize>(
+    simd: S,
+    deltas: [TrimmedValues<'_>; COUNT],
+    factors: TermFactors,
+    quads: &QuadList,
+    sums: &mut [QuadSums<N>],
+) {
+    let (indexes, address) = (quads.get_indexes(), sums.as_ptr());
+    for position in 0..indexes.len().min(PREFETCHED_QUAD_COUNT) {
+        prefetch_quad(address, indexes[position]);
+    }
+    let opposite = TermFactors { factor: -factors.factor, weight: -factors.weight, ..factors };
+    let (first, last) = (deltas[0], deltas[COUNT - 1]);
+    let first_values = &first.values.as_chunks().0[..sums.len()];
+    let last_values = &last.values.as_chunks().0[..sums.len()];
+    let (first_dropped, last_dropped) = (first.largest_dropped.into(), last.largest_dropped.into());
+    for position in 0..indexes.len() {
+        prefetch_quad(address, quads.get_prefetched_index(position));
+        let index = usize::from(indexes[position]);
+        let vectors = &mut load_quad(simd, &sums[index]);
+        factors.add_quad::<S, N, IS_INLINE>(simd, &first_values[index], first_dropped, vectors);
+        if COUNT == 2 {
+            opposite.add_quad::<S, N, IS_INLINE>(simd, &last_values[index], last_dropped, vectors);
+        }
+        store_quad(*vectors, &mut sums[index]);
+    }
+}
+
+/// What turns the sums of a layout into the model's values.
 #[derive(Clone, Copy)]
 pub(super) struct UpdateFactors {
     pub scale: f64,
-    pub weight_unit: f64,
+    pub weights: WeightFactors,
     pub shift: u32,
+    /// The largest finite value of the model's dtype.
+    pub largest: f32,
 }
 
-/// The spec's steps 3 and 4, up to the rounding to f32. Replaces the base's `values`.
+/// The spec's steps 3 and 4, up to the rounding to f32. `base` and `values` have the elements of the
+/// pairs of `quads`, or else of consecutive quads. They are separate, since the compiler turns an
+/// update in place into a masked store, which is slow on AMD.
 #[inline(always)]
 pub(super) fn finalize_values<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
-    planes: [&[i64]; N],
+    sums: &[QuadSums<N>],
+    quads: Option<&QuadList>,
     factors: UpdateFactors,
-    largest: f32,
+    base: &[f32],
     values: &mut [f32],
 ) {
-    let (mut vectors, mut index) = (values.chunks_exact_mut(S::f32s::LEN), 0);
-    for vector in &mut vectors {
-        let base = S::f32s::from_slice(simd, vector);
-        finalize_vector::<S, N, IS_INLINE>(simd, &planes, index, factors, largest, base)
-            .store_slice(vector);
-        index += S::f32s::LEN;
-    }
-    let remainder = vectors.into_remainder();
-    if !remainder.is_empty() {
-        let base = load_padded(simd, remainder);
-        let vector =
-            finalize_vector::<S, N, IS_INLINE>(simd, &planes, index, factors, largest, base);
-        remainder.copy_from_slice(&vector.as_slice()[..remainder.len()]);
-    }
-}
-
-#[inline(always)]
-fn finalize_vector<S: Simd, const N: usize, const IS_INLINE: bool>(
-    simd: S,
-    planes: &[&[i64]; N],
-    index: usize,
-    factors: UpdateFactors,
-    largest: f32,
-    base: S::f32s,
-) -> S::f32s {
-    let (low, high) = base.widen();
-    let (low_sum, low_update) = compute_update::<S, N, IS_INLINE>(simd, planes, index, factors);
-    let (high_sum, high_update) =
-        compute_update::<S, N, IS_INLINE>(simd, planes, index + S::i64s::LEN, factors);
-    // Rounding is monotonic and `largest` is an f32, so it commutes with the clamp.
-    let value = (low + low_update).narrow(high + high_update).max(-largest).min(largest);
-    let is_unchanged = low_sum.simd_eq(0).narrow(high_sum.simd_eq(0)) | !base.is_finite();
-    is_unchanged.select(base, value)
-}
-
-/// Returns the elected sums at `index`, and their updates.
-#[inline(always)]
-fn compute_update<S: Simd, const N: usize, const IS_INLINE: bool>(
-    simd: S,
-    planes: &[&[i64]; N],
-    index: usize,
-    UpdateFactors { scale, weight_unit, shift }: UpdateFactors,
-) -> (S::i64s, S::f64s) {
-    let mut sums = [S::i64s::splat(simd, 0); 4];
-    for (sums, plane) in sums.iter_mut().zip(planes) {
-        *sums = S::i64s::from_slice(simd, &plane[index..index + S::i64s::LEN]);
-    }
-    let words = sums;
-    if IS_INLINE {
-        (sums[0], sums[1]) = (sums[0] >> shift, sums[1] >> shift);
-    }
-    let is_negative = (sums[0] + sums[1]).simd_lt(0);
-    let sum = if N == 1 { sums[0] } else { is_negative.select(sums[1], sums[0]) };
-    let update = sum.to_float::<S::f64s>() * scale;
-    let units: S::u64s = match N {
-        2 if IS_INLINE => (is_negative.select(words[1], words[0]) & ((1 << shift) - 1)).bitcast(),
-        3 => {
-            let packed: S::u64s = sums[2].bitcast();
-            is_negative.select(packed >> PACKED_WEIGHT_BIT_COUNT, packed & u64::from(u32::MAX))
+    let (base_vectors, remainder) = base.as_chunks();
+    let (vectors, last_values) = values[..base.len()].as_chunks_mut();
+    if let Some(quads) = quads {
+        let pairs = &quads.get_pairs()[..vectors.len()];
+        for index in 0..vectors.len() {
+            prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index));
+            prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index + 1));
+            let pair = [&sums[usize::from(pairs[index][0])], &sums[usize::from(pairs[index][1])]];
+            vectors[index] =
+                factors.finalize_pair::<S, N, IS_INLINE>(simd, pair, &base_vectors[index]);
         }
-        4 => return (sum, update / is_negative.select(sums[3], sums[2]).to_float::<S::f64s>()),
-        _ => return (sum, update),
-    };
-    // The last bit of this number is worth 1. Both factors are exact, so the weight is rounded once.
-    let bias = S::f64s::splat(simd, (1u64 << 52) as f64);
-    (sum, update / ((S::f64s::from_bits(units | bias.to_bits()) - bias) * weight_unit))
+        return;
+    }
+    let pairs = sums.as_chunks::<2>().0;
+    for index in 0..vectors.len() {
+        let [low, high] = &pairs[index];
+        for line in 0..N {
+            prefetch_line(low.as_ptr().cast::<i64>().wrapping_add(8 * line + PREFETCH_DISTANCE));
+        }
+        vectors[index] =
+            factors.finalize_pair::<S, N, IS_INLINE>(simd, [low, high], &base_vectors[index]);
+    }
+    if !remainder.is_empty() {
+        let (mut base, [low, high]) = ([0.0; _], &pairs[vectors.len()]);
+        base[..remainder.len()].copy_from_slice(remainder);
+        let values = factors.finalize_pair::<S, N, IS_INLINE>(simd, [low, high], &base);
+        last_values.copy_from_slice(&values[..remainder.len()]);
+    }
+}
+
+impl UpdateFactors {
+    #[inline(always)]
+    fn finalize_pair<S: Simd, const N: usize, const IS_INLINE: bool>(
+        self,
+        simd: S,
+        [low, high]: [&QuadSums<N>; 2],
+        base: &[f32; 2 * QUAD_LENGTH],
+    ) -> [f32; 2 * QUAD_LENGTH] {
+        let (low, high) = (load_quad(simd, low), load_quad(simd, high));
+        let mut words = [i64x8::splat(simd, 0); 4];
+        for plane in 0..N {
+            words[plane] = low[plane].combine(high[plane]);
+        }
+        let (sum, update) = self.compute_update::<S, N, IS_INLINE>(simd, words);
+        let base = f32x8::load_array_ref(simd, base);
+        let ((low, high), (low_update, high_update)) = (base.widen(), update.split());
+        // Rounding is monotonic and `largest` is an f32, so it commutes with the clamp.
+        let value = (low + low_update).narrow(high + high_update);
+        let (low_sum, high_sum) = sum.split();
+        let is_unchanged = low_sum.simd_eq(0).narrow(high_sum.simd_eq(0)) | !base.is_finite();
+        is_unchanged.select(base, value.max(-self.largest).min(self.largest)).to_array()
+    }
+
+    /// Returns a multiple of the elected sums, and their updates.
+    #[inline(always)]
+    fn compute_update<S: Simd, const N: usize, const IS_INLINE: bool>(
+        self,
+        simd: S,
+        [positive, negative, positive_weight, negative_weight]: [i64x8<S>; 4],
+    ) -> (i64x8<S>, f64x8<S>) {
+        let weight_mask = if IS_INLINE { (1 << self.shift) - 1 } else { 0 };
+        // One weight below the sum's last bit cannot change its sign.
+        let is_negative = ((positive & !weight_mask) + negative).simd_lt(0);
+        let word = if N == 1 { positive } else { is_negative.select(negative, positive) };
+        let sum = word & !weight_mask;
+        let unshift = if IS_INLINE { 1.0 / (1u64 << self.shift) as f64 } else { 1.0 };
+        let update = sum.to_float::<f64x8<S>>() * unshift * self.scale;
+        let code: u64x8<S> = match N {
+            2 if IS_INLINE => (word & weight_mask).bitcast(),
+            3 => {
+                let packed: u64x8<S> = positive_weight.bitcast();
+                is_negative.select(packed >> PACKED_WEIGHT_BIT_COUNT, packed & u64::from(u32::MAX))
+            }
+            4 => {
+                let weight = is_negative.select(negative_weight, positive_weight);
+                return (sum, update / weight.to_float::<f64x8<S>>());
+            }
+            _ => return (sum, update),
+        };
+        // The last bit of this number is worth 1.
+        let bias = f64x8::splat(simd, (1u64 << 52) as f64);
+        let code = f64x8::from_bits(code | bias.to_bits()) - bias;
+        let weight = match self.weights {
+            WeightFactors::Decimal { step_share, step_factor, code_factor } if IS_INLINE => {
+                let step_count = code.mul_add(step_share, ROUNDING_BIAS) - ROUNDING_BIAS;
+                step_count.mul_add(step_factor, code * code_factor).round_ties_even()
+            }
+            // Both factors are exact, so the weight is rounded once.
+            WeightFactors::Unit(code_factor) | WeightFactors::Decimal { code_factor, .. } => {
+                code * code_factor
+            }
+        };
+        (sum, update / weight)
+    }
 }

@@ -5,6 +5,7 @@ use std::{num::NonZeroUsize, sync::Arc};
 use super::{
     EngineOptions, MemoryBudget,
     parallel::map_in_parallel,
+    quads::QuadList,
     sums::{Shape, SumBuffers, TileSums},
 };
 use crate::AlignedBuffer;
@@ -19,7 +20,8 @@ pub(super) struct Scratch {
     /// What a scan keeps from its start.
     pub scan_start: Vec<u8>,
     pub segment: Vec<u8>,
-    pub input: AlignedBuffer,
+    /// A replacement reads two deltas at once.
+    pub inputs: [AlignedBuffer; 2],
     pub output: AlignedBuffer,
     /// For the sums of tiles that do not stay in memory.
     spare_sums: Vec<SumBuffers>,
@@ -43,6 +45,9 @@ impl Scratch {
 #[derive(Default)]
 pub(super) struct BatchScratch {
     pub decoded: Vec<f32>,
+    pub second_decoded: Vec<f32>,
+    pub quads: Box<QuadList>,
+    pub gathered: AlignedBuffer,
     pub rounded: AlignedBuffer,
     pub positions: AlignedBuffer,
 }

@@ -49,6 +49,12 @@ pub trait PayloadReader: Send + Sync {
         0
     }
 
+    /// Returns the payload that is decoded on the way to this one. If a merge replaces that with
+    /// this one, it reads each tile of that right before the same tile of this, on one thread.
+    fn get_reference_hash(&self) -> Option<Hash> {
+        None
+    }
+
     /// Returns the summary of an earlier scan of this stored form, which makes another unnecessary.
     fn load_summary(&self) -> Option<ScanSummary> {
         None

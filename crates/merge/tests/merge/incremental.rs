@@ -333,6 +333,8 @@ fn a_retraction_late_in_a_burst_neither_subtracts_nor_repeats_the_burst() {
         subject.options.tuning.tile_size = Some(4096);
         subject.restart_engine();
         subject.merge_checked();
+        // The first update adds the previous output to the sums.
+        subject.merge_checked();
         let expected_size = subject.options.memory_budget.get_used_size();
         subject.engine.keep_alternate_sums();
         (0..6).for_each(|_| subject.add_contribution());
@@ -455,15 +457,19 @@ fn an_exploded_delta_is_added_and_retracted_without_a_rebuild() {
 #[test]
 fn the_layout_follows_the_weights_and_the_sums_without_a_rebuild() {
     // Beside 20 of weight 1: the largest total of 10 bits and the next, a smaller unit, a sum past
-    // 53 bits, two units that leave the terms too few bits, a total past 32 bits, and a sum past 63.
+    // 53 bits, two units that leave the terms too few bits, decimal weights, the same with a sum
+    // that leaves them too few bits, a fraction that is no decimal, a total past 32 bits, and a sum past 63.
     for (weight, value, plane_count) in [
         (1003.0, -0.02, 2),
         (1004.0, -0.02, 2),
         (0.5, -0.02, 2),
         (1.0, -3000.0, 3),
         (12.0 - 1.0 / 1_048_576.0, -200.0, 3),
-        (0.3, -0.02, 3),
-        (0.01, -0.02, 4),
+        (0.3, -0.02, 2),
+        (0.01, -0.02, 2),
+        (0.3, -3000.0, 3),
+        (1.0 / 3.0, -0.02, 3),
+        (1.0 / 300.0, -0.02, 4),
         (1.0, -1e9, 12),
     ] {
         for is_restarted in [false, true] {

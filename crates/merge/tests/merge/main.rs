@@ -9,6 +9,7 @@ mod offline;
 mod oracle;
 mod partial;
 mod recipe;
+mod replacements;
 mod spec;
 mod spec_2;
 mod summaries;

@@ -1,0 +1,49 @@
+//! The last output of a tile, by which a merge finalizes only the quads whose sums have changed.
+//!
+//! An output is only a cache. It stays beside the sums that it was computed from, and only while
+//! the memory budget has room to spare.
+
+use super::{Engine, options::Reservation, tile::Tile};
+use crate::{AlignedBuffer, plan::SetPlan};
+
+/// With more of the budget in use, the memory is left to sums, which save more.
+const MAX_USED_BUDGET_SHARE: f64 = 0.75;
+
+pub(super) struct TileOutput {
+    /// The tile's bytes of the model. Only the quads that are not stale are defined.
+    pub bytes: AlignedBuffer,
+    /// A bitmap of the quads whose sums have changed since `bytes` were computed.
+    pub stale_quads: Vec<u16>,
+    /// The bits of the finalizer's scale, which is all else that an element depends on.
+    scale_bits: u64,
+    _reservation: Reservation,
+}
+
+impl Engine {
+    /// Returns the output of `tile`, which has `size` bytes, for a merge of `plan`.
+    pub(super) fn prepare_output(
+        &self,
+        previous: Option<TileOutput>,
+        tile: &Tile<'_>,
+        size: usize,
+        plan: &SetPlan,
+    ) -> Option<TileOutput> {
+        let (budget, scale_bits) = (&self.memory_budget, plan.finalizer.scale.to_bits());
+        let used_size = budget.get_used_size() + if previous.is_some() { 0 } else { size };
+        // Masks are drawn from the set digest.
+        if plan.masks.is_some()
+            || used_size as f64 > MAX_USED_BUDGET_SHARE * budget.get_limit() as f64
+        {
+            return None;
+        }
+        let Some(mut output) = previous else {
+            let (bytes, stale_quads) = (AlignedBuffer::default(), vec![u16::MAX; tile.word_count]);
+            let _reservation = budget.reserve_memory(size)?;
+            return Some(TileOutput { bytes, stale_quads, scale_bits, _reservation });
+        };
+        if std::mem::replace(&mut output.scale_bits, scale_bits) != scale_bits {
+            output.stale_quads.fill(u16::MAX);
+        }
+        Some(output)
+    }
+}
