@@ -376,6 +376,11 @@ impl Core {
                 self.advance_backfill();
             }
 
+            Message::LagRequest { pool_ids } => self.handle_lag_request(link, &pool_ids),
+            Message::LagReport(report) => {
+                self.publishers.peer_lags.record_report(context.now, link, report)
+            }
+
             Message::HoldingRequest(request) => self.handle_holding_request(link, &request),
             Message::HoldingReport(report) => {
                 self.replication.handle_report(context.now, replication_view!(self), link, report)

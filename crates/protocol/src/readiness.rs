@@ -47,6 +47,11 @@ pub enum NotReady {
         "retractions arrive faster than this node merges a pool, so it does not serve that pool"
     )]
     OutpacedByRetractions,
+    #[error(
+        "this node's version of a pool lags {lag_seconds} s behind those of most of its peers, and \
+         --max-lag is {max_seconds} s"
+    )]
+    Lagging { lag_seconds: u64, max_seconds: u64 },
 }
 
 /// A fault that affects one pool on one node. The node stays ready for its other pools.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergemesh_protocol::{SlotGuard, SlotPush, SlotTarget, WriteRequest};
+use mergemesh_protocol::{NotReady, SlotGuard, SlotPush, SlotTarget, WriteRequest};
 use mergemesh_types::{BlobRef, Hash};
 use rand::RngExt;
 
@@ -82,6 +82,25 @@ impl Fleet {
         self.wait_for_convergence();
     }
 
+    /// Sets a maximum lag of 10 s, and pushes once while `slow_nodes` receive next to nothing.
+    fn list_unready_nodes_after_push(&mut self, slow_nodes: &[usize]) -> Vec<usize> {
+        for node in self.world.list_nodes() {
+            self.world.get_process(node).unwrap().core.set_max_lag(Duration::from_secs(10));
+        }
+        for node in slow_nodes {
+            self.world.network.interfaces[*node].download_rate = SLOW_RATE / 10.0;
+        }
+        self.replace_slot();
+        self.world.run_for(Duration::from_secs(18)).unwrap();
+        assert!(slow_nodes.iter().all(|node| self.count_missed_pushes(*node) == 1));
+        let unready = self.world.iter_processes().filter(|(_, process)| {
+            let readiness = process.core.check_readiness();
+            assert!(matches!(readiness, Ok(()) | Err(NotReady::Lagging { .. })), "{readiness:?}");
+            readiness.is_err()
+        });
+        unready.map(|(node, _)| node).collect()
+    }
+
     fn wait_for_convergence(&mut self) {
         let timeout = Duration::from_secs(60);
         self.world.wait_until(Check::Convergence, timeout, World::check_convergence).unwrap();
@@ -100,4 +119,28 @@ fn a_slow_region_advances_under_replacements() {
     let mut fleet = Fleet::start(24, 3);
     fleet.world.network.limit_region_ingress(2, SLOW_RATE);
     fleet.assert_nodes_advance();
+}
+
+#[test]
+fn a_node_behind_its_peers_is_not_ready_until_it_catches_up() {
+    let mut fleet = Fleet::start(8, 1);
+    assert_eq!(fleet.list_unready_nodes_after_push(&[5]), [5]);
+    fleet.world.network.interfaces[5].download_rate = 100e6;
+    fleet.wait_for_convergence();
+    fleet.world.run_for(Duration::from_secs(3)).unwrap();
+    assert!(fleet.world.iter_processes().all(|(_, process)| process.core.is_ready()));
+}
+
+#[test]
+fn a_region_that_lags_as_a_whole_stays_ready() {
+    let mut fleet = Fleet::start(6, 3);
+    assert_eq!(fleet.list_unready_nodes_after_push(&[2, 5]), [0; 0]);
+}
+
+#[test]
+fn a_fleet_whose_merges_are_all_slow_stays_ready() {
+    let mut fleet = Fleet::start(6, 1);
+    fleet.world.scenario.merge_time = Duration::from_secs(300);
+    assert_eq!(fleet.list_unready_nodes_after_push(&[]), [0; 0]);
+    assert!(fleet.world.list_nodes().all(|node| fleet.count_missed_pushes(node) == 1));
 }

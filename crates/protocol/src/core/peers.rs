@@ -125,7 +125,11 @@ impl Core {
         let is_lagging = self.transfers.is_lagging();
         let has_new_delegate = self.peers.update_delegate(is_lagging, self.context.now);
         let has_new_report = self.catch_up.poll_start_report(self.context.now);
-        if self.peers.poll_heartbeat(self.context.now) || has_new_delegate || has_new_report {
+        let is_heartbeat_due = self.peers.poll_heartbeat(self.context.now);
+        if is_heartbeat_due {
+            self.compare_lags();
+        }
+        if is_heartbeat_due || has_new_delegate || has_new_report {
             self.broadcast_summary();
         }
         self.catch_up.discount_stall(tick_delay, self.context.now);

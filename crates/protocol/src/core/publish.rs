@@ -1,15 +1,50 @@
 //! Routes the changes of pools to their publishers and blobs, and the results of merges.
 
+use std::time::Duration;
+
 use mergemesh_crdt::{BlobUse, Change, ContributionChange};
 use mergemesh_types::{Hash, PayloadId, VersionSlots};
 
 use super::Core;
-use crate::{MergeFailure, MergeOutput, publish::PublishOutput};
+use crate::{LinkId, MergeFailure, MergeOutput, Message, publish::PublishOutput, wire::LagReport};
 
 impl Core {
     /// Returns the slots of the last version that this process has published.
     pub fn get_published_slots(&self, pool_id: &Hash) -> Option<VersionSlots> {
         self.publishers.get_published_slots(pool_id)
+    }
+
+    /// Sets how far this node may lag behind most of its peers and still be ready.
+    pub fn set_max_lag(&mut self, max_lag: Duration) {
+        self.publishers.peer_lags.max_lag = max_lag;
+    }
+
+    /// A pool with a problem is left out. It has its own alarm, and a restart of the peers resets their lag.
+    pub(super) fn compare_lags(&mut self) {
+        let min_lag = self.publishers.peer_lags.get_recovery_lag();
+        let lags = self.publishers.iter_lags(self.context.now).filter(|(lag, pool_id)| {
+            *lag > min_lag
+                && self.publishers.list_pool_problems(publish_view!(self), pool_id).is_empty()
+        });
+        let lags = lags.collect();
+        self.publishers.peer_lags.compare_lags(&mut self.context, self.peers.get_links(), lags);
+    }
+
+    pub(super) fn handle_lag_request(&mut self, link: LinkId, pool_ids: &[Hash]) {
+        if self.has_published_initial_pools() {
+            let lags = (self.publishers.iter_lags(self.context.now))
+                .filter(|(_, pool_id)| pool_ids.contains(pool_id))
+                .map(|(lag, pool_id)| (pool_id, lag.as_millis() as u64));
+            let report = LagReport {
+                is_ready: self.is_ready() && !self.is_stopping(),
+                lags: lags.collect(),
+            };
+            self.peers.get_links().send_message(
+                &mut self.context,
+                link,
+                Message::LagReport(report),
+            );
+        }
     }
 
     pub(super) fn start_existing_pools(&mut self) {

@@ -119,8 +119,12 @@ impl Core {
         } else if self.is_recovering() {
             Err(NotReady::Recovering)
         } else {
-            Ok(())
+            self.publishers.peer_lags.check_readiness()
         }
+    }
+
+    pub fn exceeds_max_lag(&self) -> bool {
+        self.publishers.peer_lags.check_readiness().is_err()
     }
 }
 

@@ -21,6 +21,7 @@ mod cuts;
 mod divergence;
 mod jobs;
 mod lag;
+mod peer_lags;
 mod prerequisites;
 mod publisher;
 mod ready_set;
@@ -40,10 +41,12 @@ use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 pub(crate) use self::channels::ServedChannels;
 use self::{
     cuts::{CellCache, CellView},
+    peer_lags::PeerLags,
     publisher::Publisher,
     slots::PoolView,
     tuning::POOLS_PER_SUMMARY,
 };
+
 use crate::{
     CutMessage, Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport,
     blobs::Blobs,
@@ -61,6 +64,8 @@ pub(crate) struct Publishers {
     last_versions: BTreeMap<Hash, ContributionSet>,
     last_job_number: u64,
     cell: CellCache,
+
+    pub peer_lags: PeerLags,
     /// See [`PoolView::sync_time`].
     sync_time: Duration,
 }
@@ -158,6 +163,11 @@ impl Publishers {
 
     pub fn get_lag(&self, now: Duration, pool_id: &Hash) -> Duration {
         self.publishers.get(pool_id).map_or(Duration::ZERO, |publisher| publisher.get_lag(now))
+    }
+
+    /// Iterates over the lag and the id of each pool that has a publisher.
+    pub fn iter_lags(&self, now: Duration) -> impl Iterator<Item = (Duration, Hash)> {
+        self.publishers.iter().map(move |(pool_id, publisher)| (publisher.get_lag(now), *pool_id))
     }
 
     pub fn get_stop_cause(&self, view: PublishView, pool_id: &Hash) -> Option<PoolProblem> {

@@ -72,6 +72,15 @@ pub const APPROVAL_LIFETIME: Duration = Duration::from_secs(60);
 /// A member with more unpublished writes is catching up, and follows no cut. It bounds a report too.
 pub const MAX_REPORTED_WRITE_COUNT: usize = 256;
 
+// The lag behind peers
+
+/// The time within which a healthy fleet converges.
+pub const DEFAULT_MAX_LAG: Duration = Duration::from_secs(60);
+/// Three heartbeats and a second, as for a link.
+pub const LAG_REPORT_VALIDITY: Duration = Duration::from_secs(7);
+/// Keeps a request and its report under 3 KB.
+pub const MAX_COMPARED_POOLS: usize = 64;
+
 // Divergence
 
 /// Under load a peer's report is many versions old when it arrives.

@@ -12,6 +12,7 @@ use super::{
     guard::Guard,
     hello::FleetHello,
     holdings::{HoldingReport, HoldingRequest},
+    lag::LagReport,
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
 };
@@ -228,6 +229,12 @@ pub enum Message {
 
     /// Members with their [`Member::remembered_count`].
     StoppedMembers(Vec<(Arc<Member>, u32)>),
+
+    /// Asks how far the receiver's versions of these pools lag.
+    LagRequest {
+        pool_ids: Vec<Hash>,
+    },
+    LagReport(LagReport),
 }
 
 impl Message {

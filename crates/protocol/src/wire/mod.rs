@@ -5,6 +5,7 @@ mod cut;
 mod guard;
 mod hello;
 mod holdings;
+mod lag;
 mod member;
 mod message;
 mod previous;
@@ -20,6 +21,7 @@ pub use self::{
     guard::{Guard, Topic},
     hello::FleetHello,
     holdings::{HolderStatus, HoldingPurpose, HoldingReport, HoldingRequest, ItemSet},
+    lag::LagReport,
     member::{Identity, Member, hash_address},
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},

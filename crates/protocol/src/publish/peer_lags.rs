@@ -1,0 +1,81 @@
+//! Decides whether this node lags so far behind its peers that it is not ready.
+//!
+//! The limit is relative, so an overloaded fleet stays ready. A load balancer may have only one region,
+//! so a node also stays ready unless a peer in its region is. Only a node that lags asks its peers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_types::Hash;
+
+use super::tuning::{DEFAULT_MAX_LAG, LAG_REPORT_VALIDITY, MAX_COMPARED_POOLS};
+use crate::{LinkId, Message, NotReady, context::Context, peers::Links, wire::LagReport};
+
+pub(crate) struct PeerLags {
+    pub max_lag: Duration,
+    /// The last report on each link, with its time of arrival.
+    reports: BTreeMap<LinkId, (Duration, LagReport)>,
+    /// How far the node is behind most peers, while it is not ready for that reason.
+    excess_lag: Option<Duration>,
+}
+
+impl Default for PeerLags {
+    fn default() -> Self {
+        Self { max_lag: DEFAULT_MAX_LAG, reports: BTreeMap::new(), excess_lag: None }
+    }
+}
+
+impl PeerLags {
+    pub fn check_readiness(&self) -> Result<(), NotReady> {
+        self.excess_lag.map_or(Ok(()), |lag| {
+            Err(NotReady::Lagging {
+                lag_seconds: lag.as_secs(),
+                max_seconds: self.max_lag.as_secs(),
+            })
+        })
+    }
+
+    /// Returns the lag up to which a node is ready again. It is below `max_lag`, or each version could
+    /// change the node's readiness.
+    pub fn get_recovery_lag(&self) -> Duration {
+        self.max_lag / 2
+    }
+
+    pub fn record_report(&mut self, now: Duration, link: LinkId, report: LagReport) {
+        self.reports.insert(link, (now, report));
+    }
+
+    /// Returns a lag of the pool that more than half of the reporting peers do not exceed.
+    fn find_majority_lag(&self, now: Duration, pool_id: &Hash) -> Option<Duration> {
+        let mut lags = Vec::from_iter(self.reports.values().filter_map(|(time, report)| {
+            let (_, lag_ms) = report.lags.iter().find(|(id, _)| id == pool_id)?;
+            Some(Duration::from_millis(*lag_ms) + (now - *time))
+        }));
+        lags.sort_unstable();
+        lags.get(lags.len() / 2).copied()
+    }
+
+    /// Must be called at each heartbeat, with the pools whose lags exceed [`Self::get_recovery_lag`].
+    pub fn compare_lags(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        mut own_lags: Vec<(Duration, Hash)>,
+    ) {
+        let now = context.now;
+        self.reports
+            .retain(|link, (time, _)| links.is_open(*link) && now < *time + LAG_REPORT_VALIDITY);
+        own_lags.sort_unstable_by(|left, right| right.cmp(left));
+        own_lags.truncate(MAX_COMPARED_POOLS);
+        let excess_lags = own_lags
+            .iter()
+            .filter_map(|(lag, pool_id)| lag.checked_sub(self.find_majority_lag(now, pool_id)?));
+        let limit = if self.excess_lag.is_some() { self.get_recovery_lag() } else { self.max_lag };
+        let has_ready_neighbor = (self.reports.iter())
+            .any(|(link, (_, report))| report.is_ready && !links.is_remote_region(*link));
+        self.excess_lag = excess_lags.max().filter(|lag| *lag > limit && has_ready_neighbor);
+        if !own_lags.is_empty() {
+            let pool_ids = own_lags.into_iter().map(|(_, pool_id)| pool_id).collect();
+            links.broadcast_message(context, LinkId::LOCAL, &Message::LagRequest { pool_ids });
+        }
+    }
+}
