@@ -57,6 +57,19 @@ tests:
           - exp_labels: {severity: critical, instance: a, outcome: disk_full}
             exp_annotations:
               summary: This node cannot make writes durable on 3 nodes.
+  - name: a node that stays behind its peers fires, and one that catches up does not
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_max_lag_exceeded{instance="a"}', values: 0 1x5}
+      - {series: 'mergemesh_max_lag_exceeded{instance="b"}', values: 0 1 0x4}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MergemeshMaxLagExceeded, exp_alerts: []}
+      - eval_time: 3m
+        alertname: MergemeshMaxLagExceeded
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: This node is not ready, because it lags behind its peers by more than --max-lag.
   - name: a lasting publish lag fires, and one below 60 seconds does not
     interval: 1m
     input_series:

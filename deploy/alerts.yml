@@ -42,6 +42,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: This node has writes that no other region is known to hold.
+      - alert: MergemeshMaxLagExceeded
+        expr: mergemesh_max_lag_exceeded > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This node is not ready, because it lags behind its peers by more than --max-lag.
       - alert: MergemeshPublishLag
         expr: mergemesh_publish_lag_seconds > 60
         for: 2m

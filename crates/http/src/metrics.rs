@@ -226,6 +226,11 @@ impl Metrics {
                 internals.accumulator_limit as u64,
             ),
             (
+                "max_lag_exceeded",
+                "1 while the node lags behind most of its peers by more than --max-lag",
+                u64::from(internals.exceeds_max_lag),
+            ),
+            (
                 "withdrawn_pools",
                 "Pools not served because peers contradict the model",
                 internals.withdrawn_pool_count as u64,

@@ -39,6 +39,8 @@ pub struct NodeConfig {
     pub snapshot_interval: Duration,
     /// The shortest time between two verifications of each stored file.
     pub scrub_interval: Duration,
+    /// How far the node may lag behind most of its peers and still be ready. `None` selects the default.
+    pub max_lag: Option<Duration>,
     /// How long the files of a deleted pool are retained.
     pub deleted_pool_retention: Duration,
     /// How long the payload of a replaced contribution is retained.

@@ -248,6 +248,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         model_memory: 0,
         download_memory: 128 << 20,
         snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
+        max_lag: None,
         scrub_interval: crate::DEFAULT_SCRUB_INTERVAL,
         replaced_retention: crate::DEFAULT_REPLACED_RETENTION,
         deleted_pool_retention: crate::DEFAULT_DELETED_POOL_RETENTION,

@@ -176,6 +176,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         snapshot_interval: settings
             .checkpoint_interval
             .map_or(DEFAULT_SNAPSHOT_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),
+        max_lag: settings.max_lag.map(|seconds| Duration::from_secs(seconds.get().into())),
         scrub_interval: settings
             .scrub_interval
             .map_or(DEFAULT_SCRUB_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

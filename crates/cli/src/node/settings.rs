@@ -81,6 +81,9 @@ pub struct NodeSettings {
     /// The shortest time between two verifications of each stored file [default: 3600]
     #[arg(long, env = "MERGEMESH_SCRUB_INTERVAL", value_name = "SECONDS")]
     pub scrub_interval: Option<NonZeroU32>,
+    /// The node is not ready while it lags this much more than most of its peers [default: 60]
+    #[arg(long, env = "MERGEMESH_MAX_LAG", value_name = "SECONDS")]
+    pub max_lag: Option<NonZeroU32>,
     /// How long the files of a deleted pool are retained for `pool restore` [default: 604800]
     #[arg(long, env = "MERGEMESH_DELETED_POOL_RETENTION", value_name = "SECONDS")]
     pub deleted_pool_retention: Option<u32>,
@@ -142,6 +145,7 @@ impl NodeSettings {
             io_threads: self.io_threads.or(file.io_threads),
             max_bandwidth: self.max_bandwidth.or(file.max_bandwidth),
             hub_file_limit: self.hub_file_limit.or(file.hub_file_limit),
+            max_lag: self.max_lag.or(file.max_lag),
             scrub_interval: self.scrub_interval.or(file.scrub_interval),
             deleted_pool_retention: self.deleted_pool_retention.or(file.deleted_pool_retention),
             replaced_retention: self.replaced_retention.or(file.replaced_retention),

@@ -215,6 +215,9 @@ impl Driver {
             },
         };
         let mut core = Core::new(core_config, restored, read_clocks(start));
+        if let Some(max_lag) = config.max_lag {
+            core.set_max_lag(max_lag);
+        }
         if config.is_whole_fleet_start {
             core.declare_whole_fleet_start();
         }

@@ -26,6 +26,7 @@ pub struct NodeMetrics {
     pub headroom_size: u64,
     /// Pools that are not served because peers contradict this node's model.
     pub withdrawn_pool_count: usize,
+    pub exceeds_max_lag: bool,
     pub single_region: mergemesh_protocol::SingleRegionCounts,
 }
 
@@ -97,6 +98,7 @@ impl Node {
             retained_size: core.get_retained_size(),
             headroom_size: core.compute_headroom(),
             single_region: core.count_single_region_items(),
+            exceeds_max_lag: core.exceeds_max_lag(),
             withdrawn_pool_count: core.list_withdrawn_pools().len(),
         }
     }
