@@ -17,3 +17,6 @@ Only the chosen ones were built.
 | A node asks once its lag is half of the limit (chosen) | None in an idle fleet. Nodes of the previous release do not answer |
 
 Pools with a problem are left out. The lag of an unavailable payload starts again at a restart, so a rolling restart would make the remaining nodes unready.
+
+At first any ready neighbor counted. In the simulation, the two slow nodes of a region then relied on each other and became unready together. The neighbor
+must now be ahead by the limit, and not near its own.

@@ -36,7 +36,9 @@ impl Core {
                 .filter(|(_, pool_id)| pool_ids.contains(pool_id))
                 .map(|(lag, pool_id)| (pool_id, lag.as_millis() as u64));
             let report = LagReport {
-                is_ready: self.is_ready() && !self.is_stopping(),
+                is_ready: self.is_ready()
+                    && !self.is_stopping()
+                    && !self.publishers.peer_lags.is_near_limit,
                 lags: lags.collect(),
             };
             self.peers.get_links().send_message(

@@ -16,11 +16,18 @@ pub(crate) struct PeerLags {
     reports: BTreeMap<LinkId, (Duration, LagReport)>,
     /// How far the node is behind most peers, while it is not ready for that reason.
     excess_lag: Option<Duration>,
+    /// Whether it may soon be unready, so that no neighbor which lags in another pool relies on it.
+    pub is_near_limit: bool,
 }
 
 impl Default for PeerLags {
     fn default() -> Self {
-        Self { max_lag: DEFAULT_MAX_LAG, reports: BTreeMap::new(), excess_lag: None }
+        Self {
+            max_lag: DEFAULT_MAX_LAG,
+            reports: BTreeMap::new(),
+            excess_lag: None,
+            is_near_limit: false,
+        }
     }
 }
 
@@ -44,12 +51,21 @@ impl PeerLags {
         self.reports.insert(link, (now, report));
     }
 
+    /// Iterates over the reports that have the pool, each with the lag that its sender has now at most.
+    fn iter_peer_lags(
+        &self,
+        now: Duration,
+        pool_id: &Hash,
+    ) -> impl Iterator<Item = (LinkId, &LagReport, Duration)> {
+        self.reports.iter().filter_map(move |(link, (time, report))| {
+            let (_, lag_ms) = report.lags.iter().find(|(id, _)| id == pool_id)?;
+            Some((*link, report, Duration::from_millis(*lag_ms) + (now - *time)))
+        })
+    }
+
     /// Returns a lag of the pool that more than half of the reporting peers do not exceed.
     fn find_majority_lag(&self, now: Duration, pool_id: &Hash) -> Option<Duration> {
-        let mut lags = Vec::from_iter(self.reports.values().filter_map(|(time, report)| {
-            let (_, lag_ms) = report.lags.iter().find(|(id, _)| id == pool_id)?;
-            Some(Duration::from_millis(*lag_ms) + (now - *time))
-        }));
+        let mut lags = Vec::from_iter(self.iter_peer_lags(now, pool_id).map(|(.., lag)| lag));
         lags.sort_unstable();
         lags.get(lags.len() / 2).copied()
     }
@@ -66,13 +82,22 @@ impl PeerLags {
             .retain(|link, (time, _)| links.is_open(*link) && now < *time + LAG_REPORT_VALIDITY);
         own_lags.sort_unstable_by(|left, right| right.cmp(left));
         own_lags.truncate(MAX_COMPARED_POOLS);
-        let excess_lags = own_lags
-            .iter()
-            .filter_map(|(lag, pool_id)| lag.checked_sub(self.find_majority_lag(now, pool_id)?));
         let limit = if self.excess_lag.is_some() { self.get_recovery_lag() } else { self.max_lag };
-        let has_ready_neighbor = (self.reports.iter())
-            .any(|(link, (_, report))| report.is_ready && !links.is_remote_region(*link));
-        self.excess_lag = excess_lags.max().filter(|lag| *lag > limit && has_ready_neighbor);
+        let excess_lags = own_lags.iter().filter_map(|(lag, pool_id)| {
+            let excess_lag = lag.checked_sub(self.find_majority_lag(now, pool_id)?)?;
+            // A neighbor that lags as much is about to become unready too.
+            let has_ready_neighbor =
+                self.iter_peer_lags(now, pool_id).any(|(link, report, peer_lag)| {
+                    report.is_ready && !links.is_remote_region(link) && peer_lag + limit < *lag
+                });
+            Some((excess_lag, has_ready_neighbor))
+        });
+        let excess_lags = Vec::from_iter(excess_lags);
+        self.is_near_limit = excess_lags.iter().any(|(lag, _)| *lag > self.get_recovery_lag());
+        let exceeding = excess_lags
+            .iter()
+            .filter(|(lag, has_ready_neighbor)| *lag > limit && *has_ready_neighbor);
+        self.excess_lag = exceeding.map(|(lag, _)| *lag).max();
         if !own_lags.is_empty() {
             let pool_ids = own_lags.into_iter().map(|(_, pool_id)| pool_id).collect();
             links.broadcast_message(context, LinkId::LOCAL, &Message::LagRequest { pool_ids });
