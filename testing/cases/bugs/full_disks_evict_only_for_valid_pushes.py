@@ -33,8 +33,20 @@ def fill_disks(cluster, is_control):
 
 def push_to_slot(cluster, seed):
     push = cluster.send_write(0, "POST", PUSH_PATH + "?slot=run", create_file(seed))
-    cluster.wait_for_set(cluster.nodes, {push["contribution_id"]}, "lab")
+    is_served = wait_until(
+        lambda: all(push["contribution_id"] in cluster.get_served_set(node, "lab") for node in cluster.nodes), 40
+    )
+    assert is_served, f"a node does not serve the push of seed {seed}"
     return push["payload_hash"]
+
+
+def refill_disks(cluster, first_seed, is_control):
+    """A saved write evicts for the headroom, so each push needs disks with 10 new retained payloads."""
+    for node in cluster.nodes:
+        (cluster.get_data_directory(node) / "filler").unlink(missing_ok=True)
+    for seed in range(first_seed, first_seed + 10):
+        push_to_slot(cluster, seed)
+    fill_disks(cluster, is_control)
 
 
 def find_faults(file_system, is_control):
@@ -61,18 +73,18 @@ def find_faults(file_system, is_control):
         if push.status != 201:
             yield f"a valid push gives {push.body}"
             return
-        fill_disks(cluster, is_control)
+        refill_disks(cluster, 100, is_control)
         body = create_file(22, is_large=True)
         attempts = [cluster.send_request(1, "POST", PUSH_PATH, body) for _ in range(2)]
         if all(attempt.status != 201 for attempt in attempts):
             yield f"both attempts of a large push fail: {[(attempt.code, attempt.body) for attempt in attempts]}"
-        fill_disks(cluster, is_control)
+        refill_disks(cluster, 200, is_control)
         (path := cluster.directory / "delta.safetensors").write_bytes(create_file(23, is_large=True))
         code, result = cluster.run_command([2], "push", "lab", path, "--force")
         if code:
             yield f"a large push of the command line gives {result}"
 
-        codes = (cluster.send_request(0, "POST", PUSH_PATH, create_file(seed)).code for seed in range(30, 45))
+        codes = (cluster.send_request(0, "POST", PUSH_PATH, create_file(seed)).code for seed in range(30, 70))
         failure_count = sum(code == "disk_full" for code in codes)
         assert is_control or failure_count > 0, "the disks have room for every push"
         for command in (("retract", "lab", push.body["contribution_id"]), ("rollback", "lab", "paper")):
