@@ -45,7 +45,7 @@ pub use hashes::{compute_payload_hash, compute_sample_hash};
 pub use low_rank::Factors;
 pub use patch::{
     MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder,
-    append_stored_frame, apply_model_patches, encode_model_patch,
+    append_stored_frame, apply_model_patches, compute_patch_checksum, encode_model_patch,
 };
 pub use ranges::read_canonical_range;
 pub use reference::{MAX_LINK_COUNT, Reference};

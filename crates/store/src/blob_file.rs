@@ -219,7 +219,8 @@ impl BlobWriter {
 
     pub fn into_reader(self, blob_hash: Hash) -> io::Result<BlobReader> {
         let payload = BlobRef { hash: blob_hash, size: self.blob_size };
-        BlobReader::new(self.file, StoredBlob::for_payload(payload))
+        let reader = BlobReader::new(self.file, StoredBlob::for_payload(payload))?;
+        Ok(BlobReader { memory: self.memory, ..reader })
     }
 }
 
@@ -239,6 +240,8 @@ pub struct BlobReader {
     content: Content,
     blob: StoredBlob,
     chunk_hashes: OnceLock<Vec<Hash>>,
+    /// The mapping of its file, if that is in memory.
+    memory: Option<Arc<MemoryFile>>,
 }
 
 #[derive(Debug)]
@@ -256,7 +259,7 @@ impl BlobReader {
     }
 
     pub(crate) fn new_lazy(file: File, blob: StoredBlob) -> Self {
-        Self { content: Content::File(file), blob, chunk_hashes: OnceLock::new() }
+        Self { content: Content::File(file), blob, chunk_hashes: OnceLock::new(), memory: None }
     }
 
     fn load_chunk_hashes(&self) -> io::Result<&[Hash]> {
@@ -275,7 +278,12 @@ impl BlobReader {
     }
 
     pub(crate) fn from_verified_bytes(bytes: Vec<u8>, blob: StoredBlob) -> Self {
-        Self { content: Content::Memory(bytes), blob, chunk_hashes: vec![blob.hash].into() }
+        Self {
+            content: Content::Memory(bytes),
+            blob,
+            chunk_hashes: vec![blob.hash].into(),
+            memory: None,
+        }
     }
 
     pub fn get_blob(&self) -> StoredBlob {

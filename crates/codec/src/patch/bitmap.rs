@@ -95,25 +95,28 @@ pub(super) fn gather_changes<S: Simd, V: ElementVector<S>>(
     offset
 }
 
-/// Reverses [`gather_changes`].
+/// Reverses [`gather_changes`]. The other elements are those of `reference`, or stay as they are.
 #[inline(always)]
 pub(super) fn scatter_changes<S: Simd, V: ElementVector<S>>(
     simd: S,
     bitmap: &[u8],
     changes: &[u8],
+    reference: Option<&[u8]>,
     section: &mut [u8],
 ) {
-    let (mut last_block, mut offset) = (split_blocks(section).1, 0);
+    let (mut last_block, mut offset) = (split_blocks(reference.unwrap_or(section)).1, 0);
+    let references: &[Block] = reference.unwrap_or_default().as_chunks().0;
     let (blocks, tail) = section.as_chunks_mut();
     for (index, mask) in bitmap.chunks_exact(V::MASK_SIZE).enumerate() {
         let (block, values) =
             (blocks.get_mut(index).unwrap_or(&mut last_block), &changes[offset..]);
         let (lanes, size) = V::load_mask(simd, mask);
+        let old = *references.get(index).unwrap_or(block);
         if V::USES_SHUFFLES {
-            expand_block(simd, mask, values, block);
+            expand_block(simd, mask, values, &old, block);
         } else {
             V::load_block(simd, values)
-                .expand_merge(lanes, V::load_block(simd, block))
+                .expand_merge(lanes, V::load_block(simd, &old))
                 .store_block(block);
         }
         offset += size;

@@ -76,6 +76,11 @@ fn write_header(kind: SectionKind, range: Range<usize>, output: &mut Vec<u8>) {
     output.extend((range.len() as u32).to_le_bytes());
 }
 
+/// Returns the checksum that a patch with the result `bytes` starts with.
+pub fn compute_patch_checksum(bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot(bytes)
+}
+
 /// Keeps its buffers between calls, which take up to 2 MiB.
 pub struct PatchEncoder {
     planes: PlaneEncoder,
@@ -109,7 +114,7 @@ impl PatchEncoder {
         output: &mut Vec<u8>,
     ) {
         assert!(reference.len() == target.len() && target.len() <= CHUNK_SIZE);
-        output.extend(XxHash3_64::oneshot(target).to_le_bytes());
+        output.extend(compute_patch_checksum(target).to_le_bytes());
         for (kind, range) in list_sections(layout, offset, target.len()) {
             let (reference, target) = (&reference[range.clone()], &target[range.clone()]);
             if reference == target {
@@ -156,6 +161,34 @@ impl PatchDecoder {
     ///
     /// The checksum detects accidents only, so compare the result with a cryptographic hash too.
     pub fn apply_patch(&mut self, patch: &[u8], bytes: &mut [u8]) -> io::Result<()> {
+        self.decode_patch(patch, None, bytes).map(drop)
+    }
+
+    /// Like [`Self::apply_patch`] for a copy of `reference`, in one pass. Returns the checksum.
+    ///
+    /// # Panics
+    ///
+    /// If the sizes of `reference` and `target` differ.
+    pub fn write_target(
+        &mut self,
+        patch: &[u8],
+        reference: &[u8],
+        target: &mut [u8],
+    ) -> io::Result<u64> {
+        assert_eq!(reference.len(), target.len());
+        self.decode_patch(patch, Some(reference), target)
+    }
+
+    /// Without `reference`, `bytes` has its content.
+    fn decode_patch(
+        &mut self,
+        patch: &[u8],
+        reference: Option<&[u8]>,
+        bytes: &mut [u8],
+    ) -> io::Result<u64> {
+        let copy_unchanged = |bytes: &mut [u8], range: Range<usize>| {
+            reference.inspect(|old| bytes[range.clone()].copy_from_slice(&old[range]));
+        };
         let (mut input, mut end) = (Input(patch), 0);
         let (checksum, range_size) = (u64::from_le_bytes(input.read_array()?), bytes.len());
         for _ in 0..MAX_SECTION_COUNT {
@@ -174,19 +207,24 @@ impl PatchDecoder {
                     "a section of {size} bytes at offset {start} lies outside {end}..{range_size}"
                 )));
             }
+            copy_unchanged(bytes, end..start);
             end = start + size;
+            let old = reference.map(|old| &old[start..end]);
             let (planes, section) = ((self.level, &mut self.planes), &mut bytes[start..end]);
             match kind {
-                Some(dtype) => self.sections.read_section(planes, dtype, &mut input, section)?,
+                Some(dtype) => {
+                    self.sections.read_section(planes, dtype, &mut input, old, section)?
+                }
                 None => section.copy_from_slice(input.read_bytes(size)?),
             }
         }
+        copy_unchanged(bytes, end..range_size);
         if !input.0.is_empty() {
             return Err(describe_malformed(format!("it has over {MAX_SECTION_COUNT} sections")));
-        } else if XxHash3_64::oneshot(bytes) != checksum {
+        } else if compute_patch_checksum(bytes) != checksum {
             return Err(describe_malformed("the patched bytes do not match the patch's checksum"));
         }
-        Ok(())
+        Ok(checksum)
     }
 }
 

@@ -89,12 +89,13 @@ impl SectionCoder {
         }
     }
 
-    /// Applies what [`Self::write_section`] wrote to `section`.
+    /// Applies what [`Self::write_section`] wrote to `reference`, or without one to `section` itself.
     pub fn read_section(
         &mut self,
         (level, planes): (Level, &mut PlaneDecoder),
         dtype: FloatDtype,
         input: &mut Input<'_>,
+        reference: Option<&[u8]>,
         section: &mut [u8],
     ) -> io::Result<()> {
         let element_size = dtype.get_size();
@@ -102,7 +103,8 @@ impl SectionCoder {
         let [references, values] = [&mut self.references, &mut self.values]
             .map(|buffer| reserve_changes(buffer, section.len()));
         planes.read_elements(level, BITMAP_FORMAT, input, bitmap)?;
-        let size = call_for_dtype!(level, dtype, gather_changes(bitmap, section, references));
+        let old = reference.unwrap_or(section);
+        let size = call_for_dtype!(level, dtype, gather_changes(bitmap, old, references));
         let references = pad_changes(references, size, dtype, 0xff);
         let (residuals, batch_size) =
             (&mut values[..references.len()], BATCH_LENGTH * element_size);
@@ -130,7 +132,7 @@ impl SectionCoder {
                 residual.wrapping_add(1).add_reference(reference)
             }),
         });
-        call_for_dtype!(level, dtype, scatter_changes(bitmap, values, section));
+        call_for_dtype!(level, dtype, scatter_changes(bitmap, values, reference, section));
         Ok(())
     }
 }

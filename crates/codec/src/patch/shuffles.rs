@@ -44,14 +44,21 @@ pub(super) fn compress_block<S: Simd>(simd: S, bitmap: &[u8], block: &Block, val
     }
 }
 
-/// Reverses [`compress_block`], and keeps the other elements of `block`.
+/// Reverses [`compress_block`], and takes the other elements from `old`.
 #[inline(always)]
-pub(super) fn expand_block<S: Simd>(simd: S, bitmap: &[u8], values: &[u8], block: &mut Block) {
+pub(super) fn expand_block<S: Simd>(
+    simd: S,
+    bitmap: &[u8],
+    values: &[u8],
+    old: &Block,
+    block: &mut Block,
+) {
     let (values, parts) = (&values[..BLOCK_SIZE], locate_values(bitmap));
     for index in 0..4 {
         let ((mask, offset), part) = (parts[index], &mut block[16 * index..][..16]);
         let sources = u8x16::from_slice(simd, &SHUFFLES[1][mask]);
         let changed = u8x16::from_slice(simd, &values[offset..][..16]).swizzle_dyn(sources);
-        sources.simd_eq(UNUSED).select(u8x16::from_slice(simd, part), changed).store_slice(part);
+        let unchanged = u8x16::from_slice(simd, &old[16 * index..][..16]);
+        sources.simd_eq(UNUSED).select(unchanged, changed).store_slice(part);
     }
 }

@@ -62,6 +62,9 @@ fn restores_any_range_of_any_dtypes_at_every_simd_level() {
             let mut bytes = reference.clone();
             decoder.apply_patch(&patches[0], &mut bytes).unwrap();
             assert!(bytes == target, "case {case}");
+            bytes.fill(0xa5);
+            let checksum = decoder.write_target(&patches[0], &reference, &mut bytes).unwrap();
+            assert!(bytes == target && checksum == compute_patch_checksum(&target), "case {case}");
         }
     }
 }

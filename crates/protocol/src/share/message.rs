@@ -58,6 +58,8 @@ pub struct StripePatch {
     pub is_against_base: bool,
     /// The patch of each chunk.
     pub chunks: Vec<serde_bytes::ByteBuf>,
+    /// The hash of each resulting chunk.
+    pub chunk_hashes: Vec<Hash>,
 }
 
 impl StripePatch {

@@ -5,11 +5,12 @@
 use std::{fs::File, io, sync::Arc};
 
 use memmap2::MmapRaw;
+use mergemesh_tensor::{ChunkSink, chunk};
 use mergemesh_types::{Hash, count_chunks, get_chunk_range};
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
-use super::{BlobWriter, get_file_size, get_hash_offset};
+use super::{BlobReader, BlobWriter, HASH_SIZE, get_file_size, get_hash_offset};
 
 #[derive(Debug)]
 pub struct MemoryFile {
@@ -39,29 +40,80 @@ impl MemoryFile {
         Ok(BlobWriter { memory: Some(self.clone()), ..writer })
     }
 
-    pub(super) fn write_chunk(&self, index: u32, bytes: &[u8], hash: &Hash) -> io::Result<()> {
+    /// Calls `visit` with the mapped bytes and hash of chunk `index`.
+    fn visit_chunk<T>(
+        &self,
+        index: u32,
+        visit: impl FnOnce(&mut [u8], &mut [u8]) -> io::Result<T>,
+    ) -> io::Result<T> {
         let _guard =
             self.chunk_locks.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?.lock();
-        let range = get_chunk_range(self.blob_size, index);
-        if bytes.len() as u64 != range.end - range.start {
-            return Err(io::ErrorKind::InvalidInput.into());
-        }
         let hash_offset = get_hash_offset(self.blob_size, index);
-        for (offset, source) in [(range.start, bytes), (hash_offset, &hash.0[..])] {
-            // SAFETY: both ranges lie in the mapping, whose file cannot shrink. No reference to the
-            // mapping exists, and `_guard` excludes the only other code that accesses them.
-            unsafe {
-                let target = self.mapping.as_mut_ptr().add(offset as usize);
-                target.copy_from_nonoverlapping(source.as_ptr(), source.len());
+        let ranges = [get_chunk_range(self.blob_size, index), hash_offset..hash_offset + HASH_SIZE];
+        // SAFETY: both ranges lie in the mapping, whose file cannot shrink. They are disjoint, and
+        // `_guard` excludes every other reference to them.
+        let [bytes, hash] = ranges.map(|range| unsafe {
+            let start = self.mapping.as_mut_ptr().add(range.start as usize);
+            std::slice::from_raw_parts_mut(start, (range.end - range.start) as usize)
+        });
+        visit(bytes, hash)
+    }
+
+    pub(super) fn write_chunk(&self, index: u32, bytes: &[u8], hash: &Hash) -> io::Result<()> {
+        self.visit_chunk(index, |target, target_hash| {
+            if bytes.len() != target.len() {
+                return Err(io::ErrorKind::InvalidInput.into());
             }
+            target.copy_from_slice(bytes);
+            target_hash.copy_from_slice(&hash.0);
+            Ok(())
+        })
+    }
+}
+
+impl BlobWriter {
+    /// Lets `fill` write chunk `index`, which it gets with unspecified content: in the mapping of a
+    /// file in memory, and else in `buffer`. The chunk has `hash` unless `fill` fails.
+    pub fn fill_chunk<T, E>(
+        &self,
+        (index, hash): (u32, &Hash),
+        buffer: &mut Vec<u8>,
+        fill: impl FnOnce(&mut [u8]) -> Result<T, E>,
+    ) -> io::Result<Result<T, E>> {
+        if let Some(memory) = &self.memory {
+            return memory.visit_chunk(index, |bytes, stored_hash| {
+                stored_hash.fill(0);
+                Ok(fill(bytes).inspect(|_| stored_hash.copy_from_slice(&hash.0)))
+            });
         }
-        Ok(())
+        let range = get_chunk_range(self.blob_size, index);
+        buffer.resize((range.end - range.start) as usize, 0);
+        match fill(buffer) {
+            Ok(value) => self.write_chunk(index, buffer, hash).map(|()| Ok(value)),
+            error => Ok(error),
+        }
+    }
+}
+
+impl BlobReader {
+    /// Calls `visit` with the unverified bytes of chunk `index`, which are read into `buffer` unless
+    /// the file is in memory. `visit` must not access the same file.
+    pub fn visit_unverified_chunk<T>(
+        &self,
+        index: u32,
+        buffer: &mut Vec<u8>,
+        visit: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &self.memory {
+            Some(memory) => memory.visit_chunk(index, |bytes, _| visit(bytes)),
+            None => visit(chunk::fill_chunk(self, index, buffer)?),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
+    use mergemesh_tensor::chunk::hash_chunk;
     use mergemesh_types::CHUNK_SIZE;
 
     use super::*;

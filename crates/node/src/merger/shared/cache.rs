@@ -21,6 +21,7 @@ pub(super) struct ComputedStripe {
     pub stripe_index: u32,
     pub hash: Hash,
     pub chunks: Vec<Vec<u8>>,
+    pub chunk_hashes: Vec<Hash>,
     /// By the set digest of their reference, which is `None` for the base.
     pub patches: Mutex<HashMap<Option<Hash>, Arc<StripePatch>>>,
 }
@@ -38,15 +39,27 @@ struct Entry {
     stripe: Arc<ComputedStripe>,
 }
 
+impl Entry {
+    fn is_expired(&self) -> bool {
+        self.time.elapsed() >= STRIPE_LIFETIME
+    }
+
+    fn into_buffers(self) -> Vec<Vec<u8>> {
+        Arc::into_inner(self.stripe).map(|stripe| stripe.chunks).unwrap_or_default()
+    }
+}
+
 /// It evicts the oldest stripe, since versions are superseded in order.
 pub(in crate::merger) struct StripeCache {
     max_size: u64,
     entries: Mutex<VecDeque<Entry>>,
+    /// The buffers of the last evicted stripe. New ones would be mapped and cleared page by page.
+    spare_chunks: Mutex<Vec<Vec<u8>>>,
 }
 
 impl StripeCache {
     pub fn new(max_size: u64) -> Self {
-        Self { max_size, entries: Mutex::default() }
+        Self { max_size, entries: Mutex::default(), spare_chunks: Mutex::default() }
     }
 
     pub(super) fn get_stripe(&self, set_digest: &Hash, index: u32) -> Option<Arc<ComputedStripe>> {
@@ -55,6 +68,17 @@ impl StripeCache {
         stripes
             .find(|stripe| (stripe.stripe_index, &stripe.set_digest) == (index, set_digest))
             .cloned()
+    }
+
+    /// Returns `count` buffers for the chunks of a stripe.
+    pub(super) fn take_buffers(&self, count: usize) -> Vec<Vec<u8>> {
+        let mut buffers = std::mem::take(&mut *self.spare_chunks.lock());
+        if buffers.is_empty() {
+            let expired = self.entries.lock().pop_front_if(|entry| entry.is_expired());
+            buffers = expired.map(Entry::into_buffers).unwrap_or_default();
+        }
+        buffers.resize_with(count, Vec::new);
+        buffers
     }
 
     pub(super) fn insert_stripe(&self, pool_id: Hash, stripe: Arc<ComputedStripe>) {
@@ -85,11 +109,13 @@ impl StripeCache {
             && let Some(oldest) = entries.pop_front()
         {
             size = size.saturating_sub(oldest.stripe.compute_memory_size());
+            *self.spare_chunks.lock() = oldest.into_buffers();
         }
     }
 
     pub(super) fn evict_expired_stripes(&self) {
-        self.entries.lock().retain(|entry| entry.time.elapsed() < STRIPE_LIFETIME);
+        self.entries.lock().retain(|entry| !entry.is_expired());
+        self.spare_chunks.lock().clear();
     }
 
     pub fn evict_pool(&self, pool_id: &Hash) {
@@ -106,11 +132,17 @@ mod tests {
         let (cache, digest) = (StripeCache::new(250), Hash::default());
         let add_stripe = |stripe_index| {
             let (chunks, patches) = (vec![vec![0; 50]], Mutex::default());
-            let stripe =
-                ComputedStripe { set_digest: digest, stripe_index, hash: digest, chunks, patches };
+            let stripe = ComputedStripe {
+                set_digest: digest,
+                stripe_index,
+                hash: digest,
+                chunks,
+                chunk_hashes: Vec::new(),
+                patches,
+            };
             let stripe = Arc::new(stripe);
             cache.insert_stripe(digest, stripe.clone());
-            let patch = StripePatch { is_against_base: true, chunks: vec![vec![0; 100].into()] };
+            let patch = StripePatch { chunks: vec![vec![0; 100].into()], ..StripePatch::default() };
             Arc::downgrade(&cache.insert_patch(&stripe, None, patch))
         };
         let patches = [0, 1].map(add_stripe);

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use mergemesh_codec::compute_patch_checksum;
 use mergemesh_merge::{Engine, MergeError};
 use mergemesh_protocol::{
     BUSY_INTERVAL, MergeFailure, StripeLayout, StripePatch, StripeReply, StripeRequest, StripeTask,
@@ -113,6 +114,10 @@ impl OwnerSession {
         self.open.as_ref()?.1.failure.get().copied()
     }
 
+    pub(super) fn get_stripe(&self, stripe_index: u32) -> Option<Arc<ComputedStripe>> {
+        self.merger.stripe_cache.get_stripe(&self.open.as_ref()?.1.set_digest, stripe_index)
+    }
+
     /// Lets the session's requests pass those of the other sessions.
     pub(super) fn raise_priority(&self) {
         if let Some((pool, session)) = &self.open {
@@ -199,12 +204,15 @@ impl StripeSession for OwnerSession {
 /// Collects the chunks of one stripe.
 struct StripeSink {
     first_index: u32,
-    chunks: Vec<Mutex<Vec<u8>>>,
+    /// The bytes and the checksum of each.
+    chunks: Vec<Mutex<(Vec<u8>, u64)>>,
 }
 
 impl ChunkSink for StripeSink {
     fn write_chunk(&self, index: u32, bytes: &[u8], _: &Hash) -> io::Result<()> {
-        bytes.clone_into(&mut self.chunks[(index - self.first_index) as usize].lock());
+        let (buffer, checksum) = &mut *self.chunks[(index - self.first_index) as usize].lock();
+        bytes.clone_into(buffer);
+        *checksum = compute_patch_checksum(bytes);
         Ok(())
     }
 }
@@ -412,19 +420,29 @@ impl Merger {
         stripe_index: u32,
     ) -> Result<Arc<ComputedStripe>, MergeFailure> {
         let indexes = session.layout.get_chunks(stripe_index);
-        let chunks = indexes.clone().map(|_| Mutex::default()).collect();
+        let buffers = self.stripe_cache.take_buffers(indexes.len());
+        let chunks = buffers.into_iter().map(|buffer| Mutex::new((buffer, 0))).collect();
         let sink = StripeSink { first_index: indexes.start, chunks };
         let mut chunk_hashes = self.merge_stripe(pool, engine, session, stripe_index, &sink)?;
-        let mut chunks: Vec<_> = sink.chunks.into_iter().map(Mutex::into_inner).collect();
+        let (mut chunks, mut checksums): (Vec<_>, Vec<_>) =
+            sink.chunks.into_iter().map(Mutex::into_inner).unzip();
         if Defect::WrongStripes.is_active() {
             // The lowest bit of the last element, whether that has 2 or 4 bytes.
             let offset = chunks[0].len() - size_of::<f32>();
             chunks[0][offset] ^= 1;
             chunk_hashes[0] = hash_chunk(engine.get_model_size(), indexes.start, &chunks[0]);
+            checksums[0] = compute_patch_checksum(&chunks[0]);
         }
-        let (set_digest, hash) = (session.set_digest, hash_stripe(&chunk_hashes));
+        let (set_digest, hash) = (session.set_digest, hash_stripe(&chunk_hashes, &checksums));
         let patches = Mutex::default();
-        let stripe = Arc::new(ComputedStripe { set_digest, stripe_index, hash, chunks, patches });
+        let stripe = Arc::new(ComputedStripe {
+            set_digest,
+            stripe_index,
+            hash,
+            chunks,
+            chunk_hashes,
+            patches,
+        });
         self.stripe_cache.insert_stripe(pool.pool_id, stripe.clone());
         Ok(stripe)
     }
@@ -447,7 +465,7 @@ impl Merger {
             let served = self.host.get_served_version(&session.task.pool_id)?;
             let model = Some(&served.model)
                 .filter(|model| served.set_digest == digest && !model.is_corrupt())?;
-            encode(&Reference::Model(model)).ok()
+            encode(&Reference::Model(model.get_model_reader()?)).ok()
         };
         let find_patch = |digest| stripe.patches.lock().get(&digest).cloned();
         let store_patch = |digest, patch| self.stripe_cache.insert_patch(stripe, digest, patch);

@@ -11,7 +11,7 @@ use std::{
 use mergemesh_merge::{BaseModel, CancellationFlag, Engine};
 use mergemesh_protocol::{
     Cell, MergeFailure, MergeJob, MergeOutput, ShareOutcome, SharedMerge, StripeLayout,
-    StripePatch, StripeReply, StripeRequest, StripeTask,
+    StripeReply, StripeRequest, StripeTask,
 };
 use mergemesh_store::BlobWriter;
 use mergemesh_tensor::chunk::combine_chunk_hashes;
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::{
     SharingPlan,
     owner::OwnerSession,
-    patches::{ApplyError, PatchWriter, Reference, hash_stripe},
+    patches::{ApplyError, Reference, StripeSource, StripeWriter, WrittenStripe},
 };
 use crate::{
     merger::{Merger, PoolMerger, describe_disk_failure},
@@ -34,8 +34,8 @@ const TICK: Duration = Duration::from_millis(20);
 
 enum Input {
     Reply(usize, StripeReply),
-    /// A stripe's index, and the hashes of its chunks unless the patch did not apply.
-    Applied(u32, Result<Option<Vec<Hash>>, MergeFailure>),
+    /// A stripe's index, and its hashes unless the patch did not apply.
+    Applied(u32, Result<Option<WrittenStripe>, MergeFailure>),
 }
 
 /// The sessions of one job.
@@ -86,7 +86,7 @@ impl<'a> Sessions<'a> {
 struct PatchTarget<'a> {
     merger: &'a Merger,
     layout: StripeLayout,
-    file: (&'a BlobWriter, u64),
+    file: &'a BlobWriter,
     base: BaseModel<'a>,
     reference: Option<&'a PublishedVersion>,
 }
@@ -94,15 +94,17 @@ struct PatchTarget<'a> {
 impl PatchTarget<'_> {
     fn apply_patch(
         &self,
-        writer: &mut PatchWriter,
+        writer: &mut StripeWriter,
         stripe_index: u32,
-        patch: &StripePatch,
-    ) -> Result<Option<Vec<Hash>>, MergeFailure> {
-        let model = self.reference.filter(|_| !patch.is_against_base).map(|version| &version.model);
-        let reference = model.map_or(Reference::Base(&self.base), Reference::Model);
+        source: &StripeSource,
+    ) -> Result<Option<WrittenStripe>, MergeFailure> {
+        let is_against_base = matches!(source, StripeSource::Patch(patch) if patch.is_against_base);
+        let model = self.reference.filter(|_| !is_against_base).map(|version| &version.model);
+        let reader = model.and_then(|model| model.get_model_reader());
+        let reference = reader.map_or(Reference::Base(&self.base), Reference::Model);
         let chunks = self.layout.get_chunks(stripe_index);
-        let error = match writer.write_stripe(patch, &reference, chunks.clone(), self.file) {
-            Ok(chunk_hashes) => return Ok(Some(chunk_hashes)),
+        let error = match writer.write_stripe(source, &reference, chunks.clone(), self.file) {
+            Ok(stripe) => return Ok(Some(stripe)),
             Err(ApplyError::Write(error)) => return Err(describe_disk_failure(error)),
             Err(ApplyError::Mismatch(error)) => error,
         };
@@ -150,8 +152,7 @@ impl Merger {
         }
         let base = (engine.open_base_model(&|hash| self.open_payload(hash)))
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
-        let file = (writer, engine.get_model_size());
-        let target = PatchTarget { merger: self, layout, file, base, reference };
+        let target = PatchTarget { merger: self, layout, file: writer, base, reference };
         let task = StripeTask {
             pool_id: job.pool_id,
             contributions: job.contributions.clone(),
@@ -195,10 +196,10 @@ impl Merger {
         target: &PatchTarget<'_>,
         cancellation: &CancellationFlag,
     ) -> Result<(ShareOutcome, Vec<Hash>), MergeFailure> {
-        let (patch_sender, patches) = mpsc::channel::<(u32, Arc<StripePatch>)>();
+        let (patch_sender, patches) = mpsc::channel::<(u32, StripeSource)>();
         let (patches, results) = (Mutex::new(patches), sessions.inputs.clone());
         let apply_patches = || {
-            let mut writer = PatchWriter::default();
+            let mut writer = StripeWriter::default();
             while let Ok((index, patch)) = { patches.lock().recv() }
                 && !cancellation.is_cancelled()
             {
@@ -237,16 +238,19 @@ impl Merger {
                             if let (StripeReply::Patch { stripe_index, patch }, true) =
                                 (reply, is_needed)
                             {
-                                let _ = patch_sender.send((stripe_index, patch));
+                                let own = (member == sessions.cell.get_own_index())
+                                    .then(|| sessions.own.get_stripe(stripe_index));
+                                let source = own
+                                    .flatten()
+                                    .map_or(StripeSource::Patch(patch), StripeSource::Own);
+                                let _ = patch_sender.send((stripe_index, source));
                             }
                         }
                         Input::Applied(index, result) => {
-                            let chunk_hashes = result?;
-                            merge.handle_applied_patch(
-                                index,
-                                chunk_hashes.as_deref().map(hash_stripe),
-                            );
-                            stripe_hashes[index as usize] = chunk_hashes.unwrap_or_default();
+                            let stripe = result?;
+                            merge.handle_applied_patch(index, stripe.as_ref().map(|it| it.hash));
+                            stripe_hashes[index as usize] =
+                                stripe.map(|it| it.chunk_hashes).unwrap_or_default();
                         }
                     }
                 }
