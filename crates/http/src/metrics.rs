@@ -267,6 +267,11 @@ impl Metrics {
             ("hedged_replicas", "Replicas added to a slow write", counters.hedged_replicas),
             ("hedged_chunks", "Chunks requested from a second source", counters.hedged_chunks),
             ("corrupt_files", "Stored files that failed verification", counters.corrupt_files),
+            (
+                "binding_conflicts",
+                "Results of decodings that contradicted a binding",
+                counters.binding_conflicts,
+            ),
             ("evicted_payloads", "Retained payloads that were deleted", counters.evicted_blobs),
             ("scrubbed_bytes", "Bytes verified in the background", counters.scrubbed_bytes),
             ("discarded_merges", "Merges that were not published", counters.discarded_merges),
@@ -308,6 +313,17 @@ impl Metrics {
         }
         let help = "Time for which transfers waited for --max-bandwidth";
         registry.register_with_unit("bandwidth_limited", help, Unit::Seconds, delays);
+        let verified = Family::<_, Counter>::default();
+        for (method, count) in
+            [("decoding", counters.decoded_payloads), ("binding", counters.bound_payloads)]
+        {
+            verified.get_or_create(&[("method", method)]).inc_by(count);
+        }
+        registry.register(
+            "verified_payloads",
+            "Encoded payloads, by how they were verified",
+            verified,
+        );
         let merged = Family::<_, Counter>::default();
         for (source, size) in [
             ("computed", merge_counters.computed_size),

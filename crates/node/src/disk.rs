@@ -10,6 +10,7 @@ use mergemesh_types::{ContributionSet, Hash};
 
 use crate::{
     member_file::{read_members, record_previous_release},
+    storage::PendingBindings,
     threads::run_and_wait,
 };
 
@@ -23,6 +24,7 @@ pub(crate) struct Disk {
     pub directory: DataDirectory,
     pub reserve: Arc<Reserve>,
     pub blobs: BlobStore,
+    pub pending_bindings: PendingBindings,
 }
 
 impl Disk {
@@ -87,10 +89,10 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let members = read_members(&directory)?;
     let has_seen_previous_release = record_previous_release(&directory, &members);
     let ages = directory.read_checked_file(RETENTION_FILE)?;
-    let disk = Disk { directory, reserve, blobs };
+    let disk = Disk { directory, reserve, blobs, pending_bindings: PendingBindings::default() };
     // The previous release may have stored the finalization, or a process that then crashed.
     disk.update_format(&records)?;
-    disk.delete_summaries(files.durable.iter());
+    disk.delete_summaries(files.durable.iter().chain(&files.partial));
     let restored = RestoredState {
         records,
         members,
@@ -99,6 +101,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
         retention_ages: ages
             .and_then(|bytes| postcard::from_bytes(&bytes).ok())
             .unwrap_or_default(),
+        decoded_file_ids: disk.list_decoded_files(&files.durable),
         durable_files: files.durable,
         damaged_files: files.damaged,
         partial_files: files.partial,

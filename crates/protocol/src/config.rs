@@ -1,6 +1,10 @@
 //! What a driver gives to [`Core`](crate::Core) at a start.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, ContributionSet, Hash};
@@ -32,6 +36,8 @@ pub struct RestoredState {
     pub durable_files: Vec<BlobFile>,
     /// Those of `durable_files` whose size or chunk hashes are wrong.
     pub damaged_files: Vec<BlobFile>,
+    /// The ids of the files whose [`StoredBinding`](crate::StoredBinding) has `is_decoded`.
+    pub decoded_file_ids: BTreeSet<u64>,
     /// Files of interrupted transfers, with unknown content.
     pub partial_files: Vec<BlobFile>,
     /// By pool id, the set of the last published version that the disk has recorded.

@@ -6,6 +6,7 @@
 #[macro_use]
 mod views;
 mod admission;
+mod bindings;
 mod blobs;
 mod encodings;
 mod peers;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use crate::{
     Config, Effect, Event, LinkId, Message, Now, RestoredState,
     admission::Admission,
+    bindings::Bindings,
     blobs::{Blobs, Collector},
     context::Context,
     peers::Peers,
@@ -62,6 +64,7 @@ pub struct Core {
     refreshes: Refreshes,
     blobs: Blobs,
     collector: Collector,
+    bindings: Bindings,
     transfers: Transfers,
     coordinator: Coordinator,
     leases: Leases,
@@ -87,6 +90,7 @@ impl Core {
             refreshes: Refreshes::default(),
             blobs: Blobs::new(peers.get_own_key(), config.scrub_interval),
             collector: Collector::new(config.retention, restored.retention_ages),
+            bindings: Bindings::default(),
             transfers: Transfers::default(),
             coordinator: Coordinator::default(),
             leases: Leases::default(),
@@ -100,6 +104,7 @@ impl Core {
         core.records.restore_records(&restored.records);
         core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
         core.peers.supersede_former_processes(&restored.former_addresses, now);
+        core.mark_undecoded_files(&restored.durable_files, &restored.decoded_file_ids);
         core.restore_files(restored.durable_files, restored.partial_files);
         restored.damaged_files.into_iter().for_each(|file| core.handle_file_unreadable(file));
         core.handle_event(now, Event::Timeout);
@@ -193,7 +198,11 @@ impl Core {
             Event::ChunkCorrupt { link, file, index } => {
                 self.transfers.handle_chunk_corrupt(context, view, link, file, index)
             }
-            Event::FileCreated(file) => self.transfers.handle_file_created(context, file),
+            Event::FileCreated(file) => {
+                self.transfers.handle_file_created(context, file);
+                // The answer arrives with the chunks.
+                self.request_binding(file.blob, 1);
+            }
             Event::NoSpaceForFile(file) => self.handle_no_space_for_file(file),
             Event::FileUnwritable(file) => {
                 let output = self.transfers.handle_file_unwritable(context, file);
@@ -203,6 +212,10 @@ impl Core {
             Event::FileChecked { file, is_valid } => {
                 let output = self.transfers.handle_file_checked(context, file, is_valid);
                 self.route_transfer_output(output);
+            }
+            Event::SummaryComputed { blob, summary } => self.handle_summary_computed(blob, summary),
+            Event::BindingLoaded { stored, requester } => {
+                self.handle_binding_loaded(stored, requester)
             }
             Event::FileDecoded { file, result } => self.handle_file_decoded(file, result),
             Event::FileScanned { file, valid_chunks } => {
@@ -369,6 +382,11 @@ impl Core {
                 let released = self.transfers.handle_offer(context, view, link, *offer);
                 self.release_blobs(released);
             }
+
+            Message::Binding { binding, is_flooded } => {
+                self.handle_binding(link, *binding, is_flooded)
+            }
+            Message::BindingRequest(request) => self.handle_binding_request(link, request),
 
             Message::RetentionRequest { cursor } => self.handle_retention_request(link, cursor),
             Message::RetentionPage { cursor, entries } => {

@@ -10,6 +10,11 @@ pub struct Counters {
     pub hedged_chunks: u64,
     pub backup_imports: u64,
     pub corrupt_files: u64,
+    /// Encoded payloads that this node has decoded and hashed, and those that it took on a binding instead.
+    pub decoded_payloads: u64,
+    pub bound_payloads: u64,
+    /// Summaries or decodings that contradicted a binding.
+    pub binding_conflicts: u64,
     pub scrubbed_bytes: u64,
     pub evicted_blobs: u64,
     pub discarded_merges: u64,

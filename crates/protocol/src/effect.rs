@@ -4,8 +4,8 @@ use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId, VersionSlots};
 
 use crate::{
-    CutMessage, LinkId, Member, Message, QueryId, QueryResult, RequestId, RetentionAge, WriteAck,
-    WriteError,
+    BindingRequest, CutMessage, LinkId, Member, Message, QueryId, QueryResult, RequestId,
+    RetentionAge, StoredBinding, WriteAck, WriteError,
 };
 
 /// Work for the driver. Each effect names the [`Event`](crate::Event) that reports its result.
@@ -55,6 +55,16 @@ pub enum Effect {
     /// Decode an intact, encoded file with its held base, and match the hash of its payload:
     /// `FileDecoded`.
     DecodeFile(BlobFile),
+    /// Store the binding until the deletion of `file`, without an fsync. Every later merge uses its summary.
+    SaveBinding {
+        file: BlobFile,
+        stored: StoredBinding,
+    },
+    /// Read the stored binding: `BindingLoaded` with the same `requester`, or nothing if there is none.
+    LoadBinding {
+        file: BlobFile,
+        requester: Option<(LinkId, BindingRequest)>,
+    },
     /// Read and verify every chunk: `FileScanned`.
     ScanFile(BlobFile),
     /// The same, from the disk instead of the page cache: `FileScanned`.

@@ -1,11 +1,11 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, UploadKey};
+use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, StoredBlob, UploadKey};
 
 use crate::{
-    ChunkSet, CutMessage, Identity, LinkId, Message, QueryId, QueryRequest, Release, RequestId,
-    WriteRequest,
+    BindingRequest, ChunkSet, CutMessage, Identity, LinkId, Message, QueryId, QueryRequest,
+    Release, RequestId, StoredBinding, SummaryBytes, WriteRequest,
 };
 
 /// An input to [`Core::handle_event`](crate::Core::handle_event).
@@ -72,6 +72,16 @@ pub enum Event {
     FileChecked {
         file: BlobFile,
         is_valid: bool,
+    },
+    /// This node has decoded `blob`, and matched the hash of its payload. It precedes the `FileDecoded`
+    /// or the `FileUploaded`.
+    SummaryComputed {
+        blob: StoredBlob,
+        summary: SummaryBytes,
+    },
+    BindingLoaded {
+        stored: StoredBinding,
+        requester: Option<(LinkId, BindingRequest)>,
     },
     FileDecoded {
         file: BlobFile,

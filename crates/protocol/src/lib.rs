@@ -15,6 +15,7 @@
 //! | `admission` | Which links are within this fleet | `peers`, `records` |
 //! | `upgrade` | When the fleet may use this release's formats | `peers`, `records` |
 //! | `blobs` | Verified files: fsync, scrubbing, retention and deletion | |
+//! | `bindings` | Which nodes have decoded a blob, and with which result | `peers` |
 //! | `transfer` | Fetching, offering and serving chunks | `peers`, `blobs` |
 //! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
 //! | `replication` | Which peers hold what durably: for a stopping node, and for the metrics | `peers`, `records`, `blobs`, `transfer`, `write` |
@@ -32,6 +33,7 @@
 mod test_support;
 
 mod admission;
+mod bindings;
 mod blobs;
 mod config;
 mod context;
@@ -55,6 +57,7 @@ pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
     admission::{ForeignFleet, UnionError},
+    bindings::{MIN_BOUND_PAYLOAD_SIZE, StoredBinding, is_bindable},
     blobs::{BaseProblem, DiskUsage, EvictionScope, RetentionAge, RetentionConfig, RollbackGaps},
     config::{Config, RestoredState},
     context::Now,
@@ -75,10 +78,10 @@ pub use self::{
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, Overload, UNAVAILABLE_TIMEOUT},
     upgrade::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization},
     wire::{
-        CutMessage, FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE, MIN_PROTOCOL_VERSION, Member,
-        Message, PROTOCOL_VERSION, QueryId, QueryRequest, QueryResult, QueryRow, QueryScope,
-        REPLICA_COUNT, Release, ReplicaStatus, StartReport, Summary, VersionReport,
-        compute_team_id,
+        Binding, BindingRequest, CutMessage, FleetHello, Identity, LinkId, MAX_MESSAGE_SIZE,
+        MIN_PROTOCOL_VERSION, Member, Message, PROTOCOL_VERSION, QueryId, QueryRequest,
+        QueryResult, QueryRow, QueryScope, REPLICA_COUNT, Release, ReplicaStatus, StartReport,
+        Summary, SummaryBytes, VersionReport, compute_team_id,
     },
     write::{
         Action, ActionKind, BlobOwner, ChannelError, ForkRequest, GONE_TIMEOUT, GoneBlobs,

@@ -123,6 +123,7 @@ fn print_summary(reports: &[Report]) {
     let owner_fault_count = sum(|report| report.sharing.owner_fault_counts.values().sum());
     println!("faults of an owner during a version: {owner_fault_count}");
     println!("decodings: {}", sum(|report| report.decoding_count));
+    println!("bindings: {}", sum(|report| report.binding_count));
     println!("finalizations: {}", sum(|report| report.finalization_count));
     println!("evictions: {}", sum(|report| report.eviction_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());

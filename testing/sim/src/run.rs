@@ -44,6 +44,8 @@ pub struct Report {
     pub eviction_count: u64,
     /// Encoded payloads that a node fetched and decoded.
     pub decoding_count: u64,
+    /// Files that a node held by a binding, before or without its own decoding.
+    pub binding_count: u64,
     pub finalization_count: u64,
     pub dial_count: u64,
     pub fault_counts: BTreeMap<Fault, u64>,

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub odd_upload_probability: f64,
     /// The share of the uploads that are encoded, as adapters and checkpoints are.
     pub encoded_upload_share: f64,
+    /// Whether one node computes wrong thresholds in each decoding.
+    pub has_faulty_verifier: bool,
     pub faults: Vec<Fault>,
     pub mean_fault_gap: Duration,
     /// Whether the nodes start with the previous release, and are upgraded during the workload.
@@ -106,6 +108,8 @@ pub enum Defect {
     SkipVerification,
     /// Reports an encoded file as decoded without matching its payload's hash.
     SkipDecoding,
+    /// Every node computes the same wrong thresholds.
+    WrongSummaries,
     /// Hides a broadcast retraction from the state machine.
     DropTombstone,
     SkipDeletion,
@@ -268,6 +272,7 @@ impl Scenario {
                 max_size: choose_option(rng, &[2_000_000, u64::MAX, u64::MAX]),
             },
             encoded_upload_share: choose_option(rng, &[0.0, 0.5, 0.9]),
+            has_faulty_verifier: seed % 5 == 4,
             has_upgrade: seed % 7 == 6,
             is_scale_test: false,
             defect: None,
@@ -300,6 +305,7 @@ impl Scenario {
             max_payload_size: 1_000_000,
             odd_upload_probability: 0.0,
             encoded_upload_share: 0.0,
+            has_faulty_verifier: false,
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),
             retention: RetentionConfig::default(),

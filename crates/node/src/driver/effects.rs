@@ -44,6 +44,8 @@ impl Driver {
             Effect::DecodeFile(file) => {
                 storage.decode_file(file, DecodeOwner::find(&state.core, file))
             }
+            Effect::SaveBinding { file, stored } => storage.save_binding(file, stored),
+            Effect::LoadBinding { file, requester } => storage.load_binding(file, requester),
             Effect::ScrubFile(file) => storage.scrub_file(file),
             Effect::ScanFile(file) => storage.scan_file(file),
             Effect::SyncFile(file) => storage.sync_file(file),

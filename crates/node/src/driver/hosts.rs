@@ -112,8 +112,11 @@ impl TransportHost for DriverHandle {
                 if let Some(target) =
                     target.filter(|t| t.file_id == file.file_id && !t.blob.is_canonical())
                 {
-                    storage
-                        .record_received_chunk(target, index, || DecodeOwner::find(core, target));
+                    let find_owner = || {
+                        core.should_decode_blob(&target.blob)
+                            .then(|| DecodeOwner::find(core, target))
+                    };
+                    storage.record_received_chunk(target, index, find_owner);
                 }
             }
             state.handle_events(events);

@@ -111,9 +111,12 @@ impl Follower {
 }
 
 /// A file that peers are sending.
+#[derive(Default)]
 struct ReceivedFile {
-    chunks: ChunkSet,
-    arrival: Arrival,
+    /// How many of its first chunks it has.
+    chunk_count: u32,
+    later_chunks: ChunkSet,
+    arrival: Option<Arrival>,
 }
 
 /// By file id, which stays the same when an upload gets its hash.
@@ -122,7 +125,7 @@ pub(super) struct ReceivedFiles(Mutex<HashMap<u64, ReceivedFile>>);
 
 impl ReceivedFiles {
     pub fn take_arrival(&self, file: BlobFile) -> Option<Arrival> {
-        self.0.lock().remove(&file.file_id).map(|received| received.arrival)
+        self.0.lock().remove(&file.file_id)?.arrival
     }
 }
 
@@ -143,24 +146,25 @@ impl Storage {
         arrival
     }
 
-    /// Notes that a peer's chunk has been written to `file`, which is encoded and lacked it.
+    /// Notes that a peer's chunk has been written to `file`, which is encoded and lacked it. The
+    /// verification starts once `find_owner` returns one, which it does not while a binding is expected.
     pub fn record_received_chunk(
         self: &Arc<Self>,
         file: BlobFile,
         index: u32,
-        find_owner: impl FnOnce() -> DecodeOwner,
+        find_owner: impl FnOnce() -> Option<DecodeOwner>,
     ) {
         let mut files = self.received_files.0.lock();
-        let ReceivedFile { chunks, arrival } = files.entry(file.file_id).or_insert_with(|| {
-            let arrival = self.start_arrival(file.file_id, find_owner(), None);
-            ReceivedFile { chunks: ChunkSet::new(), arrival }
-        });
-        chunks.insert(index);
-        let mut count = *arrival.chunk_count.borrow();
-        while chunks.remove(count) {
-            count += 1;
+        let ReceivedFile { chunk_count, later_chunks, arrival } =
+            files.entry(file.file_id).or_default();
+        later_chunks.insert(index);
+        while later_chunks.remove(*chunk_count) {
+            *chunk_count += 1;
         }
-        arrival.set_chunk_count(count);
+        if arrival.is_none() {
+            *arrival = find_owner().map(|owner| self.start_arrival(file.file_id, owner, None));
+        }
+        arrival.iter().for_each(|arrival| arrival.set_chunk_count(*chunk_count));
     }
 
     /// Verifies what `arrival` has not, of the complete file that `decoder` reads. It must run in

@@ -1,6 +1,7 @@
 //! Executes the state machine's disk effects, on threads that may block.
 
 mod arrivals;
+mod bindings;
 mod decode_queue;
 mod holds;
 mod local_models;
@@ -28,6 +29,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::{
     arrivals::Arrival,
+    bindings::PendingBindings,
     decode_queue::{DecodeOwner, Decoding},
     holds::PayloadHold,
     local_models::StagedBlob,

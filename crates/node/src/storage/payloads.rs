@@ -211,6 +211,7 @@ impl Storage {
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
         self.disk.save_summary(file, &summary);
+        self.report_summary(file.blob, &summary);
         // The team's next push then finds it cached.
         self.load_sample_hash(file);
         Ok(())

@@ -18,8 +18,22 @@ const DIRECTORY_NAME: &str = "scans";
 /// A smaller payload is scanned in about the time that its summary's file would take.
 const MIN_PAYLOAD_SIZE: u64 = 1 << 20;
 
-fn format_name(file: &BlobFile) -> String {
-    format!("{:016x}", file.file_id)
+/// The files that describe a payload's file.
+#[derive(Clone, Copy)]
+pub(super) enum ScanFile {
+    Summary,
+    Binding,
+}
+
+impl ScanFile {
+    const ALL: [Self; 2] = [Self::Summary, Self::Binding];
+
+    fn format_name(self, file: &BlobFile) -> String {
+        match self {
+            Self::Summary => format!("{:016x}", file.file_id),
+            Self::Binding => format!("{:016x}.binding", file.file_id),
+        }
+    }
 }
 
 /// It covers the stored hash too, so a summary never describes other bytes.
@@ -28,41 +42,61 @@ fn compute_checksum(file: BlobFile, bytes: &[u8]) -> Hash {
 }
 
 impl Disk {
-    fn get_summary_path(&self, file: BlobFile) -> Option<PathBuf> {
-        let path = || self.directory.get_path(DIRECTORY_NAME).join(format_name(&file));
+    fn get_scan_path(&self, file: BlobFile, kind: ScanFile) -> Option<PathBuf> {
+        let path = || self.directory.get_path(DIRECTORY_NAME).join(kind.format_name(&file));
         (file.blob.get_payload().size >= MIN_PAYLOAD_SIZE).then(path)
     }
 
-    fn read_summary(&self, file: BlobFile) -> Option<ScanSummary> {
-        let content = fs::read(self.get_summary_path(file)?).ok()?;
+    pub(super) fn read_scan_file(&self, file: BlobFile, kind: ScanFile) -> Option<Vec<u8>> {
+        let content = fs::read(self.get_scan_path(file, kind)?).ok()?;
         let (bytes, checksum) = content.split_last_chunk()?;
-        (compute_checksum(file, bytes).0 == *checksum).then(|| postcard::from_bytes(bytes).ok())?
+        (compute_checksum(file, bytes).0 == *checksum).then(|| bytes.to_vec())
+    }
+
+    /// Returns the guard that deletes the file, if it was written.
+    pub(super) fn write_scan_file(
+        &self,
+        file: BlobFile,
+        kind: ScanFile,
+        bytes: &[u8],
+    ) -> Option<TemporaryPath> {
+        let path = self.get_scan_path(file, kind)?;
+        let content = [bytes, &compute_checksum(file, bytes).0].concat();
+        let guard = TemporaryPath::new(path.clone());
+        let write_file = || fs::write(&path, &content);
+        self.reserve.allocate_space(Purpose::Payload, content.len() as u64, write_file).ok()?;
+        // A deletion of the payload's file may have come before this write.
+        self.blobs.open_lazy_reader(file).ok().map(|_| guard)
+    }
+
+    fn read_summary(&self, file: BlobFile) -> Option<ScanSummary> {
+        match self.pending_bindings.get_binding(file).and_then(|stored| stored.binding.summary) {
+            Some(summary) => postcard::from_bytes(&summary.0).ok(),
+            None => postcard::from_bytes(&self.read_scan_file(file, ScanFile::Summary)?).ok(),
+        }
     }
 
     /// Returns the guard that deletes the summary, if it was written.
     pub fn write_summary(&self, file: BlobFile, summary: &ScanSummary) -> Option<TemporaryPath> {
-        let (path, mut bytes) = (self.get_summary_path(file)?, postcard::to_stdvec(summary).ok()?);
-        bytes.extend(compute_checksum(file, &bytes).0);
-        let guard = TemporaryPath::new(path.clone());
-        let write_file = || fs::write(&path, &bytes);
-        self.reserve.allocate_space(Purpose::Payload, bytes.len() as u64, write_file).ok()?;
-        // A deletion of the payload's file may have come before this write.
-        self.blobs.open_lazy_reader(file).ok().map(|_| guard)
+        self.write_scan_file(file, ScanFile::Summary, &postcard::to_stdvec(summary).ok()?)
     }
 
     pub(super) fn save_summary(&self, file: BlobFile, summary: &ScanSummary) {
         self.write_summary(file, summary).into_iter().for_each(TemporaryPath::keep_file);
     }
 
-    /// Must be called after the deletion of `file`.
+    /// Deletes the summary and the binding. It must be called after the deletion of `file`.
     pub(super) fn delete_summary(&self, file: BlobFile) {
-        self.get_summary_path(file).map(fs::remove_file);
+        for kind in ScanFile::ALL {
+            self.get_scan_path(file, kind).map(fs::remove_file);
+        }
     }
 
-    /// Deletes every summary but those of `kept_files`.
+    /// Deletes every summary and binding but those of `kept_files`.
     pub fn delete_summaries<'a>(&self, kept_files: impl Iterator<Item = &'a BlobFile>) {
         let directory = self.directory.get_path(DIRECTORY_NAME);
-        let kept_names: HashSet<String> = kept_files.map(format_name).collect();
+        let kept_names: HashSet<String> =
+            kept_files.flat_map(|file| ScanFile::ALL.map(|kind| kind.format_name(file))).collect();
         let _ = fs::create_dir_all(&directory);
         for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
             if !kept_names.contains(&*entry.file_name().to_string_lossy()) {

@@ -22,6 +22,7 @@ mod scrub;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod undecoded;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +44,7 @@ pub(crate) use self::{
     durability::SyncOutcome,
     hold::{BlobUsers, CollectorView, Hold},
 };
-use self::{durability::SyncQueue, recovery::Recovery, scrub::Scrub};
+use self::{durability::SyncQueue, recovery::Recovery, scrub::Scrub, undecoded::UndecodedBlobs};
 use crate::{Effect, context::Context};
 
 pub(crate) struct Blobs {
@@ -57,6 +58,7 @@ pub(crate) struct Blobs {
     /// Second durable files of a blob at the start, until they are scanned. A power loss can bring
     /// back a corrupt file beside the one that replaced it.
     duplicate_files: BTreeSet<BlobFile>,
+    undecoded: UndecodedBlobs,
     syncs: SyncQueue,
     scrub: Scrub,
     recovery: Recovery,
@@ -120,6 +122,7 @@ impl Blobs {
             dependents: BTreeSet::new(),
             repaired_files: BTreeMap::new(),
             duplicate_files: BTreeSet::new(),
+            undecoded: UndecodedBlobs::default(),
             syncs: SyncQueue::new(own_key),
             scrub: Scrub::new(scrub_interval),
             recovery: Recovery::default(),
@@ -194,6 +197,7 @@ impl Blobs {
         partial_file: Option<BlobFile>,
     ) {
         self.end_repair_and_recovery(payload_id);
+        self.undecoded.remove_payload(*payload_id);
         let file = self.remove_held(payload_id).or(partial_file);
         context.emit_effects(file.map(Effect::DeleteFile));
     }

@@ -49,6 +49,7 @@ impl Core {
         self.collector.observe_new_file(self.records.get_pools(), payload_id);
         self.replication.observe_new_file(context.now, payload_id);
         self.transfers.finish_transfer(context, transfer_view!(self), file);
+        self.update_held_binding(&file.blob);
         self.publishers.update_blob(self.context.now, publish_view!(self), payload_id);
         let (pools, is_held) =
             (self.records.get_pools(), |payload_id: &PayloadId| self.blobs.is_held(payload_id));
@@ -279,6 +280,7 @@ impl Core {
             self.transfers.renew_and_expire_offers(&mut self.context, transfer_view!(self));
         self.release_blobs(released);
         self.maintain_encodings();
+        self.maintain_bindings();
         let (pools, is_caught_up) = (self.records.get_pools(), self.catch_up.is_complete());
         if is_caught_up {
             self.transfers.report_unavailable_blobs(self.context.now, &self.blobs, pools);

@@ -9,7 +9,7 @@ use super::Core;
 use crate::DecodeFailure;
 
 impl Core {
-    /// A final name proves that a file was decoded, so a start repeats that only for partial files.
+    /// A final name proves that a file was verified, so a start repeats that only for partial files.
     pub(super) fn restore_files(&mut self, mut durable: Vec<BlobFile>, partial: Vec<BlobFile>) {
         // Bases come before their dependents, and files without a base before other forms.
         loop {
@@ -47,8 +47,12 @@ impl Core {
         {
             return self.transfers.fetch_blob(&self.context, transfer_view!(self), base);
         }
-        let output = self.transfers.start_decoding(&mut self.context, file);
+        let output = self.transfers.start_verification(self.context.now, file);
         self.route_transfer_output(output);
+        if self.transfers.get_verification(&file.blob).is_some() {
+            self.search_binding(file);
+            self.advance_verification(&file.blob);
+        }
     }
 
     pub(super) fn handle_file_decoded(
@@ -56,9 +60,15 @@ impl Core {
         file: BlobFile,
         result: Result<(), DecodeFailure>,
     ) {
+        self.blobs.finish_decoding(&file.blob, result.is_ok());
+        if result == Err(DecodeFailure::Malformed) {
+            self.bindings.refute_blob(&mut self.context, &file.blob);
+            self.suspend_malformed_file(file);
+        }
         let output = self.transfers.handle_file_decoded(&mut self.context, file, result);
         self.route_transfer_output(output);
         match result {
+            Ok(()) => self.advance_decoding_leases(&file.get_payload_id()),
             Err(DecodeFailure::UnreadableBlob(payload_id))
                 if payload_id == file.get_payload_id() =>
             {
@@ -68,6 +78,14 @@ impl Core {
                 self.blobs.get_file(&base_id).inspect(|base| self.handle_file_unreadable(*base));
             }
             _ => {}
+        }
+    }
+
+    /// Stops holding a file whose binding was wrong. Its transfer then handles the failed decoding.
+    fn suspend_malformed_file(&mut self, file: BlobFile) {
+        if self.blobs.get_file(&file.get_payload_id()) == Some(file) {
+            self.demote_file(file);
+            self.transfers.resume_decoding(file);
         }
     }
 

@@ -119,6 +119,9 @@ impl Core {
         for blob in blobs.iter().map(|leased| leased.blob) {
             if self.leases.is_in_lease(key, &blob.get_payload_id()) {
                 self.transfers.fetch_leased_blob(&self.context, transfer_view!(self), blob);
+                if let Some(stored_blob) = self.transfers.get_blob(&blob.get_payload_id()) {
+                    self.advance_verification(&stored_blob);
+                }
             }
         }
         self.advance_lease(key, true);
@@ -142,6 +145,8 @@ impl Core {
         for (payload_id, verified_after) in self.leases.iter_required_blobs(key) {
             self.blobs.verify_and_sync_blob(&mut self.context, payload_id, verified_after);
         }
+        let required_ids = Vec::from_iter(self.leases.iter_required_blobs(key).map(|(id, _)| *id));
+        self.decode_next_held_file(&required_ids);
         let released =
             self.leases.report_status(&mut self.context, write_view!(self), key, is_polled);
         self.release_blobs(released.into_payload_ids());
@@ -160,6 +165,13 @@ impl Core {
         let dependents = self.blobs.iter_dependents(payload_id);
         for dependent in dependents.filter(|id| self.leases.includes_blob(id)).collect::<Vec<_>>() {
             self.advance_blob_leases(&dependent);
+        }
+    }
+
+    /// Tells the leases of a blob that this node has decoded it.
+    pub(super) fn advance_decoding_leases(&mut self, payload_id: &PayloadId) {
+        for key in self.leases.list_with_blob(payload_id) {
+            self.advance_lease(key, false);
         }
     }
 

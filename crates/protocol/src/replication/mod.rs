@@ -139,8 +139,10 @@ impl Replication {
         let stored =
             records.iter().filter(|(_, id)| view.records.get_stored().get_record(id).is_some());
         // A blob whose record has not arrived may still be deleted.
-        let is_kept =
-            |id: &PayloadId| view.blobs.is_durable(id) && (!is_handover || view.is_needed(id));
+        let is_kept = |id: &PayloadId| {
+            let is_replica = || view.is_needed(id) && view.blobs.get_undecoded_file(id).is_none();
+            view.blobs.is_durable(id) && (!is_handover || is_replica())
+        };
         let mut confirmed = ItemSet {
             record_indexes: stored.map(|(index, _)| index).collect(),
             payload_ids: payload_ids.iter().copied().filter(is_kept).collect(),

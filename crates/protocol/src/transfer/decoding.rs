@@ -1,4 +1,5 @@
-//! An encoded file counts as its payload only once it has been decoded and matched the payload's hash.
+//! An encoded file counts as its payload only once this node or the verifiers of a binding have
+//! decoded it and matched the payload's hash.
 
 use std::time::Duration;
 
@@ -6,12 +7,26 @@ use mergemesh_types::{BlobFile, PayloadId, StoredBlob};
 
 use super::{
     TransferOutput, Transfers,
-    state::{Phase, Transfer},
+    state::{FileOrigin, Phase, Transfer},
     tuning::{DECODING_TIMEOUT, SLOW_DECODING_BYTES_PER_SECOND},
 };
-use crate::{DecodeFailure, Effect, context::Context};
+use crate::{DecodeFailure, Effect, LinkId, blobs::Blobs, context::Context, wire::Availability};
+
+/// What an intact, encoded file with a held base waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verification {
+    /// A binding may spare its decoding.
+    Deferred { start_time: Duration },
+    /// It is in the decode queue.
+    Decoding { start_time: Duration },
+}
 
 impl Transfer {
+    pub(super) fn is_awaiting_binding(&self) -> bool {
+        self.phase == Phase::Verifying
+            && matches!(self.verification, Some(Verification::Deferred { .. }))
+    }
+
     /// Continues after `file`, the transfer's own, has matched its stored hash.
     pub(super) fn accept_intact_file(&mut self, file: BlobFile) -> TransferOutput {
         if file.blob.is_canonical() {
@@ -44,15 +59,49 @@ impl Transfers {
 
     /// Returns whether the payload is being decoded, and the decode queue is not hung: a decoding has
     /// ended within the time that the largest queued payload may take.
-    pub fn is_decoding_advancing(&self, now: Duration, payload_id: &PayloadId) -> bool {
+    pub fn is_decoding_advancing(
+        &self,
+        blobs: &Blobs,
+        now: Duration,
+        payload_id: &PayloadId,
+    ) -> bool {
         let transfer = self.table.get(payload_id).filter(|_| self.is_decoding(payload_id));
-        transfer.is_some_and(|transfer| {
+        let start_time = transfer.map(|transfer| match transfer.verification {
+            Some(Verification::Decoding { start_time }) => {
+                start_time.max(transfer.supply.last_progress)
+            }
+            _ => transfer.selected_at.max(transfer.supply.last_progress),
+        });
+        start_time.or(blobs.get_decoding_start(payload_id)).is_some_and(|start_time| {
             let queued = self.table.iter().filter(|other| other.phase == Phase::Verifying);
-            let size = queued.map(|other| other.blob.get_payload().size).max().unwrap_or(0);
+            let queued =
+                queued.map(|it| it.blob).chain(blobs.get_file(payload_id).map(|it| it.blob));
+            let size = queued.map(|blob| blob.get_payload().size).max().unwrap_or(0);
             let duration = Duration::from_secs_f64(size as f64 / SLOW_DECODING_BYTES_PER_SECOND);
-            let start_time = transfer.decoding_start.max(transfer.supply.last_progress);
             now < start_time.max(self.last_decoding_end) + DECODING_TIMEOUT + duration
         })
+    }
+
+    /// Returns the intact file of `blob`, if it waits for a binding or for its decoding.
+    pub fn get_verification(&self, blob: &StoredBlob) -> Option<(BlobFile, Verification)> {
+        let transfer = self.table.get(&blob.get_payload_id())?;
+        let is_pending = transfer.blob == *blob && transfer.phase == Phase::Verifying;
+        transfer.get_file().zip(transfer.verification).filter(|_| is_pending)
+    }
+
+    pub fn list_deferred_blobs(&self) -> Vec<StoredBlob> {
+        self.table.iter().filter(|it| it.is_awaiting_binding()).map(|it| it.blob).collect()
+    }
+
+    /// Lists the peers that have announced that they hold the payload of `blob`.
+    pub fn list_complete_holders(&self, blob: &StoredBlob) -> Vec<LinkId> {
+        let holders = self.table.get(&blob.get_payload_id()).into_iter().flat_map(|it| &it.holders);
+        holders.filter(|(_, it)| **it == Availability::Complete).map(|(link, _)| *link).collect()
+    }
+
+    /// Returns whether the file of the payload's transfer may have been held before.
+    pub fn has_earlier_file(&self, payload_id: &PayloadId) -> bool {
+        self.table.get(payload_id).is_some_and(|it| !it.has_origin(FileOrigin::Allocated))
     }
 
     pub fn get_waiting_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
@@ -71,21 +120,47 @@ impl Transfers {
         }
     }
 
-    /// The base of `file` must be held.
-    pub fn start_decoding(
-        &mut self,
-        context: &mut Context,
-        file: BlobFile,
-    ) -> Option<TransferOutput> {
+    /// Defers the decoding of `file` until the caller has chosen between that and a binding. Its base
+    /// must be held.
+    pub fn start_verification(&mut self, now: Duration, file: BlobFile) -> Option<TransferOutput> {
         let transfer =
             self.table.find_by_file(file).filter(|transfer| transfer.phase == Phase::Waiting)?;
         if transfer.is_decoded {
             return Some(TransferOutput::Complete(file));
-        } else if context.now >= transfer.suspension.end {
-            (transfer.phase, transfer.decoding_start) = (Phase::Verifying, context.now);
-            context.emit_effect(Effect::DecodeFile(file));
+        } else if now >= transfer.suspension.end {
+            transfer.phase = Phase::Verifying;
+            transfer.verification = Some(Verification::Deferred { start_time: now });
         }
         None
+    }
+
+    /// Restarts the time for which `file` has waited for its binding.
+    pub fn extend_deferral(&mut self, file: BlobFile, now: Duration) {
+        if let Some(transfer) = self.table.find_by_file(file).filter(|it| it.is_awaiting_binding())
+        {
+            transfer.verification = Some(Verification::Deferred { start_time: now });
+        }
+    }
+
+    pub fn start_decoding(&mut self, context: &mut Context, file: BlobFile) {
+        if let Some(transfer) = self.table.find_by_file(file).filter(|it| it.is_awaiting_binding())
+        {
+            transfer.verification = Some(Verification::Decoding { start_time: context.now });
+            context.emit_effect(Effect::DecodeFile(file));
+        }
+    }
+
+    /// Takes over the decoding of `file`, which was held until now.
+    pub fn resume_decoding(&mut self, file: BlobFile) {
+        self.table.find_by_file(file).into_iter().for_each(|it| it.phase = Phase::Verifying);
+    }
+
+    /// Continues with `file`, of which [`Self::get_verification`] has a state, as if it had been decoded.
+    pub fn accept_binding(&mut self, file: BlobFile) -> Option<TransferOutput> {
+        let transfer = self.table.find_by_file(file)?;
+        (transfer.phase, transfer.is_decoded) = (Phase::Waiting, true);
+        // The base may have been lost meanwhile.
+        Some(TransferOutput::NeedsDecoding(file))
     }
 
     pub fn handle_file_decoded(

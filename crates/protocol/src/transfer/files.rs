@@ -15,7 +15,7 @@ use crate::{
 pub(crate) enum TransferOutput {
     /// The file is verified, and should be held.
     Complete(BlobFile),
-    /// The encoded file matches its own hash. With its base held, call [`Transfers::start_decoding`].
+    /// The encoded file matches its own hash. With its base held, call [`Transfers::start_verification`].
     NeedsDecoding(BlobFile),
     /// The disk has refused this blob, so no write should wait for it here.
     Suspended(PayloadId),

@@ -83,6 +83,7 @@ use self::{
     tuning::QUEUE_ADVANCE_VALIDITY,
 };
 pub(crate) use self::{
+    decoding::Verification,
     files::{TransferOutput, has_every_chunk},
     holders::SearchAction,
     saturation::SlotBacklog,

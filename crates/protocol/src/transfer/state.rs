@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
 
 use super::{
+    decoding::Verification,
     route::Route,
     supply::Supply,
     tuning::{LEASE_PRIORITY, NOMINAL_BYTES_PER_SECOND, STALL_TIMEOUT, SUSPENSION},
@@ -18,8 +19,8 @@ pub(super) struct Transfer {
     pub selected_at: Duration,
     /// Whether `blob` is known to decode to its payload.
     pub is_decoded: bool,
-    /// When its file last entered the decode queue.
-    pub decoding_start: Duration,
+    /// What its intact, encoded file waits for. It counts only in [`Phase::Verifying`].
+    pub verification: Option<Verification>,
     pub naming: Naming,
     pub phase: Phase,
     /// It is `None` exactly in [`Phase::Unallocated`].
@@ -59,7 +60,7 @@ pub(super) enum Phase {
     Unallocated,
     Creating,
     Receiving,
-    /// Waiting for `FileChecked`, `FileScanned` or `FileDecoded`.
+    /// Waiting for `FileChecked`, `FileScanned`, `FileDecoded` or a binding.
     Verifying,
     /// The encoded file is intact, and waits for its base or for another attempt to decode it.
     Waiting,
@@ -129,7 +130,7 @@ impl Transfer {
             blob,
             selected_at: now,
             is_decoded: false,
-            decoding_start: now,
+            verification: None,
             naming: Naming::Sealed,
             phase: Phase::Unallocated,
             file: None,
@@ -275,7 +276,7 @@ impl Transfer {
     pub fn start_check(&mut self) -> Option<Effect> {
         let is_due = self.has_all_chunks() && self.is_sealed() && self.phase == Phase::Receiving;
         let file = self.get_file().filter(|_| is_due)?;
-        self.phase = Phase::Verifying;
+        (self.phase, self.verification) = (Phase::Verifying, None);
         Some(match self.check {
             Check::CombineHashes => Effect::CheckFile(file),
             Check::ReadBack => Effect::ScanFile(file),
@@ -284,8 +285,8 @@ impl Transfer {
 
     /// Reads the chunks that have arrived back from the disk.
     pub fn start_scan(&mut self, context: &mut Context) {
-        if matches!(self.phase, Phase::Receiving | Phase::Waiting) {
-            self.phase = Phase::Verifying;
+        if matches!(self.phase, Phase::Receiving | Phase::Waiting) || self.is_awaiting_binding() {
+            (self.phase, self.verification) = (Phase::Verifying, None);
             context.emit_effects(self.get_file().map(Effect::ScanFile));
         }
     }

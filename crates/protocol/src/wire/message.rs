@@ -8,6 +8,7 @@ use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    binding::{Binding, BindingRequest},
     blob::{Availability, LeasedBlob, Offer, StripeSet},
     guard::Guard,
     hello::FleetHello,
@@ -235,6 +236,13 @@ pub enum Message {
         pool_ids: Vec<Hash>,
     },
     LagReport(LagReport),
+
+    /// With `is_flooded`, the receiver forwards what it has not forwarded yet.
+    Binding {
+        binding: Box<Binding>,
+        is_flooded: bool,
+    },
+    BindingRequest(BindingRequest),
 }
 
 impl Message {

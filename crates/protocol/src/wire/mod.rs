@@ -1,5 +1,6 @@
 //! What nodes send each other, and the values on which they must agree.
 
+mod binding;
 mod blob;
 mod cut;
 mod guard;
@@ -16,6 +17,7 @@ mod tests;
 
 pub(crate) use self::previous::PreviousWireLinks;
 pub use self::{
+    binding::{Binding, BindingRequest, SummaryBytes},
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
     cut::{CutMessage, CutReport, WriteKey},
     guard::{Guard, Topic},

@@ -58,6 +58,7 @@ impl Lease {
     fn update_status(&mut self, now: Duration, view: WriteView) -> ReplicaStatus {
         let is_pending = |payload_id: &PayloadId| {
             !view.blobs.is_verified_and_durable(payload_id, self.get_verification_time(payload_id))
+                || view.blobs.get_undecoded_file(payload_id).is_some()
         };
         self.pending_payload_ids = self.blobs.keys().copied().filter(is_pending).collect();
         self.is_prepared = self.pending_payload_ids.is_empty();
@@ -68,7 +69,7 @@ impl Lease {
             None if self
                 .pending_payload_ids
                 .iter()
-                .any(|id| view.transfers.is_decoding_advancing(now, id)) =>
+                .any(|id| view.transfers.is_decoding_advancing(view.blobs, now, id)) =>
             {
                 ReplicaStatus::Decoding
             }

@@ -39,6 +39,12 @@ impl File {
 impl Disk {
     /// Returns whether a node may count `file` as its payload, given that it is intact.
     pub fn is_verified(&self, file: &File) -> bool {
+        self.is_decoded(file)
+            || file.content.is_some_and(|blob| self.bound_hashes.contains(&blob.hash))
+    }
+
+    /// Returns whether a replica may count `file` as its payload, given that it is intact.
+    pub fn is_decoded(&self, file: &File) -> bool {
         file.content
             .is_some_and(|blob| blob.is_canonical() || self.decoded_hashes.contains(&blob.hash))
     }

@@ -14,7 +14,9 @@ use std::{
 
 pub(crate) use forms::get_initial_size;
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Member, PROTOCOL_VERSION, RestoredState, RetentionAge};
+use mergemesh_protocol::{
+    ChunkSet, Member, PROTOCOL_VERSION, RestoredState, RetentionAge, StoredBinding,
+};
 use mergemesh_types::{
     BlobFile, Contribution, ContributionSet, Hash, StoredBlob, StoredForm, count_chunks,
     get_chunk_range,
@@ -38,6 +40,8 @@ pub(crate) struct Disk {
     content_index: BTreeSet<(Hash, u64)>,
     /// The stored hashes of the encodings that a process has decoded, and matched with their payload.
     pub decoded_hashes: BTreeSet<Hash>,
+    /// Those of the encodings for which a process has had a binding that the oracle has checked.
+    pub bound_hashes: BTreeSet<Hash>,
     /// Deleted files that a power loss may bring back, until the directory is fsynced.
     unlinked_files: Vec<(u64, File)>,
     /// By pool id, the set whose sums a restarted merge starts from.
@@ -74,6 +78,8 @@ pub(crate) struct File {
     pub is_truncated: bool,
     /// Whether the last process has started its deletion.
     pub is_being_deleted: bool,
+    /// It gets no fsync.
+    pub binding: Option<StoredBinding>,
     pub name: Name,
     /// The name at the last fsync of the directory.
     synced_name: Option<Name>,
@@ -268,6 +274,7 @@ impl Disk {
             files: BTreeMap::new(),
             content_index: BTreeSet::new(),
             decoded_hashes: BTreeSet::new(),
+            bound_hashes: BTreeSet::new(),
             unlinked_files: Vec::new(),
             snapshots: BTreeMap::new(),
             last_versions: BTreeMap::new(),
@@ -308,6 +315,8 @@ impl Disk {
             file.is_identified = file.get_stored_hash().map(Name::Final) == Some(file.name);
             let blob_file = BlobFile { blob: file.describe_blob(hash), file_id };
             list.push(blob_file);
+            let is_decoded = file.binding.as_ref().is_some_and(|stored| stored.is_decoded);
+            state.decoded_file_ids.extend(is_decoded.then_some(file_id));
             if file.name == Name::Final(hash) && !file.check_hashes(hash) {
                 state.damaged_files.push(blob_file);
             }
@@ -400,6 +409,7 @@ impl Disk {
             // A start removes a partial file whose trailer was not written.
             let is_unlabeled =
                 matches!(file.name, Name::Partial(_)) && file.synced.is_empty() && !is_written();
+            file.binding.take_if(|_| !is_written());
             let dirty = std::mem::take(&mut file.dirty);
             file.synced.extend(dirty.iter().filter(|_| is_written()));
             let name = if is_written() { Some(file.name) } else { file.synced_name };

@@ -83,7 +83,12 @@ impl World {
         let seconds = file.blob.get_payload().size as f64 / DECODED_BYTES_PER_SECOND;
         let duration =
             self.draw_access_time(node, file.blob.size) + Duration::from_secs_f64(seconds);
-        self.run_disk_work(node, duration, decode, report);
+        self.run_disk_work(node, duration, decode, move |world, unreadable_id| {
+            if unreadable_id.is_none() {
+                world.report_summary(node, file.blob);
+            }
+            report(world, unreadable_id)
+        });
     }
 
     pub(super) fn decode_file(&mut self, node: usize, file: BlobFile) {

@@ -1,6 +1,7 @@
 //! A node's process: runs the state machine and executes its effects as `mergemesh-node` does.
 
 mod answer_defects;
+mod bindings;
 mod bulk;
 mod channels;
 mod encodings;
@@ -273,6 +274,8 @@ impl World {
             Effect::CheckFile(file) => self.check_file(node, file),
             Effect::ScanFile(file) | Effect::ScrubFile(file) => self.scan_file(node, file),
             Effect::DecodeFile(file) => self.decode_file(node, file),
+            Effect::SaveBinding { file, stored } => self.save_binding(node, file, stored),
+            Effect::LoadBinding { file, requester } => self.load_binding(node, file, requester),
             Effect::SyncFile(file) => self.sync_file(node, file, move |world, is_durable| {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),

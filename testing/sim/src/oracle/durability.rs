@@ -221,6 +221,14 @@ impl Subject {
         has_uploads.then_some(()).ok_or("the payload")
     }
 
+    /// Fails if `disk` has one of the blobs by a binding alone.
+    fn check_decodings(&self, disk: &Disk) -> Result<(), &'static str> {
+        let mut hashes = self.list_blobs(&disk.log.ledger)?.into_iter().flatten();
+        let is_decoded =
+            hashes.all(|hash| disk.iter_copies(hash).any(|file| disk.is_decoded(file)));
+        is_decoded.then_some(()).ok_or("a decoding")
+    }
+
     /// Returns whether `disk` alone could restore the subject.
     fn is_intact_on(&self, disk: &Disk) -> bool {
         self.is_intact_except(disk, &BTreeSet::new())
@@ -316,6 +324,7 @@ impl World {
                 .map(|(node, disk)| {
                     subject
                         .check_disk(disk, !has_uploads || was_damaged(node))
+                        .and_then(|()| subject.check_decodings(disk))
                         .map_err(|part| (node, part))
                 })
                 .collect();

@@ -4,6 +4,7 @@
 //! the state machine's state only to find leaks and to learn that a node has caught up.
 
 mod assignments;
+mod bindings;
 mod channels;
 mod deletions;
 mod durability;
@@ -43,8 +44,8 @@ use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
 use mergemesh_types::{Hash, StoredBlob, count_chunks, derive_contribution_id};
 
-pub(crate) use self::foundings::decode_fleet_id;
 pub(crate) use self::ledger::{Ledger, Status};
+pub(crate) use self::{bindings::compute_correct_summary, foundings::decode_fleet_id};
 use self::{
     deletions::Deletions,
     durability::Durability,
@@ -129,6 +130,7 @@ pub(crate) struct Oracle {
     reachability: Reachability,
     /// By node, when its last pause, slow disk or slow merges end.
     slowdown_ends: BTreeMap<usize, Duration>,
+    pub bindings: bindings::BindingState,
     durability: Durability,
     deletions: Deletions,
     rights: Rights,

@@ -188,6 +188,7 @@ impl GrowingUpload {
             disk.blobs.open_reader(file)
         })?;
         progress.summary_path = disk.write_summary(file, &summary);
+        storage.report_summary(file.blob, &summary);
         let norm = Some(Norm::from_square_sum(square_sum));
         Ok((UploadedFile { file, path: Some(path), progress, norm }, decoder))
     }

@@ -164,9 +164,14 @@ fn a_decoding_that_does_not_end_stops_counting_as_progress() {
         transfers.handle_file_checked(context, file, true),
         Some(TransferOutput::NeedsDecoding(file))
     );
-    assert_eq!(transfers.start_decoding(context, file), None);
+    assert_eq!(transfers.start_verification(context.now, file), None);
+    transfers.start_decoding(context, file);
     let is_advancing = |seconds| {
-        transfers.is_decoding_advancing(Duration::from_secs(seconds), &payload.get_payload_id())
+        transfers.is_decoding_advancing(
+            &blobs,
+            Duration::from_secs(seconds),
+            &payload.get_payload_id(),
+        )
     };
     assert!(is_advancing(29) && !is_advancing(31));
 }

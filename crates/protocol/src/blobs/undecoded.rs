@@ -1,0 +1,48 @@
+//! The encoded files that this node holds by a binding alone. It decodes one before it is its replica.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob};
+
+use super::Blobs;
+
+/// By payload and stored hash, the start of the running decoding. An entry outlasts a repair of its file.
+#[derive(Default)]
+pub(super) struct UndecodedBlobs(BTreeMap<(PayloadId, Hash), Option<Duration>>);
+
+fn get_key(blob: &StoredBlob) -> (PayloadId, Hash) {
+    (blob.get_payload_id(), blob.hash)
+}
+
+impl UndecodedBlobs {
+    pub fn remove_payload(&mut self, payload_id: PayloadId) {
+        let range = (payload_id, Hash([0; 32]))..=(payload_id, Hash([u8::MAX; 32]));
+        self.0.extract_if(range, |_, _| true).for_each(drop);
+    }
+}
+
+impl Blobs {
+    /// Returns the payload's held file, if this node has not decoded it.
+    pub fn get_undecoded_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        self.get_file(payload_id).filter(|file| self.undecoded.0.contains_key(&get_key(&file.blob)))
+    }
+
+    /// Returns when the running decoding of the payload's held file started.
+    pub fn get_decoding_start(&self, payload_id: &PayloadId) -> Option<Duration> {
+        *self.undecoded.0.get(&get_key(&self.get_file(payload_id)?.blob))?
+    }
+
+    /// `decoding_start` is that of a running decoding.
+    pub fn mark_undecoded(&mut self, blob: &StoredBlob, decoding_start: Option<Duration>) {
+        self.undecoded.0.insert(get_key(blob), decoding_start);
+    }
+
+    /// Notes that a decoding of the blob has ended.
+    pub fn finish_decoding(&mut self, blob: &StoredBlob, is_success: bool) {
+        if is_success {
+            self.undecoded.0.remove(&get_key(blob));
+        } else {
+            self.undecoded.0.entry(get_key(blob)).and_modify(|start| *start = None);
+        }
+    }
+}
