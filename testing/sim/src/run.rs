@@ -44,6 +44,9 @@ pub struct Report {
     pub eviction_count: u64,
     /// Encoded payloads that a node fetched and decoded.
     pub decoding_count: u64,
+    /// Those of `decoding_count` that are large enough for a binding.
+    pub large_decoding_count: u64,
+    pub wrong_summary_count: u64,
     /// Files that a node held by a binding, before or without its own decoding.
     pub binding_count: u64,
     pub finalization_count: u64,

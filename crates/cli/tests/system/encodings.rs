@@ -313,7 +313,8 @@ fn a_stored_scan_survives_a_restart_is_replaced_if_damaged_and_goes_with_its_pay
     let read_scans = |cluster: &TestCluster, node_index: usize| -> Vec<_> {
         let entries = fs::read_dir(cluster.get_path(&format!("data/node-{node_index}/scans")));
         let read_scan = |path: PathBuf| Some((path.metadata().ok()?.modified().ok()?, path));
-        entries.unwrap().filter_map(|entry| read_scan(entry.unwrap().path())).collect()
+        let paths = entries.unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_none()).filter_map(read_scan).collect()
     };
     let count_scans =
         |cluster: &TestCluster| [0, 1, 2].map(|index| read_scans(cluster, index).len());
@@ -336,7 +337,67 @@ fn a_stored_scan_survives_a_restart_is_replaced_if_damaged_and_goes_with_its_pay
     assert_eq!(fs::read(damaged_path).unwrap(), intact);
 
     cluster.run_json(&format!("retract chat {id}"));
-    wait_until_equal(|| count_scans(&cluster), [0; NODE_COUNT]);
+    let count_files = |index| {
+        fs::read_dir(cluster.get_path(&format!("data/node-{index}/scans"))).unwrap().count()
+    };
+    wait_until_equal(|| [0, 1, 2].map(count_files), [0; NODE_COUNT]);
+}
+
+/// Returns how many payloads the node has verified by `method` since its start.
+fn count_verified_payloads(cluster: &TestCluster, node_index: usize, method: &str) -> u64 {
+    let metrics = cluster.build_request(node_index, "GET /metrics").send().unwrap().text().unwrap();
+    assert!(metrics.lines().any(|line| line == "mergemesh_binding_conflicts_total 0"), "{metrics}");
+    let prefix = format!("mergemesh_verified_payloads_total{{method=\"{method}\"}} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_node_that_is_no_replica_takes_a_binding_and_still_detects_flipped_bits() {
+    const LARGE_NODE_COUNT: usize = 10;
+    let models = generate_models(1);
+    let mut cluster = TestCluster::start_nodes(tempfile::tempdir().unwrap(), LARGE_NODE_COUNT, &[]);
+    create_pool(&cluster, "chat", &models.base);
+    let expected_hash = compute_offline_hash(&cluster, &models.base, &models.delta);
+    let wait_for_models = |cluster: &TestCluster| {
+        for index in 0..LARGE_NODE_COUNT {
+            let get_hash =
+                || cluster.get_json(index, "/v1/pools/chat/version")["model_hash"].clone();
+            wait_until_equal(get_hash, expected_hash.clone());
+        }
+    };
+    for index in 0..LARGE_NODE_COUNT {
+        wait_for_payload(&cluster, index, &models.base);
+    }
+    fs::write(cluster.get_path("tuned"), &models.checkpoint).unwrap();
+    cluster.run_json("push chat tuned --checkpoint");
+    wait_for_models(&cluster);
+    // A loaded machine adds replicas, so the count of the others is not fixed.
+    let is_bound = |index: &usize| count_verified_payloads(&cluster, *index, "decoding") == 0;
+    let node_index = (0..LARGE_NODE_COUNT).find(is_bound).unwrap();
+    assert_eq!(count_verified_payloads(&cluster, node_index, "binding"), 1);
+
+    for canonical in [&models.delta, &models.base] {
+        wait_until_equal(|| list_stored_files(&cluster, node_index, canonical).len(), 1);
+        let path = list_stored_files(&cluster, node_index, canonical).remove(0);
+        let intact = fs::read(&path).unwrap();
+        flip_bit(&path);
+        wait_for_payload(&cluster, node_index, &models.delta);
+        wait_until_equal(|| fs::read(&path).is_ok_and(|bytes| bytes == intact), true);
+    }
+
+    let count_durable = |index| list_stored_files(&cluster, index, &models.delta).len();
+    wait_until_equal(|| (0..LARGE_NODE_COUNT).map(count_durable).sum(), LARGE_NODE_COUNT);
+    cluster.process.stop(Signal::INT);
+    for name in ["payloads", "scans"] {
+        fs::remove_dir_all(cluster.get_path(&format!("data/node-{node_index}/{name}"))).unwrap();
+    }
+    let cluster = TestCluster::start_nodes(cluster.directory, LARGE_NODE_COUNT, &[]);
+    wait_for_models(&cluster);
+    for index in 0..LARGE_NODE_COUNT {
+        let counts =
+            ["decoding", "binding"].map(|method| count_verified_payloads(&cluster, index, method));
+        assert_eq!(counts, [0, u64::from(index == node_index)], "node {index}");
+    }
 }
 
 /// In a base, the bit is in an exponent, on which a decoded difference depends.

@@ -152,8 +152,12 @@ impl TestCluster {
 
     /// The nodes inherit the environment `variables`.
     pub fn start_with_variables(directory: TempDir, variables: &[(&str, &str)]) -> Self {
+        Self::start_nodes(directory, NODE_COUNT, variables)
+    }
+
+    pub fn start_nodes(directory: TempDir, node_count: usize, variables: &[(&str, &str)]) -> Self {
         let arguments =
-            format!("cluster up --nodes {NODE_COUNT} --regions 2 --data-dir data --json");
+            format!("cluster up --nodes {node_count} --regions 2 --data-dir data --json");
         let mut command = build_command(directory.path(), &arguments);
         command.envs(variables.iter().copied());
         let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());

@@ -6,8 +6,6 @@
 //! holder, which answers from its disk. Bindings are a cache, since a node without one decodes.
 
 mod entry;
-#[cfg(test)]
-mod tests;
 mod tuning;
 
 use std::{collections::BTreeMap, sync::Arc};

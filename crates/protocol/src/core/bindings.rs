@@ -2,6 +2,9 @@
 //!
 //! Every node holds a file once its binding is confirmed. A replica also decodes it, before or after that.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 
 use mergemesh_types::{BlobFile, PayloadId, StoredBlob};

@@ -16,15 +16,15 @@ use crate::{
     wire::Availability,
 };
 
-struct Fixture {
-    core: Core,
-    now: Now,
+pub(super) struct Fixture {
+    pub core: Core,
+    pub now: Now,
     peers: Vec<u64>,
 }
 
 impl Fixture {
     /// Starts node 0, and lets it catch up with the nodes `peers`, which have the links of those numbers.
-    fn new(restored: RestoredState, peers: &[u64]) -> Self {
+    pub fn new(restored: RestoredState, peers: &[u64]) -> Self {
         let mut fixture = Self::start_node(restored, peers);
         while !fixture.core.is_caught_up() {
             assert!(fixture.now.elapsed < Duration::from_secs(10));
@@ -69,7 +69,7 @@ impl Fixture {
         self.receive_message(index, Message::Members(vec![member]));
     }
 
-    fn receive_message(&mut self, index: u64, message: Message) {
+    pub fn receive_message(&mut self, index: u64, message: Message) {
         self.core.handle_event(self.now, Event::Message { link: LinkId(index), message });
     }
 
@@ -80,7 +80,7 @@ impl Fixture {
     }
 
     /// The disk answers nothing meanwhile. Returns the effects, including earlier ones.
-    fn run_for(&mut self, duration: Duration) -> Vec<Effect> {
+    pub fn run_for(&mut self, duration: Duration) -> Vec<Effect> {
         let end = self.now.elapsed + duration;
         while self.core.poll_timeout() <= end {
             self.now.elapsed = self.core.poll_timeout();

@@ -1,6 +1,6 @@
 //! The summaries that decodings compute, and the bindings that a node stores beside its files.
 
-use mergemesh_protocol::{BindingRequest, Event, LinkId, StoredBinding, SummaryBytes};
+use mergemesh_protocol::{BindingRequest, Event, LinkId, StoredBinding, SummaryBytes, is_bindable};
 use mergemesh_types::{BlobFile, StoredBlob};
 
 use crate::{Defect, oracle::compute_correct_summary, world::World};
@@ -18,6 +18,7 @@ impl World {
         } else {
             compute_correct_summary(&blob)
         };
+        self.report.wrong_summary_count += u64::from(is_faulty && is_bindable(&blob));
         self.observe_summary(node, blob, &summary);
         self.deliver_event(node, Event::SummaryComputed { blob, summary });
     }

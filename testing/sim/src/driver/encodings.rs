@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergemesh_protocol::{DecodeFailure, Event, SlotPush, WriteRequest};
+use mergemesh_protocol::{DecodeFailure, Event, SlotPush, WriteRequest, is_bindable};
 use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, StoredForm};
 use rand::seq::IndexedRandom;
 
@@ -93,6 +93,7 @@ impl World {
 
     pub(super) fn decode_file(&mut self, node: usize, file: BlobFile) {
         self.report.decoding_count += 1;
+        self.report.large_decoding_count += u64::from(is_bindable(&file.blob));
         self.verify_encoding(node, file, move |world, unreadable_id| {
             let result = unreadable_id.map(DecodeFailure::UnreadableBlob).map_or(Ok(()), Err);
             world.deliver_event(node, Event::FileDecoded { file, result });
