@@ -386,7 +386,7 @@ impl Core {
             Message::Binding { binding, is_flooded } => {
                 self.handle_binding(link, *binding, is_flooded)
             }
-            Message::BindingRequest(request) => self.handle_binding_request(link, request),
+            Message::BindingRequest(request) => self.handle_binding_request(link, *request),
 
             Message::RetentionRequest { cursor } => self.handle_retention_request(link, cursor),
             Message::RetentionPage { cursor, entries } => {

@@ -79,7 +79,7 @@ impl Bindings {
         let known = self.iter_claims(&blob).find(|claim| claim.binding.summary.is_some());
         let request = BindingRequest { blob, known_hash: known.map(|it| it.binding.summary_hash) };
         for link in Vec::from_iter(peers.sample(&mut context.rng, peer_count).copied()) {
-            links.send_message(context, link, Message::BindingRequest(request));
+            links.send_message(context, link, Message::BindingRequest(request.into()));
         }
     }
 

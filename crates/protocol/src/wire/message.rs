@@ -242,7 +242,7 @@ pub enum Message {
         binding: Box<Binding>,
         is_flooded: bool,
     },
-    BindingRequest(BindingRequest),
+    BindingRequest(Box<BindingRequest>),
 }
 
 impl Message {

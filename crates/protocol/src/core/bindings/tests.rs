@@ -299,12 +299,12 @@ fn a_node_that_missed_the_flood_asks_a_holder_which_answers_from_its_disk() {
     let request = BindingRequest { blob: BLOB, known_hash: None };
     let (_, effects) = Fixture::new(create_state(true, true), &[1, 2, 3]).fetch_file();
     assert!(effects.iter().any(|effect| {
-        matches!(effect, Effect::Send { link: LinkId(1), message } if *message == Message::BindingRequest(request))
+        matches!(effect, Effect::Send { link: LinkId(1), message } if *message == Message::BindingRequest(request.into()))
     }));
 
     let (mut fixture, _) = start_with_bound_file();
     fixture.run_for(Duration::from_secs(61));
-    fixture.receive_message(3, Message::BindingRequest(request));
+    fixture.receive_message(3, Message::BindingRequest(request.into()));
     let effects = fixture.run_for(Duration::ZERO);
     let [Effect::LoadBinding { requester, .. }] = effects[..] else { panic!("{effects:?}") };
     let stored = StoredBinding { binding: create_binding(&[1, 2], CORRECT), is_decoded: false };
