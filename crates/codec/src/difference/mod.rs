@@ -4,6 +4,7 @@
 //! The encoder recovers the checkpoint from the delta, so it also serves a plain upload. An element
 //! that no checkpoint gives, such as -0, is listed as an exception.
 
+mod bitmaps;
 mod bits;
 mod split;
 mod values;
@@ -14,7 +15,7 @@ use fearless_simd::{Level, dispatch};
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::FloatDtype;
 
-use self::values::subtract_base;
+use self::{bitmaps::BitmapCoder, values::subtract_base};
 pub(crate) use self::{
     split::{BLOCK_LENGTH, SplitBuffers},
     values::{
@@ -43,9 +44,11 @@ const PADDING_BYTE: u8 = 0xff;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Coding {
     Sequence = 0,
+    /// Only before container 3.
     Split = 1,
     /// Every residual is 0.
     Unchanged = 2,
+    Bitmaps = 3,
 }
 
 /// The fields of a frame that is a difference.
@@ -178,6 +181,7 @@ pub(crate) fn estimate_residual_size(
 pub(crate) struct ResidualCoder {
     residuals: AlignedBuffer,
     split: SplitBuffers,
+    bitmaps: Box<BitmapCoder>,
 }
 
 impl ResidualCoder {
@@ -198,11 +202,16 @@ impl ResidualCoder {
             FloatDtype::F32 => combine_elements(elements, references, u32::subtract_reference),
             _ => combine_elements(elements, references, u16::subtract_reference),
         });
-        if coding == Coding::Split {
-            let [references, residuals] = [references, elements].map(bytemuck::cast_slice);
-            self.split.write_residuals(planes, dtype, references, residuals, output);
-        } else {
-            planes.write_elements(ElementFormat::for_integers(dtype.get_size()), elements, output);
+        if coding == Coding::Sequence {
+            let format = ElementFormat::for_integers(dtype.get_size());
+            return planes.write_elements(format, elements, output);
+        }
+        let [references, residuals] = [references, elements].map(bytemuck::cast_slice);
+        match coding {
+            Coding::Split => {
+                self.split.write_residuals(planes, dtype, references, residuals, output)
+            }
+            _ => self.bitmaps.write_residuals(planes.level, dtype, references, residuals, output),
         }
     }
 
@@ -218,6 +227,11 @@ impl ResidualCoder {
         let residuals = self.residuals.ensure_length(elements.len());
         match difference.coding {
             Coding::Unchanged => return input.expect_end(),
+            Coding::Bitmaps => {
+                let elements = bytemuck::cast_slice_mut(elements);
+                self.bitmaps.apply_residuals(level, dtype, &mut input, elements)?;
+                return input.expect_end();
+            }
             Coding::Sequence => {
                 let format = ElementFormat::for_integers(dtype.get_size());
                 planes.read_elements(level, format, &mut input, residuals)?;

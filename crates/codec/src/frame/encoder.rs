@@ -123,6 +123,7 @@ impl FrameEncoder {
         let coding = match version {
             _ if is_unchanged => Coding::Unchanged,
             _ if dtype == FloatDtype::F32 || *codec == Codec::ZstdPlanes => Coding::Sequence,
+            Version::V3 => Coding::Bitmaps,
             _ => Coding::Split,
         };
         let references = if is_chained { &mut chained } else { &mut references };

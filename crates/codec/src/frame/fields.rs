@@ -78,7 +78,8 @@ pub(super) fn parse_frame(
     };
     let coding = match (dtype_number, coding_number, version == Version::V3) {
         (0..3, 0, _) => Coding::Sequence,
-        (0..2, 1, _) => Coding::Split,
+        (0..2, 1, false) => Coding::Split,
+        (0..2, 3, true) => Coding::Bitmaps,
         (0..3, 2, true) => Coding::Unchanged,
         _ => {
             return Err(describe_malformed(format!(
