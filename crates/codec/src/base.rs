@@ -1,6 +1,13 @@
 //! The model that a checkpoint's difference refers to.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{
@@ -10,7 +17,14 @@ use mergemesh_types::Hash;
 
 use crate::error::BaseError;
 
+/// Returns a positive number that no other call returns. It names an open file in a thread's caches.
+pub(crate) fn create_cache_id() -> u64 {
+    static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+    NEXT_ID.fetch_add(1, Ordering::Relaxed)
+}
+
 pub struct Base {
+    id: u64,
     hash: Hash,
     layout: Arc<Layout>,
     source: Option<Arc<dyn ChunkSource>>,
@@ -24,12 +38,12 @@ impl Base {
 
     /// Like [`Self::open`], for a caller that has parsed the `layout` of `source`.
     pub fn new(hash: Hash, layout: Arc<Layout>, source: Arc<dyn ChunkSource>) -> Arc<Self> {
-        Arc::new(Self { hash, layout, source: Some(source) })
+        Arc::new(Self { id: create_cache_id(), hash, layout, source: Some(source) })
     }
 
     /// Returns a base that a container names, but of which no tensor is a difference.
     pub fn without_elements(hash: Hash, layout: Arc<Layout>) -> Arc<Self> {
-        Arc::new(Self { hash, layout, source: None })
+        Arc::new(Self { id: create_cache_id(), hash, layout, source: None })
     }
 
     pub fn get_hash(&self) -> Hash {
@@ -44,8 +58,9 @@ impl Base {
     pub(crate) fn find_tensor(&self, tensor: &Tensor) -> Option<BaseTensor<'_>> {
         let Tensor { dtype, shape, range, .. } = self.layout.find_tensor(&tensor.name)?;
         let dtype = dtype.to_float().filter(|_| tensor.dtype == Dtype::F32)?;
-        let (hash, source) = (&self.hash, self.source.as_deref()?);
-        let base = BaseTensor { hash, source, dtype, offset: range.start, is_verified: false };
+        let source = self.source.as_deref()?;
+        let base =
+            BaseTensor { base: self, source, dtype, offset: range.start, is_verified: false };
         (*shape == tensor.shape).then_some(base)
     }
 }
@@ -57,9 +72,17 @@ pub(crate) struct Floats<'a> {
     pub bytes: &'a [u8],
 }
 
+/// The bytes that were last read from a base, so that the next payload need not read them again.
+#[derive(Default)]
+pub(crate) struct BaseBuffer {
+    /// The base's id, and the range of its bytes.
+    key: Option<(u64, Range<u64>)>,
+    bytes: AlignedBuffer,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct BaseTensor<'a> {
-    hash: &'a Hash,
+    base: &'a Base,
     source: &'a dyn ChunkSource,
     dtype: FloatDtype,
     offset: u64,
@@ -68,7 +91,7 @@ pub(crate) struct BaseTensor<'a> {
 
 impl BaseTensor<'_> {
     pub fn get_hash(&self) -> Hash {
-        *self.hash
+        self.base.hash
     }
 
     fn get_byte_range(&self, elements: &Range<u64>) -> Range<u64> {
@@ -77,22 +100,26 @@ impl BaseTensor<'_> {
     }
 
     fn describe_error(&self, cause: io::Error) -> io::Error {
-        io::Error::new(cause.kind(), BaseError { hash: *self.hash, cause })
+        io::Error::new(cause.kind(), BaseError { hash: self.base.hash, cause })
     }
 
     /// The caller verifies the result, by the checksum of the frame that it decodes.
     pub fn read_elements<'a>(
         &self,
         elements: &Range<u64>,
-        buffer: &'a mut AlignedBuffer,
+        buffer: &'a mut BaseBuffer,
     ) -> io::Result<Floats<'a>> {
         let range = self.get_byte_range(elements);
-        let bytes = buffer.ensure_length((range.end - range.start) as usize);
+        let bytes = buffer.bytes.ensure_length((range.end - range.start) as usize);
+        let key = Some((self.base.id, range.clone()));
+        let is_cached = buffer.key.take() == key;
         let result = match self.is_verified {
             true => read_verified(self.source, range.start, bytes),
+            false if is_cached => Ok(()),
             false => self.source.read_unverified(range.start, bytes),
         };
         result.map_err(|error| self.describe_error(error))?;
+        buffer.key = key;
         Ok(Floats { dtype: self.dtype, bytes })
     }
 

@@ -6,11 +6,7 @@ use std::{io, ops::Range, sync::Arc};
 use mergemesh_tensor::{ChunkSource, Dtype, IngestError, Layout, Tensor};
 use mergemesh_types::{BlobRef, Hash};
 
-use crate::{
-    Base, Decoder,
-    base::{BaseTensor, read_verified},
-    error::describe_reference_error,
-};
+use crate::{Decoder, base::read_verified, error::describe_reference_error};
 
 /// The most reference payloads below a decoder. It bounds the stack; nodes keep chains much shorter.
 pub const MAX_LINK_COUNT: usize = 64;
@@ -18,7 +14,6 @@ pub const MAX_LINK_COUNT: usize = 64;
 enum Form {
     Canonical(Arc<dyn ChunkSource>),
     Encoded(Arc<Decoder>),
-    Checkpoint(Arc<Base>),
 }
 
 pub struct Reference {
@@ -47,16 +42,6 @@ impl Reference {
         Self::new(payload_hash, layout, Form::Encoded(decoder))
     }
 
-    /// The payload with `payload_hash` and `layout` must be [`crate::subtract_elements`] of the
-    /// tensors of `checkpoint` and the base. A tensor that `checkpoint` lacks is not referred to.
-    pub fn from_checkpoint(
-        payload_hash: Hash,
-        layout: Arc<Layout>,
-        checkpoint: Arc<Base>,
-    ) -> Arc<Self> {
-        Self::new(payload_hash, layout, Form::Checkpoint(checkpoint))
-    }
-
     pub fn get_payload(&self) -> BlobRef {
         self.payload
     }
@@ -74,9 +59,6 @@ impl Reference {
             _ if *dtype != Dtype::F32 || *shape != tensor.shape => return None,
             Form::Canonical(source) => TensorSource::Canonical(&**source, range.start),
             Form::Encoded(decoder) => TensorSource::Encoded(decoder, tensor_index),
-            Form::Checkpoint(checkpoint) => {
-                TensorSource::Checkpoint(checkpoint.find_tensor(tensor)?)
-            }
         };
         Some(ReferenceTensor { hash: &self.payload.hash, source, is_verified: false })
     }
@@ -88,7 +70,6 @@ pub(crate) enum TensorSource<'a> {
     Canonical(&'a dyn ChunkSource, u64),
     /// With the tensor's index.
     Encoded(&'a Decoder, usize),
-    Checkpoint(BaseTensor<'a>),
 }
 
 /// An F32 tensor of a reference payload.

@@ -25,6 +25,7 @@ use self::{
 };
 use crate::{
     FRAME_LENGTH,
+    base::create_cache_id,
     error::{classify_error, describe_malformed},
     fields::Input,
     frame::{Dependency, FRAME_HEADER_SIZE},
@@ -65,6 +66,7 @@ fn compute_checksum(header: &[u8], index_and_trailer: &[u8]) -> [u8; 8] {
 /// The checked metadata of an encoded payload. Its memory is bounded by the stored size.
 #[derive(Debug)]
 pub struct Container {
+    pub(crate) id: u64,
     header: Header,
     claimed_hash: Option<Hash>,
     dependency: Dependency,
@@ -134,7 +136,8 @@ impl Container {
         }
         let sections = create_sections(&header, &index.entries, frames)?;
         let claimed_hash = (payload_hash != Hash::default()).then_some(payload_hash);
-        Ok(Self { header, claimed_hash, dependency: index.dependency, sections })
+        let (id, dependency) = (create_cache_id(), index.dependency);
+        Ok(Self { id, header, claimed_hash, dependency, sections })
     }
 
     pub fn get_header(&self) -> &Header {

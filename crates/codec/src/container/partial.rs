@@ -10,6 +10,7 @@ use super::{
     read_header,
 };
 use crate::{
+    base::create_cache_id,
     error::describe_malformed,
     frame::{Dependency, FRAME_HEADER_SIZE, find_dependency},
 };
@@ -122,7 +123,8 @@ impl PartialContainer {
     /// Returns a container of which only the complete tensors may be read.
     pub fn create_container(&self) -> Container {
         let (header, sections) = (self.header.clone(), self.sections.clone());
-        Container { header, claimed_hash: None, dependency: self.dependency, sections }
+        let (id, dependency) = (create_cache_id(), self.dependency);
+        Container { id, header, claimed_hash: None, dependency, sections }
     }
 
     /// Returns whether `container` decodes the complete tensors to the same bytes.

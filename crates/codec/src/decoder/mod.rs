@@ -9,15 +9,7 @@ mod rebase;
 mod verification;
 mod window;
 
-use std::{
-    cell::RefCell,
-    io,
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use std::{cell::RefCell, io, ops::Range, sync::Arc};
 
 use fearless_simd::Level;
 use mergemesh_merge::AlignedBuffer;
@@ -33,13 +25,14 @@ pub use self::{
 };
 use crate::{
     Base, Container, MAX_LINK_COUNT, Reference,
+    base::create_cache_id,
     container::{Content, Section},
     error::add_context,
     frame::{Frame, FrameContext, FrameDecoder},
     reference::ReferenceTensor,
 };
 
-/// A thread's working memory, about 0.5 MB.
+/// A thread's working memory, under 1 MB.
 #[derive(Default)]
 struct Scratch {
     decoder: FrameDecoder,
@@ -94,7 +87,6 @@ impl Decoder {
         base: Option<Arc<Base>>,
         reference: Option<Arc<Reference>>,
     ) -> Result<Self, IngestError> {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let container = container.into();
         let base = base.filter(|base| Some(base.get_hash()) == container.get_base_hash());
         if let (Some(hash), None) = (container.get_base_hash(), &base) {
@@ -110,9 +102,8 @@ impl Decoder {
             let cause = format!("its chain has more than {MAX_LINK_COUNT} links");
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
-        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         Ok(Self {
-            id,
+            id: create_cache_id(),
             level: Level::new(),
             source,
             container,
@@ -143,7 +134,8 @@ impl Decoder {
     pub(crate) fn create_context(&self, tensor_index: usize) -> FrameContext<'_> {
         let tensor = &self.get_layout().get_tensors()[tensor_index];
         let reference = self.reference.as_ref().and_then(|reference| reference.find_tensor(tensor));
-        FrameContext { level: self.level, version: self.container.get_header().version, reference }
+        let (version, container_id) = (self.container.get_header().version, self.container.id);
+        FrameContext { level: self.level, version, container_id, reference }
     }
 
     /// Returns the unverified bytes of the frame that has exactly `elements`, if there is one, and if

@@ -10,7 +10,7 @@ use std::{
 
 use fearless_simd::Level;
 use mergemesh_merge::{AlignedBuffer, Density, compute_model_size};
-use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype, Layout, Tensor};
+use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype, FloatDtype, Layout, Tensor};
 use mergemesh_types::Hash;
 
 pub use self::stream::StreamEncoder;
@@ -76,6 +76,18 @@ impl Default for EncodeOptions {
 pub trait PayloadSource: ChunkSource {
     fn get_layout(&self) -> &Layout;
 
+    /// Fills the start of `buffer` with `elements` of a checkpoint and returns their dtype, if the
+    /// tensor is [`crate::subtract_elements`] of that checkpoint and [`EncodeOptions::base`]. The encoding
+    /// stays the same, but the encoder need not recover the checkpoint.
+    fn read_checkpoint(
+        &self,
+        _tensor_index: usize,
+        _elements: &Range<u64>,
+        _buffer: &mut AlignedBuffer,
+    ) -> io::Result<Option<FloatDtype>> {
+        Ok(None)
+    }
+
     /// Returns the rank of the layout's tensor at `tensor_index`, if it is a product of factors.
     fn get_rank(&self, _tensor_index: usize) -> Option<usize> {
         None
@@ -125,7 +137,7 @@ impl Planner {
     fn create_context(&self, tensor_index: usize) -> FrameContext<'_> {
         let tensor = self.get_tensor(tensor_index);
         let reference = self.reference.as_ref().and_then(|reference| reference.find_tensor(tensor));
-        FrameContext { level: self.level, version: self.header.version, reference }
+        FrameContext { level: self.level, version: self.header.version, container_id: 0, reference }
     }
 
     fn get_tensor(&self, tensor_index: usize) -> &Tensor {
@@ -241,7 +253,11 @@ fn run_job(
                 let frame = planner.create_frame(tensor_index, grid.get_elements(frame_index));
                 let offset = frame.elements.start * tensor.dtype.get_size() as u64;
                 let bytes = buffer.ensure_length(frame.get_size());
-                source.read_unverified(tensor.range.start + offset, bytes)?;
+                let read_checkpoint =
+                    |buffer: &mut _| source.read_checkpoint(tensor_index, &frame.elements, buffer);
+                if !encoder.subtract_checkpoint(&frame, read_checkpoint, bytes)? {
+                    source.read_unverified(tensor.range.start + offset, bytes)?;
+                }
                 batch.add_frame((encoder, context), &frame, bytes)?;
             }
             Ok(batch)

@@ -8,6 +8,7 @@ use std::{io, ops::Range};
 
 use fearless_simd::{Level, dispatch};
 use mergemesh_merge::AlignedBuffer;
+use mergemesh_tensor::FloatDtype;
 use mergemesh_types::Hash;
 
 use super::{
@@ -33,6 +34,18 @@ pub(super) struct BaseRange<'a> {
     pub hash: Hash,
     pub elements: &'a Range<u64>,
     pub floats: Floats<'a>,
+    /// What the buffer of the checkpoint holds before the first link is decoded.
+    pub decoded: Option<&'a CheckpointKey>,
+}
+
+/// Names the checkpoint of one frame.
+#[derive(PartialEq)]
+pub(super) struct CheckpointKey {
+    pub container_id: u64,
+    pub tensor_index: usize,
+    pub elements: Range<u64>,
+    pub dtype: FloatDtype,
+    pub base_hash: Hash,
 }
 
 #[derive(Default)]
@@ -42,7 +55,6 @@ pub(super) struct ChainDecoder {
     /// A stack with one for each link, so that each keeps reading its own payload.
     windows: Vec<ReadWindow>,
     deltas: AlignedBuffer,
-    values: AlignedBuffer,
 }
 
 /// Fills `references` with those of a frame that is not chained.
@@ -97,11 +109,10 @@ impl ChainDecoder {
         references: &mut Checkpoint<'_>,
     ) -> io::Result<Option<&[u8]>> {
         let size = (base.elements.end - base.elements.start) as usize * size_of::<f32>();
-        let checkpoint = match reference.source {
+        match reference.source {
             TensorSource::Canonical(source, offset) => {
                 let deltas = self.deltas.ensure_length(size);
                 reference.read_canonical((source, offset), base.elements, deltas)?;
-                return Ok(Some(deltas));
             }
             TensorSource::Encoded(decoder, tensor_index) => {
                 if reference.is_verified
@@ -109,26 +120,16 @@ impl ChainDecoder {
                 {
                     let deltas = self.deltas.ensure_length(size);
                     decoder.decode_elements(tensor_index, base.elements.start, deltas)?;
-                    return Ok(Some(deltas));
+                } else if dispatch!(level, _ => is_recoverable(base.floats, references.as_floats()))
+                {
+                    return Ok(None);
+                } else {
+                    let deltas = self.deltas.ensure_length(size);
+                    dispatch!(level, _ => compute_deltas(base.floats, references.as_floats(), deltas));
                 }
-                references.as_floats()
             }
-            TensorSource::Checkpoint(tensor) => {
-                let values = tensor.read_elements(base.elements, &mut self.values)?;
-                if values.dtype == references.dtype {
-                    references.as_bytes_mut().copy_from_slice(values.bytes);
-                }
-                values
-            }
-        };
-        if checkpoint.dtype == references.dtype
-            && dispatch!(level, _ => is_recoverable(base.floats, checkpoint))
-        {
-            return Ok(None);
         }
-        let deltas = self.deltas.ensure_length(size);
-        dispatch!(level, _ => compute_deltas(base.floats, checkpoint, deltas));
-        Ok(Some(deltas))
+        Ok(Some(self.deltas.ensure_length(size)))
     }
 
     /// Returns true if it has filled `checkpoint` with elements whose difference from the base is
@@ -140,6 +141,16 @@ impl ChainDecoder {
         base: BaseRange<'_>,
         checkpoint: &mut Checkpoint<'_>,
     ) -> io::Result<bool> {
+        let key = CheckpointKey {
+            container_id: decoder.get_container().id,
+            tensor_index,
+            elements: base.elements.clone(),
+            dtype: checkpoint.dtype,
+            base_hash: base.hash,
+        };
+        if base.decoded == Some(&key) {
+            return Ok(true);
+        }
         let mut window = self.windows.pop().unwrap_or_default();
         let mut decode_frame = || {
             let encoded = decoder.read_frame((tensor_index, base.elements), base.hash, &mut window);

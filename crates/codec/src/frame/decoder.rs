@@ -7,10 +7,12 @@ use mergemesh_merge::AlignedBuffer;
 
 use super::{
     Frame,
-    chain::{BaseRange, ChainDecoder},
+    chain::{BaseRange, ChainDecoder, CheckpointKey},
     fields::{Body, parse_frame},
 };
 use crate::{
+    FRAME_LENGTH,
+    base::BaseBuffer,
     container::Version,
     difference::{Checkpoint, apply_exceptions, compute_deltas},
     error::describe_malformed,
@@ -23,14 +25,27 @@ use crate::{
 pub(crate) struct FrameContext<'a> {
     pub level: Level,
     pub version: Version,
+    /// 0 in an encoder.
+    pub container_id: u64,
     pub reference: Option<ReferenceTensor<'a>>,
+}
+
+/// The frames of the merge's largest tile.
+const SLOT_COUNT: usize = 4;
+
+/// The buffers of a frame. A merge reads a tile of each payload in turn, so the next payload finds the
+/// base here, and a successor continues from its predecessor's checkpoint.
+#[derive(Default)]
+struct Slot {
+    base: BaseBuffer,
+    checkpoint: AlignedBuffer,
+    key: Option<CheckpointKey>,
 }
 
 #[derive(Default)]
 pub(crate) struct FrameDecoder {
     pub(super) chain: ChainDecoder,
-    pub(super) base: AlignedBuffer,
-    pub(super) checkpoint: AlignedBuffer,
+    slots: [Slot; SLOT_COUNT],
 }
 
 impl FrameDecoder {
@@ -44,6 +59,9 @@ impl FrameDecoder {
     ) -> io::Result<()> {
         let (level, element_count) = (context.level, output.len() / frame.dtype.get_size());
         let (checksum, body) = parse_frame(context.version, encoded, element_count)?;
+        let frame_number = frame.elements.start.div_ceil(FRAME_LENGTH) as usize;
+        let (slot, mut key) =
+            (&mut self.slots[(frame.tensor_index + frame_number) % SLOT_COUNT], None);
         match (body, frame.base) {
             // The checksum of the index covers the frame's size.
             (Body::Zeros, _) => {
@@ -61,13 +79,22 @@ impl FrameDecoder {
                 input.expect_end()?;
             }
             (Body::Difference(difference), Some(tensor)) => {
-                let floats = tensor.read_elements(&frame.elements, &mut self.base)?;
-                let base = BaseRange { hash: tensor.get_hash(), elements: &frame.elements, floats };
-                let mut checkpoint =
-                    Checkpoint::new(difference.dtype, element_count, &mut self.checkpoint);
+                let (hash, elements, dtype) =
+                    (tensor.get_hash(), &frame.elements, difference.dtype);
+                let floats = tensor.read_elements(elements, &mut slot.base)?;
+                let decoded = slot.key.take();
+                let base = BaseRange { hash, elements, floats, decoded: decoded.as_ref() };
+                let mut checkpoint = Checkpoint::new(dtype, element_count, &mut slot.checkpoint);
                 self.chain.decode_checkpoint(context, base, &difference, &mut checkpoint)?;
                 dispatch!(level, _ => compute_deltas(floats, checkpoint.as_floats(), output));
                 apply_exceptions(difference.exceptions, output)?;
+                key = difference.exceptions.is_empty().then(|| CheckpointKey {
+                    container_id: context.container_id,
+                    tensor_index: frame.tensor_index,
+                    elements: elements.clone(),
+                    dtype,
+                    base_hash: hash,
+                });
             }
             (Body::Difference(_), None) => {
                 return Err(describe_malformed("it is a difference, but no base tensor matches"));
@@ -76,6 +103,7 @@ impl FrameDecoder {
         if !frame.compute_checksum(output).starts_with(checksum) {
             return Err(describe_malformed("its checksum does not match the decoded elements"));
         }
+        slot.key = key.or(slot.key.take());
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use fearless_simd::Level;
+use fearless_simd::{Level, dispatch};
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::FloatDtype;
 
@@ -13,9 +13,11 @@ use super::{
 };
 use crate::{
     Codec,
+    base::BaseBuffer,
     container::Version,
     difference::{
-        Checkpoint, Coding, Difference, ResidualCoder, estimate_residual_size, find_checkpoint,
+        Checkpoint, Coding, Difference, ResidualCoder, compute_deltas, estimate_residual_size,
+        find_checkpoint, is_recoverable,
     },
     entropy::EntropyEncoder,
     planes::PlaneEncoder,
@@ -39,6 +41,10 @@ pub(crate) struct FrameEncoder {
     planes: PlaneEncoder,
     residuals: ResidualCoder,
     decoder: FrameDecoder,
+    base: BaseBuffer,
+    checkpoint: AlignedBuffer,
+    /// The dtype of `checkpoint`, if that already is the one that the next frame's deltas give.
+    known_dtype: Option<FloatDtype>,
     /// Of the base, and of the reference payload.
     references: [AlignedBuffer; 2],
     exceptions: Vec<u8>,
@@ -47,9 +53,40 @@ pub(crate) struct FrameEncoder {
 
 impl FrameEncoder {
     pub fn new(level: Level, codec: Codec) -> Self {
-        let (residuals, decoder, references, exceptions, body) = Default::default();
-        let planes = PlaneEncoder::new(level, EntropyEncoder::new(codec));
-        Self { codec, planes, residuals, decoder, references, exceptions, body }
+        Self {
+            codec,
+            planes: PlaneEncoder::new(level, EntropyEncoder::new(codec)),
+            residuals: ResidualCoder::default(),
+            decoder: FrameDecoder::default(),
+            base: BaseBuffer::default(),
+            checkpoint: AlignedBuffer::default(),
+            known_dtype: None,
+            references: Default::default(),
+            exceptions: Vec::new(),
+            body: Vec::new(),
+        }
+    }
+
+    /// Returns true if it has filled `deltas` with finite elements of `frame`, from the checkpoint that
+    /// `read_checkpoint` gives. The next call of [`Self::encode_frame`] must then be for them.
+    pub fn subtract_checkpoint(
+        &mut self,
+        frame: &Frame<'_>,
+        read_checkpoint: impl FnOnce(&mut AlignedBuffer) -> io::Result<Option<FloatDtype>>,
+        deltas: &mut [u8],
+    ) -> io::Result<bool> {
+        let Some(tensor) = frame.base else { return Ok(false) };
+        let Some(dtype) = read_checkpoint(&mut self.checkpoint)? else { return Ok(false) };
+        let base = tensor.read_elements(&frame.elements, &mut self.base)?;
+        let checkpoint =
+            Checkpoint::new(dtype, deltas.len() / size_of::<f32>(), &mut self.checkpoint);
+        let (level, checkpoint) = (self.planes.level, checkpoint.as_floats());
+        dispatch!(level, _ => compute_deltas(base, checkpoint, deltas));
+        if !dispatch!(level, _ => is_recoverable(base, checkpoint)) {
+            return Ok(FloatDtype::F32.find_element_above(deltas, f32::MAX.to_bits()).is_none());
+        }
+        self.known_dtype = Some(dtype);
+        Ok(true)
     }
 
     /// Appends the encoding of `bytes`.
@@ -61,7 +98,8 @@ impl FrameEncoder {
         output: &mut Vec<u8>,
     ) -> io::Result<Dependency> {
         let (version, start) = (context.version, output.len());
-        if version == Version::V3 && is_all_zero(bytes) {
+        let (known_dtype, is_zero) = (self.known_dtype.take(), is_all_zero(bytes));
+        if version == Version::V3 && is_zero {
             return Ok(Dependency::None);
         }
         let checksum = frame.compute_checksum(bytes);
@@ -72,7 +110,9 @@ impl FrameEncoder {
             write_frame(version, checksum, body, output);
             output.len() - body_start
         };
-        if let Some(difference) = self.encode_difference(context, frame, bytes)? {
+        if !is_zero
+            && let Some(difference) = self.encode_difference(context, frame, bytes, known_dtype)?
+        {
             body_size = Some(replace_body(Body::Difference(difference)));
         }
         if body_size.is_none_or(|size| may_planes_be_smaller(bytes, size)) {
@@ -96,22 +136,33 @@ impl FrameEncoder {
     /// Returns `None` if `deltas` are no checkpoint's difference from the base.
     fn encode_difference(
         &mut self,
-        FrameContext { level, version, reference }: FrameContext<'_>,
+        FrameContext { level, version, reference, .. }: FrameContext<'_>,
         frame: &Frame<'_>,
         deltas: &[u8],
+        known_dtype: Option<FloatDtype>,
     ) -> io::Result<Option<Difference<'_>>> {
-        let Self { codec, planes, residuals, decoder, references, exceptions, body } = self;
+        let Self {
+            codec,
+            planes,
+            residuals,
+            decoder,
+            checkpoint,
+            references,
+            exceptions,
+            body,
+            ..
+        } = self;
         let Some(tensor) = frame.base else { return Ok(None) };
-        let floats = tensor.read_elements(&frame.elements, &mut decoder.base)?;
-        let base = BaseRange { hash: tensor.get_hash(), elements: &frame.elements, floats };
-        let buffers = [&mut decoder.checkpoint, &mut references[0]];
-        let Some(dtype) = find_checkpoint(level, (floats, deltas), buffers, exceptions) else {
-            return Ok(None);
-        };
+        let floats = tensor.read_elements(&frame.elements, &mut self.base)?;
+        let base =
+            BaseRange { hash: tensor.get_hash(), elements: &frame.elements, floats, decoded: None };
+        exceptions.clear();
+        let buffers = [&mut *checkpoint, &mut references[0]];
+        let find_dtype = || find_checkpoint(level, (floats, deltas), buffers, exceptions);
+        let Some(dtype) = known_dtype.or_else(find_dtype) else { return Ok(None) };
         let [base_buffer, chain_buffer] = references;
-        let [mut checkpoint, mut references, mut chained] =
-            [&mut decoder.checkpoint, base_buffer, chain_buffer]
-                .map(|buffer| Checkpoint::new(dtype, deltas.len() / size_of::<f32>(), buffer));
+        let [mut checkpoint, mut references, mut chained] = [checkpoint, base_buffer, chain_buffer]
+            .map(|buffer| Checkpoint::new(dtype, deltas.len() / size_of::<f32>(), buffer));
         copy_base(level, base, &mut references);
         let (mut is_chained, mut is_unchanged) = (false, false);
         if let Some(reference) = reference {

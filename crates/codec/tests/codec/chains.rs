@@ -26,7 +26,7 @@ fn scatter_edge_values(rng: &mut StdRng, values: &mut [f32]) {
 
 /// Returns a base, and successive deltas whose tensors change in every way.
 fn generate_run(rng: &mut StdRng, length: usize) -> (TestPayload, Vec<TestPayload>) {
-    let (mut bases, mut steps) = (Vec::new(), vec![(Vec::new(), Vec::new()); length]);
+    let (mut bases, mut steps) = (Vec::new(), vec![(Vec::new(), Vec::new(), Vec::new()); length]);
     for name in ["a", "b", "c"] {
         let shape = [rng.random_range(1..200), *[3, 64, 201].choose(rng).unwrap()];
         let (count, base_dtype) = ((shape[0] * shape[1]) as usize, *DTYPES.choose(rng).unwrap());
@@ -35,7 +35,7 @@ fn generate_run(rng: &mut StdRng, length: usize) -> (TestPayload, Vec<TestPayloa
         let base = round_values(base_dtype, &base);
         bases.push(create_tensor(name, base_dtype, &shape, &base));
         let (mut weights, mut dtype) = (base.clone(), base_dtype);
-        for (index, (tensors, factors)) in steps.iter_mut().enumerate() {
+        for (index, (tensors, factors, checkpoints)) in steps.iter_mut().enumerate() {
             let scale = *[1e-12, 2e-7, 1e-5, 2e-4, 0.1].choose(rng).unwrap();
             let updates = sample_values(rng, count, if index == 0 { 3e-4 } else { scale });
             weights.iter_mut().zip(&updates).for_each(|(weight, update)| *weight += update);
@@ -52,13 +52,14 @@ fn generate_run(rng: &mut StdRng, length: usize) -> (TestPayload, Vec<TestPayloa
                     values = multiply_factors(&left, &right, 1, 2.0);
                     factors.push((name.into(), (1, Arc::new(Factors::new(left, &right, 1, 2.0)))));
                 }
-                _ => {}
+                _ => checkpoints.push((name.into(), (dtype, encode_values(dtype, &weights)))),
             }
             tensors.push(create_tensor(name, F32, &shape, &values));
         }
     }
-    let create_payload = |(tensors, factors): (Vec<_>, Vec<_>)| TestPayload {
+    let create_payload = |(tensors, factors, checkpoints): (Vec<_>, Vec<_>, Vec<_>)| TestPayload {
         factors: factors.into_iter().collect(),
+        checkpoints: checkpoints.into_iter().collect(),
         ..TestPayload::new(&tensors)
     };
     (TestPayload::new(&bases), steps.into_iter().map(create_payload).collect())

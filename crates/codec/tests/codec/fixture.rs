@@ -1,11 +1,12 @@
 //! Builds payloads, and passes them through the encoder and the decoder.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use mergemesh_codec::{
     Base, CanonicalSource, Container, Decoder, EncodeOptions, Factors, PayloadSource, Reference,
     encode_payload,
 };
+use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{ChunkSource, Dtype, FloatDtype, IngestError, Layout, TensorSpec};
 use mergemesh_types::{Hash, Weight};
 use rand::{RngExt, rngs::StdRng};
@@ -70,6 +71,8 @@ pub struct TestPayload {
     pub bytes: Vec<u8>,
     /// The rank and the factors by tensor name.
     pub factors: BTreeMap<String, (usize, Arc<Factors>)>,
+    /// By tensor name, the dtype and the elements of the checkpoint that it is the delta of.
+    pub checkpoints: BTreeMap<String, (FloatDtype, Vec<u8>)>,
 }
 
 impl TestPayload {
@@ -85,7 +88,7 @@ impl TestPayload {
             bytes.extend(&tensors.iter().find(|(name, ..)| *name == tensor.name).unwrap().3);
         }
         assert_eq!(bytes.len() as u64, layout.get_size());
-        Self { layout, bytes, factors: BTreeMap::new() }
+        Self { layout, bytes, factors: BTreeMap::new(), checkpoints: BTreeMap::new() }
     }
 
     pub fn compute_hash(&self) -> Hash {
@@ -133,6 +136,19 @@ impl ChunkSource for TestPayload {
 impl PayloadSource for TestPayload {
     fn get_layout(&self) -> &Layout {
         &self.layout
+    }
+
+    fn read_checkpoint(
+        &self,
+        tensor_index: usize,
+        elements: &Range<u64>,
+        buffer: &mut AlignedBuffer,
+    ) -> io::Result<Option<FloatDtype>> {
+        let name = &self.layout.get_tensors()[tensor_index].name;
+        let Some((dtype, bytes)) = self.checkpoints.get(name) else { return Ok(None) };
+        let [start, end] = [elements.start, elements.end].map(|i| i as usize * dtype.get_size());
+        buffer.ensure_length(end - start).copy_from_slice(&bytes[start..end]);
+        Ok(Some(*dtype))
     }
 
     fn get_rank(&self, tensor_index: usize) -> Option<usize> {

@@ -1,6 +1,6 @@
 //! Each input gets the encoding that suits it. A lossless test alone would pass with raw frames.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_codec::{Codec, Container, EncodeOptions, Factors};
 use mergemesh_merge::list_simd_levels;
@@ -91,4 +91,97 @@ fn a_masked_delta_keeps_only_the_signs_of_its_zeros() {
     values.iter_mut().filter(|_| !rng.random_bool(0.05)).for_each(|value| *value *= 0.0);
     let encoded = create_payload(F32, &values).encode_with(&EncodeOptions::default());
     assert!(count_bits_per_element(&encoded) < 4.0, "{} bytes", encoded.len());
+}
+
+/// Returns the entropy in bits for each element of the BF16 `values`: that of their distance from
+/// `references` in units in the last place, given the reference's exponent.
+fn compute_entropy(references: &[f32], values: &[f32]) -> f64 {
+    let get_ordinal =
+        |value: f32| (value.to_bits() as i32 >> 16) ^ ((value.to_bits() as i32 >> 31) & 0x7fff);
+    let (mut counts, mut totals) = (BTreeMap::new(), [0.0; 256]);
+    for (&reference, &value) in references.iter().zip(values) {
+        let exponent = usize::from((reference.to_bits() >> 23) as u8);
+        *counts.entry((exponent, get_ordinal(value) - get_ordinal(reference))).or_insert(0.0) +=
+            1.0;
+        totals[exponent] += 1.0;
+    }
+    let sizes =
+        counts.iter().map(|(&(exponent, _), &count)| count * f64::log2(totals[exponent] / count));
+    sizes.sum::<f64>() / values.len() as f64
+}
+
+/// Returns the sizes of a checkpoint's encodings against its predecessor and against the base, in bits for
+/// each element, and its entropy. `scales` are those of the predecessor's update, and of the step.
+fn measure_successor(dtype: FloatDtype, scales: [f32; 2], is_related: bool) -> [f64; 3] {
+    const COUNT: usize = 1 << 20;
+    let rng = &mut StdRng::seed_from_u64(5);
+    let create_payload = |dtype, values: &[f32]| {
+        TestPayload::new(&[create_tensor("w", dtype, &[COUNT as u64], values)])
+    };
+    let base = round_values(BF16, &sample_values(rng, COUNT, 0.03));
+    let mut weights = base.clone();
+    let [previous, next] = scales.map(|scale| {
+        let start = if is_related { &weights } else { &base };
+        weights = start.iter().zip(sample_values(rng, COUNT, scale)).map(|(a, b)| a + b).collect();
+        round_values(dtype, &weights)
+    });
+    let entropy = compute_entropy(&previous, &next);
+    let [previous, next] =
+        [previous, next].map(|c| create_payload(F32, &subtract_values(&c, &base)));
+    let base = create_payload(BF16, &base).open_as_base();
+    let chained = next.encode_against(&base, &previous.open_as_reference());
+    assert_eq!(Container::read(&chained).unwrap().get_reference().is_some(), is_related);
+    let options =
+        EncodeOptions { base: Some(base), is_fleet_finalized: true, ..Default::default() };
+    let [size, base_size] = [chained, next.encode_with(&options)].map(|bytes| 8 * bytes.len());
+    [size as f64 / COUNT as f64, base_size as f64 / COUNT as f64, entropy]
+}
+
+#[test]
+fn a_successor_costs_little_more_than_its_entropy() {
+    let cases = [
+        (2.5e-7, 1.3),
+        (1e-6, 1.2),
+        (3e-6, 1.15),
+        (1e-5, 1.12),
+        (3e-5, 1.1),
+        (1e-4, 1.1),
+        (5e-4, 1.1),
+    ];
+    let results = cases.map(|(step, limit)| {
+        let [size, base_size, entropy] = measure_successor(BF16, [5.0 * step, step], true);
+        println!("step {step}: {size:.4} bits, {:.3} times {entropy:.4}; {base_size:.3} against the base", size / entropy);
+        size < limit * entropy
+    });
+    assert_eq!(results, cases.map(|_| true));
+}
+
+#[test]
+fn an_f32_successor_saves_the_bits_by_which_its_step_is_shorter() {
+    let [size, base_size, _] = measure_successor(F32, [8e-5, 1e-5], true);
+    println!("{size:.2} bits, {base_size:.2} against the base");
+    assert!(size < base_size - 2.5);
+}
+
+#[test]
+fn an_unrelated_checkpoint_costs_what_it_does_against_the_base() {
+    for scale in [1e-6, 1e-5, 3e-4] {
+        let [size, base_size, _] = measure_successor(BF16, [scale; 2], false);
+        assert_eq!(size, base_size, "{scale}");
+    }
+}
+
+#[test]
+fn an_unchanged_or_untrained_frame_costs_a_few_bytes() {
+    let rng = &mut StdRng::seed_from_u64(6);
+    let base = round_values(BF16, &sample_values(rng, COUNT, 0.03));
+    let trained =
+        create_payload(F32, &compute_delta(&base, &sample_values(rng, COUNT, 1e-4), BF16));
+    let (base, reference) =
+        (create_payload(BF16, &base).open_as_base(), trained.open_as_reference());
+    for (payload, frame_size) in [(&trained, 7), (&create_payload(F32, &[0.0; COUNT]), 2)] {
+        let size =
+            payload.encode_against(&base, &reference).len() - payload.layout.get_header().len();
+        assert!(size <= 184 + 9 * frame_size, "{size} bytes");
+    }
 }
