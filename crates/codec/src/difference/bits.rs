@@ -7,6 +7,12 @@ pub(super) const MAX_BIT_COUNT: u16 = 7;
 /// Packed bits are read up to 64 bytes at a time, so their buffer has this many to spare.
 pub(super) const PADDING_SIZE: usize = 64;
 
+/// `copy_from_slice` may become a call here, which takes longer than the loop around it.
+#[inline(always)]
+pub(super) fn store_word(bytes: &mut [u8], offset: usize, word: u64) {
+    bytes[offset..offset + 8].as_chunks_mut().0[0] = word.to_le_bytes();
+}
+
 fn extract_bits(value: u64, mask: u64) -> u64 {
     let fields = value.to_be_bytes().into_iter().zip(mask.to_be_bytes());
     fields.fold(0, |bits, (byte, mask)| bits << mask.count_ones() | u64::from(byte & mask))
@@ -31,7 +37,7 @@ fn pack_with(
     for (&value, &mask) in values.as_chunks().0.iter().zip(masks.as_chunks().0) {
         let mask = u64::from_le_bytes(mask);
         pending |= extract(u64::from_le_bytes(value), mask) << (position % 8);
-        packed[position / 8..][..8].copy_from_slice(&pending.to_le_bytes());
+        store_word(packed, position / 8, pending);
         let end = position + mask.count_ones() as usize;
         pending >>= (end / 8 - position / 8) * 8;
         position = end;

@@ -145,22 +145,23 @@ pub(crate) fn apply_exceptions(exceptions: &[u8], deltas: &mut [u8]) -> io::Resu
     Ok(())
 }
 
-/// Returns a number that grows with the size of the residuals from `references` to `checkpoint`:
-/// about the sum of their bit lengths, in a sample.
-pub(crate) fn estimate_residual_size(
+/// Returns whether `checkpoint` has clearly smaller residuals from `references` than from `base`, by
+/// about the sum of their bit lengths. It stops once it has seen enough changes to tell.
+pub(crate) fn is_nearer_to_references(
     level: Level,
-    checkpoint: &Checkpoint<'_>,
-    references: &Checkpoint<'_>,
-) -> u32 {
-    /// One in this many rows of the frame is sampled.
-    const STEP: usize = 5;
+    [checkpoint, references, base]: [&Checkpoint<'_>; 3],
+) -> bool {
     const ROW_LENGTH: usize = 4 * BLOCK_LENGTH;
+    /// Each round adds one in this many rows.
+    const ROUND_COUNT: usize = 16;
+    /// In quarters of a bit, for about 200 changes.
+    const SUFFICIENT_SIZE: u32 = 2000;
     #[inline(always)]
-    fn sum_bit_lengths<T: FloatBits + Into<u32>>(elements: [&[u8]; 2]) -> u32 {
+    fn sum_bit_lengths<T: FloatBits + Into<u32>>(elements: [&[u8]; 2], round: usize) -> u32 {
         let [rows, references] =
             elements.map(|bytes| bytemuck::cast_slice::<u8, T>(bytes).chunks(ROW_LENGTH));
         let mut sum = 0u32;
-        for (row, references) in rows.zip(references).step_by(STEP) {
+        for (row, references) in rows.zip(references).skip(round).step_by(ROUND_COUNT) {
             for (element, &reference) in row.iter().zip(references) {
                 let residual: u32 = element.subtract_reference(reference).into();
                 // The conversion vectorizes, and leaves the logarithm in the exponent.
@@ -170,11 +171,21 @@ pub(crate) fn estimate_residual_size(
         }
         sum
     }
-    let elements = [checkpoint, references].map(|elements| elements.as_floats().bytes);
-    dispatch!(level, _ => match checkpoint.dtype {
-        FloatDtype::F32 => sum_bit_lengths::<u32>(elements),
-        _ => sum_bit_lengths::<u16>(elements),
-    })
+    let mut sizes = [0; 2];
+    for round in 0..ROUND_COUNT {
+        for (size, origin) in sizes.iter_mut().zip([references, base]) {
+            let elements = [checkpoint, origin].map(|elements| elements.as_floats().bytes);
+            *size += dispatch!(level, _ => match checkpoint.dtype {
+                FloatDtype::F32 => sum_bit_lengths::<u32>(elements, round),
+                _ => sum_bit_lengths::<u16>(elements, round),
+            });
+        }
+        if sizes[0].max(sizes[1]) >= SUFFICIENT_SIZE {
+            break;
+        }
+    }
+    // A link costs time at every read, so it must gain more than the noise of this estimate.
+    sizes[0] + sizes[0] / 32 < sizes[1]
 }
 
 #[derive(Default)]

@@ -16,8 +16,8 @@ use crate::{
     base::BaseBuffer,
     container::Version,
     difference::{
-        Checkpoint, Coding, Difference, ResidualCoder, compute_deltas, estimate_residual_size,
-        find_checkpoint, is_recoverable,
+        Checkpoint, Coding, Difference, ResidualCoder, compute_deltas, find_checkpoint,
+        is_nearer_to_references, is_recoverable,
     },
     entropy::EntropyEncoder,
     planes::PlaneEncoder,
@@ -168,8 +168,8 @@ impl FrameEncoder {
         if let Some(reference) = reference {
             decoder.chain.read_references(level, reference, base, &mut chained)?;
             is_unchanged = chained.as_floats().bytes == checkpoint.as_floats().bytes;
-            let estimate_size = |references| estimate_residual_size(level, &checkpoint, references);
-            is_chained = is_unchanged || estimate_size(&chained) < estimate_size(&references);
+            is_chained = is_unchanged
+                || is_nearer_to_references(level, [&checkpoint, &chained, &references]);
         }
         let coding = match version {
             _ if is_unchanged => Coding::Unchanged,

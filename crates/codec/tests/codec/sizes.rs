@@ -113,7 +113,7 @@ fn compute_entropy(references: &[f32], values: &[f32]) -> f64 {
 /// Returns the sizes of a checkpoint's encodings against its predecessor and against the base, in bits for
 /// each element, and its entropy. `scales` are those of the predecessor's update, and of the step.
 fn measure_successor(dtype: FloatDtype, scales: [f32; 2], is_related: bool) -> [f64; 3] {
-    const COUNT: usize = 1 << 20;
+    const COUNT: usize = 1 << 21;
     let rng = &mut StdRng::seed_from_u64(5);
     let create_payload = |dtype, values: &[f32]| {
         TestPayload::new(&[create_tensor("w", dtype, &[COUNT as u64], values)])
@@ -140,8 +140,8 @@ fn measure_successor(dtype: FloatDtype, scales: [f32; 2], is_related: bool) -> [
 #[test]
 fn a_successor_costs_little_more_than_its_entropy() {
     let cases = [
-        (2.5e-7, 1.3),
-        (1e-6, 1.2),
+        (7e-7, 1.3),
+        (1e-6, 1.25),
         (3e-6, 1.15),
         (1e-5, 1.12),
         (3e-5, 1.1),

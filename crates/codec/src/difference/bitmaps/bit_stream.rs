@@ -1,5 +1,7 @@
 //! Fields of any bit length, packed from the least significant bit on.
 
+use crate::difference::bits::store_word;
+
 /// The most bits that one access reads or writes.
 pub(super) const MAX_FIELD_LENGTH: usize = 56;
 
@@ -67,7 +69,7 @@ impl<'a> BitWriter<'a> {
     pub fn write_bits(&mut self, bits: u64, count: usize) {
         let (offset, used_count) = (self.position / 8, self.position % 8);
         self.pending |= bits << used_count;
-        self.bytes[offset..offset + 8].copy_from_slice(&self.pending.to_le_bytes());
+        store_word(self.bytes, offset, self.pending);
         self.pending >>= (used_count + count) & !7;
         self.position += count;
     }

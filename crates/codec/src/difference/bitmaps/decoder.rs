@@ -78,7 +78,7 @@ impl BitmapCoder {
         lengths: [usize; 4],
     ) -> io::Result<usize> {
         // The ones of each stream are elements of a later one.
-        const NEXT_INDEXES: [usize; 7] = [4, 4, 5, 5, 6, 6, 7];
+        const NEXT_INDEXES: [usize; 7] = [4, 5, 5, 5, 6, 6, 7];
         let (mut bits, [a, b, c, d]) = (*input, lengths);
         let mut lengths = [a, b, c, d, 0, 0, 0, 0];
         let streams = self.changed_flags.iter_mut().chain(&mut self.high_flags);

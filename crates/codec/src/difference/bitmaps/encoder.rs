@@ -5,7 +5,7 @@ use mergemesh_tensor::FloatDtype;
 
 use super::{
     BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, Parameters, bit_stream::BitWriter, list_ones,
-    load_halves, split_changed,
+    load_halves, parameters::Sample, split_changed,
 };
 use crate::difference::bits::{PADDING_SIZE, pack_bits};
 
@@ -56,7 +56,10 @@ impl BitmapCoder {
             sample[count % BLOCK_COUNT] = [references[index], residuals[index]];
             count += usize::from(*changed != 0);
         }
-        Parameters::select(dtype, &sample[..count])
+        let changed = self.changed[..residuals.len()].iter();
+        let changed_count = changed.map(|word| word.count_ones() as usize).sum();
+        let sample = Sample { elements: &sample[..count], changed_count };
+        Parameters::select(simd, dtype, references, sample)
     }
 
     /// Fills the raw bits and the bitmaps of the quotients, and clears the masks of unchanged elements.

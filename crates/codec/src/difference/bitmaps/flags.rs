@@ -16,6 +16,9 @@ use crate::error::describe_malformed;
 /// With fewer flags, rounding to whole Tunstall words loses what they gain.
 const MIN_TUNSTALL_LENGTH: usize = 32;
 
+/// From this length on, the count of ones has a gamma code. It is small where its size matters.
+const MIN_GAMMA_LENGTH: usize = 2048;
+
 enum Code {
     Constant,
     /// With the count of low bits of a gap.
@@ -163,7 +166,10 @@ impl Flags {
     #[inline(always)]
     pub fn write_flags(&mut self, indexes: &mut Vec<u16>, output: &mut BitWriter<'_>) {
         let (length, one_count) = (self.length, self.count_ones());
-        output.write_bits(one_count as u64, count_bits(length));
+        match length {
+            MIN_GAMMA_LENGTH.. => output.write_gamma(one_count as u16 + 1),
+            _ => output.write_bits(one_count as u64, count_bits(length)),
+        }
         let rare_count = one_count.min(length - one_count);
         if rare_count < one_count {
             self.invert_flags();
@@ -197,7 +203,10 @@ impl Flags {
     /// Reads `length` flags, and returns the count of their ones.
     #[inline(always)]
     pub fn read_flags(&mut self, input: &mut BitReader<'_>, length: usize) -> io::Result<usize> {
-        let one_count = input.read_bits(count_bits(length)) as usize;
+        let one_count = match length {
+            MIN_GAMMA_LENGTH.. => usize::from(input.read_gamma().unwrap_or(u16::MAX) - 1),
+            _ => input.read_bits(count_bits(length)) as usize,
+        };
         let describe_mismatch = || {
             describe_malformed(format!("a stream of {length} flags does not have {one_count} ones"))
         };

@@ -37,7 +37,7 @@ pub(crate) struct BitmapCoder {
     /// Selects each element's raw bits.
     masks: Bytes,
     raw_bits: Bytes,
-    /// The elements of each class. Those of the first two are fine: their exponent is below the pivot.
+    /// The elements of each class. Those of the first are fine: their exponent is below the pivot.
     classes: [[u64; CLASS_COUNT]; BLOCK_COUNT],
     changed: Bitmap,
     /// The elements whose quotient is at least 1, and at least 2.
@@ -81,8 +81,7 @@ fn load_halves<S: Simd>(simd: S, block: &Block<u16>) -> [u16x32<S>; 2] {
 /// Returns the fine elements of `changed`, and the others.
 #[inline(always)]
 fn split_changed(changed: u64, classes: [u64; CLASS_COUNT]) -> [u64; 2] {
-    let fine = classes[0] | classes[1];
-    [changed & fine, changed & !fine]
+    [changed & classes[0], changed & !classes[0]]
 }
 
 /// Fills the start of `indexes` with those of the ones of `bitmap`, and returns them.
@@ -115,25 +114,25 @@ impl BitmapCoder {
     fn classify_elements<S: Simd>(
         &mut self,
         simd: S,
-        Parameters { mantissa_bit_count, pivot, boundary }: Parameters,
+        parameters: Parameters,
         references: &[Block<u16>],
     ) -> [usize; CLASS_COUNT] {
         const MASKS: [u8; 16] = [1, 1, 3, 7, 15, 31, 63, 127, 0, 0, 0, 0, 0, 0, 0, 0];
         let table = u8x64::block_splat(u8x16::from_slice(simd, &MASKS));
-        let [pivots, boundaries] = [u8x64::splat(simd, pivot), u8x64::splat(simd, boundary)];
+        // The depth of an exponent is its distance below the last boundary, which is small if it matters.
+        let [pivot, second, third] = parameters.boundaries;
+        let (thirds, distances) = (u8x64::splat(simd, third), [third - pivot, third - second]);
         let mut counts = [0; 3];
         let outputs = self.masks.0.iter_mut().zip(&mut self.classes);
         for (references, (masks, classes)) in references.iter().zip(outputs) {
-            let [low, high] = load_halves(simd, references);
-            let shift = mantissa_bit_count + 1;
-            let exponents = ((low + low) >> shift).relaxed_narrow((high + high) >> shift);
-            let depths = pivots.saturating_sub(exponents).min(MAX_BIT_COUNT as u8);
-            table.swizzle_dyn_within_blocks(depths).store_slice(masks);
+            let depths = thirds.saturating_sub(parameters.load_exponents(simd, references));
+            let depths = depths.min(distances[0] + MAX_BIT_COUNT as u8);
+            table.swizzle_dyn_within_blocks(depths.saturating_sub(distances[0])).store_slice(masks);
             let depths = depths.cast_signed();
             let below = [
-                depths.simd_gt(1).to_bitmask(),
+                depths.simd_gt(distances[0] as i8).to_bitmask(),
+                depths.simd_gt(distances[1] as i8).to_bitmask(),
                 depths.simd_gt(0).to_bitmask(),
-                !boundaries.saturating_sub(exponents).simd_eq(0).to_bitmask(),
             ];
             *classes = [below[0], below[1] ^ below[0], below[2] ^ below[1], !below[2]];
             for (count, word) in counts.iter_mut().zip(below) {
