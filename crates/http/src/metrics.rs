@@ -273,6 +273,8 @@ impl Metrics {
                 counters.binding_conflicts,
             ),
             ("evicted_payloads", "Retained payloads that were deleted", counters.evicted_blobs),
+            ("rebased_payloads", "Payloads stored again without a link", counters.rebased_files),
+            ("link_alarms", "Retracted links that were not deleted in time", counters.link_alarms),
             ("scrubbed_bytes", "Bytes verified in the background", counters.scrubbed_bytes),
             ("discarded_merges", "Merges that were not published", counters.discarded_merges),
             (

@@ -93,6 +93,18 @@ impl SpaceLoan {
         self.size.load(Relaxed) == 0
     }
 
+    /// Lets the next allocation of `size` bytes succeed, and returns whether the reserve has as much.
+    /// The caller must free that space soon.
+    pub fn borrow_space(&self, size: u64) -> bool {
+        self.add_size(self.space.reserve.read_shortfall(size))
+    }
+
+    fn add_size(&self, size: u64) -> bool {
+        let is_lent = self.space.reserve.lend_space(size + LOAN_ROUNDING);
+        self.size.fetch_add(u64::from(is_lent) * (size + LOAN_ROUNDING), Relaxed);
+        is_lent
+    }
+
     /// Refills the reserve by an eviction. It blocks.
     pub fn repay_by_eviction(self) {
         let space = &self.space;
@@ -313,10 +325,8 @@ impl Space {
             _ if size == 0 => {}
             Demand::Read(_) => {}
             Demand::Upload(_, loan) => {
-                if self.can_evict(demand, size, false)
-                    && self.reserve.lend_space(size + LOAN_ROUNDING)
-                {
-                    loan.size.fetch_add(size + LOAN_ROUNDING, Relaxed);
+                if self.can_evict(demand, size, false) {
+                    loan.add_size(size);
                 }
             }
             _ => self.host.send_event(Event::SpaceNeeded { size, is_for_manifest }),

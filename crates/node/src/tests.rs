@@ -106,9 +106,6 @@ impl StorageHost for RecordingHost {
     fn get_file(&self, _: &PayloadId) -> Option<BlobFile> {
         None
     }
-    fn list_files_with_purged_base(&self) -> Vec<BlobFile> {
-        Vec::new()
-    }
     fn list_records(&self) -> Option<Vec<Record>> {
         None
     }

@@ -3,6 +3,7 @@
 
 use std::{
     cell::RefCell,
+    io,
     sync::{Arc, mpsc},
 };
 
@@ -87,6 +88,24 @@ pub(crate) fn spawn_thread(
             runtime.spawn_blocking(work);
         }
     });
+}
+
+/// Runs `work` at `niceness`, relative to the process, and waits for it. The caller keeps its own
+/// priority, at which it can take contended locks.
+pub(crate) fn run_at_niceness<T: Send>(
+    name: &str,
+    niceness: i32,
+    work: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    let run_work = move || {
+        let _ = setpriority_process(None, get_process_niceness() + niceness);
+        work()
+    };
+    std::thread::scope(|scope| {
+        let thread =
+            std::thread::Builder::new().name(name.to_owned()).spawn_scoped(scope, run_work)?;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 /// Runs blocking work off the runtime's threads, and returns its result.

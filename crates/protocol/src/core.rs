@@ -8,6 +8,7 @@ mod views;
 mod admission;
 mod bindings;
 mod blobs;
+mod chains;
 mod encodings;
 mod peers;
 mod publish;
@@ -25,6 +26,7 @@ mod writes;
 
 use std::time::Duration;
 
+pub use self::chains::ReferenceProblem;
 use crate::{
     Config, Effect, Event, LinkId, Message, Now, RestoredState,
     admission::Admission,
@@ -222,6 +224,9 @@ impl Core {
                 self.handle_file_scanned(file, valid_chunks)
             }
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
+            Event::FileRebased { payload_id, cause, new_file } => {
+                self.handle_file_rebased(payload_id, cause, new_file)
+            }
             Event::SpaceNeeded { size, is_for_manifest } => {
                 self.evict_retained_blobs(size, is_for_manifest)
             }

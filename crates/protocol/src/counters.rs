@@ -17,6 +17,9 @@ pub struct Counters {
     pub binding_conflicts: u64,
     pub scrubbed_bytes: u64,
     pub evicted_blobs: u64,
+    pub rebased_files: u64,
+    /// Counts each period for which a retracted or purged link could not be deleted.
+    pub link_alarms: u64,
     pub discarded_merges: u64,
     pub divergence_alarms: u64,
     /// Removals of this node from the fleet that it learned of while it served.

@@ -4,8 +4,8 @@ use mergemesh_crdt::{ChannelVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, BlobName, ContributionSet, Hash, PayloadId, VersionSlots};
 
 use crate::{
-    BindingRequest, CutMessage, LinkId, Member, Message, QueryId, QueryResult, RequestId,
-    RetentionAge, StoredBinding, WriteAck, WriteError,
+    BindingRequest, CutMessage, LinkId, Member, Message, QueryId, QueryResult, RebaseCause,
+    RequestId, RetentionAge, StoredBinding, WriteAck, WriteError,
 };
 
 /// Work for the driver. Each effect names the [`Event`](crate::Event) that reports its result.
@@ -73,6 +73,12 @@ pub enum Effect {
     /// that a second fsync would leave unwritten.
     SyncFile(BlobFile),
     DeleteFile(BlobFile),
+    /// Write the payload of a held file into a new file without a reference, then verify and fsync that:
+    /// `FileRebased`. For [`RebaseCause::PurgedBase`] the new file is canonical.
+    RebaseFile {
+        file: BlobFile,
+        cause: RebaseCause,
+    },
     /// Read the held manifest of a pinned version: `ManifestRead`.
     ReadManifest(PayloadId),
 

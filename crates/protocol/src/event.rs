@@ -97,6 +97,12 @@ pub enum Event {
         file: BlobFile,
         is_durable: bool,
     },
+    /// `new_file` is `None` after a failure. The state machine owns it from now on.
+    FileRebased {
+        payload_id: PayloadId,
+        cause: crate::RebaseCause,
+        new_file: Option<BlobFile>,
+    },
     /// A client's upload has written its first chunk, of which `fingerprint` is a hash. The blob in
     /// `file` has the upload's key as its hash, and may be growing.
     /// The driver owns the file until `FileUploaded`.
@@ -112,7 +118,7 @@ pub enum Event {
     UploadAborted {
         upload_key: UploadKey,
     },
-    /// A client's upload is complete and verified, and [`Core::check_base`](crate::Core::check_base)
+    /// A client's upload is complete and verified, and [`crate::Core::check_dependencies`]
     /// accepts it. If the node already has a file of this payload, the upload must be durable,
     /// because it replaces that file. A `Write` must follow at once, or the file is deleted as
     /// unreferenced.
@@ -203,7 +209,7 @@ pub enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecodeFailure {
-    /// The local file of this blob is missing or corrupt: the decoded one, or one of a base.
+    /// The local file of this blob is missing or corrupt: the decoded one, or one of a base or a link.
     UnreadableBlob(PayloadId),
     /// The file matches its own hash, but does not decode to its payload.
     Malformed,

@@ -58,10 +58,13 @@ pub use roaring::RoaringBitmap as ChunkSet;
 pub use self::{
     admission::{ForeignFleet, UnionError},
     bindings::{MIN_BOUND_PAYLOAD_SIZE, StoredBinding, is_bindable},
-    blobs::{BaseProblem, DiskUsage, EvictionScope, RetentionAge, RetentionConfig, RollbackGaps},
+    blobs::{
+        DependencyProblem, DiskUsage, EvictionScope, MAX_HELD_LINK_COUNT, RebaseCause,
+        RetentionAge, RetentionConfig, RollbackGaps,
+    },
     config::{Config, RestoredState},
     context::Now,
-    core::Core,
+    core::{Core, ReferenceProblem},
     counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
     effect::{Effect, MergeJob},
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},

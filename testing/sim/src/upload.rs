@@ -201,7 +201,9 @@ impl World {
 
     fn submit_upload(&mut self, upload: Upload, is_durable: bool) {
         let process = self.get_process(upload.attempt.node);
-        if process.is_some_and(|process| process.core.check_base(&upload.file.blob).is_err()) {
+        if process
+            .is_some_and(|process| process.core.check_dependencies(&upload.file.blob).is_err())
+        {
             return self.abort_upload(upload);
         }
         self.hand_over_file(upload.attempt.node, upload.file, is_durable, upload.key);

@@ -13,9 +13,9 @@ use crate::support::*;
 
 const PUSH: &str = "POST /v1/pools/chat/contributions";
 /// A difference of this many elements has several chunks.
-const SHAPE: [usize; 2] = [1024, 1024];
+pub const SHAPE: [usize; 2] = [1024, 1024];
 
-fn serialize_canonical(values: &[f32]) -> Vec<u8> {
+pub fn serialize_canonical(values: &[f32]) -> Vec<u8> {
     let file = serialize_tensors(&[("weight", &SHAPE, values)]);
     canonicalize(Ingest::for_base(IngestLimits::default()), &file).unwrap()
 }
@@ -53,11 +53,11 @@ fn encode_with_hash(
     encoder.finish(hash).unwrap()
 }
 
-fn encode_delta(canonical: &Vec<u8>, base: Option<&Vec<u8>>) -> Vec<u8> {
+pub fn encode_delta(canonical: &Vec<u8>, base: Option<&Vec<u8>>) -> Vec<u8> {
     encode_with_hash(canonical, base, Codec::default(), Hash::hash_bytes(canonical))
 }
 
-fn create_pool(cluster: &TestCluster, name: &str, base: &[u8]) {
+pub fn create_pool(cluster: &TestCluster, name: &str, base: &[u8]) {
     fs::write(cluster.get_path("base.safetensors"), base).unwrap();
     cluster.run_json(&format!(
         "pool create {name} --base base.safetensors --strategy ties --density 0.5"
@@ -72,7 +72,12 @@ fn start_cluster(models: &Models) -> TestCluster {
 }
 
 #[track_caller]
-fn push_body(cluster: &TestCluster, node_index: usize, request_line: &str, body: Vec<u8>) -> Value {
+pub fn push_body(
+    cluster: &TestCluster,
+    node_index: usize,
+    request_line: &str,
+    body: Vec<u8>,
+) -> Value {
     let (status, pushed) = send_request(cluster.build_request(node_index, request_line).body(body));
     assert!(matches!(status, 200 | 201), "{pushed}");
     pushed
@@ -90,20 +95,24 @@ fn list_stored_files(cluster: &TestCluster, node_index: usize, canonical: &[u8])
 }
 
 /// Returns `None` if the download fails or breaks off.
-fn download_payload(cluster: &TestCluster, node_index: usize, canonical: &[u8]) -> Option<Vec<u8>> {
+pub fn download_payload(
+    cluster: &TestCluster,
+    node_index: usize,
+    canonical: &[u8],
+) -> Option<Vec<u8>> {
     let request_line = format!("GET /v1/payloads/{}", Hash::hash_bytes(canonical));
     let response = cluster.build_request(node_index, &request_line).send().ok()?;
     Some(response.error_for_status().ok()?.bytes().ok()?.to_vec())
 }
 
 #[track_caller]
-fn wait_for_payload(cluster: &TestCluster, node_index: usize, canonical: &[u8]) {
+pub fn wait_for_payload(cluster: &TestCluster, node_index: usize, canonical: &[u8]) {
     let is_served =
         || download_payload(cluster, node_index, canonical).as_deref() == Some(canonical);
     wait_until_equal(is_served, true);
 }
 
-fn compute_offline_hash(cluster: &TestCluster, base: &[u8], delta: &[u8]) -> Value {
+pub fn compute_offline_hash(cluster: &TestCluster, base: &[u8], delta: &[u8]) -> Value {
     fs::write(cluster.get_path("offline-base"), base).unwrap();
     fs::write(cluster.get_path("offline-delta"), delta).unwrap();
     let merge = "merge --base offline-base --strategy ties --density 0.5 --output offline offline-delta --force";
@@ -111,7 +120,7 @@ fn compute_offline_hash(cluster: &TestCluster, base: &[u8], delta: &[u8]) -> Val
 }
 
 #[track_caller]
-fn wait_for_model(cluster: &TestCluster, pool: &str, expected: &Value) {
+pub fn wait_for_model(cluster: &TestCluster, pool: &str, expected: &Value) {
     let path = format!("/v1/pools/{pool}/version");
     let get_hashes =
         || std::array::from_fn(|index| cluster.get_json(index, &path)["model_hash"].clone());

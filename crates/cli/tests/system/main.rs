@@ -3,6 +3,7 @@
 mod adapter_memory;
 mod bad_input;
 mod bandwidth;
+mod chains;
 mod channels;
 mod checkpoints;
 mod cluster;

@@ -24,7 +24,8 @@ pub use self::shared_memory::SegmentRef;
 pub(crate) use self::{
     model_file::{CreatedFile, ModelFile, SpareModel, UnservedModels, share_revoked_file},
     payload::{
-        OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload, is_caused_by_base,
+        OpenPayload, PayloadContent, UnreadableBase, UnreadableLink, find_damaged_link,
+        find_damaged_payload, is_caused_by_base,
     },
     shared_memory::{SEGMENT_SIZE, SegmentCache},
 };
@@ -65,7 +66,7 @@ struct OpenFile {
 }
 
 enum Origin {
-    Payload { file: BlobFile, base_file: Option<Box<BlobFile>> },
+    Payload { file: BlobFile, dependency_files: Vec<BlobFile> },
     Model { pool_id: Hash, reader: Arc<BlobReader>, file: ModelFile },
 }
 
@@ -81,12 +82,13 @@ impl OpenBlob {
         }))
     }
 
-    pub(crate) fn for_payload(OpenPayload { file, base_file, content }: OpenPayload) -> Self {
-        let base_file = base_file.map(Box::new);
+    pub(crate) fn for_payload(
+        OpenPayload { file, dependency_files, content }: OpenPayload,
+    ) -> Self {
         Self::new(
             file.blob.get_payload(),
             content.into_source(),
-            Origin::Payload { file, base_file },
+            Origin::Payload { file, dependency_files },
         )
     }
 
@@ -142,12 +144,12 @@ impl OpenBlob {
             }
             tracing::warn!(%error, "a stored file failed verification; repairing it");
             events.send_event(match self.0.origin {
-                Origin::Payload { base_file: Some(ref base_file), .. }
-                    if is_caused_by_base(error) =>
-                {
-                    Event::FileUnreadable(**base_file)
+                Origin::Payload { file, ref dependency_files } => {
+                    let damaged_id = find_damaged_payload(file, error);
+                    let damaged =
+                        dependency_files.iter().find(|it| it.get_payload_id() == damaged_id);
+                    Event::FileUnreadable(*damaged.unwrap_or(&file))
                 }
-                Origin::Payload { file, .. } => Event::FileUnreadable(file),
                 Origin::Model { pool_id, .. } => Event::ModelCorrupt { pool_id },
             });
         }

@@ -219,10 +219,6 @@ impl StorageHost for DriverHandle {
         })
     }
 
-    fn list_files_with_purged_base(&self) -> Vec<BlobFile> {
-        self.read_core(Core::list_files_with_purged_base)
-    }
-
     fn is_caught_up(&self) -> bool {
         self.call_driver(|driver| Some(driver.read_state().core.is_caught_up())).unwrap_or(true)
     }

@@ -303,7 +303,6 @@ impl Driver {
         let Components { disk, tasks, transport, space, merger, .. } = &self.components;
         tasks.spawn_task(self.clone().run_timer());
         tasks.spawn_task(space.clone().maintain_reserve());
-        tasks.spawn_task(self.components.storage.clone().release_purged_bases());
         tasks.spawn_task(disk.clone().maintain_subdirectories());
         tasks.spawn_task(merger.clone().scrub_models(scrub_interval));
         tasks.spawn_task(self.clone().maintain_pool_files(scrub_interval));

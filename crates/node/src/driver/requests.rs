@@ -3,7 +3,8 @@
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use mergemesh_protocol::{
-    BaseProblem, Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest, WriteToken,
+    DependencyProblem, Event, QueryRequest, QueryResult, WriteAck, WriteError, WriteRequest,
+    WriteToken,
 };
 use mergemesh_tensor::Layout;
 use mergemesh_types::{BlobFile, Hash, PayloadId, UploadKey};
@@ -27,8 +28,8 @@ impl WriteGuard<'_> {
         self.0.core.get_file(payload_id).is_some()
     }
 
-    pub fn check_base(&self, file: BlobFile) -> Result<(), BaseProblem> {
-        self.0.core.check_base(&file.blob)
+    pub fn check_dependencies(&self, file: BlobFile) -> Result<(), DependencyProblem> {
+        self.0.core.check_dependencies(&file.blob)
     }
 
     pub fn add_upload(&mut self, file: BlobFile, is_durable: bool, upload_key: Option<UploadKey>) {

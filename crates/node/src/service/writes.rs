@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use futures::future::join;
 use mergemesh_api::{ApiError, ErrorCode, Principal, Role};
-use mergemesh_protocol::{BaseProblem, Requester, WriteAck, WriteError, WriteRequest, WriteToken};
+use mergemesh_protocol::{
+    DependencyProblem, ReferenceProblem, Requester, WriteAck, WriteError, WriteRequest, WriteToken,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{
     convert_write_error,
     node::ClientRequest,
-    upload::{UploadedFile, convert_disk_error},
+    upload::{UploadedFile, convert_disk_error, convert_reference_problem},
 };
 use crate::{
     Node,
@@ -105,13 +107,20 @@ impl Node {
         let result = loop {
             {
                 let mut write = self.prepare_write();
-                match write.check_base(file) {
+                match write.check_dependencies(file) {
                     Ok(()) => {}
-                    // The held file of this payload stays, since the upload's base needs it.
-                    Err(BaseProblem::Cycle) => {
+                    // The held file of this payload stays, since a dependency of the upload needs it.
+                    Err(DependencyProblem::Cycle) => {
                         break write.start_write(request, progress.start_time.elapsed());
                     }
-                    Err(BaseProblem::NotHeld) => {
+                    Err(DependencyProblem::UnusableReference) => {
+                        let reference = file.blob.get_reference();
+                        return Err(convert_reference_problem(
+                            reference,
+                            ReferenceProblem::Unknown,
+                        ));
+                    }
+                    Err(DependencyProblem::BaseNotHeld) => {
                         let message = "this node has lost the pool's base; nothing was changed";
                         return Err(ApiError::new(ErrorCode::CatchingUp, message));
                     }

@@ -11,7 +11,7 @@ use std::{
 use mergemesh_codec::{Decoder, DeltaLimits, EarlyVerification, VerifiedPayload};
 use mergemesh_protocol::ChunkSet;
 use mergemesh_tensor::{FileSource, IngestError};
-use mergemesh_types::{BlobFile, CHUNK_SIZE, PayloadId};
+use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -76,8 +76,18 @@ impl Follower {
     ) -> Result<Option<u64>, IngestError> {
         if let State::Starting(limits) = state {
             let open_base = |hash| Ok(self.storage.open_base(&PayloadId(hash))?.1);
-            if let Some(early) = EarlyVerification::start(&bytes, limits.clone(), open_base)? {
-                *state = State::Running(Box::new(early));
+            // The reference may still be arriving itself.
+            let mut lacks_reference = false;
+            let open_reference = |reference: BlobRef| {
+                lacks_reference = !self.storage.is_blob_held(&reference.get_payload_id());
+                Ok(self.storage.open_reference(reference)?.1)
+            };
+            let limits = limits.clone();
+            match EarlyVerification::start_with_reference(&bytes, limits, open_base, open_reference)
+            {
+                Ok(Some(early)) => *state = State::Running(Box::new(early)),
+                Err(error) if !lacks_reference => return Err(error),
+                _ => {}
             }
         }
         let State::Running(early) = state else { return Ok(None) };

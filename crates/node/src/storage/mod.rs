@@ -7,7 +7,7 @@ mod holds;
 mod local_models;
 mod manifests;
 mod payloads;
-mod purged_bases;
+mod rebases;
 mod records;
 mod summaries;
 
@@ -61,8 +61,6 @@ pub(crate) trait StorageHost: EventSink {
     fn find_model(&self, blob: BlobRef) -> Option<OpenBlob>;
     /// Makes the blob held, or returns it if it is held already.
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
-    /// Returns the held files that are all that keeps the base of a purged pool.
-    fn list_files_with_purged_base(&self) -> Vec<BlobFile>;
     fn is_caught_up(&self) -> bool;
     /// Returns every stored record, or `None` once the node is dropped.
     fn list_records(&self) -> Option<Vec<Record>>;

@@ -6,18 +6,23 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use mergemesh_codec::{Base, Container, Decoder, VerifiedPayload, compute_sample_hash};
+use mergemesh_codec::{Base, Container, Decoder, Reference, VerifiedPayload, compute_sample_hash};
 use mergemesh_protocol::{DecodeFailure, Event};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
-use mergemesh_types::{BlobFile, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId};
 use parking_lot::Mutex;
 
 use super::{Arrival, DecodeOwner, Decoding, Storage};
-use crate::blob::{OpenPayload, PayloadContent, UnreadableBase, find_damaged_payload};
+use crate::blob::{
+    OpenPayload, PayloadContent, UnreadableBase, UnreadableLink, find_damaged_link,
+    find_damaged_payload, is_caused_by_base,
+};
 
 /// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
 const MAX_CACHE_SIZE: u64 = 128 << 20;
+
+const _: () = assert!(mergemesh_protocol::MAX_HELD_LINK_COUNT <= mergemesh_codec::MAX_LINK_COUNT);
 
 /// Opens a blob's file, with or without a check of its chunk hashes.
 pub(crate) type OpenFile = fn(&BlobStore, BlobFile) -> io::Result<BlobReader>;
@@ -77,7 +82,7 @@ fn convert_to_io_error(error: IngestError) -> io::Error {
 }
 
 impl Storage {
-    /// Opens a held payload, and follows a duplicate upload that replaces its file meanwhile.
+    /// Opens a held payload, and follows a duplicate upload or a rebase that replaces its file meanwhile.
     pub fn open_held_payload(
         &self,
         payload_id: &PayloadId,
@@ -92,11 +97,15 @@ impl Storage {
         }
     }
 
-    fn open_payload(&self, file: BlobFile, open: OpenFile) -> Result<OpenPayload, IngestError> {
+    pub(super) fn open_payload(
+        &self,
+        file: BlobFile,
+        open: OpenFile,
+    ) -> Result<OpenPayload, IngestError> {
         let reader = Arc::new(open(&self.disk.blobs, file)?);
         if file.blob.is_canonical() {
             let content = PayloadContent::Canonical(reader);
-            return Ok(OpenPayload { file, base_file: None, content });
+            return Ok(OpenPayload { file, dependency_files: Vec::new(), content });
         }
         let cached = self.metadata.0.lock().containers.get(&file.file_id).cloned();
         let container = match cached {
@@ -107,10 +116,64 @@ impl Storage {
                 container
             }
         };
-        let base = file.blob.get_base_id().map(|base_id| self.open_base(&base_id)).transpose()?;
-        let (base_file, base) = base.unzip();
-        let decoder = Decoder::new(reader, container, base)?;
-        Ok(OpenPayload { file, base_file, content: PayloadContent::Encoded(Arc::new(decoder)) })
+        // A file that names another reference than its form would escape the hold of that link.
+        if container.get_reference() != file.blob.get_reference() {
+            let cause = format!("its reference is not that of its form {:?}", file.blob.form);
+            return Err(PayloadError::MalformedEncoding(cause).into());
+        }
+        let (decoder, dependency_files) =
+            self.open_decoder(reader, container, file.blob.get_base())?;
+        Ok(OpenPayload {
+            file,
+            dependency_files,
+            content: PayloadContent::Encoded(Arc::new(decoder)),
+        })
+    }
+
+    /// Opens an encoding with the held `base` and its chain, and returns their files too.
+    pub fn open_decoder(
+        &self,
+        source: Arc<dyn ChunkSource>,
+        container: Arc<Container>,
+        base: Option<BlobRef>,
+    ) -> Result<(Decoder, Vec<BlobFile>), IngestError> {
+        let (base_file, base) =
+            base.map(|base| self.open_base(&base.get_payload_id())).transpose()?.unzip();
+        let (link_files, reference) =
+            container.get_reference().map(|it| self.open_reference(it)).transpose()?.unzip();
+        let files = base_file.into_iter().chain(link_files.into_iter().flatten()).collect();
+        Ok((Decoder::with_reference(source, container, base, reference)?, files))
+    }
+
+    /// Opens a held payload as the reference of an encoding, and returns every file that it reads. An
+    /// error names the link or the base that has caused it.
+    pub fn open_reference(
+        &self,
+        reference: BlobRef,
+    ) -> io::Result<(Vec<BlobFile>, Arc<Reference>)> {
+        let reference_id = reference.get_payload_id();
+        let open_reference = || {
+            let held = self.open_held_payload(&reference_id, BlobStore::open_lazy_reader);
+            let OpenPayload { file, mut dependency_files, content } =
+                held.ok_or(io::ErrorKind::NotFound)??;
+            dependency_files.push(file);
+            let reference = match content {
+                PayloadContent::Canonical(reader) => {
+                    Reference::from_canonical(reference.hash, reader)
+                        .map_err(convert_to_io_error)?
+                }
+                PayloadContent::Encoded(decoder) => {
+                    Reference::from_decoder(reference.hash, decoder)
+                }
+            };
+            Ok((dependency_files, reference))
+        };
+        open_reference().map_err(|error: io::Error| {
+            match is_caused_by_base(&error) || find_damaged_link(&error).is_some() {
+                true => error,
+                false => io::Error::new(error.kind(), UnreadableLink(reference_id, error)),
+            }
+        })
     }
 
     /// Returns the result of [`compute_sample_hash`], unless the file is unreadable. It blocks.
@@ -171,11 +234,13 @@ impl Storage {
         }
     }
 
-    /// Returns whether the payload's held file matches its stored hash, and repairs it if not. It blocks.
+    /// Returns whether the payload's held file and its links match their stored hashes, and repairs the
+    /// first that does not. It blocks.
     pub fn verify_held_file(&self, payload_id: &PayloadId) -> bool {
         let Some(file) = self.host.get_file(payload_id) else { return false };
         let result = self.disk.blobs.open_reader(file).and_then(|reader| reader.verify());
         result.inspect_err(|_| self.host.send_event(Event::FileUnreadable(file))).is_ok()
+            && file.blob.get_reference_id().is_none_or(|id| self.verify_held_file(&id))
     }
 
     pub fn decode_file(self: &Arc<Self>, file: BlobFile, owner: DecodeOwner) {
@@ -204,8 +269,15 @@ impl Storage {
         else {
             return Ok(());
         };
-        let VerifiedPayload { payload, summary, .. } =
-            self.verify_payload(&decoder, None, arrival)?;
+        self.accept_verified_payload(file, self.verify_payload(&decoder, None, arrival)?)
+    }
+
+    /// Fails unless `file` has decoded to its payload. It saves the summary, so that no merge scans the file.
+    pub(super) fn accept_verified_payload(
+        &self,
+        file: BlobFile,
+        VerifiedPayload { payload, summary, .. }: VerifiedPayload,
+    ) -> Result<(), IngestError> {
         if payload != file.blob.get_payload() {
             let cause = format!("it has payload {}, not {}", payload.hash, file.get_payload_id());
             return Err(PayloadError::MalformedEncoding(cause).into());

@@ -17,6 +17,7 @@ use super::{
     hold::{BlobUsers, CollectorView, Hold},
     pins::{PinIndex, RollbackGaps},
     prefetch::Prefetch,
+    rebases::Rebases,
     retention::{Rank, RetainedBlob, Retention, RetentionAge, RetentionConfig},
     tuning::{
         AGE_SAVE_INTERVALS, AGE_SAVES_PER_PERIOD, COLLECTION_DELAY, ORPHAN_RETENTION,
@@ -47,12 +48,13 @@ pub(crate) struct Collector {
     pub(super) pins: PinIndex,
     are_pins_outdated: bool,
     pub(super) prefetch: Prefetch,
+    pub(super) rebases: Rebases,
     pub(super) backfill: Backfill,
     pub(super) backfill_search: BackfillSearch,
 }
 
 /// Returns whether the blob is the base or a payload of some pool, which may have removed it.
-fn is_known_blob(pools: &Pools, payload_id: &PayloadId) -> bool {
+pub(super) fn is_known_blob(pools: &Pools, payload_id: &PayloadId) -> bool {
     pools.iter_created().any(|(_, definition, pool)| {
         definition.base.get_payload_id() == *payload_id
             || pool.contributions.get_open_revision(payload_id) > 0
@@ -83,6 +85,7 @@ impl Collector {
             pins: PinIndex::default(),
             are_pins_outdated: true,
             prefetch: Prefetch::default(),
+            rebases: Rebases::default(),
             backfill: Backfill::default(),
             backfill_search,
         }
@@ -122,6 +125,7 @@ impl Collector {
         candidates.retain(|payload_id, _| !self.update_retention(view, *payload_id));
         self.candidates = candidates;
         self.retention.clear_restored_ages();
+        self.rebases.schedule_review();
         self.schedule_review();
     }
 
@@ -272,6 +276,7 @@ impl Collector {
     pub fn observe_new_file(&mut self, pools: &Pools, payload_id: PayloadId) {
         self.headroom.is_restoration_due |= pools.is_referenced(&payload_id);
         self.resized_ids.insert(payload_id);
+        self.rebases.schedule_review();
     }
 
     /// Notes that a record needs the blob again.

@@ -45,7 +45,7 @@ pub(crate) enum SyncOutcome {
 
 impl Blobs {
     /// Returns whether the blob is durable, and has been verified since `verified_after`. Its base
-    /// must be durable too, and verified since the start.
+    /// and its links must be durable too, and verified since the start.
     pub fn is_verified_and_durable(
         &self,
         payload_id: &PayloadId,
@@ -54,16 +54,16 @@ impl Blobs {
         self.held.get(payload_id).is_some_and(|held| {
             held.verified_at >= Some(verified_after)
                 && held.durability == Durability::Durable
-                && (held.file.blob.get_base_id())
-                    .is_none_or(|base_id| self.is_verified_and_durable(&base_id, Duration::ZERO))
+                && (held.file.blob.iter_dependency_ids())
+                    .all(|id| self.is_verified_and_durable(&id, Duration::ZERO))
         })
     }
 
-    /// Returns whether the blob and its base are held and fsynced.
+    /// Returns whether the blob, its base and its links are held and fsynced.
     pub fn is_durable(&self, payload_id: &PayloadId) -> bool {
         self.is_held(payload_id)
             && !self.is_unsynced(payload_id)
-            && self.get_base_id(payload_id).is_none_or(|base_id| self.is_durable(&base_id))
+            && self.iter_dependency_ids(payload_id).all(|id| self.is_durable(&id))
     }
 
     /// Returns whether the blob is held, and has not been read back since the start.
@@ -91,14 +91,14 @@ impl Blobs {
             self.scan_blob(context, payload_id);
         }
         self.sync_blob(context, payload_id);
-        if let Some(base_id) = self.get_base_id(payload_id) {
-            self.verify_and_sync_blob(context, &base_id, Duration::ZERO);
+        for dependency_id in self.iter_dependency_ids(payload_id) {
+            self.verify_and_sync_blob(context, &dependency_id, Duration::ZERO);
         }
     }
 
-    /// Starts the fsyncs of the blob and its base, if they are held.
+    /// Starts the fsyncs of the blob, its base and its links, if they are held.
     pub fn sync_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
-        self.get_base_id(payload_id).inspect(|base_id| self.sync_blob(context, base_id));
+        self.iter_dependency_ids(payload_id).for_each(|id| self.sync_blob(context, &id));
         if let Some(held) = self.held.get_mut(payload_id)
             && held.durability == Durability::Unsynced
             && self.syncs.syncing_file_ids.insert(held.file.file_id)

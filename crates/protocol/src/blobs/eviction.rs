@@ -71,6 +71,9 @@ impl Collector {
                 excess.size += blob.size;
             }
         }
+        if excess_size > 0 && excess.payload_ids.is_empty() && outdated_ids.is_empty() {
+            self.rebases.record_space_shortage();
+        }
         outdated_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));
         self.record_evictions(context, &excess.payload_ids);
         evicted.extend(excess.payload_ids);
@@ -122,6 +125,7 @@ impl Collector {
         }
         let selection = self.select_for_space(view, size, is_for_manifest, false);
         if selection.size < size {
+            self.rebases.record_space_shortage();
             return Vec::new();
         }
         self.record_evictions(context, &selection.payload_ids);
@@ -187,24 +191,30 @@ impl Collector {
         });
 
         let (mut selection, mut selected_ids) = (Selection::default(), BTreeSet::new());
-        // A base becomes evictable with its last dependent, which may come after it.
-        for (.., payload_id, blob_size) in blobs.iter().chain(&blobs) {
-            if selection.size >= size {
-                break;
-            }
-            let is_evictable = |hold: Hold| {
-                hold.yields_to_write()
-                    || is_for_manifest && hold == Hold::MissingManifest
-                    || includes_merge_holds && hold == Hold::Merge
-            };
-            if !selected_ids.contains(payload_id)
-                && !predecessors.newest_ids.contains(payload_id)
-                && (self.find_hold(view, payload_id, |id| selected_ids.contains(id)))
-                    .is_none_or(is_evictable)
+        let is_evictable = |hold: Hold| {
+            hold.yields_to_write()
+                || is_for_manifest && hold == Hold::MissingManifest
+                || includes_merge_holds && hold == Hold::Merge
+        };
+        let sizes = BTreeMap::from_iter(blobs.iter().map(|(.., id, size)| (*id, *size)));
+        let mut skipped_ids = BTreeSet::new();
+        for (.., first_id, _) in &blobs {
+            // A dependency that was skipped may become evictable with its last dependent.
+            let mut pending_ids = vec![*first_id];
+            while selection.size < size
+                && let Some(payload_id) = pending_ids.pop()
             {
-                selected_ids.insert(*payload_id);
-                selection.payload_ids.push(*payload_id);
-                selection.size += blob_size;
+                if predecessors.newest_ids.contains(&payload_id)
+                    || !(self.find_hold(view, &payload_id, |id| selected_ids.contains(id)))
+                        .is_none_or(is_evictable)
+                {
+                    skipped_ids.insert(payload_id);
+                } else if selected_ids.insert(payload_id) {
+                    selection.payload_ids.push(payload_id);
+                    selection.size += sizes[&payload_id];
+                    let dependency_ids = view.blobs.iter_dependency_ids(&payload_id);
+                    pending_ids.extend(dependency_ids.filter(|id| skipped_ids.contains(id)));
+                }
             }
         }
         selection

@@ -26,7 +26,7 @@ pub(crate) enum Hold {
     Merge,
     /// A pin or a channel has it.
     PinnedVersion,
-    /// It is the base of another file.
+    /// It is the base of another file, or a link of its chain.
     Dependent,
     /// A pin or a channel may have it, whose manifest is being read.
     UnreadManifest,
@@ -127,7 +127,7 @@ impl<U: BlobUsers> CollectorView<'_, U> {
 }
 
 impl Collector {
-    /// Returns the blob's strongest hold. It ignores the held files that have the blob as their base
+    /// Returns the blob's strongest hold. It ignores the held files that depend on the blob
     /// and satisfy `is_evicted`.
     pub(super) fn find_hold(
         &self,
@@ -147,9 +147,9 @@ impl Collector {
         if self.pins.is_unread_manifest(id) {
             return EvictionScope::Unclassified;
         }
-        let is_needed_base = view.blobs.iter_dependents(id).next().is_some();
+        let has_dependents = view.blobs.iter_dependents(id).next().is_some();
         let scopes = self.iter_holds(view, id, |_| false).map(Hold::get_eviction_scope);
-        let scopes = scopes.chain(is_needed_base.then_some(EvictionScope::Retained));
+        let scopes = scopes.chain(has_dependents.then_some(EvictionScope::Retained));
         scopes.max().unwrap_or(EvictionScope::Nothing)
     }
 

@@ -6,16 +6,17 @@
 
 mod backfill;
 mod backfill_search;
-mod bases;
 mod collector;
 #[cfg(test)]
 mod collector_tests;
+mod dependencies;
 mod durability;
 mod eviction;
 mod headroom;
 mod hold;
 mod pins;
 mod prefetch;
+mod rebases;
 mod recovery;
 mod retention;
 mod scrub;
@@ -31,18 +32,20 @@ use std::{
 
 use mergemesh_types::{BlobFile, PayloadId};
 
+pub(crate) use self::{
+    collector::Collector,
+    dependencies::{DependencyIndex, collect_reachable_ids},
+    durability::SyncOutcome,
+    hold::{BlobUsers, CollectorView, Hold},
+};
 pub use self::{
-    bases::BaseProblem,
+    dependencies::DependencyProblem,
     headroom::DiskUsage,
     hold::EvictionScope,
     pins::RollbackGaps,
+    rebases::RebaseCause,
     retention::{RetentionAge, RetentionConfig},
-};
-pub(crate) use self::{
-    bases::select_dependents,
-    collector::Collector,
-    durability::SyncOutcome,
-    hold::{BlobUsers, CollectorView, Hold},
+    tuning::MAX_HELD_LINK_COUNT,
 };
 use self::{durability::SyncQueue, recovery::Recovery, scrub::Scrub, undecoded::UndecodedBlobs};
 use crate::{Effect, context::Context};
@@ -50,8 +53,8 @@ use crate::{Effect, context::Context};
 pub(crate) struct Blobs {
     held: BTreeMap<PayloadId, HeldBlob>,
     held_size: u64,
-    /// The base and the payload of each held file that has a base.
-    dependents: BTreeSet<(PayloadId, PayloadId)>,
+    dependencies: DependencyIndex,
+    withheld_ids: BTreeSet<PayloadId>,
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
     /// It may be a replica's copy and still intact, so only a durable file replaces it.
     repaired_files: BTreeMap<PayloadId, u64>,
@@ -119,7 +122,8 @@ impl Blobs {
         Self {
             held: BTreeMap::new(),
             held_size: 0,
-            dependents: BTreeSet::new(),
+            dependencies: DependencyIndex::default(),
+            withheld_ids: BTreeSet::new(),
             repaired_files: BTreeMap::new(),
             duplicate_files: BTreeSet::new(),
             undecoded: UndecodedBlobs::default(),

@@ -63,3 +63,21 @@ pub const MAX_SCRUB_BURST: Duration = Duration::from_secs(1);
 /// A retained blob that a read has requested is fetched and kept this long, which covers a client's
 /// pause between two attempts. Each attempt renews the request.
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+
+// Chains
+
+/// A payload that the records need is rebased at this many links. Each adds to the cost of a read.
+pub const REBASE_LINK_COUNT: usize = 8;
+/// It is also rebased when its chain is this many times the size of its largest file.
+pub const CHAIN_SIZE_FACTOR: u64 = 4;
+/// Such a rebase waits this long, since a new form restarts the transfers of slower nodes.
+pub const LONG_CHAIN_DELAY: Duration = Duration::from_secs(15);
+/// The most links of a pushed payload. Pushes that outpace the rebases then start a new chain.
+pub const MAX_PUSHED_LINK_COUNT: usize = 16;
+/// The most links of a held file, which the codec's limit must cover. A longer chain waits for a rebase.
+pub const MAX_HELD_LINK_COUNT: usize = 64;
+/// The first and the longest delay after a failed rebase.
+pub const REBASE_RETRY_DELAYS: (Duration, Duration) =
+    (Duration::from_secs(2), Duration::from_secs(60));
+/// A retracted or purged link that is still stored after this time raises the alarm.
+pub const LINK_DELETION_TIMEOUT: Duration = Duration::from_secs(300);

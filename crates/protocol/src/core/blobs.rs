@@ -119,7 +119,7 @@ impl Core {
         let is_intact = has_every_chunk(&file.blob, valid_chunks.as_ref());
         let has_other_file = self.has_any_file(&file.get_payload_id());
         match self.blobs.handle_file_scanned(&mut self.context, file, is_intact, has_other_file) {
-            ScanOutcome::DuplicateIntact if self.blobs.check_base(&file.blob).is_ok() => {
+            ScanOutcome::DuplicateIntact if self.blobs.check_dependencies(&file.blob).is_ok() => {
                 return self.hold_file(file, true);
             }
             ScanOutcome::DuplicateIntact => return self.transfers.add_alternate_copy(file),
@@ -279,6 +279,7 @@ impl Core {
         let released =
             self.transfers.renew_and_expire_offers(&mut self.context, transfer_view!(self));
         self.release_blobs(released);
+        self.maintain_chains();
         self.maintain_encodings();
         self.maintain_bindings();
         let (pools, is_caught_up) = (self.records.get_pools(), self.catch_up.is_complete());

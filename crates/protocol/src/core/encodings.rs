@@ -1,20 +1,21 @@
-//! Routes encoded files through their decoding, and ties them to their bases.
+//! Routes encoded files through their decoding, and ties them to their dependencies.
 //!
-//! An encoded file is held only while its base is. Without the base it waits as a transfer that has
-//! every chunk, so it is neither blamed nor fetched again.
+//! An encoded file is held only while its base and its reference are. Without them it waits as a
+//! transfer that has every chunk, so it is neither blamed nor fetched again.
 
 use mergemesh_types::{BlobFile, PayloadId};
 
 use super::Core;
-use crate::DecodeFailure;
+use crate::{DecodeFailure, blobs::collect_reachable_ids};
 
 impl Core {
     /// A final name proves that a file was verified, so a start repeats that only for partial files.
     pub(super) fn restore_files(&mut self, mut durable: Vec<BlobFile>, partial: Vec<BlobFile>) {
-        // Bases come before their dependents, and files without a base before other forms.
+        // Dependencies come before their dependents, and so the form with the shortest chain first.
         loop {
-            let ready: Vec<_> =
-                durable.extract_if(.., |file| self.blobs.check_base(&file.blob).is_ok()).collect();
+            let ready: Vec<_> = durable
+                .extract_if(.., |file| self.blobs.check_dependencies(&file.blob).is_ok())
+                .collect();
             if ready.is_empty() {
                 break;
             }
@@ -40,18 +41,32 @@ impl Core {
         self.collector.add_restored_blob(payload_id, self.context.now);
     }
 
-    /// Takes the next step of an intact, encoded file: fetches its base, decodes it or holds it.
+    /// Takes the next step of an intact, encoded file: fetches its dependencies, decodes it or holds it.
     pub(super) fn advance_decoding(&mut self, file: BlobFile) {
-        if let Some(base) = file.blob.get_base()
-            && !self.blobs.is_held(&base.get_payload_id())
-        {
-            return self.transfers.fetch_blob(&self.context, transfer_view!(self), base);
+        if self.blobs.check_dependencies(&file.blob).is_err() {
+            return self.fetch_dependencies(file);
         }
         let output = self.transfers.start_verification(self.context.now, file);
         self.route_transfer_output(output);
         if self.transfers.get_verification(&file.blob).is_some() {
             self.search_binding(file);
             self.advance_verification(&file.blob);
+        }
+    }
+
+    fn fetch_dependencies(&mut self, file: BlobFile) {
+        let list_dependents = |id| self.transfers.iter_dependents(&id);
+        let dependent_ids = collect_reachable_ids(file.get_payload_id(), list_dependents);
+        let is_leased = dependent_ids.iter().any(|id| self.is_leased(id));
+        for dependency in file.blob.iter_dependencies() {
+            let view = transfer_view!(self);
+            if self.blobs.is_withheld(&dependency.get_payload_id()) {
+                continue;
+            } else if is_leased && file.blob.get_reference() == Some(dependency) {
+                self.transfers.fetch_leased_blob(&self.context, view, dependency);
+            } else {
+                self.transfers.fetch_blob(&self.context, view, dependency);
+            }
         }
     }
 
@@ -74,8 +89,8 @@ impl Core {
             {
                 self.handle_file_unreadable(file)
             }
-            Err(DecodeFailure::UnreadableBlob(base_id)) => {
-                self.blobs.get_file(&base_id).inspect(|base| self.handle_file_unreadable(*base));
+            Err(DecodeFailure::UnreadableBlob(dependency_id)) => {
+                self.blobs.get_file(&dependency_id).inspect(|it| self.handle_file_unreadable(*it));
             }
             _ => {}
         }
@@ -89,9 +104,9 @@ impl Core {
         }
     }
 
-    /// Continues the files that have waited for the base `base_id`, which is now held.
-    pub(super) fn advance_dependents(&mut self, base_id: &PayloadId) {
-        let dependents = self.transfers.iter_dependents(base_id);
+    /// Continues the files that have waited for `dependency_id`, which is now held.
+    pub(super) fn advance_dependents(&mut self, dependency_id: &PayloadId) {
+        let dependents = self.transfers.iter_dependents(dependency_id);
         let files: Vec<_> =
             dependents.filter_map(|id| self.transfers.get_waiting_file(&id)).collect();
         for file in files {
@@ -99,25 +114,25 @@ impl Core {
             // Its last scan may be long ago, and a write must not count on that.
             self.blobs.require_scan(file);
         }
-        // No record may name a base that was fetched for its dependents.
-        self.release_unreferenced_base(base_id);
+        // No record may name a payload that was fetched for its dependents.
+        self.release_unreferenced_dependency(dependency_id);
     }
 
-    fn release_unreferenced_base(&mut self, base_id: &PayloadId) {
+    fn release_unreferenced_dependency(&mut self, dependency_id: &PayloadId) {
         if self
             .blobs
-            .iter_dependents(base_id)
-            .chain(self.transfers.iter_dependents(base_id))
+            .iter_dependents(dependency_id)
+            .chain(self.transfers.iter_dependents(dependency_id))
             .next()
             .is_some()
         {
-            self.release_blobs([*base_id]);
+            self.release_blobs([*dependency_id]);
         }
     }
 
-    /// Stops holding the files that depend on the base `base_id`, which is no longer held.
-    pub(super) fn suspend_dependents(&mut self, base_id: &PayloadId) {
-        let dependents = self.blobs.iter_dependents(base_id);
+    /// Stops holding the files that depend on `dependency_id`, which is no longer held.
+    pub(super) fn suspend_dependents(&mut self, dependency_id: &PayloadId) {
+        let dependents = self.blobs.iter_dependents(dependency_id);
         for file in dependents.filter_map(|id| self.blobs.get_file(&id)).collect::<Vec<_>>() {
             self.suspend_file(file);
         }
@@ -126,14 +141,16 @@ impl Core {
     fn suspend_file(&mut self, file: BlobFile) {
         if self.blobs.get_file(&file.get_payload_id()) == Some(file) {
             self.demote_file(file);
-            self.transfers.wait_for_base(file);
+            self.transfers.wait_for_dependency(file);
         }
     }
 
     pub(super) fn maintain_encodings(&mut self) {
         for file in self.transfers.list_waiting_files() {
             self.advance_decoding(file);
-            file.blob.get_base_id().inspect(|base_id| self.release_unreferenced_base(base_id));
+            file.blob
+                .iter_dependency_ids()
+                .for_each(|id| self.release_unreferenced_dependency(&id));
         }
         let view = transfer_view!(self);
         for payload_id in self.transfers.maintain_alternate_copies(&mut self.context, view) {

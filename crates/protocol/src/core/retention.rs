@@ -1,14 +1,12 @@
 //! Routes the fetches of retained blobs, and tells a driver what a file may evict.
 
-use std::collections::BTreeSet;
-
 use mergemesh_crdt::{BlobUse, PinnedVersion};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
 use crate::{
-    DiskUsage, EvictionScope, LinkId, WriteError, WriteRequest, transfer::SearchAction,
-    write::check_write,
+    DiskUsage, EvictionScope, LinkId, WriteError, WriteRequest, blobs::collect_reachable_ids,
+    transfer::SearchAction, write::check_write,
 };
 
 impl Core {
@@ -93,9 +91,11 @@ impl Core {
             return EvictionScope::Nothing;
         }
         let payload_id = self.resolve_file(file).get_payload_id();
-        let payload_ids = self.transfers.iter_dependents(&payload_id).chain([payload_id]);
-        let scopes =
-            payload_ids.map(|id| self.collector.get_eviction_scope(collector_view!(self), &id));
+        let payload_ids =
+            collect_reachable_ids(payload_id, |id| self.transfers.iter_dependents(&id));
+        let scopes = payload_ids
+            .into_iter()
+            .map(|id| self.collector.get_eviction_scope(collector_view!(self), &id));
         scopes.max().unwrap_or(EvictionScope::Nothing)
     }
 
@@ -132,21 +132,6 @@ impl Core {
             !self.blobs.is_held(&manifest_id) && self.collector.is_unread_manifest(&manifest_id)
         };
         versions.filter(is_missing).collect()
-    }
-
-    /// Lists the held files that another pool needs, and whose encoding has the base of a purged pool.
-    pub fn list_files_with_purged_base(&self) -> Vec<BlobFile> {
-        let pools = self.get_pools();
-        let is_unused = |id: &PayloadId| pools.get_blob_use(id) == BlobUse::Unused;
-        let deleted =
-            pools.iter_created().filter(|(.., pool)| self.is_caught_up() && pool.is_deleted());
-        let base_ids: BTreeSet<_> =
-            deleted.map(|(_, definition, _)| definition.base.get_payload_id()).collect();
-        (base_ids.iter().filter(|id| self.blobs.is_held(id) && is_unused(id)))
-            .flat_map(|base_id| self.blobs.iter_dependents(base_id))
-            .filter(|payload_id| !is_unused(payload_id))
-            .filter_map(|payload_id| self.blobs.get_file(&payload_id))
-            .collect()
     }
 
     /// Returns how many files of deleted pools this node is fetching.

@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use mergemesh_crdt::{
     AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
 };
-use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId, StoredBlob};
+use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId};
 
 use super::Core;
 use crate::{
-    BaseProblem, Counters, Identity, Member, MemberSelection, NotReady, PoolProblem, RemovalError,
-    RollbackGaps, SilentMember, WriteError,
+    Counters, Identity, Member, MemberSelection, NotReady, PoolProblem, RemovalError, RollbackGaps,
+    SilentMember, WriteError,
     write::{GONE_TIMEOUT, check_upload},
 };
 
@@ -260,11 +260,6 @@ impl Core {
     /// file. The driver then asks for the target again, for up to [`crate::EARLY_CHUNK_TIMEOUT`].
     pub fn is_chunk_early(&self, link: crate::LinkId, name: &BlobName) -> bool {
         self.transfers.is_chunk_early(&self.blobs, link, name)
-    }
-
-    /// Checks that the base of an uploaded `blob`, if it has one, allows the node to hold it.
-    pub fn check_base(&self, blob: &StoredBlob) -> Result<(), BaseProblem> {
-        self.blobs.check_base(blob)
     }
 
     /// Returns how long a transfer of the blob has made no progress, if there is one.

@@ -1,5 +1,7 @@
 //! Routes what the coordinator and the leases need from other components.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::Record;
 use mergemesh_types::{BlobRef, PayloadId};
 
@@ -152,8 +154,20 @@ impl Core {
         self.release_blobs(released.into_payload_ids());
     }
 
-    /// Tells the leases of a blob that it has become held, verified or durable.
+    /// Tells the leases of a blob and of its dependents that it has become held, verified or durable.
     pub(super) fn advance_blob_leases(&mut self, payload_id: &PayloadId) {
+        self.advance_own_leases(payload_id);
+        if self.blobs.iter_dependents(payload_id).next().is_some() {
+            let leased_ids = BTreeSet::from_iter(self.leases.iter_payload_ids());
+            for leased_id in leased_ids.iter().filter(|id| *id != payload_id) {
+                if self.blobs.list_needed_ids(leased_id).contains(payload_id) {
+                    self.advance_own_leases(leased_id);
+                }
+            }
+        }
+    }
+
+    fn advance_own_leases(&mut self, payload_id: &PayloadId) {
         for key in self.leases.list_with_blob(payload_id) {
             if let Some(verified_after) = self.leases.get_verification_time(key, payload_id) {
                 self.blobs.verify_and_sync_blob(&mut self.context, payload_id, verified_after);
@@ -161,10 +175,6 @@ impl Core {
             if self.leases.update_blob(&self.blobs, key, payload_id) {
                 self.advance_lease(key, false);
             }
-        }
-        let dependents = self.blobs.iter_dependents(payload_id);
-        for dependent in dependents.filter(|id| self.leases.includes_blob(id)).collect::<Vec<_>>() {
-            self.advance_blob_leases(&dependent);
         }
     }
 

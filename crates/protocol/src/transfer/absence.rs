@@ -130,9 +130,10 @@ impl Transfers {
     /// Returns whether this node answers a search as a holder. A complete file that is being checked
     /// or decoded counts too.
     pub(super) fn is_holder(&self, blobs: &Blobs, now: Duration, payload_id: &PayloadId) -> bool {
-        blobs.is_held(payload_id)
-            || self.table.get(payload_id).is_some_and(Transfer::has_all_chunks)
-                && !self.is_idle(blobs, now, payload_id, STALL_TIMEOUT)
+        !blobs.is_withheld(payload_id)
+            && (blobs.is_held(payload_id)
+                || self.table.get(payload_id).is_some_and(Transfer::has_all_chunks)
+                    && !self.is_idle(blobs, now, payload_id, STALL_TIMEOUT))
     }
 
     fn is_searchable(

@@ -29,7 +29,9 @@ pub(super) fn get_availability(
     table: &TransferTable,
     payload_id: &PayloadId,
 ) -> Option<(StoredBlob, Availability)> {
-    if let Some(file) = view.blobs.get_file(payload_id) {
+    if view.blobs.is_withheld(payload_id) {
+        return None;
+    } else if let Some(file) = view.blobs.get_file(payload_id) {
         return Some((file.blob, Availability::Complete));
     }
     let Transfer { blob, present, .. } = table.get(payload_id)?;

@@ -8,6 +8,13 @@ use mergemesh_types::{BlobFile, PayloadId, StoredBlob};
 use super::state::{FileOrigin, Transfer};
 use crate::{Effect, context::Context};
 
+impl Transfer {
+    pub(super) fn may_be_replica(&self) -> bool {
+        let origins = [FileOrigin::Held, FileOrigin::Restored, FileOrigin::Alternate];
+        origins.into_iter().any(|origin| self.has_origin(origin))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct AlternateCopies {
     files: BTreeMap<PayloadId, Vec<BlobFile>>,
@@ -18,9 +25,9 @@ impl AlternateCopies {
         self.files.values().flatten()
     }
 
-    pub fn iter_dependents(&self, base_id: PayloadId) -> impl Iterator<Item = PayloadId> {
+    pub fn iter_dependents(&self, dependency_id: PayloadId) -> impl Iterator<Item = PayloadId> {
         self.iter_files()
-            .filter(move |file| file.blob.get_base_id() == Some(base_id))
+            .filter(move |file| file.blob.iter_dependency_ids().any(|id| id == dependency_id))
             .map(BlobFile::get_payload_id)
     }
 
@@ -36,8 +43,7 @@ impl AlternateCopies {
     /// Deletes the file of a transfer that another form replaces, unless it may be a replica's copy.
     pub fn retire_file(&mut self, context: &mut Context, transfer: &Transfer) {
         let Some(file) = transfer.get_file() else { return };
-        let origins = [FileOrigin::Held, FileOrigin::Restored, FileOrigin::Alternate];
-        if origins.into_iter().any(|origin| transfer.has_origin(origin)) {
+        if transfer.may_be_replica() {
             self.add_file(file);
         } else {
             context.emit_effect(Effect::DeleteFile(file));

@@ -38,22 +38,19 @@ impl Transfer {
 }
 
 impl Transfers {
-    /// Iterates over the payloads whose transfer or alternate copy has the base `base_id`.
-    pub fn iter_dependents(
-        &self,
-        base_id: &PayloadId,
-    ) -> impl Iterator<Item = PayloadId> + use<'_> {
-        self.table.iter_dependents(*base_id).chain(self.alternate_copies.iter_dependents(*base_id))
+    /// Iterates over the payloads whose transfer or alternate copy has `id` as its base or reference.
+    pub fn iter_dependents(&self, id: &PayloadId) -> impl Iterator<Item = PayloadId> + use<'_> {
+        self.table.iter_dependents(*id).chain(self.alternate_copies.iter_dependents(*id))
     }
 
     /// Returns whether the payload's encoded file has every chunk, and is being checked or decoded.
-    /// A file that lacks its base is scanned from time to time, but cannot be decoded.
+    /// A file that lacks a dependency is scanned from time to time, but cannot be decoded.
     fn is_decoding(&self, payload_id: &PayloadId) -> bool {
         self.table.get(payload_id).is_some_and(|transfer| {
             transfer.phase == Phase::Verifying
                 && !transfer.blob.is_canonical()
                 && transfer.has_all_chunks()
-                && transfer.blob.get_base_id().is_none_or(|id| self.table.get(&id).is_none())
+                && transfer.blob.iter_dependency_ids().all(|id| self.table.get(&id).is_none())
         })
     }
 
@@ -113,8 +110,8 @@ impl Transfers {
         waiting.filter_map(Transfer::get_file).collect()
     }
 
-    /// Notes that `file` has stopped being held only because its base has.
-    pub fn wait_for_base(&mut self, file: BlobFile) {
+    /// Notes that `file` has stopped being held only because a dependency has.
+    pub fn wait_for_dependency(&mut self, file: BlobFile) {
         if let Some(transfer) = self.table.find_by_file(file) {
             (transfer.phase, transfer.is_decoded) = (Phase::Waiting, true);
         }

@@ -54,7 +54,10 @@ impl Transfers {
         indexes: &[u32],
     ) {
         let Some(transfer) = self.table.get_mut(&payload_id) else { return };
-        let Some(file) = transfer.get_file() else { return };
+        let Some(file) = transfer.get_file().filter(|_| !view.blobs.is_withheld(&payload_id))
+        else {
+            return;
+        };
         for &index in indexes {
             for (link, requested_name) in transfer.waiting_peers.remove(&index).unwrap_or_default()
             {
@@ -204,8 +207,9 @@ impl Transfers {
     ) {
         let (blob, requested_name) = (self.offers.resolve_blob(requested), requested.get_name());
         let payload_id = blob.get_payload_id();
-        let held_file = view.blobs.get_file(&payload_id).filter(|file| file.blob == blob);
-        let mut transfer = self.table.get_mut(&payload_id).filter(|transfer| transfer.blob == blob);
+        let is_sendable = |own: StoredBlob| own == blob && !view.blobs.is_withheld(&payload_id);
+        let held_file = view.blobs.get_file(&payload_id).filter(|file| is_sendable(file.blob));
+        let mut transfer = self.table.get_mut(&payload_id).filter(|it| is_sendable(it.blob));
         let mut is_any_missing = false;
         for &index in indexes {
             let partial_file = transfer

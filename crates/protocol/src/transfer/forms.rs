@@ -14,7 +14,7 @@ use super::{
     state::{FileOrigin, Phase, Priority, Transfer},
     tuning::{FORM_TIMEOUT, STALL_TIMEOUT},
 };
-use crate::{Effect, context::Context};
+use crate::{Effect, blobs::Blobs, context::Context};
 
 impl Transfers {
     /// Returns whether the transfer has neither progress nor a holder since `timeout`.
@@ -37,6 +37,43 @@ impl Transfers {
         }
     }
 
+    /// Returns whether a dependency of `blob` is missing and withheld, or is fetched in a form that needs
+    /// the payload of `blob`.
+    fn is_unobtainable(&self, blobs: &Blobs, blob: &StoredBlob) -> bool {
+        let payload_id = blob.get_payload_id();
+        blob.iter_dependency_ids().filter(|id| !blobs.is_held(id)).any(|id| {
+            let links = self.table.iter_chain(&id).flat_map(|it| it.blob.iter_dependency_ids());
+            (links.chain([id]))
+                .any(|id| id == payload_id || blobs.is_withheld(&id) && !blobs.is_held(&id))
+        })
+    }
+
+    /// Iterates over the references of the forms that are being fetched, or kept as alternate copies.
+    pub fn iter_link_ids(&self) -> impl Iterator<Item = PayloadId> {
+        let copies = self.alternate_copies.iter_files();
+        self.table.iter_link_ids().chain(copies.filter_map(|file| file.blob.get_reference_id()))
+    }
+
+    /// Gives up the stalled forms that would otherwise keep a withheld link, or each other, forever.
+    pub fn abandon_unobtainable_forms(&mut self, context: &mut Context, blobs: &Blobs) {
+        let abandoned = self.table.iter().filter(|transfer| {
+            transfer.blob.get_reference_id().is_some_and(|reference_id| {
+                (blobs.is_withheld(&reference_id) || self.is_unobtainable(blobs, &transfer.blob))
+                    && !transfer.may_be_replica()
+                    && self.is_stalled(transfer, context.now, STALL_TIMEOUT)
+            })
+        });
+        for payload in Vec::from_iter(abandoned.map(|transfer| transfer.blob.get_payload())) {
+            self.select_form(context, StoredBlob::for_payload(payload), None);
+        }
+    }
+
+    /// Tells every peer about the payload's file, which has another form or is no longer withheld.
+    pub fn announce_file(&mut self, context: &mut Context, view: TransferView, id: PayloadId) {
+        self.seedings.cancel_seeding(&id);
+        self.announce_blob(context, view, id, &[]);
+    }
+
     /// Changes to `blob`, of which a peer has chunks, if that is due. Returns whether the payload's
     /// transfer then has this form.
     pub(super) fn consider_form(
@@ -46,16 +83,22 @@ impl Transfers {
         blob: StoredBlob,
         is_complete: bool,
     ) -> bool {
-        let Some(transfer) = self.table.get(&blob.get_payload_id()) else { return false };
-        if transfer.blob == blob {
+        let payload_id = blob.get_payload_id();
+        let Some(transfer) = self.table.get(&payload_id) else { return false };
+        if view.blobs.is_withheld(&payload_id) {
+            return false;
+        } else if transfer.blob == blob {
             return true;
         }
+        let is_preferred = self.is_unobtainable(view.blobs, &transfer.blob)
+            && !matches!(transfer.phase, Phase::Uploading | Phase::Verifying);
         let is_due = transfer.is_sealed()
             && blob.size <= MAX_BLOB_SIZE
             && !blob.is_growing()
-            && blob.get_base_id() != Some(blob.get_payload_id())
+            && !self.is_unobtainable(view.blobs, &blob)
             && (transfer.is_unstarted() && (is_complete || !transfer.has_origin(FileOrigin::Held))
-                || is_complete && self.is_stalled(transfer, context.now, FORM_TIMEOUT));
+                || is_complete
+                    && (is_preferred || self.is_stalled(transfer, context.now, FORM_TIMEOUT)));
         if is_due {
             let key = blob.get_payload_id().get_prefix();
             let route = Route::select_importers(view.peers, key, blob.size, context.now);
@@ -122,8 +165,8 @@ impl Transfers {
             let payload_id = file.get_payload_id();
             if view.blobs.is_verified_and_durable(&payload_id, Duration::ZERO) {
                 self.delete_alternate_copies(context, &payload_id);
-            } else if let Some(held) = view.blobs.get_file(&payload_id) {
-                let payload_ids = held.blob.get_base_id().into_iter().chain([payload_id]);
+            } else if view.blobs.is_held(&payload_id) {
+                let payload_ids = view.blobs.list_needed_ids(&payload_id).into_iter();
                 unverified_ids.extend(payload_ids.filter(|id| view.blobs.is_unverified(id)));
             } else if (self.table.get(&payload_id))
                 .is_some_and(|transfer| self.is_stalled(transfer, context.now, STALL_TIMEOUT))

@@ -169,9 +169,9 @@ impl Transfers {
     /// Ends the transfer of a blob that is now held in `file`, and passes the blob on.
     pub fn finish_transfer(&mut self, context: &mut Context, view: TransferView, file: BlobFile) {
         let Some(transfer) = self.remove_transfer(&file.get_payload_id()) else { return };
-        for (index, peers) in
-            transfer.waiting_peers.into_iter().filter(|_| transfer.blob == file.blob)
-        {
+        let is_sendable =
+            transfer.blob == file.blob && !view.blobs.is_withheld(&file.get_payload_id());
+        for (index, peers) in transfer.waiting_peers.into_iter().filter(|_| is_sendable) {
             for (link, requested_name) in peers {
                 send_chunk(context, link, file, index, requested_name, true);
             }

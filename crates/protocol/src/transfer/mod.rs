@@ -173,9 +173,8 @@ impl Transfers {
     /// Returns how many chunks of `blob` this node has, given that it holds or fetches it.
     pub fn count_present_chunks(&self, blob: &BlobRef) -> u64 {
         let transfer = self.table.get(&blob.get_payload_id());
-        transfer.map_or(count_chunks(StoredBlob::for_payload(*blob).size).into(), |transfer| {
-            let base = transfer.blob.get_base_id().and_then(|id| self.table.get(&id));
-            transfer.present.len() + base.map_or(0, |base| base.present.len())
+        transfer.map_or(count_chunks(StoredBlob::for_payload(*blob).size).into(), |_| {
+            self.table.iter_chain(&blob.get_payload_id()).map(|it| it.present.len()).sum()
         })
     }
 

@@ -112,6 +112,17 @@ impl Transfers {
         };
         for backlog in backlogs.iter().filter(|_| self.is_saturated()) {
             let transfers = backlog.payload_ids.iter().filter_map(|id| self.table.get(id));
+            // A complete file that lacks links goes first, or newer payloads would displace them forever.
+            let is_fetching_links = |transfer: &Transfer| {
+                let blocking = self.table.get_blocking_transfer(&transfer.get_payload_id());
+                transfer.phase == Phase::Waiting
+                    && blocking.is_some_and(|it| it.has_holder() && !is_stalled(&it))
+            };
+            if transfers.clone().any(is_fetching_links) {
+                let others = transfers.filter(|it| it.phase != Phase::Waiting);
+                deferred_ids.extend(others.map(Transfer::get_payload_id));
+                continue;
+            }
             deferred_ids.extend(select_deferred(
                 view.links,
                 &Vec::from_iter(transfers),
@@ -120,6 +131,8 @@ impl Transfers {
         }
         let is_saturated = self.is_saturated();
         let backlog_ids = BTreeSet::from_iter(backlogs.iter().flat_map(|it| &it.payload_ids));
+        let waiting = self.table.iter().filter(|it| it.phase == Phase::Waiting);
+        let awaited_ids = BTreeSet::from_iter(waiting.filter_map(|it| it.blob.get_reference_id()));
         for transfer in self.table.iter_mut() {
             let payload_id = transfer.get_payload_id();
             if backlog_ids.contains(&payload_id) {
@@ -132,7 +145,8 @@ impl Transfers {
                     .backlog_time
                     .is_some_and(|time| time < now && now < time + SKIPPED_TRANSFER_DELAY);
             let is_deferred = (deferred_ids.contains(&payload_id) || is_skipped && is_saturated)
-                && !is_leased(&payload_id);
+                && !is_leased(&payload_id)
+                && !awaited_ids.contains(&payload_id);
             if is_deferred && transfer.has_holder() {
                 transfer.supply.last_queued = now;
                 let complete_holders = transfer.holders.iter().filter(|(link, availability)| {

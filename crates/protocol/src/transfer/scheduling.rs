@@ -27,7 +27,7 @@ impl Transfers {
             return;
         }
         let (now, has_ticked) = (context.now, std::mem::take(&mut self.queue.has_ticked));
-        let is_saturated = self.is_saturated();
+        let (is_saturated, has_eviction_failed) = (self.is_saturated(), self.has_eviction_failed());
         let mut pass =
             Pass::new(context, view, &mut self.requests, self.seedings.has_backlog(), has_ticked);
         pass.is_saturated = is_saturated;
@@ -36,11 +36,17 @@ impl Transfers {
             && let Some((key @ (_, payload_id), is_changed)) = self.queue.visit_next(previous)
         {
             previous = Some(key);
+            // A dependency may evict what its dependents may.
+            let may_evict =
+                !has_eviction_failed && self.table.iter_dependents(payload_id).next().is_some();
             let is_active = self.table.get_mut(&payload_id).is_some_and(|transfer| {
                 if !is_changed && pass.skip_transfer(transfer) {
                     return true;
                 }
-                if self.shortage.affects_transfer(transfer, now) && !ignores_shortage(&payload_id) {
+                if self.shortage.affects_transfer(transfer, now)
+                    && !may_evict
+                    && !ignores_shortage(&payload_id)
+                {
                     transfer.record_full_disk(now);
                 }
                 let is_offered = self.offers.get_offered_blob(&payload_id) == Some(transfer.blob);

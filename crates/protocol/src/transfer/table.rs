@@ -1,21 +1,16 @@
 //! All transfers of the node, and the queue of those that can make progress.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-    time::Duration,
-};
+use std::{collections::BTreeMap, iter::successors, ops::Bound, time::Duration};
 
 use mergemesh_types::{BlobFile, PayloadId};
 
 use super::state::{Phase, Transfer};
-use crate::blobs::select_dependents;
+use crate::blobs::{DependencyIndex, MAX_HELD_LINK_COUNT};
 
 #[derive(Default)]
 pub(super) struct TransferTable {
     transfers: BTreeMap<PayloadId, Transfer>,
-    /// The base and the payload of each transfer whose form has a base.
-    dependents: BTreeSet<(PayloadId, PayloadId)>,
+    dependencies: DependencyIndex,
 }
 
 impl TransferTable {
@@ -32,11 +27,18 @@ impl TransferTable {
         self.get_mut(&file.get_payload_id()).filter(|transfer| transfer.get_file() == Some(file))
     }
 
-    /// Returns the transfer of the payload, or that of its base if it waits only for that.
+    /// Iterates over the payload's transfer, that of its first missing dependency, and so on. Forms from
+    /// different peers may make a cycle, which this repeats up to a limit.
+    pub fn iter_chain(&self, payload_id: &PayloadId) -> impl Iterator<Item = &Transfer> + use<'_> {
+        let find_dependency =
+            |transfer: &&Transfer| transfer.blob.iter_dependency_ids().find_map(|id| self.get(&id));
+        successors(self.get(payload_id), find_dependency).take(MAX_HELD_LINK_COUNT)
+    }
+
+    /// Returns the transfer of the payload, or that of a dependency if it waits only for that.
     pub fn get_blocking_transfer(&self, payload_id: &PayloadId) -> Option<&Transfer> {
-        let transfer = self.get(payload_id)?;
-        let base_id = transfer.blob.get_base_id().filter(|_| transfer.phase == Phase::Waiting);
-        base_id.and_then(|base_id| self.get(&base_id)).or(Some(transfer))
+        let active = self.iter_chain(payload_id).find(|it| it.phase != Phase::Waiting);
+        active.or_else(|| self.iter_chain(payload_id).last())
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Transfer> {
@@ -54,21 +56,23 @@ impl TransferTable {
         rotated.take(self.transfers.len()).map(|(_, transfer)| transfer)
     }
 
-    pub fn iter_dependents(&self, base_id: PayloadId) -> impl Iterator<Item = PayloadId> {
-        select_dependents(&self.dependents, base_id)
+    pub fn iter_dependents(&self, dependency_id: PayloadId) -> impl Iterator<Item = PayloadId> {
+        self.dependencies.iter_dependents(dependency_id)
+    }
+
+    pub fn iter_link_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.dependencies.iter_link_ids()
     }
 
     pub fn insert(&mut self, transfer: Transfer) {
         let payload_id = transfer.get_payload_id();
-        self.dependents.extend(transfer.blob.get_base_id().map(|base_id| (base_id, payload_id)));
+        self.dependencies.insert_blob(&transfer.blob);
         self.transfers.insert(payload_id, transfer);
     }
 
     pub fn remove(&mut self, payload_id: &PayloadId) -> Option<Transfer> {
         let transfer = self.transfers.remove(payload_id)?;
-        if let Some(base_id) = transfer.blob.get_base_id() {
-            self.dependents.remove(&(base_id, *payload_id));
-        }
+        self.dependencies.remove_blob(&transfer.blob);
         Some(transfer)
     }
 }

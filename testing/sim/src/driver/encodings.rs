@@ -18,6 +18,26 @@ const ENCODINGS: [(&str, f64, bool); 4] = [
 ];
 const DECODED_BYTES_PER_SECOND: f64 = 1e9;
 
+/// The name of an encoding determines its stored hash, together with its dependencies.
+fn describe_encoding(
+    payload: BlobRef,
+    base: Option<BlobRef>,
+    reference: Option<BlobRef>,
+    (name, size_share): (&str, f64),
+) -> StoredBlob {
+    let base_hash = base.map(|base| base.hash).unwrap_or_default();
+    let reference_bytes = reference.as_ref().map_or(&[][..], |reference| &reference.hash.0);
+    StoredBlob {
+        hash: Hash::hash_parts(&[&payload.hash.0, &base_hash.0, reference_bytes, name.as_bytes()]),
+        size: (payload.size as f64 * size_share) as u64,
+        form: StoredForm::for_encoding(payload, base, reference),
+    }
+}
+
+pub(super) fn describe_rebased_blob(payload: BlobRef, base: BlobRef) -> StoredBlob {
+    describe_encoding(payload, Some(base), None, ("a rebased difference", 0.28))
+}
+
 impl World {
     /// Draws the form of one upload, so the attempts and duplicates of a write differ in theirs.
     pub fn draw_stored_blob(&mut self, attempt: &Attempt, payload: BlobRef) -> StoredBlob {
@@ -37,21 +57,16 @@ impl World {
         let process = self.hosts[attempt.node].process.as_ref();
         let base = process.zip(pool_id).and_then(|(it, id)| it.observation.ledger.get_base(id));
         let base = base.filter(|base| needs_base && *base != payload);
-        let base_hash = base.map(|base| base.hash).unwrap_or_default();
-        StoredBlob {
-            hash: Hash::hash_parts(&[&payload.hash.0, &base_hash.0, name.as_bytes()]),
-            size: (payload.size as f64 * size_share) as u64,
-            form: StoredForm::Encoded { payload, base },
-        }
+        describe_encoding(payload, base, None, (name, size_share))
     }
 
-    /// Returns the payload whose file keeps the node from reading `file`: its own, or a base.
+    /// Returns the payload whose file keeps the node from reading `file`: its own, a base or a link.
     pub fn find_unreadable_payload(&self, node: usize, file: BlobFile) -> Option<PayloadId> {
         let state = self.hosts[node].disk.files.get(&file.file_id);
         if !state.is_some_and(|state| state.content == Some(file.blob) && state.is_intact()) {
             return Some(file.get_payload_id());
         }
-        self.find_unreadable_blob(node, file.blob.get_base_id()?)
+        file.blob.iter_dependency_ids().find_map(|id| self.find_unreadable_blob(node, id))
     }
 
     /// Like [`Self::find_unreadable_payload`], for the file that the node holds of `payload_id`.

@@ -6,6 +6,7 @@ mod bulk;
 mod channels;
 mod encodings;
 mod merger;
+mod rebases;
 mod retraction_defects;
 mod sharing;
 mod slot_defects;
@@ -280,6 +281,7 @@ impl World {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),
             Effect::DeleteFile(file) => self.delete_file(node, file),
+            Effect::RebaseFile { file, cause } => self.rebase_file(node, file, cause),
             Effect::Merge(mut job) => {
                 if self.scenario.defect == Some(Defect::OmitVersionSlots) {
                     job.slots = Default::default();

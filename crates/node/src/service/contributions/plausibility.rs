@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_checkpoint::{CheckpointError, check_delta_values};
-use mergemesh_codec::{CanonicalSource, Container, Decoder};
+use mergemesh_codec::{CanonicalSource, Container};
 use mergemesh_tensor::{ChunkSource, IngestError, Layout};
 use mergemesh_types::BlobFile;
 
@@ -22,9 +22,8 @@ impl Node {
         if file.blob.is_canonical() {
             return Ok(reader);
         }
-        let container = Container::read(&*reader)?;
-        let base = file.blob.get_base_id().map(|id| storage.open_base(&id)).transpose()?;
-        let decoder = Decoder::new(reader, container, base.map(|(_, base)| base))?;
+        let container = Arc::new(Container::read(&*reader)?);
+        let (decoder, _) = storage.open_decoder(reader, container, file.blob.get_base())?;
         Ok(Arc::new(CanonicalSource(Arc::new(decoder))))
     }
 
@@ -50,8 +49,10 @@ impl Node {
                 Err(ApiError::new(ErrorCode::InvalidPayload, message))
             }
             Err(error) => {
-                // This starts the repair if the base is the cause.
-                node.0.components.storage.verify_held_file(&rules.base.get_payload_id());
+                // This starts the repair if the base or the reference is the cause.
+                for dependency in [rules.base].into_iter().chain(file.blob.get_reference()) {
+                    node.0.components.storage.verify_held_file(&dependency.get_payload_id());
+                }
                 let message = format!("this node cannot compare the delta with the base: {error}");
                 Err(ApiError::new(ErrorCode::CatchingUp, message))
             }

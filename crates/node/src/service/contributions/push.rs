@@ -45,7 +45,14 @@ impl Node {
         let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
         // The slot's weight is known only at the commit, so the elements must fit with any.
         let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
-        let rules = DeltaRules { base, base_layout, max_weight, trim_density };
+        let rules = DeltaRules {
+            pool_id,
+            team: principal.team.clone(),
+            base,
+            base_layout,
+            max_weight,
+            trim_density,
+        };
         let mut duplicate = match parameters.duplicate_of {
             Some(hash) => Some(self.check_duplicate(pool_id, principal, hash, &rules).await),
             None => None,

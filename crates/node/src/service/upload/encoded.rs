@@ -8,6 +8,7 @@ use std::{
 use mergemesh_codec::{CanonicalSource, Header, compute_max_size};
 use mergemesh_store::MAX_PACKED_SIZE;
 use mergemesh_tensor::{ChunkSource, IngestError, IngestLimits, PayloadError};
+use mergemesh_types::BlobRef;
 
 use super::{
     BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
@@ -49,7 +50,7 @@ impl EncodedWriter {
     }
 
     fn write_header(&mut self, batch: &[u8]) -> Result<(), IngestError> {
-        let Some((progress, mut prefix)) = self.start.take() else { return Ok(()) };
+        let Some((mut progress, mut prefix)) = self.start.take() else { return Ok(()) };
         prefix.extend_from_slice(batch);
         let Some(header) = Header::parse_prefix_with_base(&prefix, Some(&self.rules.base_layout))?
         else {
@@ -57,6 +58,14 @@ impl EncodedWriter {
             return Ok(());
         };
         self.check_header(&header)?;
+        if header.needs_finalized_fleet() {
+            let (node, DeltaRules { pool_id, team, .. }) = (&progress.node, &self.rules);
+            node.check_reference(*pool_id, team, header.reference).map_err(io::Error::other)?;
+            let hold_reference = |reference: BlobRef| {
+                node.0.components.storage.hold_payloads([reference.get_payload_id()])
+            };
+            progress.reference_hold = header.reference.map(hold_reference);
+        }
         self.canonical_size = Some(header.layout.get_size());
         let max_size = compute_max_size(&header.layout);
         let size = self.body_size.map(|size| size.min(max_size));

@@ -14,7 +14,11 @@ use mergemesh_types::{
 };
 
 use super::{DeltaRules, Progress, UploadedFile, reserve_disk_space};
-use crate::{blob::is_caused_by_base, driver::Components, storage::Arrival};
+use crate::{
+    blob::{find_damaged_link, is_caused_by_base},
+    driver::Components,
+    storage::Arrival,
+};
 
 /// An upload of unknown size is charged to its team in steps of 16 MiB, since each reads the free space.
 const PERMIT_CHUNK_COUNT: usize = 64;
@@ -94,11 +98,12 @@ impl GrowingUpload {
         })
     }
 
-    /// Starts the repair of the base, if that is the cause of `error`.
-    pub fn report_base_error(&self, error: &IngestError) {
-        if matches!(error, IngestError::Io(error) if is_caused_by_base(error)) {
-            let storage = &self.progress.node.0.components.storage;
-            storage.report_unreadable_blob(&self.rules.base.get_payload_id());
+    /// Starts the repair of the base or the link that is the cause of `error`, if any.
+    pub fn report_dependency_error(&self, error: &IngestError) {
+        let IngestError::Io(error) = error else { return };
+        let base_id = is_caused_by_base(error).then(|| self.rules.base.get_payload_id());
+        if let Some(payload_id) = find_damaged_link(error).or(base_id) {
+            self.progress.node.0.components.storage.report_unreadable_blob(&payload_id);
         }
     }
 
@@ -158,9 +163,8 @@ impl GrowingUpload {
         let bytes = FileSource { file: disk.blobs.open_partial_file(self.file.file_id)?, size };
         let source = UploadSource { bytes, chunk_hashes: self.chunk_hashes.clone() };
         let container = Container::read(&source)?;
-        let open_base = |_| storage.open_base(&self.rules.base.get_payload_id());
-        let base = container.get_base_hash().map(open_base).transpose()?.map(|(_, base)| base);
-        let decoder = Decoder::new(Arc::new(source), container, base)?;
+        let base = container.get_base_hash().map(|_| self.rules.base);
+        let (decoder, _) = storage.open_decoder(Arc::new(source), Arc::new(container), base)?;
         let limits = Some(self.rules.get_limits());
         Ok((storage.verify_payload(&decoder, limits, self.arrival.take())?, decoder))
     }
@@ -175,11 +179,11 @@ impl GrowingUpload {
             self.report_chunks();
         }
         let (VerifiedPayload { payload, summary, square_sum }, decoder) =
-            self.verify_file(size).inspect_err(|error| self.report_base_error(error))?;
+            self.verify_file(size).inspect_err(|error| self.report_dependency_error(error))?;
         let Self { mut progress, rules, file, path, expected_size, chunk_hashes, .. } = self;
         let base = decoder.get_container().get_base_hash().map(|_| rules.base);
-        let (hash, form) =
-            (combine_chunk_hashes(&chunk_hashes), StoredForm::Encoded { payload, base });
+        let form = StoredForm::for_encoding(payload, base, decoder.get_container().get_reference());
+        let hash = combine_chunk_hashes(&chunk_hashes);
         let file = BlobFile { blob: StoredBlob { hash, size, form }, ..file };
         let Components { disk, storage, .. } = &progress.node.0.components;
         // The chunk hashes and the trailer take the last space.

@@ -5,6 +5,7 @@ mod encoded;
 mod growing;
 mod loans;
 mod plain;
+mod references;
 
 use std::{
     io,
@@ -27,10 +28,15 @@ use mergemesh_tensor::{
 use mergemesh_types::{BlobFile, BlobRef, Hash, Norm, UploadKey, Weight};
 use tokio::sync::mpsc;
 
+pub(super) use self::references::convert_reference_problem;
 use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
 use super::{convert_write_error, limits::MAX_UPLOAD_MEMORY};
 use crate::{
-    Node, blob::is_caused_by_base, events::EventSink, space::SpaceLoan, storage,
+    Node,
+    blob::{find_damaged_link, is_caused_by_base},
+    events::EventSink,
+    space::SpaceLoan,
+    storage,
     threads::run_and_wait,
 };
 
@@ -61,6 +67,8 @@ pub(super) struct Progress {
     summary_path: Option<TemporaryPath>,
     pub start_time: Instant,
     loan: SpaceLoan,
+    /// Keeps the reference of a chained upload, if that is retained, until the upload's file does.
+    reference_hold: Option<storage::PayloadHold>,
 }
 
 impl Progress {
@@ -71,6 +79,7 @@ impl Progress {
             summary_path: None,
             start_time: Instant::now(),
             loan: node.0.components.storage.create_loan(),
+            reference_hold: None,
         }
     }
 
@@ -126,6 +135,12 @@ pub(super) fn convert_ingest_error(error: IngestError) -> ApiError {
             ApiError::new(ErrorCode::TooLarge, error)
         }
         IngestError::Payload(error) => ApiError::new(ErrorCode::InvalidPayload, error),
+        IngestError::Io(error) if find_damaged_link(&error).is_some() => ApiError::new(
+            ErrorCode::ReferenceUnavailable,
+            format!(
+                "this node cannot decode the payload: {error}; send the encoding against the base"
+            ),
+        ),
         IngestError::Io(error) if is_caused_by_base(&error) => ApiError::new(
             ErrorCode::CatchingUp,
             format!("this node cannot decode the payload: {error}"),
@@ -146,6 +161,8 @@ trait BatchWriter: Send + 'static {
 /// What a pushed delta must fit.
 #[derive(Clone)]
 pub(super) struct DeltaRules {
+    pub pool_id: Hash,
+    pub team: String,
     pub base: BlobRef,
     pub base_layout: Arc<Layout>,
     pub max_weight: Weight,

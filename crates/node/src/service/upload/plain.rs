@@ -131,7 +131,7 @@ impl PlainWriter {
             let result =
                 ingest.consume_bytes(batch, &mut |offset, bytes| encoder.write_at(offset, bytes));
             let upload = encoder.get_output();
-            result.inspect_err(|error| upload.report_base_error(error))?;
+            result.inspect_err(|error| upload.report_dependency_error(error))?;
             upload.report_chunks();
         }
         Ok(())

@@ -1,0 +1,168 @@
+//! Writes a held payload again without a dependency, so that a link or a purged base can be deleted.
+
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
+
+use mergemesh_codec::{Container, Decoder, compute_max_size};
+use mergemesh_protocol::{Event, RebaseCause};
+use mergemesh_store::{BlobStore, get_file_size};
+use mergemesh_tensor::{
+    FileSource,
+    chunk::{combine_chunk_hashes, hash_chunk},
+};
+use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, StoredBlob, StoredForm, UploadKey};
+
+use super::{StagedBlob, Storage, report_result};
+use crate::{
+    blob::PayloadContent,
+    space::{Demand, SpaceLoan, lacks_space},
+    threads::run_at_niceness,
+};
+
+/// An urgent rebase leaves most of a busy core to the merge of its retraction, and still ends in minutes.
+const URGENT_NICENESS: i32 = 10;
+const IDLE_NICENESS: i32 = 19;
+
+fn run_in_background<T: Send>(
+    cause: RebaseCause,
+    work: impl FnOnce() -> io::Result<T> + Send,
+) -> io::Result<T> {
+    run_at_niceness("rebase", if cause.is_urgent() { URGENT_NICENESS } else { IDLE_NICENESS }, work)
+}
+
+/// Appends to a growing file. It holds the last chunk back, since the hash of a blob's only chunk differs
+/// from that of its first.
+struct RebaseWriter<'a> {
+    storage: &'a Storage,
+    file: BlobFile,
+    /// A rebase that frees space may take that of the reserve until then.
+    loan: Option<&'a SpaceLoan>,
+    last_chunk: Vec<u8>,
+    chunk_hashes: Vec<Hash>,
+}
+
+impl RebaseWriter<'_> {
+    /// Runs `write`, which takes `size` bytes of the disk.
+    fn allocate_space<T>(
+        &self,
+        size: u64,
+        mut write: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let space = &self.storage.space;
+        let demand = if self.loan.is_some() { Demand::Write(size) } else { Demand::Read(size) };
+        let result = space.allocate_with_eviction(demand, Default::default(), &mut write);
+        match self.loan {
+            Some(loan) if lacks_space(&result) && loan.borrow_space(size) => write(),
+            _ => result,
+        }
+    }
+
+    /// `blob_size` tells whether the chunk is the only one.
+    fn write_last_chunk(&mut self, blob_size: u64) -> io::Result<()> {
+        let (index, bytes) = (self.chunk_hashes.len() as u32, &self.last_chunk);
+        let (blobs, hash) = (&self.storage.disk.blobs, hash_chunk(blob_size, index, bytes));
+        self.allocate_space(bytes.len() as u64, || {
+            blobs.write_chunk(self.file, index, bytes, &hash)
+        })?;
+        self.chunk_hashes.push(hash);
+        self.last_chunk.clear();
+        Ok(())
+    }
+
+    /// Gives the file its final layout, as an encoding of the payload of `old_blob`.
+    fn finish_file(mut self, old_blob: StoredBlob) -> io::Result<BlobFile> {
+        let size = (self.chunk_hashes.len() * CHUNK_SIZE + self.last_chunk.len()) as u64;
+        self.write_last_chunk(size)?;
+        let blobs = &self.storage.disk.blobs;
+        let bytes = FileSource { file: blobs.open_partial_file(self.file.file_id)?, size };
+        let container = Container::read(&bytes).map_err(io::Error::other)?;
+        let base = container.get_base_hash().and(old_blob.get_base());
+        let form = StoredForm::Encoded { payload: old_blob.get_payload(), base };
+        let blob = StoredBlob { hash: combine_chunk_hashes(&self.chunk_hashes), size, form };
+        let file = BlobFile { blob, ..self.file };
+        self.allocate_space(get_file_size(size) - size, || blobs.open_reader(file)).map(|_| file)
+    }
+}
+
+impl Write for RebaseWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.storage.tasks.is_shut_down() {
+            return Err(io::Error::other("the node is stopping"));
+        } else if self.last_chunk.len() == CHUNK_SIZE && !bytes.is_empty() {
+            self.write_last_chunk(u64::MAX)?;
+        }
+        let size = bytes.len().min(CHUNK_SIZE - self.last_chunk.len());
+        self.last_chunk.extend_from_slice(&bytes[..size]);
+        Ok(size)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Storage {
+    pub fn rebase_file(self: &Arc<Self>, file: BlobFile, cause: RebaseCause) {
+        self.tasks.run_blocking(self, move |storage| {
+            let (loan, mut new_file) = (storage.create_loan(), None);
+            let result = storage.write_rebased_file(file, cause, &loan).map(|staged| {
+                new_file = Some(staged.file);
+                staged.path.keep_file();
+            });
+            report_result("rebase a payload", result);
+            let payload_id = file.get_payload_id();
+            storage.host.send_event(Event::FileRebased { payload_id, cause, new_file });
+        });
+    }
+
+    /// Returns a durable file that has been read back, since it replaces a replica's copy. It blocks.
+    fn write_rebased_file(
+        self: &Arc<Self>,
+        old_file: BlobFile,
+        cause: RebaseCause,
+        loan: &SpaceLoan,
+    ) -> io::Result<StagedBlob> {
+        let held = self.open_held_payload(&old_file.get_payload_id(), BlobStore::open_reader);
+        let held = held.ok_or(io::ErrorKind::NotFound)??;
+        let staged = match held.content {
+            PayloadContent::Encoded(decoder) if cause != RebaseCause::PurgedBase => {
+                let loan = (cause != RebaseCause::LongChain).then_some(loan);
+                run_in_background(cause, || self.stage_encoding(held.file.blob, &decoder, loan))?
+            }
+            content => {
+                let payload = old_file.blob.get_payload();
+                self.stage_copy(payload, &*content.into_source(), Demand::Write(payload.size))?
+            }
+        };
+        let staged = self.sync_staged_blob(staged)?;
+        self.disk.blobs.open_reader(staged.file)?.verify()?;
+        let new =
+            self.open_payload(staged.file, BlobStore::open_reader).map_err(io::Error::other)?;
+        if let PayloadContent::Encoded(decoder) = new.content {
+            let verify =
+                || decoder.verify_payload(None, self.thread_count).map_err(io::Error::other);
+            let verified = run_in_background(cause, verify)?;
+            self.accept_verified_payload(staged.file, verified).map_err(io::Error::other)?;
+        }
+        Ok(staged)
+    }
+
+    fn stage_encoding(
+        &self,
+        old_blob: StoredBlob,
+        decoder: &Decoder,
+        loan: Option<&SpaceLoan>,
+    ) -> io::Result<StagedBlob> {
+        let max_size = compute_max_size(decoder.get_container().get_layout());
+        let blob = StoredBlob::for_growing_upload(UploadKey(Hash::default()), max_size);
+        let file = BlobFile { blob, file_id: rand::random() };
+        let (last_chunk, chunk_hashes) = Default::default();
+        let mut writer = RebaseWriter { storage: self, file, loan, last_chunk, chunk_hashes };
+        let path =
+            writer.allocate_space(1, || self.disk.blobs.create_growing_file(file.file_id))?;
+        decoder.rebase_payload(old_blob.get_payload().hash, self.thread_count, &mut writer)?;
+        Ok(StagedBlob { file: writer.finish_file(old_blob)?, path, is_durable: false })
+    }
+}

@@ -1,0 +1,117 @@
+//! Decides which payloads a push may be chained to, and routes the rebases that end chains.
+
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::BlobUse;
+use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob};
+
+use super::Core;
+use crate::{DependencyProblem, Effect, RebaseCause};
+
+/// Why a node refuses an upload that is encoded against a reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReferenceProblem {
+    #[error("the fleet's upgrade is not finalized")]
+    NotFinalized,
+    /// Each such cause gets this answer, so it tells nothing about other teams' payloads.
+    #[error("this node holds no such payload that your team has pushed to this pool")]
+    Unknown,
+    #[error("its chain has the most links that a push may extend")]
+    ChainTooLong,
+}
+
+impl Core {
+    /// Checks the header of an upload that only a finalized fleet can store. A client can confirm guessed
+    /// values of its `reference`, so that must be a payload of its own `team`.
+    pub fn check_reference(
+        &self,
+        pool_id: &Hash,
+        team: &str,
+        reference: Option<BlobRef>,
+    ) -> Result<(), ReferenceProblem> {
+        if !self.is_finalized() {
+            return Err(ReferenceProblem::NotFinalized);
+        }
+        let Some(reference) = reference else { return Ok(()) };
+        let reference_id = reference.get_payload_id();
+        let has_team_pushed = || {
+            let set = &self.get_pools().get_pool(pool_id)?.contributions;
+            let saved =
+                set.get_saved(&reference.hash).filter(|it| it.get_payload() == reference)?;
+            let mut adds = set.get_tag(&saved.contribution.contribution_id)?.decode_adds();
+            Some(adds.any(|(_, add)| add.team == team))
+        };
+        if has_team_pushed() != Some(true)
+            || !self.blobs.is_held(&reference_id)
+            || self.get_pools().get_blob_use(&reference_id) == BlobUse::Unused
+        {
+            return Err(ReferenceProblem::Unknown);
+        }
+        self.blobs
+            .can_extend_chain(&reference_id)
+            .then_some(())
+            .ok_or(ReferenceProblem::ChainTooLong)
+    }
+
+    /// Checks that the dependencies of an uploaded `blob` allow the node to hold and to spread it.
+    pub fn check_dependencies(&self, blob: &StoredBlob) -> Result<(), DependencyProblem> {
+        let is_unused = |id: PayloadId| self.get_pools().get_blob_use(&id) == BlobUse::Unused;
+        if blob.get_reference_id().is_some_and(is_unused) {
+            return Err(DependencyProblem::UnusableReference);
+        }
+        self.blobs.check_dependencies(blob)
+    }
+
+    /// A removed link stays withheld until its file is deleted, or a write brings it back.
+    pub(super) fn update_withheld_links(&mut self) {
+        let stored_ids = self.blobs.iter_withheld_ids().filter(|id| self.has_any_file(id));
+        let link_ids = self.blobs.iter_link_ids().chain(self.transfers.iter_link_ids());
+        let view = collector_view!(self);
+        let ids = BTreeSet::from_iter(link_ids.chain(stored_ids).filter(|id| view.is_removed(id)));
+        let previous_ids = self.blobs.replace_withheld_ids(ids);
+        for payload_id in previous_ids.into_iter().filter(|id| !self.blobs.is_withheld(id)) {
+            self.transfers.announce_file(&mut self.context, transfer_view!(self), payload_id);
+        }
+    }
+
+    pub(super) fn maintain_chains(&mut self) {
+        let is_review_due = self.collector.is_rebase_review_due();
+        if is_review_due
+            || !self.catch_up.is_complete()
+            || self.blobs.iter_withheld_ids().chain(self.transfers.iter_link_ids()).next().is_some()
+        {
+            self.update_withheld_links();
+            self.transfers.abandon_unobtainable_forms(&mut self.context, &self.blobs);
+        }
+        if self.catch_up.is_complete() {
+            let view = collector_view!(self);
+            if is_review_due || self.blobs.iter_withheld_ids().next().is_some() {
+                self.collector.start_rebases(&mut self.context, view);
+            }
+            self.collector.check_withheld_links(&mut self.context, view);
+        }
+    }
+
+    pub(super) fn handle_file_rebased(
+        &mut self,
+        payload_id: PayloadId,
+        cause: RebaseCause,
+        new_file: Option<BlobFile>,
+    ) {
+        self.collector.finish_rebase(self.context.now, cause, new_file.is_some());
+        let Some(file) = new_file else {
+            // The cause may be damage of any file that the rebase has read.
+            for needed_id in self.blobs.list_needed_ids(&payload_id) {
+                self.blobs.scan_blob(&mut self.context, &needed_id);
+            }
+            return;
+        };
+        // The payload may have been deleted meanwhile, or its base lost.
+        if !self.has_any_file(&payload_id) || self.blobs.check_dependencies(&file.blob).is_err() {
+            return self.context.emit_effect(Effect::DeleteFile(file));
+        }
+        self.context.counters.rebased_files += 1;
+        self.handle_file_uploaded(file, true, None);
+        self.transfers.announce_file(&mut self.context, transfer_view!(self), payload_id);
+    }
+}

@@ -1,0 +1,55 @@
+//! Writes a held payload again without a dependency.
+
+use mergemesh_protocol::{Event, RebaseCause};
+use mergemesh_types::{BlobFile, StoredBlob, count_chunks};
+use rand::RngExt;
+
+use super::encodings::describe_rebased_blob;
+use crate::{disk::Name, world::World};
+
+impl World {
+    pub(super) fn rebase_file(&mut self, node: usize, old_file: BlobFile, cause: RebaseCause) {
+        let (payload, payload_id) = (old_file.blob.get_payload(), old_file.get_payload_id());
+        let blob = match old_file.blob.get_base().filter(|_| cause != RebaseCause::PurgedBase) {
+            Some(base) => describe_rebased_blob(payload, base),
+            None => StoredBlob::for_payload(payload),
+        };
+        let file = BlobFile { blob, file_id: self.rng.random() };
+        let finish = move |world: &mut Self, is_success: bool| {
+            if !is_success {
+                world.hosts[node].disk.delete_file(file.file_id);
+            }
+            let new_file = is_success.then_some(file);
+            world.deliver_event(node, Event::FileRebased { payload_id, cause, new_file });
+        };
+        let verify = move |world: &mut Self, is_durable: bool| match is_durable {
+            true => world.verify_encoding(node, file, move |it, id| finish(it, id.is_none())),
+            false => finish(world, false),
+        };
+        // A thread at idle priority may get little of its core.
+        let delay = self.draw_duration(if cause.is_urgent() { 0.01..1.0 } else { 0.01..5.0 });
+        self.schedule_work(node, delay, move |world| {
+            let is_read = !world.draw_io_error(node)
+                && world.find_unreadable_blob(node, payload_id).is_none();
+            match is_read && world.write_rebased_file(node, file, cause) {
+                true => world.sync_file(node, file, verify),
+                false => finish(world, false),
+            }
+        });
+    }
+
+    /// Returns false if the disk is full. A rebase that frees space borrows that of the reserve.
+    fn write_rebased_file(&mut self, node: usize, file: BlobFile, cause: RebaseCause) -> bool {
+        let may_borrow = !matches!(cause, RebaseCause::LongChain | RebaseCause::PurgedBase)
+            && !self.faults.get_condition(node).lacks_model_space;
+        let disk = &mut self.hosts[node].disk;
+        let capacity = disk.capacity;
+        disk.capacity = if may_borrow { u64::MAX } else { capacity };
+        let is_created = disk.create_file(file, Name::Upload);
+        disk.capacity = capacity;
+        is_created
+            && (0..count_chunks(file.blob.size))
+                .all(|it| disk.write_chunk(file.file_id, file.blob, it))
+            && disk.files.get_mut(&file.file_id).is_some_and(|it| it.check_hashes(file.blob.hash))
+    }
+}
