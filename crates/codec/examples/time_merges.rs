@@ -29,13 +29,14 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// A layer has 13.6 million elements. `level` is an index of [`list_simd_levels`], and `case`
-/// selects the cases whose names contain it.
-const DEFAULT_OPTIONS: [(&str, &str); 7] = [
+/// selects the cases whose names contain it. `tile` overrides the size of a tile.
+const DEFAULT_OPTIONS: [(&str, &str); 8] = [
     ("strategy", "ties"),
     ("density", "0.2"),
     ("layers", "2"),
     ("threads", "1"),
     ("level", "0"),
+    ("tile", ""),
     ("rounds", "5"),
     ("case", ""),
 ];
@@ -66,10 +67,13 @@ const RUNS: [(&str, Run); 6] = [
 fn generate_walk(seed: u64, deviation: f32, step_count: u8) -> impl Iterator<Item = f32> {
     let mut rng = SmallRng::seed_from_u64(seed);
     std::iter::repeat_with(move || {
-        let [start, step] = [(); 2].map(|()| {
-            let sum: f32 = rng.random::<[u16; 4]>().into_iter().map(f32::from).sum();
-            (sum / 65535.0 - 2.0) * 3f32.sqrt() * deviation
-        });
+        let mut draw_value = || {
+            let bits = rng.random::<u64>();
+            let sum =
+                (bits & 0xffff) + (bits >> 16 & 0xffff) + (bits >> 32 & 0xffff) + (bits >> 48);
+            (sum as f32 / 65535.0 - 2.0) * 3f32.sqrt() * deviation
+        };
+        let (start, step) = (draw_value(), draw_value());
         start + step * STEP_RATIO * f32::from(step_count)
     })
 }
@@ -200,6 +204,8 @@ fn main() -> Result<()> {
     }
     let (layer_count, thread_count) = (options["layers"].parse()?, options["threads"].parse()?);
     let simd_level = list_simd_levels()[options["level"].parse::<usize>()?];
+    let tile_size =
+        Some(options["tile"]).filter(|it| !it.is_empty()).map(str::parse).transpose()?;
     let layout = create_layout(layer_count, Dtype::BF16)?;
     let element_count = layout.get_tensors().iter().map(|it| it.count_elements() as usize).sum();
     let elements =
@@ -257,7 +263,7 @@ fn main() -> Result<()> {
         Ok(readers[usize::from(2 * hash.0[0] + hash.0[1])].clone())
     };
     let open_engine = |memory_budget| {
-        let tuning = Tuning { simd_level, ..Tuning::default() };
+        let tuning = Tuning { simd_level, tile_size, ..Tuning::default() };
         let options = EngineOptions { thread_count, memory_budget, tuning, snapshot_path: None };
         Engine::open(&recipe, &open_payload, options)
     };
@@ -268,9 +274,8 @@ fn main() -> Result<()> {
             .map(|slot| create_contribution(slot, slots.contains(&slot).into()))
             .collect();
         let (chunk_count, mut hashes) = (count_chunks(engine.get_model_size()), Vec::new());
-        let step = STRIPE_CHUNK_COUNT * thread_count as u32;
-        for start in (0..chunk_count).step_by(step as usize) {
-            let chunks = start..chunk_count.min(start + step);
+        for start in (0..chunk_count).step_by(STRIPE_CHUNK_COUNT as usize) {
+            let chunks = start..chunk_count.min(start + STRIPE_CHUNK_COUNT);
             let merged = engine.merge_chunks(&set, chunks, &open_payload, &DiscardingSink)?;
             hashes.extend(merged.chunk_hashes);
         }

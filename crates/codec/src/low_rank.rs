@@ -151,37 +151,45 @@ impl RightFactor {
     ) {
         let (rank, width) = (self.rank, S::f32s::LEN);
         let widened = &mut widened.as_chunks_mut::<N>().0[..rank];
-        for (index, values) in widened.iter_mut().enumerate() {
-            *values = std::array::from_fn(|row| f64::from(left[row * rank + index]));
+        for row in 0..N {
+            let left = &left[row * rank..][..rank];
+            for index in 0..rank {
+                widened[index][row] = f64::from(left[index]);
+            }
         }
-        for start in (columns.start / width * width..columns.end).step_by(width) {
+        for vector_index in columns.start / width..columns.end.div_ceil(width) {
+            let start = vector_index * width;
             let panel = &self.panels[start / PANEL_WIDTH * rank..][..rank];
             let offset = start % PANEL_WIDTH / width * width;
             let mut sums = [[S::f64s::splat(simd, 0.0); 2]; N];
-            for (right, left) in panel.iter().zip(&*widened) {
-                let (low, high) = S::f32s::from_slice(simd, &right[offset..][..width]).widen();
-                for (sums, &left) in sums.iter_mut().zip(left) {
-                    *sums = [low.mul_add(left, sums[0]), high.mul_add(left, sums[1])];
+            for index in 0..rank {
+                let (low, high) =
+                    S::f32s::from_slice(simd, &panel[index][offset..][..width]).widen();
+                for row in 0..N {
+                    let left = widened[index][row];
+                    sums[row] = [low.mul_add(left, sums[row][0]), high.mul_add(left, sums[row][1])];
                 }
             }
             let used = start.max(columns.start)..columns.end.min(start + width);
             let output = &mut output[used.start - columns.start..];
             let mut rows = [S::f32s::splat(simd, 0.0); N];
-            for (row, [low, high]) in rows.iter_mut().zip(sums) {
-                *row = (low * self.scale).narrow(high * self.scale);
+            for row in 0..N {
+                rows[row] = (sums[row][0] * self.scale).narrow(sums[row][1] * self.scale);
             }
             // With a loop of its own, the usual case stores from registers.
             if used.len() == width {
-                for (index, row) in rows.into_iter().enumerate() {
-                    let elements = &mut output[index * self.column_count..][..width];
-                    row.bitcast::<S::u8s>().store_slice(elements.as_flattened_mut());
+                for row in 0..N {
+                    let elements = &mut output[row * self.column_count..][..width];
+                    rows[row].bitcast::<S::u8s>().store_slice(bytemuck::cast_slice_mut(elements));
                 }
                 continue;
             }
-            for (index, row) in rows.into_iter().enumerate() {
+            for row in 0..N {
                 let mut elements = [[0; 4]; PANEL_WIDTH];
-                row.bitcast::<S::u8s>().store_slice(elements[..width].as_flattened_mut());
-                output[index * self.column_count..][..used.len()]
+                rows[row]
+                    .bitcast::<S::u8s>()
+                    .store_slice(bytemuck::cast_slice_mut(&mut elements[..width]));
+                output[row * self.column_count..][..used.len()]
                     .copy_from_slice(&elements[used.start - start..][..used.len()]);
             }
         }

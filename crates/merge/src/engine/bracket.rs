@@ -13,7 +13,7 @@ use super::{
 
 /// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
 const BRACKET_DEVIATIONS: f64 = 4.0;
-const PIECE_LENGTH: usize = 2048;
+const PIECE_LENGTH: usize = 4096;
 /// The vectors that are loaded before any is stored. A store's address depends on the previous
 /// vector, and a virtual machine may forbid a load to pass a store whose address is unknown.
 const GROUP_LENGTH: usize = 4;
@@ -26,6 +26,7 @@ pub(super) struct Bracket {
     above_count: u64,
     high_count: u64,
     low_count: u64,
+    max_magnitude: u32,
     /// The magnitudes strictly between `low` and `high`. Copies of either bound are only counted,
     /// since a sparse or low-precision tensor has very many.
     candidates: Vec<f32>,
@@ -61,46 +62,33 @@ impl Bracket {
         self.candidates.len()
     }
 
+    /// Returns the bits of the largest magnitude so far. NaN is above every other value.
+    pub fn get_max_magnitude(&self) -> u32 {
+        self.max_magnitude
+    }
+
     pub fn add_values(&mut self, level: Level, values: &[f32]) {
         dispatch!(level, simd => self.add_vectors(simd, values));
     }
 
+    /// The first pass keeps the few magnitudes within the bounds, and the second drops the bounds.
     #[inline(always)]
     fn add_vectors<S: Simd>(&mut self, simd: S, values: &[f32]) {
-        let (low, high) = (self.low as i32, self.high as i32);
-        let mut inside = [0; PIECE_LENGTH + MAX_LANE_COUNT];
+        // No magnitude of a zero passes the first pass, since most values may be zeros.
+        let (low, high) = (self.low.max(1) as i32, self.high as i32);
+        let [within, inside] = &mut [[0; PIECE_LENGTH + MAX_LANE_COUNT]; 2];
         for piece in bytemuck::cast_slice::<f32, i32>(values).chunks(PIECE_LENGTH) {
-            let (mut counts, mut inside_count) = ([S::i32s::splat(simd, 0); 3], 0);
-            let mut groups = piece.chunks_exact(GROUP_LENGTH * S::i32s::LEN);
-            for group in &mut groups {
-                let mut vectors = [S::i32s::splat(simd, 0); GROUP_LENGTH];
-                for (vector, values) in vectors.iter_mut().zip(group.chunks_exact(S::i32s::LEN)) {
-                    *vector = S::i32s::from_slice(simd, values) & i32::MAX;
-                }
-                for magnitudes in vectors {
-                    let is_below_high = magnitudes.simd_lt(high);
-                    let is_inside = magnitudes.simd_gt(low) & is_below_high;
-                    // A true lane is -1.
-                    counts[0] -= magnitudes.simd_gt(high).to_vector();
-                    counts[1] += is_below_high.to_vector() + 1;
-                    counts[2] -= magnitudes.simd_gt(low - 1).to_vector();
-                    // The remainder only removes the bounds check.
-                    let targets = &mut inside[inside_count % PIECE_LENGTH..][..S::i32s::LEN];
-                    magnitudes.compress(is_inside).store_slice(targets);
-                    inside_count += is_inside.to_bitmask().count_ones() as usize;
-                }
-            }
-            self.above_count += counts[0].reduce_sum() as u64;
-            self.high_count += counts[1].reduce_sum() as u64;
-            self.low_count += counts[2].reduce_sum() as u64;
-            for magnitude in groups.remainder().iter().map(|bits| bits & i32::MAX) {
-                inside[inside_count] = magnitude;
-                inside_count += usize::from(low < magnitude && magnitude < high);
-                self.above_count += u64::from(magnitude > high);
-                self.high_count += u64::from(magnitude >= high);
-                self.low_count += u64::from(magnitude >= low);
-            }
-            self.candidates.extend_from_slice(bytemuck::cast_slice(&inside[..inside_count]));
+            let first = filter_magnitudes(simd, piece, (low - 1, high), within);
+            let within = &within[..first.kept_count];
+            let second = filter_magnitudes(simd, within, (self.low as i32, high - 1), inside);
+            let (above_count, length) = (first.above_count as u64, piece.len() as u64);
+            self.above_count += above_count;
+            self.high_count +=
+                if high == 0 { length } else { above_count + second.above_count as u64 };
+            self.low_count +=
+                if self.low == 0 { length } else { above_count + within.len() as u64 };
+            self.max_magnitude = self.max_magnitude.max(first.max_magnitude as u32);
+            self.candidates.extend_from_slice(bytemuck::cast_slice(&inside[..second.kept_count]));
         }
     }
 
@@ -146,6 +134,58 @@ impl Bracket {
             dispatch!(level, _ => count_values(&self.candidates, |other| other == magnitude))
         }
     }
+}
+
+struct FilterCounts {
+    kept_count: usize,
+    above_count: usize,
+    max_magnitude: i32,
+}
+
+/// Copies the magnitudes of `values` that are above `low` and at most `high` to `kept`, and counts
+/// those above `high`.
+#[inline(always)]
+#[expect(clippy::needless_range_loop, reason = "see `super::vector`")]
+fn filter_magnitudes<S: Simd>(
+    simd: S,
+    values: &[i32],
+    (low, high): (i32, i32),
+    kept: &mut [i32; PIECE_LENGTH + MAX_LANE_COUNT],
+) -> FilterCounts {
+    let (zero, group_length) = (S::i32s::splat(simd, 0), GROUP_LENGTH * S::i32s::LEN);
+    let (mut above_counts, mut maxima, mut kept_count) = (zero, zero, 0);
+    let (groups, remainder) = values.split_at(values.len() / group_length * group_length);
+    for group_index in 0..groups.len() / group_length {
+        let (group, mut vectors) =
+            (&groups[group_index * group_length..][..group_length], [zero; GROUP_LENGTH]);
+        for index in 0..GROUP_LENGTH {
+            vectors[index] =
+                S::i32s::from_slice(simd, &group[index * S::i32s::LEN..][..S::i32s::LEN])
+                    & i32::MAX;
+        }
+        for index in 0..GROUP_LENGTH {
+            let (magnitudes, is_above) = (vectors[index], vectors[index].simd_gt(high));
+            let is_kept = magnitudes.simd_gt(low) & !is_above;
+            // A true lane is -1.
+            above_counts -= is_above.to_vector();
+            maxima = maxima.max(magnitudes);
+            // The remainder only removes the bounds check.
+            magnitudes
+                .compress(is_kept)
+                .store_slice(&mut kept[kept_count % PIECE_LENGTH..][..S::i32s::LEN]);
+            kept_count += is_kept.to_bitmask().count_ones() as usize;
+        }
+    }
+    let (mut above_count, mut max_magnitude) =
+        (above_counts.reduce_sum() as usize, maxima.reduce_max());
+    for bits in remainder {
+        let magnitude = bits & i32::MAX;
+        kept[kept_count] = magnitude;
+        kept_count += usize::from(low < magnitude && magnitude <= high);
+        above_count += usize::from(magnitude > high);
+        max_magnitude = max_magnitude.max(magnitude);
+    }
+    FilterCounts { kept_count, above_count, max_magnitude }
 }
 
 /// Groups of nearby values, in the order of their tensor. The values of one group are alike, since

@@ -124,8 +124,7 @@ impl Summarizer {
         bytes: &[u8],
         decoded: &mut Vec<f32>,
     ) -> io::Result<f32> {
-        let magnitude = dispatch!(self.level, _ => find_max_magnitude(input.dtype, bytes));
-        self.max_magnitude.fetch_max(magnitude, Ordering::Relaxed);
+        let mut magnitude = None;
         if let Some(density) = self.density {
             let values = if bytes.as_ptr().cast::<f32>().is_aligned() {
                 decode_values(input.dtype, bytes, decoded)
@@ -135,20 +134,27 @@ impl Summarizer {
                 decoded
             };
             let kept_count = count_kept(density, input.tensor.element_count);
-            if let Some(trim) = self.add_values(input, kept_count, first_index, values)? {
+            if let Some(trim) =
+                self.add_values(input, kept_count, first_index, values, &mut magnitude)?
+            {
                 self.trims.lock().insert(input.tensor.index, trim);
             }
         }
+        let magnitude = magnitude
+            .unwrap_or_else(|| dispatch!(self.level, _ => find_max_magnitude(input.dtype, bytes)));
+        self.max_magnitude.fetch_max(magnitude, Ordering::Relaxed);
         Ok(f32::from_bits(magnitude))
     }
 
-    /// Returns the tensor's trim if `values` are its last missing ones.
+    /// Returns the tensor's trim if `values` are its last missing ones. It sets `max_magnitude` if it
+    /// finds that on the way.
     fn add_values(
         &self,
         input: TensorReader<'_>,
         kept_count: u64,
         first_index: u64,
         values: &[f32],
+        max_magnitude: &mut Option<u32>,
     ) -> io::Result<Option<Trim>> {
         let (level, tensor, length) = (self.level, input.tensor, input.tensor.element_count);
         let select_trim = |scan: &mut Scan<'_, io::Error>| {
@@ -168,6 +174,7 @@ impl Summarizer {
         } else if search.candidate_count.load(Ordering::Relaxed) <= MAX_CANDIDATE_COUNT {
             let bounds = search.bounds.get_or_init(|| input.estimate_bracket(level, kept_count));
             let bracket = bounds.count_values(level, values);
+            *max_magnitude = Some(bracket.get_max_magnitude());
             search.candidate_count.fetch_add(bracket.count_candidates(), Ordering::Relaxed);
             search.brackets.lock().insert(first_index, bracket);
         }

@@ -5,7 +5,7 @@
 
 #![expect(
     clippy::needless_range_loop,
-    reason = "an iterator adapter of another codegen unit is not inlined, and spills the vectors"
+    reason = "without LTO, an iterator adapter is not inlined here, and spills the vectors"
 )]
 
 use fearless_simd::{f32x8, f64x4, f64x8, i64x4, i64x8, prelude::*, u64x8};
