@@ -112,6 +112,14 @@ struct Rotation {
     step: u32,
 }
 
+impl Rotation {
+    /// Returns the spec's `j` for a result of the PRF.
+    #[inline(always)]
+    fn scale_position(self, position: u32) -> u32 {
+        (position >> 8).wrapping_mul(self.count) >> 24
+    }
+}
+
 impl Masks {
     /// Returns `None` if `recipe` drops nothing at random.
     pub fn new(recipe: &Recipe, set_digest: Hash, contribution_count: usize) -> Option<Self> {
@@ -171,24 +179,18 @@ impl BlockMask {
         Prf::new(Hash::hash_bytes([self.position_key.0, contribution_id.0].as_flattened()))
     }
 
-    /// Returns the spec's `j`, or 0 for `redraw`.
+    /// Fills `rotations` like [`Prf::generate_positions`], with the spec's `j` or 0 for `redraw`.
     #[inline(always)]
-    fn compute_rotation(&self, counter: u32) -> u32 {
-        self.rotation.map_or(0, |Rotation { prf, count, .. }| {
-            (prf.evaluate(counter) >> 8).wrapping_mul(count) >> 24
-        })
-    }
-
-    #[inline(always)]
-    pub fn compute_rotations(self, mut counter: u32, rotations: &mut [u32]) {
-        for rotation in rotations {
-            *rotation = self.compute_rotation(counter);
-            counter = counter.wrapping_add(1);
+    pub fn compute_rotations<S: Simd>(self, simd: S, first_counter: u32, rotations: &mut [u32]) {
+        let Some(rotation) = self.rotation else { return rotations.fill(0) };
+        rotation.prf.generate_positions(simd, first_counter, bytemuck::cast_slice_mut(rotations));
+        for position in rotations {
+            *position = rotation.scale_position(*position ^ TOP_BIT);
         }
     }
 
     pub fn compute_offset(&self, counter: u32) -> u32 {
-        self.compute_rotation(counter) * self.get_offset_step()
+        self.rotation.map_or(0, |it| it.scale_position(it.prf.evaluate(counter)) * it.step)
     }
 
     #[inline(always)]

@@ -6,7 +6,7 @@ use mergemesh_tensor::FloatDtype;
 use super::{
     kernels::{self, decode_values},
     quads::{BATCH_LENGTH, QUAD_LENGTH, WORD_LENGTH, prefetch_line},
-    sums::TileSums,
+    selected::SelectedSums,
     tile::Span,
     workers::BatchScratch,
 };
@@ -20,7 +20,7 @@ const MAX_GATHERED_PERCENT: usize = 80;
 
 pub(super) struct SpanFinalizer<'a> {
     pub span: &'a Span,
-    pub sums: &'a TileSums,
+    pub sums: SelectedSums<'a>,
     pub plan: &'a SetPlan,
     pub dither: Option<Prf>,
 }
@@ -45,7 +45,7 @@ impl SpanFinalizer<'_> {
                 let bitmap = &stale_quads[start / WORD_LENGTH..][..length.div_ceil(WORD_LENGTH)];
                 (&mut previous[start * element_size..][..batch.len()], bitmap)
             });
-            let has_vector_path = !self.span.rule.is_statistic && self.sums.get_wide().is_empty();
+            let has_vector_path = !self.span.rule.is_statistic && !self.sums.is_wide();
             let mut gathered_quads = None;
             if let Some((_, bitmap)) = previous.as_ref().filter(|_| has_vector_path) {
                 quads.list_bitmap(simd, bitmap);

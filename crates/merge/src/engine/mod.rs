@@ -28,6 +28,7 @@ mod planes;
 mod quads;
 mod reuse;
 mod scan;
+mod selected;
 mod shared;
 mod snapshot;
 mod summary;

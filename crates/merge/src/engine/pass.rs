@@ -12,6 +12,7 @@ use super::{
     batch::BatchLength,
     options::Reservation,
     output::TileOutput,
+    selected::SelectedSums,
     snapshot::Snapshot,
     summed_set::Change,
     sums::{Shape, TileSums},
@@ -322,18 +323,13 @@ impl<'a> Pass<'a> {
         for (entry, &(accumulators, additions)) in batch.iter_mut().zip(inputs) {
             let BatchTile { tile, mask, bytes, output, .. } = entry;
             let shape = Shape { group_count: 1, ..engine.get_shape(tile) };
-            match (accumulators.filter(|_| !self.is_redrawn), mask) {
-                (Some(sums), None) => {
-                    tile.finalize_bytes(sums, plan, bytes, output.as_mut(), &mut scratch.batch)
-                }
-                (Some(groups), Some(mask)) => {
-                    let mut sums = scratch.take_sums(shape);
-                    groups.gather_groups(&mask.rotations, &mut sums);
-                    tile.finalize_bytes(&sums, plan, bytes, None, &mut scratch.batch);
-                    scratch.release_sums(sums);
-                }
-                (None, _) => direct_tiles.push((entry, additions, scratch.take_sums(shape))),
-            }
+            let Some(sums) = accumulators.filter(|_| !self.is_redrawn) else {
+                direct_tiles.push((entry, additions, scratch.take_sums(shape)));
+                continue;
+            };
+            let rotations = mask.as_ref().map_or(&[][..], |mask| &mask.rotations);
+            let sums = SelectedSums { sums, rotations };
+            tile.finalize_bytes(sums, plan, bytes, output.as_mut(), &mut scratch.batch);
         }
         let mut updates: Vec<_> = (direct_tiles.iter_mut())
             .map(|(entry, changes, sums)| TileUpdate {
@@ -346,7 +342,8 @@ impl<'a> Pass<'a> {
             .collect();
         self.updater.apply_changes(&mut updates, self.updater.cancellation, scratch)?;
         for (BatchTile { tile, bytes, .. }, _, sums) in direct_tiles {
-            tile.finalize_bytes(&sums, plan, bytes, None, &mut scratch.batch);
+            let selected = SelectedSums { sums: &sums, rotations: &[] };
+            tile.finalize_bytes(selected, plan, bytes, None, &mut scratch.batch);
             scratch.release_sums(sums);
         }
         Ok(())

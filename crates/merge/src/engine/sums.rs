@@ -7,7 +7,6 @@
 //! converts back once they shrink, so no step reads a delta.
 
 use fearless_simd::{Level, dispatch, prelude::*};
-use mergemesh_tensor::FloatDtype;
 use mergemesh_types::Weight;
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +14,9 @@ use super::{
     kernels::{MAX_SMALL_TERM, round_wide_term},
     planes::{MAX_NARROW_SUM, Planes, WeightRange},
     quads::{QUAD_LENGTH, QuadList, TrimmedValues},
-    vector::{self, QuadSums, Selector, TermFactors, UpdateFactors},
+    vector::{self, QuadSums, Selector, TermFactors},
 };
-use crate::{
-    AlignedBuffer,
-    arithmetic::{Finalizer, TERM_SCALE},
-};
+use crate::{AlignedBuffer, arithmetic::TERM_SCALE};
 
 /// A smaller layout must hold this many times the sums, so that no tile converts back and forth.
 const SHRINK_MARGIN: u128 = 4;
@@ -38,6 +34,8 @@ macro_rules! dispatch_planes {
     };
 }
 
+pub(super) use dispatch_planes;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Shape {
     pub planes: Planes,
@@ -51,7 +49,7 @@ impl Shape {
         self.planes.count_planes() * self.group_count * self.plane_length
     }
 
-    fn get_sum_index(self, group: usize, plane: usize, index: usize) -> usize {
+    pub fn get_sum_index(self, group: usize, plane: usize, index: usize) -> usize {
         let first_index = group * self.plane_length + index / QUAD_LENGTH * QUAD_LENGTH;
         first_index * self.planes.count_planes() + plane * QUAD_LENGTH + index % QUAD_LENGTH
     }
@@ -419,114 +417,9 @@ impl TileSums {
             }
         }
     }
-
-    /// Sets `targets`, which has one group, to each element's sums in the group of its rotation.
-    pub fn gather_groups(&self, rotations: &[u32], targets: &mut Self) {
-        targets.range = self.range;
-        gather_planes(self.shape, self.get_narrow(), rotations, targets.get_narrow_mut());
-        if self.is_wide {
-            gather_planes(self.shape, self.get_wide(), rotations, targets.widen_sums());
-        }
-    }
-
-    /// Fills `values` with the model's, for the `base` values from index `start` of the first group on.
-    /// With `quads`, both are those of its pairs, and the sums have no i128 parts.
-    #[inline(always)]
-    pub fn finalize_values<S: Simd>(
-        &self,
-        simd: S,
-        finalizer: &Finalizer,
-        dtype: FloatDtype,
-        start: usize,
-        quads: Option<&QuadList>,
-        (base, values): (&[f32], &mut [f32]),
-    ) {
-        if self.is_wide {
-            values.copy_from_slice(base);
-            return self.finalize_wide_values(finalizer, dtype, start, values);
-        }
-        let planes = self.shape.planes;
-        let factors = UpdateFactors {
-            scale: finalizer.scale,
-            weights: planes.get_weight_code().compute_factors(),
-            shift: planes.get_shift(),
-            largest: dtype.get_max(),
-        };
-        let sums = self.get_narrow()[self.shape.get_sum_index(0, 0, start)..].as_chunks().0;
-        macro_rules! finalize_values {
-            ($plane_count:literal, $is_inline:literal) => {
-                vector::finalize_values::<S, $plane_count, $is_inline>(
-                    simd,
-                    sums.as_chunks().0,
-                    quads,
-                    factors,
-                    base,
-                    values,
-                )
-            };
-        }
-        dispatch_planes!(planes, finalize_values);
-    }
-
-    /// Returns the sum at `index` of a plain plane of the first group.
-    fn get_sum(&self, plane: usize, index: usize) -> i128 {
-        let index = self.shape.get_sum_index(0, plane, index);
-        let narrow = self.get_narrow()[index] >> self.shape.planes.get_shift();
-        i128::from(narrow) + self.get_wide().get(index).unwrap_or(&0)
-    }
-
-    /// Replaces the base's `values` of a running statistic, which is too short to vectorize.
-    #[inline(never)]
-    pub fn finalize_statistics(
-        &self,
-        total_weight: i128,
-        dtype: FloatDtype,
-        start: usize,
-        values: &mut [f32],
-    ) {
-        let term_planes = 0..self.shape.planes.count_planes().min(2);
-        let finalizer = Finalizer::for_statistics();
-        for (index, value) in (start..).zip(values) {
-            let sum = term_planes.clone().map(|plane| self.get_sum(plane, index)).sum();
-            *value = finalizer.compute_value(dtype, *value, sum, total_weight).unwrap_or(*value);
-        }
-    }
-
-    #[inline(never)]
-    fn finalize_wide_values(
-        &self,
-        finalizer: &Finalizer,
-        dtype: FloatDtype,
-        start: usize,
-        values: &mut [f32],
-    ) {
-        let planes = self.shape.planes;
-        for (index, value) in (start..).zip(values) {
-            let get_sum = |plane: usize| self.get_sum(plane, index);
-            let side = usize::from(planes != Planes::Terms && get_sum(0) + get_sum(1) < 0);
-            let weight = if planes.has_weights() { get_sum(2 + side) } else { 0 };
-            *value =
-                finalizer.compute_value(dtype, *value, get_sum(side), weight).unwrap_or(*value);
-        }
-    }
 }
 
 #[inline(always)]
 fn cast_quads_mut<const N: usize>(sums: &mut [i64]) -> &mut [QuadSums<N>] {
     sums.as_chunks_mut().0.as_chunks_mut().0
-}
-
-/// `rotations` has the length of a plane, and `targets` that of a group.
-fn gather_planes<T: Copy>(shape: Shape, sums: &[T], rotations: &[u32], targets: &mut [T]) {
-    let (group_length, quad_size) = (targets.len(), shape.planes.count_planes() * QUAD_LENGTH);
-    let quads = targets.chunks_exact_mut(quad_size).zip(rotations.as_chunks::<QUAD_LENGTH>().0);
-    for (start, (quad, rotations)) in (0..).step_by(quad_size).zip(quads) {
-        for (start, plane) in
-            (start..).step_by(QUAD_LENGTH).zip(quad.as_chunks_mut::<QUAD_LENGTH>().0)
-        {
-            *plane = std::array::from_fn(|lane| {
-                sums[rotations[lane] as usize * group_length + start + lane]
-            });
-        }
-    }
 }

@@ -12,13 +12,14 @@ use super::{
     output::TileOutput,
     piece::{DeltaPieces, Piece, PieceMask, SumsUpdate},
     quads::WORD_LENGTH,
+    selected::SelectedSums,
     sums::{Addend, TileSums},
     vector::MAX_LANE_COUNT,
     workers::BatchScratch,
 };
 use crate::{
     AlignedBuffer, ElementRange, PayloadReader,
-    mask::{BLOCK_LENGTH, BlockMask, Masks},
+    mask::{BLOCK_LENGTH, BlockMask, Masks, POSITION_ALIGNMENT},
     plan::{SetPlan, TensorRule},
 };
 
@@ -121,10 +122,13 @@ impl<'a> Tile<'a> {
         let derive_block =
             |span: &Span| masks.derive_block(self.get_key_name(span), span.get_block_index());
         let blocks: Vec<BlockMask> = self.spans.iter().map(derive_block).collect();
-        let mut rotations = vec![0; if has_rotations { self.plane_length } else { 0 }];
+        // Each span's padding is overwritten by the next span.
+        let length = if has_rotations { self.plane_length + POSITION_ALIGNMENT } else { 0 };
+        let mut rotations = vec![0; length];
         for (span, block) in self.spans.iter().zip(&blocks).filter(|_| has_rotations) {
-            let rotations = &mut rotations[span.sum_index..][..span.count_elements()];
-            dispatch!(self.level, _ => block.compute_rotations(span.get_first_counter(), rotations));
+            let length = span.count_elements().next_multiple_of(POSITION_ALIGNMENT);
+            let rotations = &mut rotations[span.sum_index..][..length];
+            dispatch!(self.level, simd => block.compute_rotations(simd, span.get_first_counter(), rotations));
         }
         TileMask { blocks, rotations }
     }
@@ -181,7 +185,7 @@ impl<'a> Tile<'a> {
     /// Replaces the base's elements in the tile's `bytes` with the model's, and updates `output`.
     pub fn finalize_bytes(
         &self,
-        sums: &TileSums,
+        sums: SelectedSums<'_>,
         plan: &SetPlan,
         bytes: &mut [u8],
         mut output: Option<&mut TileOutput>,

@@ -8,7 +8,7 @@
     reason = "without LTO, an iterator adapter is not inlined here, and spills the vectors"
 )]
 
-use fearless_simd::{f32x8, f64x4, f64x8, i64x4, i64x8, prelude::*, u64x8};
+use fearless_simd::{f32x8, f64x4, f64x8, i64x4, i64x8, prelude::*, u32x8, u64x8};
 
 use super::{
     kernels::ROUNDING_BIAS,
@@ -221,61 +221,138 @@ pub(super) struct UpdateFactors {
     pub largest: f32,
 }
 
-/// The spec's steps 3 and 4, up to the rounding to f32. `base` and `values` have the elements of the
-/// pairs of `quads`, or else of consecutive quads. They are separate, since the compiler turns an
-/// update in place into a masked store, which is slow on AMD.
+/// Which sums belong to consecutive values.
+#[derive(Clone, Copy)]
+pub(super) enum QuadSelection<'a> {
+    Consecutive,
+    /// The pairs of this list.
+    Listed(&'a QuadList),
+    /// Each element's sums in the group of its rotation. A group has `group_length` quads.
+    Rotated {
+        rotations: &'a [u32],
+        group_count: usize,
+        group_length: usize,
+    },
+}
+
+/// The spec's steps 3 and 4, up to the rounding to f32. `base` and `values` are separate, since the
+/// compiler turns an update in place into a masked store, which is slow on AMD.
 #[inline(always)]
 pub(super) fn finalize_values<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
     sums: &[QuadSums<N>],
-    quads: Option<&QuadList>,
+    selection: QuadSelection<'_>,
     factors: UpdateFactors,
     base: &[f32],
     values: &mut [f32],
 ) {
-    let (base_vectors, remainder) = base.as_chunks();
-    let (vectors, last_values) = values[..base.len()].as_chunks_mut();
-    if let Some(quads) = quads {
-        let pairs = &quads.get_pairs()[..vectors.len()];
-        for index in 0..vectors.len() {
-            prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index));
-            prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index + 1));
-            let pair = [&sums[usize::from(pairs[index][0])], &sums[usize::from(pairs[index][1])]];
-            vectors[index] =
-                factors.finalize_pair::<S, N, IS_INLINE>(simd, pair, &base_vectors[index]);
+    match selection {
+        QuadSelection::Listed(quads) => {
+            let pairs = quads.get_pairs();
+            factors.finalize_pairs::<S, N, IS_INLINE>(
+                simd,
+                base,
+                values,
+                #[inline(always)]
+                |index| {
+                    prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index));
+                    prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index + 1));
+                    load_pair(simd, sums, pairs[index][0].into(), pairs[index][1].into())
+                },
+            );
         }
-        return;
-    }
-    let pairs = sums.as_chunks::<2>().0;
-    for index in 0..vectors.len() {
-        let [low, high] = &pairs[index];
-        for line in 0..N {
-            prefetch_line(low.as_ptr().cast::<i64>().wrapping_add(8 * line + PREFETCH_DISTANCE));
+        QuadSelection::Rotated { rotations, group_count, group_length } if !IS_INLINE && N <= 2 => {
+            let rotations = rotations.as_chunks().0;
+            factors.finalize_pairs::<S, N, IS_INLINE>(
+                simd,
+                base,
+                values,
+                #[inline(always)]
+                |index| {
+                    let (low, high) = u32x8::load_array_ref(simd, &rotations[index]).widen();
+                    let mut words = load_pair(simd, sums, 2 * index, 2 * index + 1);
+                    for group in 1..group_count {
+                        let start = group * group_length + 2 * index;
+                        let group_words = load_pair(simd, sums, start, start + 1);
+                        let is_selected = low.combine(high).simd_eq(group as u64);
+                        for plane in 0..N {
+                            words[plane] = is_selected.select(group_words[plane], words[plane]);
+                        }
+                    }
+                    words
+                },
+            );
         }
-        vectors[index] =
-            factors.finalize_pair::<S, N, IS_INLINE>(simd, [low, high], &base_vectors[index]);
-    }
-    if !remainder.is_empty() {
-        let (mut base, [low, high]) = ([0.0; _], &pairs[vectors.len()]);
-        base[..remainder.len()].copy_from_slice(remainder);
-        let values = factors.finalize_pair::<S, N, IS_INLINE>(simd, [low, high], &base);
-        last_values.copy_from_slice(&values[..remainder.len()]);
+        QuadSelection::Rotated { .. } => unreachable!("sums with weights have one group"),
+        QuadSelection::Consecutive => {
+            factors.finalize_pairs::<S, N, IS_INLINE>(
+                simd,
+                base,
+                values,
+                #[inline(always)]
+                |index| {
+                    let address = sums.as_ptr().wrapping_add(2 * index).cast::<i64>();
+                    for line in 0..N {
+                        prefetch_line(address.wrapping_add(8 * line + PREFETCH_DISTANCE));
+                    }
+                    load_pair(simd, sums, 2 * index, 2 * index + 1)
+                },
+            );
+        }
     }
 }
 
+/// Returns each plane's words of the quads at `low_index` and `high_index`.
+#[inline(always)]
+fn load_pair<S: Simd, const N: usize>(
+    simd: S,
+    sums: &[QuadSums<N>],
+    low_index: usize,
+    high_index: usize,
+) -> [i64x8<S>; 4] {
+    let (low, high) = (load_quad(simd, &sums[low_index]), load_quad(simd, &sums[high_index]));
+    let mut words = [i64x8::splat(simd, 0); 4];
+    for plane in 0..N {
+        words[plane] = low[plane].combine(high[plane]);
+    }
+    words
+}
+
 impl UpdateFactors {
+    /// `load_words` returns the sums of the pair of quads at an index.
+    #[inline(always)]
+    fn finalize_pairs<S: Simd, const N: usize, const IS_INLINE: bool>(
+        self,
+        simd: S,
+        base: &[f32],
+        values: &mut [f32],
+        load_words: impl Fn(usize) -> [i64x8<S>; 4],
+    ) {
+        let (base_vectors, remainder) = base.as_chunks();
+        let (vectors, last_values) = values[..base.len()].as_chunks_mut();
+        for index in 0..vectors.len() {
+            vectors[index] = self.finalize_pair::<S, N, IS_INLINE>(
+                simd,
+                load_words(index),
+                &base_vectors[index],
+            );
+        }
+        if !remainder.is_empty() {
+            let mut base = [0.0; _];
+            base[..remainder.len()].copy_from_slice(remainder);
+            let values =
+                self.finalize_pair::<S, N, IS_INLINE>(simd, load_words(vectors.len()), &base);
+            last_values.copy_from_slice(&values[..remainder.len()]);
+        }
+    }
+
     #[inline(always)]
     fn finalize_pair<S: Simd, const N: usize, const IS_INLINE: bool>(
         self,
         simd: S,
-        [low, high]: [&QuadSums<N>; 2],
+        words: [i64x8<S>; 4],
         base: &[f32; 2 * QUAD_LENGTH],
     ) -> [f32; 2 * QUAD_LENGTH] {
-        let (low, high) = (load_quad(simd, low), load_quad(simd, high));
-        let mut words = [i64x8::splat(simd, 0); 4];
-        for plane in 0..N {
-            words[plane] = low[plane].combine(high[plane]);
-        }
         let (sum, update) = self.compute_update::<S, N, IS_INLINE>(simd, words);
         let base = f32x8::load_array_ref(simd, base);
         let ((low, high), (low_update, high_update)) = (base.widen(), update.split());

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::AlignedBuffer;
 
-/// A tile needs at most its accumulators and their gathered sums at once.
+/// A tile needs at most its accumulators and the sums of redrawn masks at once.
 const MAX_SPARE_SUMS_COUNT: usize = 2;
 
 /// The buffers of one thread. They outlive a merge, since faulting in new pages for each one
