@@ -13,7 +13,7 @@ use std::{
 };
 
 use mergemesh_codec::{
-    Base, Container, Decoder, EncodeOptions, Factors, PayloadSource, encode_payload,
+    Base, Container, Decoder, EncodeOptions, Factors, PayloadSource, Reference, encode_payload,
 };
 use mergemesh_merge::{
     AlignedBuffer, ElementRange, Engine, EngineOptions, MemoryBudget, PayloadReader, PayloadScan,
@@ -29,10 +29,12 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// A layer has 13.6 million elements. `level` is an index of [`list_simd_levels`], and `case`
-/// selects the cases whose names contain it. `tile` overrides the size of a tile.
-const DEFAULT_OPTIONS: [(&str, &str); 8] = [
+/// selects the cases whose names contain it. `tile` overrides the size of a tile. In `container`
+/// 3, a run's second checkpoint is chained to its first.
+const DEFAULT_OPTIONS: [(&str, &str); 9] = [
     ("strategy", "ties"),
     ("density", "0.2"),
+    ("container", "3"),
     ("layers", "2"),
     ("threads", "1"),
     ("level", "0"),
@@ -150,7 +152,7 @@ impl PayloadSource for Delta {
 }
 
 /// A payload with the summary of its verification, which a node has before the merge starts.
-struct VerifiedReader(Decoder, ScanSummary);
+struct VerifiedReader(Arc<Decoder>, ScanSummary);
 
 impl PayloadReader for VerifiedReader {
     fn start_scan<'a>(
@@ -167,6 +169,10 @@ impl PayloadReader for VerifiedReader {
         buffer: &'a mut AlignedBuffer,
     ) -> io::Result<&'a mut [u8]> {
         self.0.read_elements(ranges, checksums, buffer)
+    }
+
+    fn get_reference_hash(&self) -> Option<Hash> {
+        self.0.get_reference_hash()
     }
 
     fn load_summary(&self) -> Option<ScanSummary> {
@@ -221,13 +227,14 @@ fn main() -> Result<()> {
     let recipe = Recipe::new(base_hash, &recipe_options, TieGroups::default())?;
     let time_case = |name: &str, run_case: &mut dyn FnMut(usize) -> Result<()>| -> Result<()> {
         let mut times = Vec::new();
-        // An even count of rounds ends at the first set.
+        // Each odd round returns to the first set, and is not timed.
         for round in
             (0..2 * options["rounds"].parse::<usize>()?).filter(|_| name.contains(options["case"]))
         {
             let start = Instant::now();
             run_case(round)?;
-            times.push(start.elapsed().as_secs_f64() * 1e9 / element_count as f64);
+            let time = start.elapsed().as_secs_f64() * 1e9 / element_count as f64;
+            times.extend((round % 2 == 0).then_some(time));
         }
         times.sort_by(f64::total_cmp);
         times
@@ -237,24 +244,39 @@ fn main() -> Result<()> {
     };
 
     println!("{element_count} elements; median (fastest) ns for each");
-    let mut readers = Vec::new();
+    let (mut readers, is_fleet_finalized) =
+        (Vec::<Arc<VerifiedReader>>::new(), options["container"] == "3");
     for (run_index, step_count) in (0..RUNS.len()).flat_map(|index| [(index, 0), (index, 1)]) {
         let layout = create_layout(layer_count, Dtype::F32)?;
         let delta = Delta::generate(layout, &elements, run_index, step_count);
-        let (base, trim_density) = (Some(base.clone()), recipe.get_trim_density());
-        let (encode_options, mut encoded) =
-            (EncodeOptions { base, trim_density, ..EncodeOptions::default() }, Vec::new());
+        let is_chained = is_fleet_finalized && step_count == 1 && delta.rank.is_none();
+        let reference = (readers.last().filter(|_| is_chained)).map(|reader| {
+            Reference::from_decoder(
+                create_contribution(run_index, 0).payload_hash,
+                reader.0.clone(),
+            )
+        });
+        let (base, trim_density, mut encoded) =
+            (Some(base.clone()), recipe.get_trim_density(), Vec::new());
+        let encode_options = EncodeOptions {
+            base,
+            trim_density,
+            reference,
+            is_fleet_finalized,
+            ..Default::default()
+        };
         encode_payload(&delta, Hash::default(), &encode_options, &mut encoded)?;
-        let file = store_bytes(&encoded)?;
+        let (file, EncodeOptions { base, reference, .. }) =
+            (store_bytes(&encoded)?, encode_options);
         let container = Container::read(&*file)?;
         let decoder =
-            Decoder::new(file, container, encode_options.base)?.with_simd_level(simd_level);
+            Decoder::with_reference(file, container, base, reference)?.with_simd_level(simd_level);
         let summary = decoder.verify_payload(None, 0)?.summary;
         if step_count == 0 {
             let verify = &mut |_| Ok(decoder.verify_payload(None, thread_count).map(drop)?);
             time_case(&format!("verify {}", RUNS[run_index].0), verify)?;
         }
-        readers.push(Arc::new(VerifiedReader(decoder, summary)));
+        readers.push(Arc::new(VerifiedReader(Arc::new(decoder), summary)));
     }
     let open_payload = |hash: &Hash| -> io::Result<Arc<dyn PayloadReader>> {
         if *hash == base_hash {
@@ -290,7 +312,7 @@ fn main() -> Result<()> {
     let mut cases: Vec<_> = (RUNS.iter().enumerate())
         .map(|(slot, (name, _))| (format!("replace {name}"), vec![slot], false))
         .collect();
-    cases.extend([1, 4].map(|slot| (format!("retract or add {}", RUNS[slot].0), vec![slot], true)));
+    cases.extend([1, 4].map(|slot| (format!("retract {}", RUNS[slot].0), vec![slot], true)));
     cases.push(("replace 3 checkpoints and adapter 16".into(), vec![0, 1, 2, 4], false));
     for (name, slots, is_retraction) in cases {
         time_case(&name, &mut |round| {
