@@ -196,7 +196,7 @@ fn store_bytes(bytes: &[u8]) -> Result<Arc<FileSource>> {
 
 /// The payload hash names the run and the step count. The slot makes it a payload of its own.
 fn create_contribution(slot: usize, step_count: u8) -> Contribution {
-    let mut payload_hash = Hash::default();
+    let mut payload_hash = Hash([1; 32]);
     payload_hash.0[..3].copy_from_slice(&[(slot % RUNS.len()) as u8, step_count, slot as u8]);
     let (contribution_id, weight) = (derive_contribution_id(&payload_hash, 0), WEIGHTS[slot % 8]);
     Contribution { contribution_id, payload_hash, weight: weight.try_into().unwrap() }
