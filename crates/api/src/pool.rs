@@ -67,6 +67,9 @@ pub struct PoolSummary {
     /// Null if the pool has never had a policy.
     #[schema(value_type = Option<Object>)]
     pub policy: Option<Policy>,
+    /// Whether the fleet is finalized, so that a push may use container 3.
+    #[serde(default)]
+    pub finalized: bool,
 }
 
 impl PoolSummary {

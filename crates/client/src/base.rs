@@ -40,6 +40,8 @@ pub struct BaseReference {
     pub size: u64,
     /// For [`mergemesh_codec::EncodeOptions::trim_density`].
     pub trim_density: Option<Density>,
+    /// For [`mergemesh_codec::EncodeOptions::is_fleet_finalized`].
+    pub is_fleet_finalized: bool,
 }
 
 impl BaseReference {
@@ -78,7 +80,7 @@ impl Client {
         let (pool, size) = (summary.get_address(), summary.base_size);
         let recipe = serde_json::from_value::<Recipe>(summary.recipe).ok();
         let trim_density = recipe.and_then(|recipe| recipe.get_trim_density());
-        Ok(BaseReference { pool, hash, size, trim_density })
+        Ok(BaseReference { pool, hash, size, trim_density, is_fleet_finalized: summary.finalized })
     }
 
     /// Returns the path of a verified copy of `base` in `cache_directory`.

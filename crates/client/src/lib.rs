@@ -24,6 +24,7 @@ mod partial;
 mod patch;
 mod removals;
 mod requests;
+mod slot_cache;
 mod slots;
 mod striping;
 mod transfer;
@@ -47,6 +48,7 @@ pub use freshness::Freshness;
 pub use output::{create_file, hash_file, replace_file};
 pub use partial::StagedFile;
 pub use removals::{RETRACTION_SEQUENCE, Removals};
+pub use slot_cache::SlotCache;
 pub use upload::Upload;
 
 /// Receives the transferred and the total bytes of an upload or a download. The total of an

@@ -1,12 +1,13 @@
 //! Pushes a payload that is encoded while it uploads.
 
 use std::{
-    io::{self, BufWriter, Write},
+    io::{self, Write},
+    mem,
     pin::pin,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use futures::{
     FutureExt, Stream, StreamExt,
     channel::oneshot,
@@ -19,14 +20,15 @@ use mergemesh_api::{
 };
 use mergemesh_codec::{
     CONTENT_TYPE, EncodeOptions, PayloadSource, compute_payload_hash, compute_sample_hash,
-    encode_payload, encode_with_progress,
+    encode_payload, encode_with_progress, find_damaged_reference,
 };
+use mergemesh_tensor::PayloadError;
 use mergemesh_types::{Hash, count_chunks};
 use reqwest::{Method, RequestBuilder, Response, header};
 use tokio::sync::{OnceCell, mpsc};
 
 use crate::{
-    Client, ClientError,
+    Client, ClientError, SlotCache,
     endpoint::{BodyPiece, Endpoint, UPLOAD_BUFFER_SIZE},
     requests::select_push_operation,
     slots::select_missing_head,
@@ -34,6 +36,9 @@ use crate::{
 
 /// The pieces between the encoder and the socket.
 const QUEUE_CAPACITY: usize = 4;
+
+/// The bytes of a small step would take most of its encoding to fill a piece.
+const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A payload up to this size is hashed in less time than a request about its sample takes.
 const MAX_HASHED_SIZE: u64 = 4 << 20;
@@ -49,6 +54,7 @@ pub struct Upload {
     payload_hash: Arc<OnceCell<Hash>>,
     /// Whether the body is the canonical form instead of the encoding.
     is_plain: bool,
+    slot_cache: Option<Arc<SlotCache>>,
 }
 
 #[derive(Default)]
@@ -65,21 +71,34 @@ struct BodyWriter {
     sender: mpsc::Sender<io::Result<BodyPiece>>,
     state: Arc<Mutex<UploadState>>,
     canonical_size: u64,
+    buffer: Vec<u8>,
+    /// From this time on, a write is sent even if `buffer` is not full.
+    flush_time: Instant,
 }
 
 impl Write for BodyWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= UPLOAD_BUFFER_SIZE || Instant::now() >= self.flush_time {
+            self.flush()?;
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let bytes = mem::take(&mut self.buffer);
+        self.buffer.reserve(bytes.len());
         let mut state = self.state.lock().unwrap();
         state.sent_size += bytes.len() as u64;
         let ratio = self.canonical_size as f64 / state.canonical_position.max(1) as f64;
         let (position, estimated_size) = (state.sent_size, (state.sent_size as f64 * ratio) as u64);
         drop(state);
-        let piece = BodyPiece { bytes: Bytes::copy_from_slice(bytes), position, estimated_size };
+        let piece = BodyPiece { bytes: bytes.into(), position, estimated_size };
         self.sender.blocking_send(Ok(piece)).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
+        self.flush_time = Instant::now() + MAX_PIECE_INTERVAL;
         Ok(())
     }
 }
@@ -106,7 +125,32 @@ impl Upload {
             precondition: Arc::new(|| Ok(())),
             payload_hash: Arc::default(),
             is_plain: false,
+            slot_cache: None,
         }
+    }
+
+    /// Encodes against the last payload in `slot_cache`, and makes this one the last once it is saved.
+    pub fn set_slot_cache(&mut self, slot_cache: SlotCache) {
+        self.options.reference = slot_cache.get_reference();
+        self.slot_cache = Some(Arc::new(slot_cache));
+    }
+
+    /// Returns the upload in the encoding that every node accepts, if `error` may be due to another.
+    fn create_fallback(&self, error: &ClientError) -> Option<Self> {
+        let is_chained = self.options.reference.is_some();
+        let needs_fallback = match error {
+            ClientError::Api(error) if error.code == ErrorCode::ReferenceUnavailable => true,
+            // The cache is damaged, or the node runs the previous release.
+            ClientError::Api(error) => {
+                error.message.contains(&PayloadError::MalformedEncoding(String::new()).to_string())
+            }
+            ClientError::ReadPayload(error) => find_damaged_reference(error).is_some(),
+            _ => false,
+        };
+        let options =
+            EncodeOptions { reference: None, is_fleet_finalized: false, ..self.options.clone() };
+        (needs_fallback && (is_chained || self.options.is_fleet_finalized))
+            .then(|| Self { options, ..self.clone() })
     }
 
     /// Returns an upload that no node can accept before the sender has sent its approval.
@@ -217,18 +261,24 @@ impl Upload {
             }
             writer.write_all(chunk)?;
         }
-        Ok(())
+        writer.flush()
     }
 
-    fn write_body(&self, writer: BodyWriter) -> io::Result<()> {
+    fn write_body(&self, mut writer: BodyWriter) -> io::Result<()> {
         if self.is_plain {
             return self.write_plain_body(writer);
         }
         let state = writer.state.clone();
         let report_position = |position| state.lock().unwrap().canonical_position = position;
-        let output = BufWriter::with_capacity(UPLOAD_BUFFER_SIZE, writer);
         let confirm_payload = || (self.precondition)().map(|()| self.payload_hash.get().copied());
-        encode_with_progress(&*self.source, confirm_payload, &self.options, output, report_position)
+        let Self { source, options, .. } = self;
+        let encode = |output: &mut dyn Write| {
+            encode_with_progress(&**source, confirm_payload, options, output, report_position)
+        };
+        match &self.slot_cache {
+            Some(cache) => cache.record_container(source, options, &mut writer, encode),
+            None => encode(&mut writer),
+        }
     }
 
     /// Starts a thread that writes the body, and that ends once the stream is dropped.
@@ -237,8 +287,13 @@ impl Upload {
         state: Arc<Mutex<UploadState>>,
     ) -> impl Stream<Item = io::Result<BodyPiece>> + use<> {
         let ((sender, mut receiver), upload) = (mpsc::channel(QUEUE_CAPACITY), self.clone());
-        let canonical_size = self.source.get_size();
-        let writer = BodyWriter { sender: sender.clone(), state: state.clone(), canonical_size };
+        let writer = BodyWriter {
+            sender: sender.clone(),
+            state: state.clone(),
+            canonical_size: self.source.get_size(),
+            buffer: Vec::new(),
+            flush_time: Instant::now(),
+        };
         std::thread::spawn(move || {
             if let Err(error) = upload.write_body(writer)
                 && !sender.is_closed()
@@ -276,6 +331,23 @@ impl Client {
         upload: &Upload,
     ) -> Result<(PushResponse, u64), ClientError> {
         parameters.validate()?;
+        let (response, size) = self.push_with_head(pool, parameters, upload).await?;
+        if let Some(cache) = upload.slot_cache.clone() {
+            let payload_hash = response.payload_hash;
+            let commit_payload =
+                move |it: &Upload| cache.commit_payload(&it.source, &it.options, payload_hash);
+            // Without the cache, the next push is only larger.
+            let _ = upload.read_source(commit_payload).await;
+        }
+        Ok((response, size))
+    }
+
+    async fn push_with_head(
+        &self,
+        pool: &PoolAddress,
+        parameters: &PushParameters,
+        upload: &Upload,
+    ) -> Result<(PushResponse, u64), ClientError> {
         // An upload that starts with its hash gains nothing. The node checks a parent only before
         // the upload, for which it needs the newest records.
         let can_start_early = !upload.starts_with_hash() && parameters.parent.is_none();
@@ -331,7 +403,12 @@ impl Client {
                     result => return Ok((endpoint.read_json(result?).await?, 0)),
                 }
             }
-            let (response, size) = match upload.send_encoded_body(endpoint, build_request).await {
+            let mut result = upload.send_encoded_body(endpoint, build_request).await;
+            if let Some(fallback) = result.as_ref().err().and_then(|it| upload.create_fallback(it))
+            {
+                result = fallback.send_encoded_body(endpoint, build_request).await;
+            }
+            let (response, size) = match result {
                 Err(ClientError::Api(error)) if error.message.ends_with(PLAIN_UPLOAD_HINT) => {
                     upload.send_plain_body(endpoint, build_request()).await?
                 }

@@ -46,6 +46,10 @@ impl Base {
         Arc::new(Self { id: create_cache_id(), hash, layout, source: None })
     }
 
+    pub fn has_elements(&self) -> bool {
+        self.source.is_some()
+    }
+
     pub fn get_hash(&self) -> Hash {
         self.hash
     }

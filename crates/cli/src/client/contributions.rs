@@ -74,7 +74,12 @@ fn create_codec_parser() -> impl TypedValueParser<Value = Codec> {
     PossibleValuesParser::new(Codec::VARIANTS).try_map(|name| name.parse())
 }
 
-pub async fn push_delta(client: &Client, arguments: PushArguments, output: Output) -> Result<()> {
+pub async fn push_delta(
+    client: &Client,
+    team: &str,
+    arguments: PushArguments,
+    output: Output,
+) -> Result<()> {
     let PushArguments {
         pool,
         path,
@@ -94,10 +99,12 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
     let pool = summary.get_address();
     let mut parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
     parameters.validate()?;
+    let mut slot_name = parameters.slot.clone();
     if let Some(id) = replaces {
         // A wrong id fails the command before anything is pushed.
         let id = resolve_contribution(client, &pool, &id).await?;
-        parameters.replaces = Some(client.get_contribution(&pool, &id).await?.contribution_id);
+        let entry = client.get_contribution(&pool, &id).await?;
+        (parameters.replaces, slot_name) = (Some(entry.contribution_id), entry.slot);
     }
     let lacks_slot = !stage && parameters.slot.is_none() && parameters.replaces.is_none();
     let (path, base_path) = (&path, base.as_deref());
@@ -111,6 +118,7 @@ pub async fn push_delta(client: &Client, arguments: PushArguments, output: Outpu
         max_norm,
         codec,
         is_resubmission: resubmit,
+        team_slot: slot_name.as_deref().map(|slot| (team, slot)),
     };
     let PushedInput { response: pushed, uploaded_size, report } =
         push_input(client, &pool, parameters, input).await?;

@@ -29,6 +29,7 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use mergemesh_api::{ApiError, ByteCounts, ErrorCode, EventParameters, TeamAction};
+use mergemesh_auth::read_unverified_claims;
 use mergemesh_client::{Client, ClientConfig};
 
 use self::teams::Target;
@@ -114,11 +115,13 @@ pub async fn run_command(
     options: ClientOptions,
     output: Output,
 ) -> Result<()> {
+    let claims = options.token.as_deref().and_then(|it| read_unverified_claims(it.trim()).ok());
     let client = &create_client(options)?.with_freshness(freshness::select_freshness(&command));
     match command {
         ClientCommand::Pool(command) => pool::run_command(client, command, output).await,
         ClientCommand::Push(arguments) => {
-            contributions::push_delta(client, arguments, output).await
+            let team = claims.map(|claims| claims.principal.team).unwrap_or_default();
+            contributions::push_delta(client, &team, arguments, output).await
         }
         ClientCommand::FetchStart(arguments) => {
             start_model::fetch_start(client, arguments, output).await

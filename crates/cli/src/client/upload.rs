@@ -7,7 +7,7 @@ use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushRespon
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
-use mergemesh_client::{BaseReference, Client, Upload};
+use mergemesh_client::{BaseReference, Client, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
 use mergemesh_types::{Hash, Norm};
@@ -25,6 +25,7 @@ use crate::{
 
 pub(super) const BASE_DIRECTORY: &str = "bases";
 const FILE_DIRECTORY: &str = "files";
+const SLOT_DIRECTORY: &str = "slots";
 /// For a delta this much smaller than the base, verifying the base takes longer than it saves.
 const MAX_BASE_RATIO: u64 = 4;
 
@@ -42,6 +43,8 @@ pub struct PushInput<'a> {
     pub max_norm: Option<Norm>,
     pub codec: Codec,
     pub is_resubmission: bool,
+    /// The team and the name of the slot that is written.
+    pub team_slot: Option<(&'a str, &'a str)>,
 }
 
 pub struct PushedInput {
@@ -82,11 +85,25 @@ impl Pusher<'_> {
         Ok(self.base.insert(copy).clone())
     }
 
+    /// Only a difference from the base can be encoded against the slot's previous payload.
+    fn open_slot_cache(&self, base: &Arc<Base>) -> Option<SlotCache> {
+        let can_chain = self.reference.is_fleet_finalized && base.has_elements();
+        let (team, slot) = self.input.team_slot.filter(|_| can_chain)?;
+        let directory = find_cache_directory()?.join(SLOT_DIRECTORY);
+        Some(SlotCache::open(SlotCache::get_directory(&directory, self.pool, team, slot), base))
+    }
+
     fn create_upload(&self, source: Arc<dyn PayloadSource>, base: Arc<Base>) -> Upload {
-        let (base, trim_density, codec) =
-            (Some(base), self.reference.trim_density, self.input.codec);
-        let options = EncodeOptions { base, trim_density, codec, ..Default::default() };
+        let slot_cache = self.open_slot_cache(&base);
+        let options = EncodeOptions {
+            base: Some(base),
+            is_fleet_finalized: self.reference.is_fleet_finalized,
+            trim_density: self.reference.trim_density,
+            codec: self.input.codec,
+            ..Default::default()
+        };
         let mut upload = Upload::new(source, options);
+        slot_cache.into_iter().for_each(|cache| upload.set_slot_cache(cache));
         if let Some(copy) = &self.base {
             upload.precondition = Arc::new(copy.create_precondition());
         }

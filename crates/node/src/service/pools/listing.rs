@@ -48,6 +48,7 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         problems: describe_pool_problems(core, pool_id),
         conflicting_files: conflicting_files.collect(),
         policy: pool.policy.get_policy().cloned(),
+        finalized: core.is_finalized(),
         deletion: pool.is_deleted().then(|| DeletionSummary {
             deleted_at_ms: pool.lifecycle.get_deletion_time_ms(),
             unobserved_count: pool.count_unobserved_writes() as u64,
