@@ -20,8 +20,8 @@ use crate::{
     adapter::{DoraFactors, Product},
     conversion::Update,
     error::Result,
-    rounding::find_origin,
-    tensors::{FloatTensor, Part, find_overlaps},
+    rounding::select_origin,
+    tensors::{FloatTensor, Part, find_overlaps, round_values},
 };
 
 /// The rows of a product that one tensor of the delta uses.
@@ -133,8 +133,10 @@ impl Change {
     fn read_origins(&self, range: Range<u64>, values: &[f32]) -> io::Result<Vec<f32>> {
         let mut origins = self.base.read_values(range)?;
         if let Some(dtype) = self.rounding_dtype {
-            for (origin, &value) in origins.iter_mut().zip(values) {
-                *origin = find_origin(value, *origin, dtype);
+            let mut rounded = origins.clone();
+            round_values(&mut rounded, dtype);
+            for ((origin, &value), rounded) in origins.iter_mut().zip(values).zip(rounded) {
+                *origin = select_origin(value, *origin, rounded);
             }
         }
         Ok(origins)

@@ -31,10 +31,15 @@ fn is_roundable(Update { base, replacement, .. }: &Update, dtype: FloatDtype) ->
 }
 
 /// Returns what is subtracted from `value`, if training started from `base` in `dtype`.
-pub(crate) fn find_origin(value: f32, base: f32, dtype: FloatDtype) -> f32 {
-    let rounded = round_value(base, dtype);
+fn find_origin(value: f32, base: f32, dtype: FloatDtype) -> f32 {
+    select_origin(value, base, round_value(base, dtype))
+}
+
+/// Like [`find_origin`], for a `base` that is `rounded` already.
+#[inline]
+pub(crate) fn select_origin(value: f32, base: f32, rounded: f32) -> f32 {
     // The rows that an input omits have the base's own values.
-    if value != base && base.is_finite() && rounded.is_finite() { rounded } else { base }
+    if (value != base) & base.is_finite() & rounded.is_finite() { rounded } else { base }
 }
 
 /// Sums over the samples of some tensors. They are sequential, and so the same on every machine.

@@ -2,10 +2,13 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use half::{bf16, f16, prelude::*};
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{CheckpointReader, FloatDtype, Tensor};
 
 const BLOCK_ELEMENT_COUNT: u64 = 1 << 16;
+/// Nearly every trained tensor differs from the base within this many elements.
+const PROBE_ELEMENT_COUNT: u64 = 1 << 11;
 
 /// Yields the bytes of the tensor at `index`, in blocks of whole elements.
 pub(crate) fn iter_byte_blocks(
@@ -29,6 +32,15 @@ pub(crate) fn round_value(value: f32, dtype: FloatDtype) -> f32 {
     let mut bytes = [0; 4];
     dtype.encode_element(value, &mut bytes[..dtype.get_size()]);
     dtype.decode_element(&bytes)
+}
+
+/// Applies [`round_value`] to each of `values`, with a loop for each dtype so that it vectorizes.
+pub(crate) fn round_values(values: &mut [f32], dtype: FloatDtype) {
+    match dtype {
+        FloatDtype::F32 => {}
+        FloatDtype::BF16 => values.iter_mut().for_each(|it| *it = bf16::from_f32(*it).to_f32()),
+        FloatDtype::F16 => Vec::<f16>::from_f32_slice(values).convert_to_f32_slice(values),
+    }
 }
 
 /// A range of a tensor's elements, which come from consecutive elements of `source`.
@@ -223,23 +235,27 @@ impl FloatTensor {
         if self.get_tensor().shape != original.get_tensor().shape {
             return Ok(false);
         }
-        let saved_dtype = self.get_saved_dtype();
+        let (saved_dtype, count) = (self.get_saved_dtype(), self.get_tensor().count_elements());
         let [mut buffer, mut original_buffer] = <[AlignedBuffer; 2]>::default();
-        for block in iter_blocks(0..self.get_tensor().count_elements()) {
+        let [mut values, mut originals, mut rounded] = <[Vec<f32>; 3]>::default();
+        let probe_end = count.min(PROBE_ELEMENT_COUNT);
+        for block in iter_blocks(0..probe_end).chain(iter_blocks(probe_end..count)) {
             let bytes = self.read_into(&block, &mut buffer)?;
             let original_bytes = original.read_into(&block, &mut original_buffer)?;
-            // Comparing bytes vectorizes, and a frozen tensor is compared to its end.
             if self.dtype == original.dtype && bytes == original_bytes {
                 continue;
             }
-            let [values, originals] =
-                [(self.dtype, bytes), (original.dtype, original_bytes)].map(|(dtype, bytes)| {
-                    bytes.chunks(dtype.get_size()).map(move |e| dtype.decode_element(e))
-                });
-            if !values.zip(originals).all(|(value, original)| {
-                value == original
-                    || value == round_value(original, saved_dtype)
-                    || value.is_nan() && original.is_nan()
+            values.clear();
+            originals.clear();
+            self.dtype.decode_elements(bytes, &mut values);
+            original.dtype.decode_elements(original_bytes, &mut originals);
+            rounded.clone_from(&originals);
+            round_values(&mut rounded, saved_dtype);
+            // Without a branch this vectorizes, and a frozen tensor is compared to its end.
+            let elements = values.iter().zip(&originals).zip(&rounded);
+            if !elements.fold(true, |is_copy, ((value, original), rounded)| {
+                let are_nan = value.is_nan() & original.is_nan();
+                is_copy & ((value == original) | (value == rounded) | are_nan)
             }) {
                 return Ok(false);
             }

@@ -182,6 +182,8 @@ class PushResult(_Result):
     replica_regions: list[str]
     file_differences: list[FileDifference]
     missing_tensors: list[str]
+    uploaded_size: int
+    """The bytes of the last attempt's upload, or 0 if the node had the payload."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:

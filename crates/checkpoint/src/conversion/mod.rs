@@ -11,10 +11,12 @@ mod update;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    io,
+    sync::{Arc, OnceLock},
 };
 
 use mergemesh_tensor::{CheckpointReader, Layout, Tensor};
+use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -70,6 +72,8 @@ pub struct Conversion<'a> {
     /// The pool's base, if `base` is a merged version of it.
     original_base: Option<Arc<CheckpointReader>>,
     rounds_base: bool,
+    /// The indexes of the `updates` whose replacement equals the base's tensor.
+    copy_indexes: OnceLock<BTreeSet<usize>>,
 }
 
 impl<'a> Conversion<'a> {
@@ -111,6 +115,7 @@ impl<'a> Conversion<'a> {
             missing_tensors: Vec::new(),
             original_base: None,
             rounds_base: true,
+            copy_indexes: OnceLock::new(),
         };
         conversion.add_updates()?;
         Ok(conversion)
@@ -244,13 +249,25 @@ impl<'a> Conversion<'a> {
         }
     }
 
+    /// A frozen tensor is read to its end, so this is done once, and on all cores.
+    fn find_copy_indexes(&self) -> Result<&BTreeSet<usize>> {
+        if let Some(indexes) = self.copy_indexes.get() {
+            return Ok(indexes);
+        }
+        let compare_update = |(&index, update): (&usize, &Update)| {
+            let is_copy = update.replacement.as_ref()?.is_copy_of(&update.base);
+            is_copy.map(|is_copy| is_copy.then_some(index)).transpose()
+        };
+        let indexes = self.updates.par_iter().filter_map(compare_update);
+        let indexes = indexes.collect::<io::Result<_>>()?;
+        Ok(self.copy_indexes.get_or_init(|| indexes))
+    }
+
     /// Returns the updates of the tensors that differ from the base's.
     fn list_changes(&self) -> Result<Vec<Update>> {
-        let mut changes = Vec::new();
-        for mut update in self.updates.values().cloned() {
-            if let Some(replacement) = &update.replacement
-                && replacement.is_copy_of(&update.base)?
-            {
+        let (mut changes, copy_indexes) = (Vec::new(), self.find_copy_indexes()?);
+        for (index, mut update) in self.updates.clone() {
+            if copy_indexes.contains(&index) {
                 update.replacement = None;
             }
             if update.replacement.is_some() || !update.products.is_empty() {

@@ -1,6 +1,7 @@
 //! The commands that call a node's HTTP API.
 
 mod adapted_model;
+mod base_checksum;
 mod base_copy;
 mod channels;
 mod contributions;

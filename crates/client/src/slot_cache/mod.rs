@@ -23,6 +23,7 @@ use mergemesh_codec::{
 use mergemesh_tensor::FileSource;
 use mergemesh_types::{CHUNK_SIZE, Hash};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tempfile::{NamedTempFile, TempPath};
 
 use self::eviction::{compute_size_limit, evict_slots};
@@ -147,7 +148,9 @@ impl SlotCache {
 
     fn create_file(&self) -> io::Result<(BufWriter<LimitedWriter>, TempPath)> {
         fs::create_dir_all(&self.directory)?;
-        let remaining_size = compute_size_limit(&self.directory, 0)?;
+        // A write past `ulimit -f` would kill the process.
+        let max_file_size = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        let remaining_size = compute_size_limit(&self.directory, 0)?.min(max_file_size);
         let (file, path) = NamedTempFile::new_in(&self.directory)?.into_parts();
         Ok((BufWriter::with_capacity(CHUNK_SIZE, LimitedWriter { file, remaining_size }), path))
     }
