@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
-use super::{ModelType, TABLE, find_model_type};
+use super::{ModelType, find_model_type, find_type_by_name};
 use crate::config::{flatten_value, is_metadata_key, normalize_key, normalize_numbers};
 
 const ROPE_PREFIX: &str = "rope_parameters.";
@@ -175,7 +175,7 @@ impl LoadedConfig {
                 self.values.insert(type_key.clone(), json!(name));
             }
             let child_model =
-                self.values.get(&type_key).and_then(|name| TABLE.types.get(name.as_str()?));
+                self.values.get(&type_key).and_then(|name| find_type_by_name(name.as_str()?));
             self.apply_type(&format!("{prefix}{child}."), child_model, null_values, &derived_keys);
         }
     }

@@ -6,11 +6,11 @@ mod loaded_config;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
 };
 
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 
 pub(crate) use self::{
     declared_ties::{DeclaredTies, MatrixRole, TieKey},
@@ -40,25 +40,39 @@ struct ModelType {
     conv1d_modules: Vec<String>,
 }
 
+/// Parsing every type would delay the first byte of each push.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct LazyModelType {
+    json: Box<RawValue>,
+    #[serde(skip)]
+    parsed: OnceLock<ModelType>,
+}
+
 #[derive(Deserialize)]
 struct TypeTable {
     /// The classes with an output projection that can be tied.
     head_classes: BTreeSet<String>,
     /// By `model_type`, or by the `_class_name` of diffusers.
-    types: BTreeMap<String, ModelType>,
+    types: BTreeMap<String, LazyModelType>,
 }
 
 static TABLE: LazyLock<TypeTable> = LazyLock::new(|| {
     serde_json::from_str(include_str!("model_types.json")).expect("the exported types are valid")
 });
 
+fn find_type_by_name(name: &str) -> Option<&'static ModelType> {
+    let LazyModelType { json, parsed } = TABLE.types.get(name)?;
+    Some(parsed.get_or_init(|| serde_json::from_str(json.get()).expect("a test parses every type")))
+}
+
 fn find_model_type(config: &Value) -> Option<&'static ModelType> {
-    TABLE.types.get(config["model_type"].as_str().or(config["_class_name"].as_str())?)
+    find_type_by_name(config["model_type"].as_str().or(config["_class_name"].as_str())?)
 }
 
 /// Returns the known types of a model and of its submodels.
 fn list_known_types(config: &Value) -> Vec<&'static ModelType> {
-    list_model_types(config).into_iter().filter_map(|name| TABLE.types.get(name)).collect()
+    list_model_types(config).into_iter().filter_map(find_type_by_name).collect()
 }
 
 pub(crate) fn is_known_model(config: &Value) -> bool {

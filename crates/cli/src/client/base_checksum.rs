@@ -93,7 +93,8 @@ mod tests {
         let spec = TensorSpec { name: "w".into(), dtype: Dtype::U8, shape: vec![size] };
         let layout = Layout::new(vec![spec]).unwrap();
         let compute_checksum = |changed_index: Option<u64>, range: Range<u64>| {
-            let data = Vec::from_iter((0..size).map(|index| u8::from(Some(index) == changed_index)));
+            let data =
+                Vec::from_iter((0..size).map(|index| u8::from(Some(index) == changed_index)));
             let file = tempfile::NamedTempFile::new().unwrap();
             fs::write(&file, [layout.get_header(), &data].concat()).unwrap();
             let reader = ChecksumReader::new(CheckpointReader::open(&[&file]).unwrap().into());

@@ -76,7 +76,8 @@ impl BaseCopy {
 
     /// Blocks until the copy is verified, and fails unless it is the pool's base.
     pub fn wait_for_check(&self) -> Result<(), CheckpointError> {
-        let describe_error = |cause| CheckpointError::InvalidFile { path: self.path.clone(), cause };
+        let describe_error =
+            |cause| CheckpointError::InvalidFile { path: self.path.clone(), cause };
         let checksum = self.checksum_reader.compute_checksum();
         let checksum = checksum.map_err(|error| describe_error(error.to_string()))?;
         if Some(checksum) != self.expected_checksum {
