@@ -112,12 +112,20 @@ pub struct DuplicateParameters {
     /// The BLAKE3 hash of the first, the middle and the last 256 KiB chunk of the canonical form.
     #[param(value_type = String)]
     pub sample_hash: Hash,
+    /// The payload against which the upload would be encoded.
+    #[param(value_type = Option<String>)]
+    pub reference_hash: Option<Hash>,
+    /// The size of that payload's canonical form.
+    pub reference_size: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DuplicateResponse {
     /// Whether a push with `duplicate_of` may succeed on this node.
     pub may_exist: bool,
+    /// Whether an upload against `reference_hash` would get `reference_unavailable`.
+    #[serde(default)]
+    pub reference_unavailable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

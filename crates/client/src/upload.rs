@@ -199,18 +199,25 @@ impl Upload {
         self.source.get_size() <= MAX_HASHED_SIZE || self.payload_hash.initialized()
     }
 
-    /// Returns whether the node may hold the payload, so that its hash is worth computing.
-    async fn may_be_duplicate(&self, endpoint: &Endpoint, pool: &str) -> Result<bool, ClientError> {
+    /// Asks whether the node may hold the payload, so that its hash is worth computing, and whether it
+    /// holds the reference payload.
+    async fn query_payloads(
+        &self,
+        endpoint: &Endpoint,
+        pool: &str,
+    ) -> Result<DuplicateResponse, ClientError> {
         if self.starts_with_hash() {
-            return Ok(true);
+            return Ok(DuplicateResponse { may_exist: true, reference_unavailable: false });
         }
-        let size = self.source.get_size();
-        let sample_hash = self.read_source(|upload| compute_sample_hash(&*upload.source)).await?;
+        let reference = self.options.reference.as_ref().map(|reference| reference.get_payload());
+        let query = DuplicateParameters {
+            size: self.source.get_size(),
+            sample_hash: self.read_source(|upload| compute_sample_hash(&*upload.source)).await?,
+            reference_hash: reference.map(|payload| payload.hash),
+            reference_size: reference.map(|payload| payload.size),
+        };
         let request = endpoint.build_request(Method::GET, &["pools", pool, "duplicates"]);
-        let request = request.query(&DuplicateParameters { size, sample_hash });
-        let response: DuplicateResponse =
-            endpoint.read_json(endpoint.send_request(request).await?).await?;
-        Ok(response.may_exist)
+        endpoint.read_json(endpoint.send_request(request.query(&query)).await?).await
     }
 
     /// A node evicts only for an upload whose size it knows. Finding that size takes a pass of its
@@ -393,7 +400,11 @@ impl Client {
             let segments = ["pools", pool, "contributions"];
             let build_request =
                 || endpoint.build_request(Method::POST, &segments).query(parameters);
-            if upload.may_be_duplicate(endpoint, pool).await? {
+            let DuplicateResponse { may_exist, reference_unavailable } =
+                upload.query_payloads(endpoint, pool).await?;
+            let mut upload = upload.clone();
+            upload.options.reference.take_if(|_| reference_unavailable);
+            if may_exist {
                 let request =
                     build_request().query(&[("duplicate_of", upload.compute_hash().await?)]);
                 // The hash may have been computed before the precondition was extended.

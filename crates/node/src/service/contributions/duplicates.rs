@@ -39,7 +39,7 @@ impl Node {
         &self,
         address: &PoolAddress,
         principal: &Principal,
-        DuplicateParameters { size, sample_hash }: DuplicateParameters,
+        DuplicateParameters { size, sample_hash, reference_hash, reference_size }: DuplicateParameters,
     ) -> Result<DuplicateResponse, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         let files: Vec<_> = {
@@ -64,7 +64,10 @@ impl Node {
         if !may_exist {
             self.check_push_rate(&pool_id, principal)?;
         }
-        Ok(DuplicateResponse { may_exist })
+        let reference = reference_hash.zip(reference_size).map(|(hash, size)| BlobRef { hash, size });
+        let reference_unavailable =
+            reference.is_some() && self.check_reference(pool_id, &principal.team, reference).is_err();
+        Ok(DuplicateResponse { may_exist, reference_unavailable })
     }
 
     /// Returns the payload and its norm, if the team has pushed it and its values fit the weight of `rules`.
