@@ -250,3 +250,18 @@ def test_the_checksum_finds_a_damaged_base_with_its_old_modification_time(client
     checkpoint = next(run)
     pushed = push_checkpoint(client, pool, checkpoint)
     assert_pool_has(client, pool, pushed.contribution_id, checkpoint)
+
+
+def test_a_run_from_a_merged_version_is_chained_too(client, pool, run):
+    first = push_checkpoint(client, pool, next(run), "start")
+    start = client.pull(pool, "start.safetensors", includes=first.contribution_id)
+    weights = {name: value.float() for name, value in load_file(start.path).items()}
+    sizes = []
+    for scale in 1e-3, 1e-5:
+        weights = {name: it + scale * torch.randn(it.shape) for name, it in weights.items()}
+        checkpoint = {name: value.bfloat16() for name, value in weights.items()}
+        options = {"checkpoint": True, "parent": start.set_digest}
+        pushed = client.push(pool, checkpoint, slot="run", **options)
+        sizes.append(pushed.uploaded_size)
+    assert sizes[1] < sizes[0] / 3
+    assert_pool_has(client, pool, pushed.contribution_id, checkpoint)

@@ -51,6 +51,8 @@ pub struct Delta {
     /// One for each tensor of `layout`.
     changes: Vec<Change>,
     factors: FactorCache,
+    /// Whether a merged version is subtracted, and not the base that an encoder has.
+    has_parent: bool,
 }
 
 /// Fills `output` with the elements of `checkpoint - base` from index `start` on.
@@ -229,7 +231,7 @@ impl Change {
 }
 
 impl Delta {
-    pub(crate) fn new(mut updates: Vec<Update>) -> Result<Self> {
+    pub(crate) fn new(mut updates: Vec<Update>, has_parent: bool) -> Result<Self> {
         let create_spec = |Update { base, .. }: &Update| TensorSpec {
             name: base.get_tensor().name.clone(),
             dtype: Dtype::F32,
@@ -245,7 +247,7 @@ impl Delta {
         if changes.iter().all(Change::is_untrained_dora) {
             return Err(PayloadError::ZeroDelta.into());
         }
-        Ok(Self { layout, changes, factors })
+        Ok(Self { layout, changes, factors, has_parent })
     }
 
     /// Writes the delta to the empty file `output`.
@@ -293,6 +295,22 @@ impl ChunkSource for Delta {
 impl PayloadSource for Delta {
     fn get_layout(&self) -> &Layout {
         &self.layout
+    }
+
+    fn read_checkpoint(
+        &self,
+        tensor_index: usize,
+        elements: &Range<u64>,
+        buffer: &mut AlignedBuffer,
+    ) -> io::Result<Option<FloatDtype>> {
+        match &self.changes[tensor_index] {
+            Change { replacement: Some(values), rounding_dtype: None, terms, .. }
+                if terms.is_empty() && !self.has_parent =>
+            {
+                values.read_into(elements, buffer).map(|_| Some(values.dtype))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn get_rank(&self, tensor_index: usize) -> Option<usize> {

@@ -213,7 +213,8 @@ impl<'a> Conversion<'a> {
     }
 
     /// Makes running statistics relative to the pool's base. A merge adds their average to that
-    /// base, so a difference from a merged version could make a variance negative.
+    /// base, so a difference from a merged version could make a variance negative. It is also
+    /// required if the delta of a merged version is encoded against the base.
     pub fn set_original_base(&mut self, original_base: Arc<CheckpointReader>) {
         self.original_base = Some(original_base);
     }
@@ -229,7 +230,9 @@ impl<'a> Conversion<'a> {
     /// one and the input does not show from which of them its training started.
     pub fn create_alternative_delta(&self) -> Result<Option<Delta>> {
         let changes = self.list_changes()?;
-        has_ambiguous_start(changes.clone())?.then(|| Delta::new(changes)).transpose()
+        has_ambiguous_start(changes.clone())?
+            .then(|| Delta::new(changes, self.original_base.is_some()))
+            .transpose()
     }
 
     /// Returns the original base's tensor, if that is subtracted instead of `tensor`.
@@ -295,6 +298,6 @@ impl<'a> Conversion<'a> {
         if self.rounds_base {
             assign_start_dtypes(&mut changes)?;
         }
-        Ok((Delta::new(changes)?, report))
+        Ok((Delta::new(changes, self.original_base.is_some())?, report))
     }
 }

@@ -1,6 +1,10 @@
 //! Turns the input of `push` into an upload, with as little of the pool's base as that needs.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
@@ -85,16 +89,21 @@ impl Pusher<'_> {
         Ok(self.base.insert(copy).clone())
     }
 
-    /// Only a difference from the base can be encoded against the slot's previous payload.
-    fn open_slot_cache(&self, base: &Arc<Base>) -> Option<SlotCache> {
-        let can_chain = self.reference.is_fleet_finalized && base.has_elements();
-        let (team, slot) = self.input.team_slot.filter(|_| can_chain)?;
+    fn find_slot_directory(&self) -> Option<PathBuf> {
+        let (team, slot) = self.input.team_slot.filter(|_| self.reference.is_fleet_finalized)?;
         let directory = find_cache_directory()?.join(SLOT_DIRECTORY);
-        Some(SlotCache::open(SlotCache::get_directory(&directory, self.pool, team, slot), base))
+        Some(SlotCache::get_directory(&directory, self.pool, team, slot))
+    }
+
+    fn is_checkpoint(&self) -> bool {
+        self.input.arguments.checkpoint && !self.source.is_adapter()
     }
 
     fn create_upload(&self, source: Arc<dyn PayloadSource>, base: Arc<Base>) -> Upload {
-        let slot_cache = self.open_slot_cache(&base);
+        // Factors are never chained, and nor is a delta that is encoded without the base.
+        let directory =
+            self.find_slot_directory().filter(|_| base.has_elements() || self.is_checkpoint());
+        let slot_cache = directory.map(|directory| SlotCache::open(directory, &base));
         let options = EncodeOptions {
             base: Some(base),
             is_fleet_finalized: self.reference.is_fleet_finalized,
@@ -177,8 +186,15 @@ impl Pusher<'_> {
         }
         if let Some(parent) = parent {
             let mut conversion = Conversion::new(&parent.model, base_files, &source)?;
-            if conversion.has_running_statistics() {
-                conversion.set_original_base(self.open_base(&directory).await?.reader.clone());
+            // Only a chained encoding gains from the base, so a run's first push needs no copy.
+            let is_chained = self.is_checkpoint()
+                && self.find_slot_directory().is_some_and(|it| SlotCache::has_payload(&it));
+            if is_chained || conversion.has_running_statistics() {
+                let copy = self.open_base(&directory).await?;
+                conversion.set_original_base(copy.reader.clone());
+                if is_chained {
+                    return self.select_upload(&conversion, copy.create_base()).await;
+                }
             }
             let layout = client.fetch_base_layout(&self.reference).await?;
             let base = Base::without_elements(self.reference.hash, Arc::new(layout));

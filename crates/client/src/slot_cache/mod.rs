@@ -127,10 +127,15 @@ impl SlotCache {
         cache_directory.join(Hash::hash_bytes(key.as_bytes()).to_string())
     }
 
-    /// `directory` is from [`Self::get_directory`], and `base` is the pool's, with its elements.
+    pub fn has_payload(directory: &Path) -> bool {
+        find_last_payload(directory).is_some()
+    }
+
+    /// `directory` is from [`Self::get_directory`]. A reference needs the elements of the pool's `base`.
     pub fn open(directory: PathBuf, base: &Arc<Base>) -> Self {
         let mut chain = Vec::new();
         let reference = find_last_payload(&directory)
+            .filter(|_| base.has_elements())
             .and_then(|payload_hash| open_chain(&directory, base, payload_hash, &mut chain));
         if reference.is_none() {
             chain.clear();

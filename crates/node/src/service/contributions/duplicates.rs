@@ -64,9 +64,10 @@ impl Node {
         if !may_exist {
             self.check_push_rate(&pool_id, principal)?;
         }
-        let reference = reference_hash.zip(reference_size).map(|(hash, size)| BlobRef { hash, size });
-        let reference_unavailable =
-            reference.is_some() && self.check_reference(pool_id, &principal.team, reference).is_err();
+        let reference =
+            reference_hash.zip(reference_size).map(|(hash, size)| BlobRef { hash, size });
+        let reference_unavailable = reference.is_some()
+            && self.check_reference(pool_id, &principal.team, reference).is_err();
         Ok(DuplicateResponse { may_exist, reference_unavailable })
     }
 
