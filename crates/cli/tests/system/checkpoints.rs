@@ -64,7 +64,7 @@ fn pushes_a_checkpoint_only_with_the_right_flag() {
     let pushed = cluster.run_json(&format!("push chat tuned --checkpoint --token {token}"));
     let repeated = cluster.run_json("push chat delta");
     assert_eq!(pushed["contribution_id"], repeated["contribution_id"]);
-    assert_eq!(list_cache(&cluster), ["bases", "files"], "a temporary file");
+    assert_eq!(list_cache(&cluster), ["bases", "checksums", "files"], "a temporary file");
 
     cluster.wait_for_contribution_count(1);
     let merge = "merge --base base --strategy average --output offline.safetensors tuned";
@@ -109,9 +109,10 @@ fn downloads_the_base_only_for_its_values() {
     let mut command = cluster.build_command("push chat adapter --base delta");
     assert_command_fails(&mut command, "that of the pool's base is");
     let pushed = cluster.run_json("push chat adapter --base base");
-    assert_eq!((&pushed["duplicate"], list_cache(&cluster).len()), (&json!(false), 0));
+    assert_eq!(pushed["duplicate"], false);
+    assert_eq!(list_cache(&cluster), ["checksums"]);
     assert_eq!(pushed["contribution_id"], cluster.run_json("push chat adapter")["contribution_id"]);
-    assert_eq!(list_cache(&cluster), ["bases"]);
+    assert_eq!(list_cache(&cluster), ["bases", "checksums"]);
 }
 
 #[test]
