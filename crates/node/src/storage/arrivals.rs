@@ -101,6 +101,18 @@ impl Follower {
         early.verify_ready_tensors(Arc::new(bytes), self.storage.thread_count)
     }
 
+    /// Takes one step, and further ones that are due while the decode queue allows it.
+    fn run_turn(&self, owner: DecodeOwner) -> Option<()> {
+        loop {
+            self.run_step(|state, bytes| self.verify_tensors(state, bytes))?;
+            if !self.storage.decode_queue.can_extend_turn(owner)
+                || self.run_step(|state, bytes| self.find_due_step(state, bytes))?.is_none()
+            {
+                return Some(());
+            }
+        }
+    }
+
     async fn follow_file(self: Arc<Self>, owner: DecodeOwner) -> Option<()> {
         let mut changes = self.chunk_count.clone();
         loop {
@@ -110,8 +122,7 @@ impl Follower {
                 move || follower.run_step(|state, bytes| follower.find_due_step(state, bytes));
             let Some(payload_size) = run_and_wait(find_step).await? else { continue };
             let follower = self.clone();
-            let verify =
-                move || follower.run_step(|state, bytes| follower.verify_tensors(state, bytes));
+            let verify = move || follower.run_turn(owner);
             let decoding = Decoding { owner, payload_size, is_complete: false };
             self.storage.decode_queue.run_decoding(decoding, verify).await?;
             // A step has a maximum size, so more may be ready without a new chunk.

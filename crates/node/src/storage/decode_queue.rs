@@ -2,10 +2,11 @@
 //! serves teams in turn, and lets the merge of a retraction go first.
 //!
 //! Each class of work has its own permits. Urgent work thus never waits for other decodings to end,
-//! and those never starve.
+//! and those never starve. Within a burst, the awaited decodings end one after another.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::Arc,
     time::Duration,
 };
 
@@ -15,7 +16,7 @@ use mergemesh_types::BlobFile;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
-    sync::{oneshot, watch},
+    sync::{Semaphore, oneshot, watch},
     time::Instant,
 };
 
@@ -34,6 +35,10 @@ const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(10);
 /// With fewer threads, a decoding beside a retraction's merge delays the whole fleet by seconds, so
 /// awaited decodings pause too. `journal/decode-queue.md` has the figures.
 const MIN_SHARED_THREAD_COUNT: usize = 4;
+
+/// An awaited decoding waits for the running one for its own size at this rate, which is below that
+/// of any decoding. Two that share the processor would both end late.
+const TURN_BYTES_PER_THREAD_SECOND: f64 = 1e9;
 
 /// On whose behalf a payload is decoded.
 #[derive(Clone, Copy)]
@@ -69,23 +74,41 @@ pub(crate) struct Decoding {
 pub(crate) struct DecodeQueue {
     small: FairQueue<u64>,
     awaited: FairQueue<u64>,
+    /// Its one permit belongs to the awaited decoding that should end next.
+    next_awaited: Arc<Semaphore>,
+    /// Each awaited decoding of a complete file holds a receiver, from when it is queued.
+    awaited_files: watch::Sender<()>,
     complete: FairQueue<u64>,
-    /// Its turns are short, so one permit is enough.
+    /// Their turns end whenever a file lacks a chunk, so one permit each is enough.
+    awaited_arriving: FairQueue<u64>,
     arriving: FairQueue<u64>,
     /// Each running merge of a retraction holds a receiver.
     retractions: watch::Sender<()>,
     /// When paused decodings resume at the latest.
     resume_time: Mutex<Instant>,
-    /// Whether an awaited decoding runs beside the merge of a retraction.
-    has_spare_threads: bool,
+    thread_count: usize,
 }
 
 impl DecodeQueue {
     pub fn new(thread_count: usize) -> Self {
-        let has_spare_threads = thread_count >= MIN_SHARED_THREAD_COUNT;
-        let [small, awaited, complete, arriving] = [2, 2, 2, 1].map(FairQueue::new);
-        let (retractions, resume_time) = (watch::Sender::new(()), Mutex::new(Instant::now()));
-        Self { small, awaited, complete, arriving, retractions, resume_time, has_spare_threads }
+        Self {
+            small: FairQueue::new(2),
+            awaited: FairQueue::new(2),
+            next_awaited: Arc::new(Semaphore::new(1)),
+            awaited_files: watch::Sender::new(()),
+            complete: FairQueue::new(2),
+            awaited_arriving: FairQueue::new(1),
+            arriving: FairQueue::new(1),
+            retractions: watch::Sender::new(()),
+            resume_time: Mutex::new(Instant::now()),
+            thread_count,
+        }
+    }
+
+    /// Returns whether a decoding of an arriving file may take another step in the same turn. One file
+    /// thus catches up with its chunks before the next starts.
+    pub fn can_extend_turn(&self, owner: DecodeOwner) -> bool {
+        owner.is_awaited && self.awaited_files.is_closed() && self.retractions.is_closed()
     }
 
     /// Gives a retraction's merge priority over large decodings until the result is dropped.
@@ -102,19 +125,29 @@ impl DecodeQueue {
         let Decoding { owner: DecodeOwner { team_id, is_awaited }, payload_size, is_complete } =
             decoding;
         if payload_size <= MAX_SMALL_SIZE {
-            return (self.small.wait_for_permit(&team_id).await, 0);
+            return ((self.small.wait_for_permit(&team_id).await, None, None), 0);
         }
         let (queue, niceness) = match (is_awaited, is_complete) {
-            (true, _) => (&self.awaited, BULK_NICENESS),
+            (true, true) => (&self.awaited, BULK_NICENESS),
+            (true, false) => (&self.awaited_arriving, BULK_NICENESS),
             (false, true) => (&self.complete, BULK_NICENESS),
             (false, false) => (&self.arriving, ARRIVING_NICENESS),
         };
-        let permit = queue.wait_for_permit(&team_id).await;
-        if !(is_awaited && self.has_spare_threads) {
+        let receiver = (is_awaited && is_complete).then(|| self.awaited_files.subscribe());
+        let (permit, mut next_permit) = (queue.wait_for_permit(&team_id).await, None);
+        if receiver.is_some() {
+            let rate = TURN_BYTES_PER_THREAD_SECOND * self.thread_count.max(1) as f64;
+            let timeout = Duration::from_secs_f64(payload_size as f64 / rate);
+            next_permit =
+                tokio::time::timeout(timeout, self.next_awaited.clone().acquire_owned()).await.ok();
+        } else if is_awaited {
+            self.awaited_files.closed().await;
+        }
+        if !is_awaited || self.thread_count < MIN_SHARED_THREAD_COUNT {
             let resume_time = *self.resume_time.lock();
             let _ = tokio::time::timeout_at(resume_time, self.retractions.closed()).await;
         }
-        (permit, niceness)
+        ((permit, next_permit, receiver), niceness)
     }
 
     /// Runs `decode` on a thread of its own, in the turn of `decoding`.
@@ -188,6 +221,23 @@ mod tests {
         let arriving = complete.map(|decoding| Decoding { is_complete: false, ..decoding });
         assert_decodings_pass(&[complete, arriving].concat(), &[create_awaited_decoding(1)]).await;
         assert_decodings_pass(&arriving, &complete).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn awaited_decodings_end_in_order_and_before_the_steps_of_arriving_files() {
+        let (queue, start_time) = (DecodeQueue::new(1), Instant::now());
+        let step = Decoding { is_complete: false, ..create_awaited_decoding(3) };
+        let measure_end_ms = async |decoding| {
+            let _permit = queue.wait_for_turn(decoding).await;
+            let is_extensible = queue.can_extend_turn(step.owner);
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            (start_time.elapsed().as_millis(), is_extensible)
+        };
+        let ends = join_all(
+            [create_awaited_decoding(1), step, create_awaited_decoding(2)]
+                .map(|it| measure_end_ms(it)),
+        );
+        assert_eq!(ends.await, [(400, false), (1200, true), (800, false)]);
     }
 
     #[tokio::test]

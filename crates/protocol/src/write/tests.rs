@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobRef, Hash};
 
 use super::{
     WriteView,
@@ -54,9 +54,13 @@ impl Node {
     }
 
     fn start_push(&self, context: &mut Context) -> Coordinator {
+        self.start_push_of(context, create_payload(2))
+    }
+
+    fn start_push_of(&self, context: &mut Context, payload: BlobRef) -> Coordinator {
         let request = WriteRequest::Push {
             pool_id: self.pool_id,
-            payload: create_payload(2),
+            payload,
             revision: Some(0),
             weight: None,
             label: None,
@@ -160,6 +164,24 @@ fn a_write_waits_for_a_decode_queue_but_not_for_a_stuck_or_hung_replica() {
         });
         assert!(finished.unwrap().is_refused);
         assert!(context.now.as_secs().abs_diff(expected_seconds) <= 1, "{:?}", context.now);
+    }
+}
+
+#[test]
+fn a_replica_that_is_decoding_is_hedged_later_than_one_that_is_receiving() {
+    for (status, expected_ms) in
+        [(ReplicaStatus::Preparing { progress: 1 }, 350), (ReplicaStatus::Decoding, 2850)]
+    {
+        let (context, node) = (&mut create_context(), Node::new(&[1, 2, 3]));
+        let coordinator =
+            &mut node.start_push_of(context, BlobRef { size: 1_000_000_000, ..create_payload(2) });
+        let links = Vec::from_iter(take_prepared_links(context));
+        while take_prepared_links(context).iter().all(|link| links.contains(link)) {
+            node.advance_write(coordinator, context, &[0, links[0]], ReplicaStatus::Prepared);
+            advance_time(context, 50);
+            node.advance_write(coordinator, context, &[links[1]], status);
+        }
+        assert_eq!(context.now.as_millis(), expected_ms);
     }
 }
 

@@ -43,6 +43,9 @@ pub const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// A replica without progress for this long, plus time for its round trips and disk, is hedged. A
 /// usual fsync takes less, and a hedge costs one more copy.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// A replica that is decoding gets this long for its payloads before a faster peer makes it a straggler.
+/// A hedge would have to decode them from the start. It is a quarter of the rate of one core.
+pub const NOMINAL_DECODING_BYTES_PER_SECOND: f64 = 400e6;
 /// A complete quorum in one region looks this long for a replica in another. It covers a dial and a
 /// poll over a long path.
 pub const SECOND_REGION_TIMEOUT: Duration = Duration::from_millis(1500);

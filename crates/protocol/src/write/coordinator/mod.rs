@@ -154,10 +154,15 @@ impl Write {
         token.is_some_and(|it| revocations.is_revoked(&it.token_id, &it.team, it.issued_at_ms))
     }
 
-    fn get_disk_time(&self) -> Duration {
+    /// Returns the time for the canonical size of the write's blobs at `bytes_per_second`.
+    fn compute_blob_time(&self, bytes_per_second: f64) -> Duration {
         let size: u64 = self.request.list_uploaded_blobs().iter().map(|blob| blob.size).sum();
         let size = size.saturating_add(self.plan.recalled.total_size);
-        Duration::from_secs_f64(size as f64 / NOMINAL_DISK_BYTES_PER_SECOND)
+        Duration::from_secs_f64(size as f64 / bytes_per_second)
+    }
+
+    fn get_disk_time(&self) -> Duration {
+        self.compute_blob_time(NOMINAL_DISK_BYTES_PER_SECOND)
     }
 
     fn finish_write(

@@ -13,8 +13,9 @@ use crate::{
     write::{
         WriteView,
         tuning::{
-            DIAL_INTERVAL, HEDGE_DELAY, IMPORT_TIMEOUT, MAX_REPLICAS, POLL_INTERVAL,
-            REMOTE_REPLICA_TIMEOUT, ROUND_TRIP_RESOLUTION_MS, SECOND_REGION_TIMEOUT,
+            DIAL_INTERVAL, HEDGE_DELAY, IMPORT_TIMEOUT, MAX_REPLICAS,
+            NOMINAL_DECODING_BYTES_PER_SECOND, POLL_INTERVAL, REMOTE_REPLICA_TIMEOUT,
+            ROUND_TRIP_RESOLUTION_MS, SECOND_REGION_TIMEOUT,
         },
     },
 };
@@ -77,13 +78,15 @@ impl Write {
         let (network_time, is_silent) =
             (replica.get_network_time(view), replica.is_silent(context.now, view));
         let is_stuck = context.now > replica.last_progress + network_time + self.get_disk_time();
+        let decoding_time = self.compute_blob_time(NOMINAL_DECODING_BYTES_PER_SECOND)
+            * u32::from(replica.status == ReplicaStatus::Decoding);
         // A replica that makes progress is still hedged if a peer finished in a third of its time.
         let is_outpaced = self.replicas.iter().any(|other| {
             let duration = other.last_progress - other.selected_at;
             other.link != LinkId::LOCAL
                 && other.status == ReplicaStatus::Prepared
                 && other.is_remote_region >= replica.is_remote_region
-                && context.now > replica.selected_at + 3 * duration + network_time
+                && context.now > replica.selected_at + 3 * duration + network_time + decoding_time
                 && self.phase == Phase::Preparing
         });
         match replica.status {
