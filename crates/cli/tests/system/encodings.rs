@@ -384,6 +384,16 @@ fn a_node_that_is_no_replica_takes_a_binding_and_still_detects_flipped_bits() {
     let is_bound = |index: &usize| count_verified_payloads(&cluster, *index, "decoding") == 0;
     let node_index = (0..LARGE_NODE_COUNT).find(is_bound).unwrap();
     assert_eq!(count_verified_payloads(&cluster, node_index, "binding"), 1);
+    // The binding's file is written after its summary, which a merge's scan would have written again.
+    let list_write_times = || {
+        let entries = fs::read_dir(cluster.get_path(&format!("data/node-{node_index}/scans")));
+        let mut paths = Vec::from_iter(entries.unwrap().map(|entry| entry.unwrap().path()));
+        paths.retain(|path| path.with_extension("binding").exists());
+        paths.sort();
+        Vec::from_iter(paths.iter().map(|path| path.metadata().unwrap().modified().unwrap()))
+    };
+    wait_until_equal(|| list_write_times().len(), 2);
+    assert!(list_write_times().is_sorted());
 
     for canonical in [&models.delta, &models.base] {
         wait_until_equal(|| list_stored_files(&cluster, node_index, canonical).len(), 1);

@@ -282,7 +282,7 @@ impl Storage {
             let cause = format!("it has payload {}, not {}", payload.hash, file.get_payload_id());
             return Err(PayloadError::MalformedEncoding(cause).into());
         }
-        self.disk.save_summary(file, &summary);
+        self.disk.save_first_summary(file, &summary);
         self.report_summary(file.blob, &summary);
         // The team's next push then finds it cached.
         self.load_sample_hash(file);

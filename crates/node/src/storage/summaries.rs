@@ -81,8 +81,15 @@ impl Disk {
         self.write_scan_file(file, ScanFile::Summary, &postcard::to_stdvec(summary).ok()?)
     }
 
-    pub(super) fn save_summary(&self, file: BlobFile, summary: &ScanSummary) {
+    fn save_summary(&self, file: BlobFile, summary: &ScanSummary) {
         self.write_summary(file, summary).into_iter().for_each(TemporaryPath::keep_file);
+    }
+
+    /// Keeps an existing summary, which a binding may have confirmed and a merge may be reading.
+    pub(super) fn save_first_summary(&self, file: BlobFile, summary: &ScanSummary) {
+        if self.read_summary(file).is_none() {
+            self.save_summary(file, summary);
+        }
     }
 
     /// Deletes the summary and the binding. It must be called after the deletion of `file`.

@@ -182,6 +182,8 @@ impl Bindings {
             .any(|it| it.is_confirmed() && it.binding.summary_hash == summary_hash);
         let (verifier_ids, summary) = (vec![node_id], Some(Arc::new(summary)));
         self.add_binding(context, Binding { blob, summary_hash, verifier_ids, summary }, true);
+        // The file may be held only after an fsync.
+        self.entries.entry(blob).and_modify(|entry| entry.expiry = context.now + FLOOD_RETENTION);
         if !is_known {
             self.flood_claims(context, links, LinkId::LOCAL, &blob);
         }

@@ -32,6 +32,10 @@ impl Blobs {
         *self.undecoded.0.get(&get_key(&self.get_file(payload_id)?.blob))?
     }
 
+    pub fn is_decoding_held_file(&self) -> bool {
+        self.undecoded.0.values().any(Option::is_some)
+    }
+
     /// `decoding_start` is that of a running decoding.
     pub fn mark_undecoded(&mut self, blob: &StoredBlob, decoding_start: Option<Duration>) {
         self.undecoded.0.insert(get_key(blob), decoding_start);

@@ -36,9 +36,12 @@ impl Core {
             }
         }
         // Each peer starts elsewhere, so that the peers divide the decodings among them.
-        let (mut payload_ids, own_key) = (request.payload_ids.clone(), self.peers.get_own_key());
-        payload_ids.sort_by_key(|payload_id| payload_id.get_prefix() ^ own_key);
-        self.decode_next_held_file(&payload_ids);
+        if !self.blobs.is_decoding_held_file() {
+            let (mut payload_ids, own_key) =
+                (request.payload_ids.clone(), self.peers.get_own_key());
+            payload_ids.sort_by_key(|payload_id| payload_id.get_prefix() ^ own_key);
+            self.decode_next_held_file(&payload_ids);
+        }
     }
 
     pub(super) fn tick_replication(&mut self) {
