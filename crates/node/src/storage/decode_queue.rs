@@ -234,8 +234,7 @@ mod tests {
             (start_time.elapsed().as_millis(), is_extensible)
         };
         let ends = join_all(
-            [create_awaited_decoding(1), step, create_awaited_decoding(2)]
-                .map(|it| measure_end_ms(it)),
+            [create_awaited_decoding(1), step, create_awaited_decoding(2)].map(&measure_end_ms),
         );
         assert_eq!(ends.await, [(400, false), (1200, true), (800, false)]);
     }
