@@ -7,7 +7,7 @@ use mergemesh_merge::{
     VisitElements, select_sample_indexes,
 };
 use mergemesh_tensor::{ChunkSource, IngestError, chunk::hash_chunk};
-use mergemesh_types::{count_chunks, get_chunk_range};
+use mergemesh_types::{Hash, count_chunks, get_chunk_range};
 
 use super::{CanonicalSource, Decoder};
 use crate::{FRAME_LENGTH, container::Content};
@@ -41,6 +41,10 @@ impl PayloadReader for Decoder {
             offset += output.len();
         }
         Ok(bytes)
+    }
+
+    fn get_reference_hash(&self) -> Option<Hash> {
+        self.container.get_reference().map(|reference| reference.hash)
     }
 
     fn get_max_factor_size(&self) -> u64 {

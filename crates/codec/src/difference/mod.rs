@@ -149,7 +149,7 @@ pub(crate) fn apply_exceptions(exceptions: &[u8], deltas: &mut [u8]) -> io::Resu
 /// about the sum of their bit lengths. It stops once it has seen enough changes to tell.
 pub(crate) fn is_nearer_to_references(
     level: Level,
-    [checkpoint, references, base]: [&Checkpoint<'_>; 3],
+    [checkpoint, references, base]: [Floats<'_>; 3],
 ) -> bool {
     const ROW_LENGTH: usize = 4 * BLOCK_LENGTH;
     /// Each round adds one in this many rows.
@@ -174,7 +174,7 @@ pub(crate) fn is_nearer_to_references(
     let mut sizes = [0; 2];
     for round in 0..ROUND_COUNT {
         for (size, origin) in sizes.iter_mut().zip([references, base]) {
-            let elements = [checkpoint, origin].map(|elements| elements.as_floats().bytes);
+            let elements = [checkpoint.bytes, origin.bytes];
             *size += dispatch!(level, _ => match checkpoint.dtype {
                 FloatDtype::F32 => sum_bit_lengths::<u32>(elements, round),
                 _ => sum_bit_lengths::<u16>(elements, round),
@@ -209,20 +209,20 @@ impl ResidualCoder {
         }
         let dtype = checkpoint.dtype;
         let (elements, references) = (checkpoint.pad_elements(), &*references.pad_elements());
+        if coding == Coding::Bitmaps {
+            let (references, elements) =
+                (bytemuck::cast_slice(references), bytemuck::cast_slice_mut(elements));
+            return self.bitmaps.write_residuals(planes.level, dtype, references, elements, output);
+        }
         dispatch!(planes.level, _ => match dtype {
             FloatDtype::F32 => combine_elements(elements, references, u32::subtract_reference),
             _ => combine_elements(elements, references, u16::subtract_reference),
         });
-        if coding == Coding::Sequence {
-            let format = ElementFormat::for_integers(dtype.get_size());
-            return planes.write_elements(format, elements, output);
-        }
-        let [references, residuals] = [references, elements].map(bytemuck::cast_slice);
-        match coding {
-            Coding::Split => {
-                self.split.write_residuals(planes, dtype, references, residuals, output)
-            }
-            _ => self.bitmaps.write_residuals(planes.level, dtype, references, residuals, output),
+        if coding == Coding::Split {
+            let [references, residuals] = [references, elements].map(bytemuck::cast_slice);
+            self.split.write_residuals(planes, dtype, references, residuals, output);
+        } else {
+            planes.write_elements(ElementFormat::for_integers(dtype.get_size()), elements, output);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Computes a frame's checkpoint through its chain of reference payloads.
 //!
-//! The references of a chained frame are [`recover_checkpoint`] of the reference payload's deltas. If
-//! that payload's frame is a difference too, they are nearly always its checkpoint, so a link only
-//! applies its residuals in place. The checksum of the last link then verifies the whole chain.
+//! The references of a chained frame are [`recover_checkpoint`] of the reference payload's deltas. In
+//! container 3 a difference without exceptions is valid only if that gives its own checkpoint, so a link
+//! only applies its residuals in place. The checksum of the last link then verifies the whole chain.
 
 use std::{io, ops::Range};
 
@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Decoder,
     base::Floats,
+    container::Version,
     decoder::ReadWindow,
     difference::{
         Checkpoint, Difference, ResidualCoder, compute_deltas, compute_references, is_recoverable,
@@ -84,6 +85,24 @@ impl ChainDecoder {
         self.residuals.apply_residuals((level, &mut self.planes), difference, checkpoint)
     }
 
+    /// Fails unless `checkpoint` is the one that its `deltas` give, as a later link assumes.
+    pub fn check_checkpoint(
+        &mut self,
+        level: Level,
+        [base, checkpoint]: [Floats<'_>; 2],
+        deltas: &[u8],
+    ) -> io::Result<()> {
+        if dispatch!(level, _ => is_recoverable(base, checkpoint)) {
+            return Ok(());
+        }
+        let expected = self.deltas.ensure_length(checkpoint.bytes.len());
+        dispatch!(level, _ => recover_checkpoint(base, deltas, checkpoint.dtype, expected));
+        match expected == checkpoint.bytes {
+            true => Ok(()),
+            false => Err(describe_malformed("its checkpoint is not the one that its deltas give")),
+        }
+    }
+
     /// Fills `references` with those of a frame that is chained to `reference`.
     pub fn read_references(
         &mut self,
@@ -120,7 +139,8 @@ impl ChainDecoder {
                 {
                     let deltas = self.deltas.ensure_length(size);
                     decoder.decode_elements(tensor_index, base.elements.start, deltas)?;
-                } else if dispatch!(level, _ => is_recoverable(base.floats, references.as_floats()))
+                } else if decoder.get_container().get_header().version == Version::V3
+                    || dispatch!(level, _ => is_recoverable(base.floats, references.as_floats()))
                 {
                     return Ok(None);
                 } else {
@@ -132,8 +152,8 @@ impl ChainDecoder {
         Ok(Some(self.deltas.ensure_length(size)))
     }
 
-    /// Returns true if it has filled `checkpoint` with elements whose difference from the base is
-    /// the payload of `decoder`.
+    /// Returns true if it has filled `checkpoint` with that of the frame of `decoder`, which has no
+    /// exceptions.
     fn decode_link(
         &mut self,
         decoder: &Decoder,
@@ -158,9 +178,7 @@ impl ChainDecoder {
             let context = decoder.create_context(tensor_index);
             let element_count = (base.elements.end - base.elements.start) as usize;
             match parse_frame(context.version, encoded, element_count)?.1 {
-                Body::Zeros if base.floats.dtype == checkpoint.dtype => {
-                    copy_base(context.level, base, checkpoint)
-                }
+                Body::Zeros => copy_base(context.level, base, checkpoint),
                 Body::Difference(difference)
                     if difference.dtype == checkpoint.dtype && difference.exceptions.is_empty() =>
                 {

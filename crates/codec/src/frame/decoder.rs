@@ -88,6 +88,9 @@ impl FrameDecoder {
                 self.chain.decode_checkpoint(context, base, &difference, &mut checkpoint)?;
                 dispatch!(level, _ => compute_deltas(floats, checkpoint.as_floats(), output));
                 apply_exceptions(difference.exceptions, output)?;
+                if context.version == Version::V3 && difference.exceptions.is_empty() {
+                    self.chain.check_checkpoint(level, [floats, checkpoint.as_floats()], output)?;
+                }
                 key = difference.exceptions.is_empty().then(|| CheckpointKey {
                     container_id: context.container_id,
                     tensor_index: frame.tensor_index,

@@ -163,13 +163,19 @@ impl FrameEncoder {
         let [base_buffer, chain_buffer] = references;
         let [mut checkpoint, mut references, mut chained] = [checkpoint, base_buffer, chain_buffer]
             .map(|buffer| Checkpoint::new(dtype, deltas.len() / size_of::<f32>(), buffer));
-        copy_base(level, base, &mut references);
+        if floats.dtype != dtype {
+            copy_base(level, base, &mut references);
+        }
         let (mut is_chained, mut is_unchanged) = (false, false);
         if let Some(reference) = reference {
             decoder.chain.read_references(level, reference, base, &mut chained)?;
-            is_unchanged = chained.as_floats().bytes == checkpoint.as_floats().bytes;
-            is_chained = is_unchanged
-                || is_nearer_to_references(level, [&checkpoint, &chained, &references]);
+            let origin = if floats.dtype == dtype { floats } else { references.as_floats() };
+            let elements = [checkpoint.as_floats(), chained.as_floats(), origin];
+            is_unchanged = elements[0].bytes == elements[1].bytes;
+            is_chained = is_unchanged || is_nearer_to_references(level, elements);
+        }
+        if floats.dtype == dtype && !is_chained {
+            copy_base(level, base, &mut references);
         }
         let coding = match version {
             _ if is_unchanged => Coding::Unchanged,

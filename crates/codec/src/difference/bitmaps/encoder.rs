@@ -4,26 +4,27 @@ use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x64};
 use mergemesh_tensor::FloatDtype;
 
 use super::{
-    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, Parameters, bit_stream::BitWriter, list_ones,
-    load_halves, parameters::Sample, split_changed,
+    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, CLASS_COUNT, Parameters, bit_stream::BitWriter,
+    gaps::write_gaps, get_classes, list_ones, load_halves, parameters::Sample,
 };
 use crate::difference::bits::{PADDING_SIZE, pack_bits};
 
-/// Bounds the bytes before the raw bits: three Tunstall words and an escape for each element.
+/// Bounds the bytes before the raw bits: two Tunstall words and an escape for each element.
 const MAX_SIZE_PER_ELEMENT: usize = 8;
 
 impl BitmapCoder {
-    /// The length of `references` and `residuals` is a multiple of [`BLOCK_LENGTH`], within a frame.
+    /// Replaces `elements` with their residuals from `references`, and appends those. The length of both
+    /// is a multiple of [`BLOCK_LENGTH`], within a frame.
     pub fn write_residuals(
         &mut self,
         level: Level,
         dtype: FloatDtype,
         references: &[u16],
-        residuals: &[u16],
+        elements: &mut [u16],
         output: &mut Vec<u8>,
     ) {
-        let count = residuals.len();
-        let [references, residuals] = [references, residuals].map(|values| values.as_chunks().0);
+        let (count, references, residuals) =
+            (elements.len(), references.as_chunks().0, elements.as_chunks_mut().0);
         let parameters = dispatch!(level, simd => {
             let parameters = self.find_changes(simd, dtype, references, residuals);
             self.classify_elements(simd, parameters, references);
@@ -37,20 +38,25 @@ impl BitmapCoder {
         output.extend_from_slice(&bytes[..size + raw_size]);
     }
 
-    /// Fills the bitmap of changed elements, and selects the parameters by the first of each block.
+    /// Fills the residuals and the bitmap of changed elements, and selects the parameters by the first of each block.
     #[inline(always)]
     fn find_changes<S: Simd>(
         &mut self,
         simd: S,
         dtype: FloatDtype,
         references: &[Block<u16>],
-        residuals: &[Block<u16>],
+        residuals: &mut [Block<u16>],
     ) -> Parameters {
         let (mut sample, mut count) = ([[0; 2]; BLOCK_COUNT], 0);
         for ((references, residuals), changed) in
-            references.iter().zip(residuals).zip(&mut self.changed)
+            references.iter().zip(&mut *residuals).zip(&mut self.changed)
         {
-            let [low, high] = load_halves(simd, residuals);
+            let (elements, origins) = (load_halves(simd, residuals), load_halves(simd, references));
+            let (low, high) = (elements[0] - origins[0], elements[1] - origins[1]);
+            (low << 1 ^ (low.cast_signed() >> 15).cast_unsigned())
+                .store_slice(&mut residuals[..32]);
+            (high << 1 ^ (high.cast_signed() >> 15).cast_unsigned())
+                .store_slice(&mut residuals[32..]);
             *changed = !low.simd_eq(0).narrow(high.simd_eq(0)).to_bitmask();
             let index = changed.trailing_zeros() as usize % BLOCK_LENGTH;
             sample[count % BLOCK_COUNT] = [references[index], residuals[index]];
@@ -62,7 +68,7 @@ impl BitmapCoder {
         Parameters::select(simd, dtype, references, sample)
     }
 
-    /// Fills the raw bits and the bitmaps of the quotients, and clears the masks of unchanged elements.
+    /// Fills the raw bits and the bitmaps of the bits above them, and clears the masks of unchanged elements.
     #[inline(always)]
     fn split_residuals<S: Simd>(&mut self, simd: S, residuals: &[Block<u16>]) {
         for (index, residuals) in residuals.iter().enumerate().take(BLOCK_COUNT) {
@@ -70,13 +76,13 @@ impl BitmapCoder {
             let (low, high) = (low - 1, high - 1);
             let (masks, changed) = (&mut self.masks.0[index], self.changed[index]);
             let mask = u8x64::from_slice(simd, masks);
-            // Half of a value fits a byte unless its quotient is at least 2.
+            let raw_bits = low.narrow(high);
+            self.high[index] = changed & !(raw_bits & (mask + 1)).simd_eq(0).to_bitmask();
+            // Half of a value exceeds the mask only if it has bits above the high one.
             let halves = (low >> 1).cast_signed().min(255).cast_unsigned();
             let halves = halves.relaxed_narrow((high >> 1).cast_signed().min(255).cast_unsigned());
-            let is_within = |bound: u8x64<S>| halves.saturating_sub(bound).simd_eq(0);
-            self.high[index] = changed & !is_within(mask >> 1).to_bitmask();
-            self.escaped[index] = changed & !is_within(mask).to_bitmask();
-            low.narrow(high).store_slice(&mut self.raw_bits.0[index]);
+            self.escaped[index] = changed & !halves.saturating_sub(mask).simd_eq(0).to_bitmask();
+            raw_bits.store_slice(&mut self.raw_bits.0[index]);
             let is_changed = mask8x64::from_bitmask(simd, changed);
             is_changed.select(mask, u8x64::splat(simd, 0)).store_slice(masks);
         }
@@ -90,28 +96,26 @@ impl BitmapCoder {
         parameters: Parameters,
         residuals: &[Block<u16>],
     ) -> usize {
-        let Self { classes, indexes, .. } = self;
+        let Self { below, indexes, .. } = self;
         let [changed, high, escaped] =
             [&self.changed, &self.high, &self.escaped].map(|bitmap| &bitmap[..residuals.len()]);
         let size = (residuals.len() + 1) * BLOCK_LENGTH * MAX_SIZE_PER_ELEMENT;
         let mut output = BitWriter::new(self.bytes.ensure_length(size));
         parameters.write_fields(&mut output);
-        for (index, flags) in self.changed_flags.iter_mut().enumerate() {
-            flags.extract_flags(simd, changed, classes.iter().map(|classes| classes[index]));
+        for (index, flags) in self.streams[..CLASS_COUNT].iter_mut().enumerate() {
+            let get_class = |below: &[u64; 3]| get_classes(*below)[index];
+            flags.extract_flags(simd, changed, below.iter().map(get_class));
         }
-        for (index, flags) in self.high_flags.iter_mut().enumerate() {
-            let pairs = changed.iter().zip(&*classes);
-            flags.extract_flags(simd, high, pairs.map(|(&a, &b)| split_changed(a, b)[index]));
-        }
-        self.escaped_flags[0].extract_flags(simd, escaped, high.iter().copied());
-        let streams = self.changed_flags.iter_mut().chain(&mut self.high_flags);
-        for flags in streams.chain(&mut self.escaped_flags) {
+        self.streams[CLASS_COUNT].extract_flags(simd, high, changed.iter().copied());
+        for flags in &mut self.streams {
             flags.write_flags(indexes, &mut output);
         }
         let (residuals, masks) = (residuals.as_flattened(), self.masks.0.as_flattened());
-        for &index in list_ones(escaped, indexes) {
-            let index = usize::from(index);
-            output.write_gamma(((residuals[index] - 1) >> masks[index].count_ones()) - 1);
+        let indexes = list_ones(escaped, indexes);
+        output.write_gamma(indexes.len() as u16 + 1);
+        write_gaps(indexes, residuals.len(), &mut output);
+        for index in indexes.iter().map(|&index| usize::from(index)) {
+            output.write_gamma((residuals[index] - 1) >> masks[index].count_ones() >> 1);
         }
         output.position.div_ceil(8)
     }

@@ -6,8 +6,9 @@ use std::io;
 use fearless_simd::Simd;
 
 use super::{
-    BLOCK_COUNT,
+    BLOCK_COUNT, Indexes,
     bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits},
+    gaps::{read_gaps, write_gaps},
     list_ones,
     tunstall::TunstallCode,
 };
@@ -21,8 +22,7 @@ const MIN_GAMMA_LENGTH: usize = 2048;
 
 enum Code {
     Constant,
-    /// With the count of low bits of a gap.
-    Rice(usize),
+    Gaps,
     Tunstall(&'static TunstallCode),
     Raw,
 }
@@ -33,7 +33,7 @@ impl Code {
         if rare_count == 0 {
             Self::Constant
         } else if 14 * rare_count < length {
-            Self::Rice((7 * (length - rare_count) / (8 * rare_count)).ilog2() as usize)
+            Self::Gaps
         } else if 5 * rare_count < 2 * length && length >= MIN_TUNSTALL_LENGTH {
             Self::Tunstall(TunstallCode::select(rare_count, length))
         } else {
@@ -88,37 +88,35 @@ impl Default for Flags {
     }
 }
 
-/// Fills `bitmap` from `streams`, of which each has the elements of one of the block's `masks`.
-#[inline(always)]
-pub(super) fn deposit_flags<S: Simd, const N: usize>(
-    simd: S,
-    streams: &[Flags; N],
-    masks: impl Iterator<Item = [u64; N]>,
-    bitmap: &mut [u64],
-) {
-    let mut positions = [0; N];
-    for (output, masks) in bitmap.iter_mut().zip(masks) {
-        let mut word = 0;
-        for index in 0..N {
-            word |= deposit_bits(simd, streams[index].get_flags(positions[index]), masks[index]);
-            positions[index] += masks[index].count_ones() as usize;
-        }
-        *output = word;
+/// Takes the flags of a stream in order.
+pub(super) struct FlagReader<'a> {
+    words: &'a [u64; WORD_COUNT + 1],
+    position: usize,
+}
+
+impl FlagReader<'_> {
+    /// Returns the next flag, as 0 or 1.
+    #[inline(always)]
+    pub fn read_flag(&mut self) -> u16 {
+        let flag = self.words[self.position / 64 % WORD_COUNT] >> (self.position % 64) & 1;
+        self.position += 1;
+        flag as u16
+    }
+
+    /// Returns the next flags, at the ones of `mask`.
+    #[inline(always)]
+    pub fn deposit_flags<S: Simd>(&mut self, simd: S, mask: u64) -> u64 {
+        let (index, shift) = (self.position / 64 % WORD_COUNT, self.position % 64);
+        let flags = self.words[index] >> shift | self.words[index + 1] << 1 << (63 - shift);
+        self.position += mask.count_ones() as usize;
+        deposit_bits(simd, flags, mask)
     }
 }
 
 impl Flags {
-    /// Returns the 64 flags from `position` on.
     #[inline(always)]
-    fn get_flags(&self, position: usize) -> u64 {
-        let (index, shift) = (position / 64 % WORD_COUNT, position % 64);
-        self.words[index] >> shift | self.words[index + 1] << 1 << (63 - shift)
-    }
-
-    /// Returns the flag at `position`, as 0 or 1.
-    #[inline(always)]
-    pub fn get_flag(&self, position: usize) -> u16 {
-        (self.words[position / 64 % WORD_COUNT] >> (position % 64)) as u16 & 1
+    pub fn open_reader(&self) -> FlagReader<'_> {
+        FlagReader { words: &self.words, position: 0 }
     }
 
     /// Replaces the flags with the bits of `bitmap` that `masks` select.
@@ -164,7 +162,7 @@ impl Flags {
 
     /// Appends the flags, which it may invert. `indexes` is only a buffer.
     #[inline(always)]
-    pub fn write_flags(&mut self, indexes: &mut Vec<u16>, output: &mut BitWriter<'_>) {
+    pub fn write_flags(&mut self, indexes: &mut Indexes, output: &mut BitWriter<'_>) {
         let (length, one_count) = (self.length, self.count_ones());
         match length {
             MIN_GAMMA_LENGTH.. => output.write_gamma(one_count as u16 + 1),
@@ -184,25 +182,20 @@ impl Flags {
                     output.write_bits(flags.read_bits(count), count);
                 }
             }
-            // With the two parts of the gaps apart, no read waits for the length of another.
-            Code::Rice(bit_count) => {
-                let indexes = list_ones(&self.words[..length.div_ceil(64)], indexes);
-                let gaps = indexes.iter().scan(0, |next_index, &index| {
-                    Some(usize::from(index - std::mem::replace(next_index, index + 1)))
-                });
-                for gap in gaps.clone() {
-                    output.write_bits(keep_low_bits(gap as u64, bit_count), bit_count);
-                }
-                for gap in gaps {
-                    output.write_unary(gap >> bit_count);
-                }
+            Code::Gaps => {
+                write_gaps(list_ones(&self.words[..length.div_ceil(64)], indexes), length, output)
             }
         }
     }
 
     /// Reads `length` flags, and returns the count of their ones.
     #[inline(always)]
-    pub fn read_flags(&mut self, input: &mut BitReader<'_>, length: usize) -> io::Result<usize> {
+    pub fn read_flags(
+        &mut self,
+        indexes: &mut Indexes,
+        input: &mut BitReader<'_>,
+        length: usize,
+    ) -> io::Result<usize> {
         let one_count = match length {
             MIN_GAMMA_LENGTH.. => usize::from(input.read_gamma().unwrap_or(u16::MAX) - 1),
             _ => input.read_bits(count_bits(length)) as usize,
@@ -213,10 +206,10 @@ impl Flags {
         let rare_count =
             one_count.min(length.checked_sub(one_count).ok_or_else(describe_mismatch)?);
         self.length = length;
-        let bytes = bytemuck::cast_slice_mut(&mut self.words);
+        let bytes: &mut [u8; 8 * (WORD_COUNT + 1)] = bytemuck::cast_mut(&mut self.words);
         match Code::select(rare_count, length) {
             Code::Constant => bytes[..length.div_ceil(8)].fill(0),
-            Code::Tunstall(code) => code.read_words(input, length, BitWriter::new(bytes)),
+            Code::Tunstall(code) => code.read_words(input, length, bytes),
             Code::Raw => {
                 let mut flags = BitWriter::new(bytes);
                 while flags.position < length {
@@ -224,9 +217,13 @@ impl Flags {
                     flags.write_bits(input.read_bits(count), count);
                 }
             }
-            Code::Rice(bit_count) => {
-                let flags = &mut bytes[..length.div_ceil(8)];
-                read_gaps(input, [rare_count, bit_count], flags).ok_or_else(describe_mismatch)?;
+            Code::Gaps => {
+                let indexes = &mut indexes.0[..rare_count];
+                read_gaps(input, length, indexes).ok_or_else(describe_mismatch)?;
+                bytes[..length.div_ceil(8)].fill(0);
+                for &index in &*indexes {
+                    bytes[usize::from(index / 8) % (8 * WORD_COUNT)] |= 1 << (index % 8);
+                }
             }
         }
         if self.count_ones() != rare_count {
@@ -241,36 +238,4 @@ impl Flags {
 #[inline(always)]
 fn count_bits(value: usize) -> usize {
     (usize::BITS - value.leading_zeros()) as usize
-}
-
-/// Fills `flags` from `gap_count` gaps. Returns `None` if they pass its end.
-#[inline(always)]
-fn read_gaps(
-    input: &mut BitReader<'_>,
-    [gap_count, bit_count]: [usize; 2],
-    flags: &mut [u8],
-) -> Option<()> {
-    flags.fill(0);
-    let mut low_parts = *input;
-    let start = input.position + gap_count * bit_count;
-    let mut high_parts = BitReader { position: start, ..*input };
-    let (mut word, mut word_offset) = (high_parts.read_bits(MAX_FIELD_LENGTH), 0);
-    let (mut low_sum, mut offset) = (0, 0);
-    for gap_index in 0..gap_count {
-        while word == 0 {
-            if high_parts.position >= 8 * input.bytes.len() {
-                return None;
-            }
-            word_offset += MAX_FIELD_LENGTH;
-            word = high_parts.read_bits(MAX_FIELD_LENGTH);
-        }
-        offset = word_offset + word.trailing_zeros() as usize;
-        word &= word - 1;
-        low_sum += low_parts.read_bits(bit_count) as usize;
-        // The zeros before the one at `offset` are the sum of the high parts so far.
-        let index = ((offset - gap_index) << bit_count) + low_sum + gap_index;
-        *flags.get_mut(index / 8)? |= 1 << (index % 8);
-    }
-    input.position = start + offset + 1;
-    Some(())
 }

@@ -14,10 +14,10 @@ use super::{
 const DISTANCE_BIT_COUNT: usize = 3;
 /// The exponents from the pivot on that are tried as boundaries.
 const CANDIDATE_COUNT: usize = 10;
-/// The estimated sizes of a raw bit and of a bit of a quotient, in quarters of a bit. Their ratio sets
-/// the share of fine elements whose quotient is at least 1.
+/// The estimated sizes of a raw bit and of a significant bit above those, in quarters of a bit. Their
+/// ratio sets the share of the first class that has such a bit.
 const RAW_BIT_COST: i32 = 4;
-const QUOTIENT_BIT_COST: i32 = 10;
+const HIGH_BIT_COST: i32 = 12;
 
 #[derive(Clone, Copy)]
 pub(super) struct Parameters {
@@ -70,7 +70,7 @@ impl Parameters {
         ((low + low) >> shift).relaxed_narrow((high + high) >> shift)
     }
 
-    /// Returns the pivot that gives the raw bits and the quotients of `sample` the smallest size.
+    /// Returns the pivot that gives the residuals of `sample` the smallest size.
     #[inline(always)]
     fn select_pivot(self, sample: &Sample<'_>) -> u8 {
         // The size is piecewise linear in the pivot, and each element changes its slope three times.
@@ -79,8 +79,8 @@ impl Parameters {
         for &[reference, residual] in sample.elements {
             let exponent = self.get_exponent(reference);
             let bit_length = ((residual - 1) | 1).ilog2() as usize + 1;
-            slope_changes[exponent + 1] += RAW_BIT_COST - QUOTIENT_BIT_COST;
-            slope_changes[exponent + bit_length.min(max_bit_count)] += QUOTIENT_BIT_COST;
+            slope_changes[exponent + 1] += RAW_BIT_COST - HIGH_BIT_COST;
+            slope_changes[exponent + bit_length.min(max_bit_count)] += HIGH_BIT_COST;
             slope_changes[exponent + max_bit_count] -= RAW_BIT_COST;
             (min_exponent, max_exponent) = (min_exponent.min(exponent), max_exponent.max(exponent));
         }

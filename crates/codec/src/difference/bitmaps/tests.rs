@@ -3,9 +3,9 @@ use mergemesh_tensor::FloatDtype::{self, BF16, F16};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder};
-use crate::{difference::FloatBits, fields::Input};
+use crate::fields::Input;
 
-/// Returns references and residuals, for any share of changes and any range of their sizes.
+/// Returns references and elements, for any share of changes and any range of their sizes.
 fn generate_frame(rng: &mut StdRng) -> (FloatDtype, Vec<u16>, Vec<u16>) {
     let length = BLOCK_LENGTH * [1, 2, 37, BLOCK_COUNT].choose(rng).unwrap();
     let probability =
@@ -16,11 +16,13 @@ fn generate_frame(rng: &mut StdRng) -> (FloatDtype, Vec<u16>, Vec<u16>) {
         let reference = first.wrapping_add(rng.random::<u16>() >> (16 - bit_count));
         let bit_count =
             if is_uniform { max_bit_count } else { rng.random_range(1..=max_bit_count) };
-        let residual = (rng.random::<u16>() >> (16 - bit_count)).saturating_add(1);
-        (reference ^ rng.random::<u16>() << 15, u16::from(rng.random_bool(probability)) * residual)
+        let distance =
+            (rng.random::<i16>() >> (16 - bit_count)) * i16::from(rng.random_bool(probability));
+        let reference = reference ^ rng.random::<u16>() << 15;
+        (reference, reference.wrapping_add_signed(distance))
     };
-    let (references, residuals) = (0..length).map(generate_element).unzip();
-    (*[BF16, F16].choose(rng).unwrap(), references, residuals)
+    let (references, elements) = (0..length).map(generate_element).unzip();
+    (*[BF16, F16].choose(rng).unwrap(), references, elements)
 }
 
 /// Returns the elements and the count of unread bytes, or `None` for an error.
@@ -45,20 +47,17 @@ fn decode_at_every_level(
 fn any_residuals_have_one_encoding_that_every_simd_level_decodes() {
     let (rng, mut coder) = (&mut StdRng::seed_from_u64(1), Box::<BitmapCoder>::default());
     for case in 0..1500 {
-        let (dtype, references, residuals) = generate_frame(rng);
+        let (dtype, references, elements) = generate_frame(rng);
         let encode_frame = |level| {
             let mut encoded = Vec::new();
-            coder.write_residuals(level, dtype, &references, &residuals, &mut encoded);
+            coder.write_residuals(level, dtype, &references, &mut elements.clone(), &mut encoded);
             encoded
         };
         let mut encodings: Vec<_> = list_simd_levels().into_iter().map(encode_frame).collect();
         encodings.dedup();
         assert!(encodings.len() == 1, "case {case}");
-        let pairs = references.iter().zip(residuals);
-        let expected =
-            pairs.map(|(reference, residual)| reference.add_residual(residual)).collect();
         let result = decode_at_every_level(&mut coder, dtype, &references, &encodings[0]);
-        assert!(result == Some((expected, 0)), "case {case}");
+        assert!(result == Some((elements, 0)), "case {case}");
     }
 }
 
@@ -67,8 +66,14 @@ fn any_residuals_have_one_encoding_that_every_simd_level_decodes() {
 fn an_edited_encoding_has_one_result_whatever_the_buffers_held() {
     let (rng, mut coder) = (&mut StdRng::seed_from_u64(2), Box::<BitmapCoder>::default());
     for case in 0..1500 {
-        let ((dtype, references, residuals), mut encoded) = (generate_frame(rng), Vec::new());
-        coder.write_residuals(list_simd_levels()[0], dtype, &references, &residuals, &mut encoded);
+        let ((dtype, references, mut elements), mut encoded) = (generate_frame(rng), Vec::new());
+        coder.write_residuals(
+            list_simd_levels()[0],
+            dtype,
+            &references,
+            &mut elements,
+            &mut encoded,
+        );
         let index = rng.random_range(0..encoded.len());
         match rng.random_range(0..4) {
             0 => encoded.truncate(index),

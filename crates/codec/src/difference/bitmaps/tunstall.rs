@@ -4,30 +4,18 @@
 use std::{cmp::Reverse, sync::OnceLock};
 
 use super::bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits};
+use crate::difference::bits::store_word;
 
 /// The probability of a one for each code, in 256ths.
 const PROBABILITIES: [u64; 7] = [20, 27, 36, 47, 60, 75, 92];
 /// The most flags that one step of the encoder reads.
 const STEP_LENGTH: usize = 10;
 
-/// A string of flags, with its length in the top byte.
-#[derive(Clone, Copy)]
-struct Word(u64);
-
-impl Word {
-    fn new(flags: u64, length: usize) -> Self {
-        Self(flags | (length as u64) << MAX_FIELD_LENGTH)
-    }
-
-    #[inline(always)]
-    fn get_flags(self) -> u64 {
-        keep_low_bits(self.0, MAX_FIELD_LENGTH)
-    }
-
-    #[inline(always)]
-    fn get_length(self) -> usize {
-        (self.0 >> MAX_FIELD_LENGTH) as usize
-    }
+/// A string of flags.
+#[derive(Clone, Copy, Default)]
+struct Word {
+    flags: u64,
+    length: usize,
 }
 
 /// A transition of the encoder. It completes the word with `code` if `next_offset` is 0.
@@ -41,21 +29,23 @@ struct Step {
 }
 
 pub(super) struct TunstallCode {
-    words: [Word; 256],
+    /// Both are those of each code's word.
+    flags: [u64; 256],
+    lengths: [u8; 256],
     /// The steps of each state, which is a prefix of some words. Only an encoder needs them.
     steps: OnceLock<Vec<Step>>,
 }
 
 /// Appends the steps of the state `prefix` and of those after it, and returns a step into it.
 fn append_state(words: &[Word], prefix: Word, steps: &mut Vec<Step>) -> Step {
-    let (start, offset) = (prefix.get_length(), steps.len());
-    let has_prefix = |word: &Word| keep_low_bits(word.get_flags(), start) == prefix.get_flags();
+    let (start, offset) = (prefix.length, steps.len());
+    let has_prefix = |word: &Word| keep_low_bits(word.flags, start) == prefix.flags;
     let candidates: Vec<_> = (0..=u8::MAX).zip(words).filter(|(_, w)| has_prefix(w)).collect();
-    let max_length = candidates.iter().map(|(_, word)| word.get_length()).max().unwrap_or(start);
+    let max_length = candidates.iter().map(|(_, word)| word.length).max().unwrap_or(start);
     let length = STEP_LENGTH.min(max_length - start);
     steps.resize(offset + (1 << length), Step::default());
     for (code, word) in candidates {
-        let (flags, flag_count) = (word.get_flags() >> start, word.get_length() - start);
+        let (flags, flag_count) = (word.flags >> start, word.length - start);
         let index = offset + keep_low_bits(flags, length) as usize;
         if flag_count <= length {
             let next_mask = (1 << STEP_LENGTH) - 1;
@@ -63,7 +53,8 @@ fn append_state(words: &[Word], prefix: Word, steps: &mut Vec<Step>) -> Step {
             let indexes = (index..offset + (1 << length)).step_by(1 << flag_count);
             indexes.for_each(|index| steps[index] = step);
         } else if steps[index].flag_count == 0 {
-            let prefix = Word::new(keep_low_bits(word.get_flags(), start + length), start + length);
+            let prefix =
+                Word { flags: keep_low_bits(word.flags, start + length), length: start + length };
             steps[index] = Step { flag_count: length as u8, ..append_state(words, prefix, steps) };
         }
     }
@@ -83,16 +74,22 @@ impl TunstallCode {
 
     /// Extends the most probable word by each flag, until there are 256. Integers keep that exact.
     fn new(probability: u64) -> Self {
-        let mut words = vec![(Word(0), 1u64 << 48)];
+        let mut words = vec![(Word::default(), 1u64 << 48)];
         while words.len() < 256 {
-            let indexes = (0..words.len()).filter(|&i| words[i].0.get_length() < MAX_FIELD_LENGTH);
+            let indexes = (0..words.len()).filter(|&i| words[i].0.length < MAX_FIELD_LENGTH);
             let index = indexes.min_by_key(|&index| Reverse(words[index].1)).expect("one is short");
-            let (word, weight) = words[index];
-            let (flags, length) = (word.get_flags(), word.get_length());
-            words[index] = (Word::new(flags, length + 1), weight * (256 - probability) / 256);
-            words.push((Word::new(flags | 1 << length, length + 1), weight * probability / 256));
+            let (Word { flags, length }, weight) = words[index];
+            words[index] = (Word { flags, length: length + 1 }, weight * (256 - probability) / 256);
+            words.push((
+                Word { flags: flags | 1 << length, length: length + 1 },
+                weight * probability / 256,
+            ));
         }
-        Self { words: std::array::from_fn(|code| words[code].0), steps: OnceLock::new() }
+        Self {
+            flags: std::array::from_fn(|code| words[code].0.flags),
+            lengths: std::array::from_fn(|code| words[code].0.length as u8),
+            steps: OnceLock::new(),
+        }
     }
 
     /// Writes words until they cover `length` flags of `flags`, which continue with zeros.
@@ -100,39 +97,67 @@ impl TunstallCode {
     pub fn write_words(&self, mut flags: BitReader<'_>, length: usize, output: &mut BitWriter<'_>) {
         let steps = self.steps.get_or_init(|| {
             let mut steps = Vec::new();
-            append_state(&self.words, Word(0), &mut steps);
+            let create_word = |(&flags, &length)| Word { flags, length: usize::from(length) };
+            let words: Vec<_> = self.flags.iter().zip(&self.lengths).map(create_word).collect();
+            append_state(&words, Word::default(), &mut steps);
             steps
         });
+        const STEP_COUNT: usize = MAX_FIELD_LENGTH / STEP_LENGTH;
         let mut step = Step { next_mask: (1 << STEP_LENGTH) - 1, ..Step::default() };
-        loop {
-            let mut bits = flags.peek_bits();
-            for _ in 0..MAX_FIELD_LENGTH / STEP_LENGTH {
-                step = steps[step.next_offset as usize + usize::from(bits as u16 & step.next_mask)];
+        let get_next = |step: Step, bits: u64| {
+            steps[step.next_offset as usize + usize::from(bits as u16 & step.next_mask)]
+        };
+        while flags.position + STEP_COUNT * STEP_LENGTH < length {
+            let (mut bits, mut codes, mut bit_count) = (flags.peek_bits(), 0, 0);
+            for _ in 0..STEP_COUNT {
+                step = get_next(step, bits);
                 bits >>= step.flag_count;
                 flags.position += usize::from(step.flag_count);
-                output.write_bits(step.code.into(), 8 * usize::from(step.next_offset == 0));
-                // The first condition is the one that predicts well.
-                if flags.position >= length && std::hint::black_box(step.next_offset) == 0 {
-                    return;
-                }
+                codes |= u64::from(step.code) << bit_count;
+                bit_count += 8 * usize::from(step.next_offset == 0);
             }
+            output.write_bits(codes, bit_count);
+        }
+        while flags.position < length || step.next_offset != 0 {
+            step = get_next(step, flags.peek_bits());
+            flags.position += usize::from(step.flag_count);
+            output.write_bits(step.code.into(), 8 * usize::from(step.next_offset == 0));
         }
     }
 
-    /// Reads words until `flags` has at least `length`.
+    /// Reads words until `flags` has at least `length`. `N` is 8 more than a power of two, and so large
+    /// that only a bounds check is lost by the remainder.
     #[inline(always)]
-    pub fn read_words(&self, input: &mut BitReader<'_>, length: usize, mut flags: BitWriter<'_>) {
+    pub fn read_words<const N: usize>(
+        &self,
+        input: &mut BitReader<'_>,
+        length: usize,
+        flags: &mut [u8; N],
+    ) {
+        const GROUP_LENGTH: usize = MAX_FIELD_LENGTH / 8;
+        let (mut bits, mut position, mut pending) = (*input, 0, 0);
         loop {
-            let codes = input.peek_bits();
-            for shift in (0..MAX_FIELD_LENGTH).step_by(8) {
-                let word = self.words[usize::from((codes >> shift) as u8)];
-                flags.write_bits(word.get_flags(), word.get_length());
-                if flags.position >= length {
-                    input.position += shift + 8;
-                    return;
-                }
+            let codes = bits.peek_bits().to_le_bytes();
+            let start = position;
+            for &code in &codes[..GROUP_LENGTH] {
+                let used_count = position % 8;
+                pending |= self.flags[usize::from(code)] << used_count;
+                store_word(flags, position / 8 % (N - 8), pending);
+                let word_length = usize::from(self.lengths[usize::from(code)]);
+                pending >>= (used_count + word_length) & !7;
+                position += word_length;
             }
-            input.position += MAX_FIELD_LENGTH;
+            if position >= length {
+                // Some of the group's codes may belong to the next field.
+                let (mut position, mut count) = (start, 0);
+                for &code in &codes[..GROUP_LENGTH] {
+                    count += usize::from(position < length);
+                    position += usize::from(self.lengths[usize::from(code)]);
+                }
+                input.position = bits.position + 8 * count;
+                return;
+            }
+            bits.position += MAX_FIELD_LENGTH;
         }
     }
 }
