@@ -1,11 +1,16 @@
 //! Packs the bits of each byte that a mask selects, from the least significant bit on.
 
+use std::io;
+
 use fearless_simd::Level;
+use mergemesh_merge::AlignedBuffer;
+
+use crate::fields::Input;
 
 /// The bits of 8 bytes and a position within a byte must fit 64 bits.
 pub(super) const MAX_BIT_COUNT: u16 = 7;
 /// Packed bits are read up to 64 bytes at a time, so their buffer has this many to spare.
-pub(super) const PADDING_SIZE: usize = 64;
+const PADDING_SIZE: usize = 64;
 
 /// `copy_from_slice` may become a call here, which takes longer than the loop around it.
 #[inline(always)]
@@ -26,59 +31,118 @@ fn deposit_bits(mut bits: u64, mask: u64) -> u64 {
     }))
 }
 
+/// The bits that one unaligned word has, from any position within its first byte on.
+const WORD_BIT_COUNT: usize = 56;
+
+/// Returns each 8 bytes as a word, in groups of `N`.
 #[inline(always)]
-fn pack_with(
+fn iter_groups<const N: usize>(bytes: &[u8]) -> impl Iterator<Item = [u64; N]> {
+    let groups = bytes.as_chunks().0.as_chunks::<N>().0.iter();
+    groups.map(|group| group.map(u64::from_le_bytes))
+}
+
+/// Packs `N` words with one store, unless they have too many bits.
+#[inline(always)]
+fn pack_with<const N: usize>(
     extract: impl Fn(u64, u64) -> u64,
     values: &[u8],
     masks: &[u8],
     packed: &mut [u8],
 ) -> usize {
     let (mut pending, mut position) = (0u64, 0);
-    for (&value, &mask) in values.as_chunks().0.iter().zip(masks.as_chunks().0) {
-        let mask = u64::from_le_bytes(mask);
-        pending |= extract(u64::from_le_bytes(value), mask) << (position % 8);
+    let mut append_bits = |bits: u64, count: usize| {
+        pending |= bits << (position % 8);
         store_word(packed, position / 8, pending);
-        let end = position + mask.count_ones() as usize;
-        pending >>= (end / 8 - position / 8) * 8;
-        position = end;
+        pending >>= (position % 8 + count) & !7;
+        position += count;
+    };
+    for (values, masks) in iter_groups::<N>(values).zip(iter_groups::<N>(masks)) {
+        let (mut bits, mut count) = (0u64, 0);
+        for index in 0..N {
+            bits |= extract(values[index], masks[index]).wrapping_shl(count);
+            count += masks[index].count_ones();
+        }
+        if count as usize <= WORD_BIT_COUNT {
+            append_bits(bits, count as usize);
+            continue;
+        }
+        for (value, mask) in values.into_iter().zip(masks) {
+            append_bits(extract(value, mask), mask.count_ones() as usize);
+        }
     }
     position.div_ceil(8)
 }
 
+/// Unpacks `N` words from one load, unless they have too many bits.
 #[inline(always)]
-fn unpack_with(
+fn unpack_with<const N: usize>(
     deposit: impl Fn(u64, u64) -> u64,
     packed: &[u8],
     masks: &[u8],
     values: &mut [u8],
 ) -> usize {
-    let mut position = 0;
-    for (value, &mask) in values.as_chunks_mut().0.iter_mut().zip(masks.as_chunks().0) {
-        let mask = u64::from_le_bytes(mask);
-        let bits = u64::from_le_bytes(packed[position / 8..][..8].as_chunks().0[0]);
-        *value = deposit(bits >> (position % 8), mask).to_le_bytes();
-        position += mask.count_ones() as usize;
+    let load_bits = |position: usize| {
+        u64::from_le_bytes(packed[position / 8..position / 8 + 8].as_chunks().0[0])
+            >> (position % 8)
+    };
+    let (mut position, groups) = (0, values.as_chunks_mut::<8>().0.as_chunks_mut::<N>().0);
+    for (values, masks) in groups.iter_mut().zip(masks.as_chunks::<8>().0.as_chunks::<N>().0) {
+        let (bits, mut count) = (load_bits(position), 0);
+        for (value, &mask) in values.iter_mut().zip(masks) {
+            let mask = u64::from_le_bytes(mask);
+            *value = deposit(bits.wrapping_shr(count), mask).to_le_bytes();
+            count += mask.count_ones();
+        }
+        if count as usize <= WORD_BIT_COUNT {
+            position += count as usize;
+            continue;
+        }
+        for (value, &mask) in values.iter_mut().zip(masks) {
+            let mask = u64::from_le_bytes(mask);
+            *value = deposit(load_bits(position), mask).to_le_bytes();
+            position += mask.count_ones() as usize;
+        }
     }
     position.div_ceil(8)
 }
 
-/// Returns the size of the packed bits. `packed` has room for `values` and [`PADDING_SIZE`].
-pub(super) fn pack_bits(level: Level, values: &[u8], masks: &[u8], packed: &mut [u8]) -> usize {
-    #[cfg(target_arch = "x86_64")]
-    if level.as_avx2().is_some() {
-        #[target_feature(enable = "bmi2,popcnt")]
-        fn pack_with_bmi2(values: &[u8], masks: &[u8], packed: &mut [u8]) -> usize {
-            pack_with(
-                |value, mask| std::arch::x86_64::_pext_u64(value, mask),
-                values,
-                masks,
-                packed,
-            )
+/// Calls `function::<N>` with the most words that nearly always share a load or a store, for `size`
+/// packed bytes of `count` values.
+macro_rules! call_with_group {
+    ($size:expr, $count:expr, $function:ident($($argument:expr),*)) => {
+        match 64 * $size / $count.max(1) {
+            0..=4 => $function::<8>($($argument),*),
+            5..=9 => $function::<4>($($argument),*),
+            10..=22 => $function::<2>($($argument),*),
+            _ => $function::<1>($($argument),*),
         }
-        // SAFETY: that level includes BMI2 and POPCNT.
-        return unsafe { pack_with_bmi2(values, masks, packed) };
-    }
-    fearless_simd::dispatch!(level, _ => pack_with(extract_bits, values, masks, packed))
+    };
+}
+
+/// Appends the packed bits of a multiple of 64 values. `buffer` is only a buffer.
+pub(super) fn pack_bits(
+    level: Level,
+    [values, masks]: [&[u8]; 2],
+    buffer: &mut AlignedBuffer,
+    output: &mut Vec<u8>,
+) {
+    let packed = buffer.ensure_length(values.len() + PADDING_SIZE);
+    let size = 'size: {
+        #[cfg(target_arch = "x86_64")]
+        if level.as_avx2().is_some() {
+            #[target_feature(enable = "bmi2,popcnt")]
+            fn pack_with_bmi2(values: &[u8], masks: &[u8], packed: &mut [u8]) -> usize {
+                let extract = |value, mask| std::arch::x86_64::_pext_u64(value, mask);
+                let sample = iter_groups::<1>(masks).step_by(64).map(|[mask]| mask.count_ones());
+                let size = 8 * sample.sum::<u32>() as usize;
+                call_with_group!(size, values.len(), pack_with(extract, values, masks, packed))
+            }
+            // SAFETY: that level includes BMI2 and POPCNT.
+            break 'size unsafe { pack_with_bmi2(values, masks, packed) };
+        }
+        fearless_simd::dispatch!(level, _ => pack_with::<1>(extract_bits, values, masks, packed))
+    };
+    output.extend_from_slice(&packed[..size]);
 }
 
 /// Unpacks 64 values at a time, each 8 of them in a 64-bit lane.
@@ -117,8 +181,13 @@ fn unpack_with_avx512(packed: &[u8], masks: &[u8], values: &mut [u8]) -> usize {
     position.div_ceil(8)
 }
 
-/// Reverses [`pack_bits`] for a multiple of 64 values, and returns the size that it read.
-pub(super) fn unpack_bits(level: Level, packed: &[u8], masks: &[u8], values: &mut [u8]) -> usize {
+/// Returns the size that it read of `packed`, which is about `expected_size`.
+fn unpack_padded_bits(
+    level: Level,
+    (packed, expected_size): (&[u8], usize),
+    masks: &[u8],
+    values: &mut [u8],
+) -> usize {
     #[cfg(target_arch = "x86_64")]
     if level.as_avx512().is_some() {
         // SAFETY: that level includes every AVX-512 extension of Ice Lake.
@@ -127,16 +196,27 @@ pub(super) fn unpack_bits(level: Level, packed: &[u8], masks: &[u8], values: &mu
     #[cfg(target_arch = "x86_64")]
     if level.as_avx2().is_some() {
         #[target_feature(enable = "bmi2,popcnt")]
-        fn unpack_with_bmi2(packed: &[u8], masks: &[u8], values: &mut [u8]) -> usize {
-            unpack_with(
-                |bits, mask| std::arch::x86_64::_pdep_u64(bits, mask),
-                packed,
-                masks,
-                values,
-            )
+        fn unpack_with_bmi2(size: usize, packed: &[u8], masks: &[u8], values: &mut [u8]) -> usize {
+            let deposit = |bits, mask| std::arch::x86_64::_pdep_u64(bits, mask);
+            call_with_group!(size, values.len(), unpack_with(deposit, packed, masks, values))
         }
         // SAFETY: that level includes BMI2 and POPCNT.
-        return unsafe { unpack_with_bmi2(packed, masks, values) };
+        return unsafe { unpack_with_bmi2(expected_size, packed, masks, values) };
     }
-    fearless_simd::dispatch!(level, _ => unpack_with(deposit_bits, packed, masks, values))
+    fearless_simd::dispatch!(level, _ => unpack_with::<1>(deposit_bits, packed, masks, values))
+}
+
+/// Reverses [`pack_bits`].
+pub(super) fn unpack_bits(
+    level: Level,
+    input: &mut Input<'_>,
+    buffer: &mut AlignedBuffer,
+    masks: &[u8],
+    values: &mut [u8],
+) -> io::Result<()> {
+    // The copy lets the loop read past the end of a truncated frame, which is then refused.
+    let (packed, size) =
+        (buffer.ensure_length(values.len() + PADDING_SIZE), input.0.len().min(values.len()));
+    packed[..size].copy_from_slice(&input.0[..size]);
+    input.read_bytes(unpack_padded_bits(level, (packed, size), masks, values)).map(drop)
 }

@@ -11,7 +11,7 @@ use fearless_simd::{Level, dispatch, prelude::*, u8x64};
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::FloatDtype;
 
-use super::bits::{MAX_BIT_COUNT, PADDING_SIZE, pack_bits, unpack_bits};
+use super::bits::{MAX_BIT_COUNT, pack_bits, unpack_bits};
 use crate::{
     error::describe_malformed,
     fields::{Input, write_count},
@@ -171,9 +171,7 @@ impl SplitBuffers {
             bytemuck::cast_slice(escapes),
             output,
         );
-        let packed = self.packed.ensure_length(count + PADDING_SIZE);
-        let size = pack_bits(level, remainders, masks, packed);
-        output.extend_from_slice(&packed[..size]);
+        pack_bits(level, [remainders, masks], &mut self.packed, output);
     }
 
     /// Fills `residuals` with what [`Self::write_residuals`] wrote.
@@ -201,11 +199,7 @@ impl SplitBuffers {
                 *mask = split.compute_mask(reference);
             }
         });
-        // The copy lets the loop read past the end of a truncated frame, which is then refused.
-        let packed = self.packed.ensure_length(count + PADDING_SIZE);
-        let available_size = input.0.len().min(count);
-        packed[..available_size].copy_from_slice(&input.0[..available_size]);
-        input.read_bytes(unpack_bits(level, packed, masks, remainders))?;
+        unpack_bits(level, input, &mut self.packed, masks, remainders)?;
 
         let mut escape_count = 0;
         dispatch!(level, simd => {

@@ -9,11 +9,7 @@ use super::{
     BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, CLASS_COUNT, Parameters, bit_stream::BitReader,
     gaps::read_gaps, get_classes, list_ones, load_halves,
 };
-use crate::{
-    difference::bits::{PADDING_SIZE, unpack_bits},
-    error::describe_malformed,
-    fields::Input,
-};
+use crate::{difference::bits::unpack_bits, error::describe_malformed, fields::Input};
 
 /// With fewer changes than one in this many elements, visiting only those is faster.
 const ELEMENTS_PER_SPARSE_CHANGE: usize = 24;
@@ -48,12 +44,8 @@ impl BitmapCoder {
                 .read_bytes(dispatch!(level, _ => self.apply_sparse_changes(input.0, elements)))?;
         } else {
             dispatch!(level, simd => self.deposit_flags::<_, true>(simd, block_count, has_last_class));
-            // The copy lets the loop read past the end of a truncated frame, which is then refused.
-            let packed = self.bytes.ensure_length(count + PADDING_SIZE);
-            let available_size = input.0.len().min(count);
-            packed[..available_size].copy_from_slice(&input.0[..available_size]);
             let raw_bits = &mut self.raw_bits.0.as_flattened_mut()[..count];
-            input.read_bytes(unpack_bits(level, packed, self.masks.0.as_flattened(), raw_bits))?;
+            unpack_bits(level, input, &mut self.bytes, self.masks.0.as_flattened(), raw_bits)?;
             dispatch!(level, simd => self.apply_blocks(simd, blocks));
         }
         dispatch!(level, _ => self.apply_escapes(elements))

@@ -7,7 +7,7 @@ use super::{
     BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, CLASS_COUNT, Parameters, bit_stream::BitWriter,
     gaps::write_gaps, get_classes, list_ones, load_halves, parameters::Sample,
 };
-use crate::difference::bits::{PADDING_SIZE, pack_bits};
+use crate::difference::bits::pack_bits;
 
 /// Bounds the bytes before the raw bits: two Tunstall words and an escape for each element.
 const MAX_SIZE_PER_ELEMENT: usize = 8;
@@ -32,10 +32,9 @@ impl BitmapCoder {
         });
         dispatch!(level, simd => self.split_residuals(simd, residuals));
         let size = dispatch!(level, simd => self.write_streams(simd, parameters, residuals));
-        let bytes = self.bytes.ensure_length(size + count + PADDING_SIZE);
-        let [raw_bits, masks] = [&self.raw_bits, &self.masks].map(|b| &b.0.as_flattened()[..count]);
-        let raw_size = pack_bits(level, raw_bits, masks, &mut bytes[size..]);
-        output.extend_from_slice(&bytes[..size + raw_size]);
+        output.extend_from_slice(self.bytes.ensure_length(size));
+        let fields = [&self.raw_bits, &self.masks].map(|bytes| &bytes.0.as_flattened()[..count]);
+        pack_bits(level, fields, &mut self.bytes, output);
     }
 
     /// Fills the residuals and the bitmap of changed elements, and selects the parameters by the first of each block.
