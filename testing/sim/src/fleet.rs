@@ -29,6 +29,9 @@ pub struct FleetSettings {
     pub uneven_regions: bool,
     #[arg(long, default_value = "10MB", value_parser = parse_size)]
     pub delta_size: u64,
+    /// Draw each delta's size log-uniformly from here up to `--delta-size`
+    #[arg(long, value_parser = parse_size)]
+    pub min_delta_size: Option<u64>,
     /// The number of deltas, which are pushed and then retracted
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     pub pushes: u32,
@@ -52,6 +55,9 @@ pub struct FleetSettings {
     /// Sending and receiving share one rate, as on a machine whose CPU limits its traffic
     #[arg(long)]
     pub half_duplex: bool,
+    /// Make each link a first-in, first-out queue of up to this length, in which messages wait too
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub queue_limit: Option<Duration>,
     /// The number of nodes that are killed just before the pushes
     #[arg(long, default_value_t = 0)]
     pub killed_nodes: usize,
@@ -72,11 +78,20 @@ fn parse_size(text: &str) -> Result<u64, String> {
     if size == 0 { Err("the size must be positive".to_owned()) } else { Ok(size) }
 }
 
+fn get_pushed_size(request: &WriteRequest) -> f64 {
+    match request {
+        WriteRequest::Push { payload, .. } => payload.size as f64,
+        _ => 0.0,
+    }
+}
+
 /// Times are sorted. Byte counts cover the pushes, and are in units of the bytes pushed.
 #[derive(Clone, Debug)]
 pub struct FleetReport {
     pub push_ack_times: Vec<Duration>,
     pub push_fleet_times: Vec<Duration>,
+    /// The part of each time to fleet that exceeds the time of a first-in, first-out link at `--min-rate`.
+    pub push_excess_times: Vec<Duration>,
     pub retraction_fleet_times: Vec<Duration>,
     /// The time of one delta through the slowest downlink, without latency or queueing.
     pub transfer_floor: Duration,
@@ -171,10 +186,15 @@ impl World {
                 interface.upload_rate = interface.download_rate;
             }
         }
+        self.network.queue_limit = settings.queue_limit;
         self.start_joined_fleet()?;
         let pool_id = self.create_pool_everywhere("measured")?;
         let create_push = |_| {
-            let payload = BlobRef { hash: Hash(self.rng.random()), size: settings.delta_size };
+            let size = settings.min_delta_size.map_or(settings.delta_size, |min_size| {
+                let ratio = settings.delta_size as f64 / min_size as f64;
+                (min_size as f64 * ratio.powf(self.rng.random())) as u64
+            });
+            let payload = BlobRef { hash: Hash(self.rng.random()), size };
             Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 }
         };
         let mut pushes =
@@ -215,9 +235,29 @@ impl World {
         Ok(report)
     }
 
+    /// Returns the sorted times by which the pushes were later than over a link of `rate` bytes a second.
+    fn list_excess_times(&self, rate: u64) -> Vec<Duration> {
+        let mut acks = Vec::from_iter(&self.workload.acks);
+        acks.sort_by_key(|ack| ack.attempt.first_byte_time);
+        let mut link_end = Duration::ZERO;
+        let mut times = Vec::from_iter(acks.into_iter().map(|ack| {
+            link_end = link_end.max(ack.attempt.first_byte_time)
+                + Duration::from_secs_f64(get_pushed_size(&ack.attempt.request) / rate as f64);
+            self.oracle.versions.last_addition[&ack.subject_id].saturating_sub(link_end)
+        }));
+        times.sort_unstable();
+        times
+    }
+
     fn summarize_pushes(&self, settings: &FleetSettings) -> FleetReport {
         let (interfaces, delta_size) = (&self.network.interfaces, settings.delta_size as f64);
-        let pushed_size = delta_size * f64::from(settings.pushes);
+        let sum_sizes = |excluded_region: Option<usize>| -> f64 {
+            let attempts = self.workload.acks.iter().map(|ack| &ack.attempt);
+            let attempts =
+                attempts.filter(|it| Some(self.network.get_region(it.node)) != excluded_region);
+            attempts.map(|attempt| get_pushed_size(&attempt.request)).sum()
+        };
+        let pushed_size = sum_sizes(None);
         let list_counts = |select: fn(&Traffic) -> u64| {
             interfaces.iter().map(move |interface| select(&interface.traffic))
         };
@@ -227,16 +267,15 @@ impl World {
         let slowest_rate =
             interfaces.iter().map(|interface| interface.download_rate).fold(f64::MAX, f64::min);
         let get_ingress = |(region, size): (usize, &u64)| {
-            let acks = self.workload.acks.iter();
-            let remote_count =
-                acks.filter(|ack| self.network.get_region(ack.attempt.node) != region).count();
-            *size as f64 / (delta_size * remote_count.max(1) as f64)
+            let remote_size = sum_sizes(Some(region));
+            *size as f64 / if remote_size > 0.0 { remote_size } else { delta_size }
         };
         let iter_counters =
             || self.iter_processes().map(|(_, process)| process.core.get_counters());
         FleetReport {
             push_ack_times: self.list_times(|_, ack_time| ack_time),
             push_fleet_times: self.list_times(|id, _| self.oracle.versions.last_addition[id]),
+            push_excess_times: self.list_excess_times(settings.min_rate),
             retraction_fleet_times: Vec::new(),
             transfer_floor: Duration::from_secs_f64(delta_size / slowest_rate),
             mean_received: total_received as f64 / pushed_size / f64::from(settings.nodes - 1),
@@ -265,6 +304,7 @@ impl fmt::Display for FleetReport {
         let rows = [
             ("push acknowledgement", &self.push_ack_times),
             ("push time to fleet", &self.push_fleet_times),
+            ("  beyond a FIFO link", &self.push_excess_times),
             ("retraction time to fleet", &self.retraction_fleet_times),
         ];
         for (name, times) in rows {

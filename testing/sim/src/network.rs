@@ -3,6 +3,9 @@
 //! A flow sends one segment at a time, which takes a turn on the sender's uplink and on the
 //! receiver's downlink. So each link's rate is shared round-robin among the flows that can use it.
 //! Messages take their bytes from the same links, but do not wait behind segments.
+//!
+//! With a `queue_limit`, each link is a first-in, first-out queue instead, as behind a rate limiter. A flow
+//! then keeps sending until the receiver's queue is full, and messages wait in both queues.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -28,6 +31,8 @@ pub(crate) struct Network {
     /// By region, the rate that payloads from other regions share, and when the queued ones have passed.
     ingress_limits: BTreeMap<usize, (f64, Duration)>,
     pub partitions: BTreeMap<u64, Partition>,
+    /// The longest wait in a downlink's queue.
+    pub queue_limit: Option<Duration>,
 }
 
 pub(crate) struct Interface {
@@ -97,6 +102,7 @@ impl Network {
             region_ingress: vec![0; scenario.region_count],
             ingress_limits: BTreeMap::new(),
             partitions: BTreeMap::new(),
+            queue_limit: None,
         }
     }
 
@@ -143,7 +149,11 @@ impl Network {
         let upload_time = sender.queue_upload(now, size);
         sender.message_upload_end = sender.message_upload_end.max(now) + upload_time;
         sender.traffic.control_sent += size;
-        (sender.message_upload_end - now).max(download_time) + self.get_round_trip(from, to) / 2
+        let delay = match self.queue_limit {
+            Some(_) => (sender.upload_end - now) + (self.interfaces[to].download_end - now),
+            None => (sender.message_upload_end - now).max(download_time),
+        };
+        delay + self.get_round_trip(from, to) / 2
     }
 
     /// Returns the time until a client's segment of `size` bytes has passed the node's downlink.
@@ -154,7 +164,7 @@ impl Network {
     }
 
     /// Returns the time until the flow may send its next segment. This one arrives half a round
-    /// trip after that.
+    /// trip after that. With a `queue_limit`, it must then pass [`Self::download_segment`].
     pub fn transmit_segment(
         &mut self,
         now: Duration,
@@ -176,6 +186,10 @@ impl Network {
             }
         }
         let window_delay = self.get_round_trip(from, to).mul_f64(size as f64 / TCP_WINDOW);
-        self.download_segment(now, to, size).max(upload_delay).max(window_delay)
+        let download_delay = match self.queue_limit {
+            Some(limit) => self.interfaces[to].download_end.saturating_sub(now + limit),
+            None => self.download_segment(now, to, size),
+        };
+        download_delay.max(upload_delay).max(window_delay)
     }
 }

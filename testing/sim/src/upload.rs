@@ -111,7 +111,9 @@ impl World {
     }
 
     fn receive_segment(&mut self, upload: Upload, indexes: Vec<u32>, unsent_size: u64) {
-        let (node, size) = (upload.attempt.node, unsent_size.min(self.scenario.segment_size));
+        // Behind a queue, a whole batch is in flight.
+        let max_size = self.network.queue_limit.map_or(self.scenario.segment_size, |_| u64::MAX);
+        let (node, size) = (upload.attempt.node, unsent_size.min(max_size));
         if size == 0 {
             return self.write_batch(upload, indexes);
         }

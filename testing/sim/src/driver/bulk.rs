@@ -118,13 +118,32 @@ impl World {
         let size = unsent_size.min(self.scenario.segment_size);
         let delay = self.network.transmit_segment(self.now, node, peer, size);
         self.schedule_work(node, delay, move |world| {
-            if size < unsent_size {
-                return world.send_segment(node, link, chunk, unsent_size - size);
-            }
             let latency = world.network.get_round_trip(node, peer) / 2;
-            world.schedule_work(peer, latency, move |world| world.receive_chunk(peer, link, chunk));
-            world.send_next_chunk(node, link);
+            let is_last = size == unsent_size;
+            if is_last || world.network.queue_limit.is_some() {
+                world.schedule_work(peer, latency, move |world| {
+                    world.receive_last_hop(peer, link, size, is_last.then_some(chunk));
+                });
+            }
+            if is_last {
+                world.send_next_chunk(node, link);
+            } else {
+                world.send_segment(node, link, chunk, unsent_size - size);
+            }
         });
+    }
+
+    /// Passes a segment of `size` bytes through the downlink's queue, if any. It may complete `chunk`.
+    fn receive_last_hop(&mut self, node: usize, link: LinkId, size: u64, chunk: Option<Chunk>) {
+        let delay =
+            self.network.queue_limit.map(|_| self.network.download_segment(self.now, node, size));
+        let Some(chunk) = chunk else { return };
+        match delay {
+            Some(delay) => {
+                self.schedule_work(node, delay, move |world| world.receive_chunk(node, link, chunk))
+            }
+            None => self.receive_chunk(node, link, chunk),
+        }
     }
 
     fn receive_chunk(&mut self, node: usize, link: LinkId, chunk: Chunk) {
