@@ -5,13 +5,13 @@ use std::{fmt, sync::Arc, time::Duration};
 use mergemesh_protocol::{Member, WriteRequest};
 use mergemesh_statistics::get_percentile;
 use mergemesh_types::{BlobRef, Hash, Weight};
-use rand::{RngExt, seq::IteratorRandom};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 
 use crate::{
     Check, Scenario, Trace, Violation,
     network::Traffic,
     workload::Push,
-    world::{START_UNIX_MS, World},
+    world::{START_UNIX_MS, World, draw_poisson_gap},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -145,12 +145,13 @@ impl World {
         requests: Vec<WriteRequest>,
         entry_nodes: &[usize],
         mean_gap: Duration,
+        rng: &mut Xoshiro256PlusPlus,
     ) -> Result<(), Violation> {
         self.workload.acks.clear();
         let request_count = requests.len();
         for request in requests {
-            let node = entry_nodes[self.rng.random_range(0..entry_nodes.len())];
-            let gap = self.draw_gap(mean_gap);
+            let node = entry_nodes[rng.random_range(0..entry_nodes.len())];
+            let gap = draw_poisson_gap(rng, mean_gap);
             self.run_for(gap)?;
             self.send_request(node, request, 0);
         }
@@ -189,18 +190,25 @@ impl World {
         self.network.queue_limit = settings.queue_limit;
         self.start_joined_fleet()?;
         let pool_id = self.create_pool_everywhere("measured")?;
+        // A change of the protocol must not change the load.
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(settings.seed);
         let create_push = |_| {
             let size = settings.min_delta_size.map_or(settings.delta_size, |min_size| {
                 let ratio = settings.delta_size as f64 / min_size as f64;
-                (min_size as f64 * ratio.powf(self.rng.random())) as u64
+                (min_size as f64 * ratio.powf(rng.random())) as u64
             });
-            let payload = BlobRef { hash: Hash(self.rng.random()), size };
+            let payload = BlobRef { hash: Hash(rng.random()), size };
             Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 }
         };
         let mut pushes =
             Vec::from_iter((0..settings.pushes + settings.warmup_pushes).map(create_push));
         for push in pushes.split_off(settings.pushes as usize) {
-            self.send_requests(vec![push.create_request(Some(0))], &entry_nodes, settings.gap)?;
+            self.send_requests(
+                vec![push.create_request(Some(0))],
+                &entry_nodes,
+                settings.gap,
+                rng,
+            )?;
         }
         for &node in killed_nodes {
             self.observe_disturbance();
@@ -220,6 +228,7 @@ impl World {
             pushes.iter().map(|push| push.create_request(Some(0))).collect(),
             &entry_nodes,
             settings.gap,
+            rng,
         )?;
         let mut report = self.summarize_pushes(settings);
         let last_addition = self.oracle.versions.last_addition.values().max().copied();
@@ -229,6 +238,7 @@ impl World {
             pushes.iter().map(Push::create_retraction).collect(),
             &entry_nodes,
             settings.gap,
+            rng,
         )?;
         report.retraction_fleet_times =
             self.list_times(|id, _| self.oracle.versions.last_removal[id]);

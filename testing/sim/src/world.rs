@@ -228,7 +228,7 @@ impl World {
 
     /// Draws the gap between two arrivals of a Poisson process.
     pub fn draw_gap(&mut self, mean: Duration) -> Duration {
-        mean.mul_f64(-(1.0 - self.rng.random::<f64>()).ln())
+        draw_poisson_gap(&mut self.rng, mean)
     }
 
     pub fn draw_node(&mut self) -> usize {
@@ -239,4 +239,8 @@ impl World {
     pub fn draw_bool(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.rng.random_bool(probability)
     }
+}
+
+pub(crate) fn draw_poisson_gap(rng: &mut Xoshiro256PlusPlus, mean: Duration) -> Duration {
+    mean.mul_f64(-(1.0 - rng.random::<f64>()).ln())
 }

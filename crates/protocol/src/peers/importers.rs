@@ -46,6 +46,12 @@ impl Peers {
         (0..stripe_count as u64).map(assign_stripe).map(get_distance)
     }
 
+    /// Iterates over the regions that have live members, in the order of their names, with that count.
+    pub fn iter_region_sizes(&self) -> impl Iterator<Item = (&str, usize)> {
+        let regions = self.membership.get_dial_table().get_regions().iter();
+        regions.map(|(name, region)| (&**name, region.live_keys.len())).filter(|it| it.1 > 0)
+    }
+
     /// Returns whether the member before this node on its region's ring answers and has caught up.
     pub fn is_predecessor_present(&self, now: Duration) -> bool {
         let key = self.overlay.get_predecessor_key(self.get_own_key());

@@ -23,12 +23,12 @@ use super::{
     membership::Membership,
     tuning::{
         DOWN_MEMBER_PROBE_INTERVAL, FIRST_MARK_DELAY, MARK_DELAY_PER_MEMBER, MAX_BACKOFF,
-        MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_OUTBOUND_LINKS, MAX_QUORUM_PROBE_DIALS,
-        MAX_REMOTE_REGIONS, MAX_REMOVED_MEMBER_PROBES, MAX_SEED_PROBES, MIN_BACKOFF,
-        MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS, MIN_REPEATED_MARK_DELAY,
-        MIN_RESTART_INCARNATION_STEP, NARROW_QUORUM_ROUND_COUNT, OVERLAY_UPDATE_INTERVAL,
-        QUORUM_PROBE_COUNT, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER, SEED_PROBE_INTERVALS,
-        WIDE_QUORUM_SEARCH_FACTOR,
+        MAX_FLEET_PROBES, MAX_INBOUND_LINKS, MAX_MESH_SIZE, MAX_OUTBOUND_LINKS,
+        MAX_QUORUM_PROBE_DIALS, MAX_REMOTE_REGIONS, MAX_REMOVED_MEMBER_PROBES, MAX_SEED_PROBES,
+        MIN_BACKOFF, MIN_KEPT_LINKS, MIN_LINKS_BETWEEN_REGIONS, MIN_REMOTE_LINKS,
+        MIN_REPEATED_MARK_DELAY, MIN_RESTART_INCARNATION_STEP, NARROW_QUORUM_ROUND_COUNT,
+        OVERLAY_UPDATE_INTERVAL, QUORUM_PROBE_COUNT, RING_COUNT, SEED_PROBE_INTERVAL_PER_MEMBER,
+        SEED_PROBE_INTERVALS, WIDE_QUORUM_SEARCH_FACTOR,
     },
 };
 use crate::{Effect, Identity, LinkId, REPLICA_COUNT, context::Context};
@@ -399,7 +399,9 @@ impl Overlay {
         let (own_key, own_region) = (membership.own_key, &membership.identity.region);
         let regions = membership.get_dial_table().get_regions();
         let mut neighbors = BTreeSet::new();
-        for ring in 0..RING_COUNT {
+        let other_count = regions[own_region].live_keys.len().saturating_sub(1) as u64;
+        let ring_count = if other_count < MAX_MESH_SIZE { other_count } else { RING_COUNT };
+        for ring in 0..ring_count {
             // The first ring is in key order, so an importer's first backup is its neighbor.
             let get_position =
                 |key: u64| if ring == 0 { key } else { mix_bits(key ^ mix_bits(ring)) };

@@ -53,6 +53,9 @@ pub const BUCKET_COUNT: usize = 64;
 
 /// Gives about 6 links in the region: a low diameter, and few copies of each broadcast.
 pub const RING_COUNT: u64 = 3;
+/// In a region of up to this size, all members link with each other. Rings would give one 3 neighbors and
+/// another 6, and the share of a busy uplink that a node gets grows with its connections.
+pub const MAX_MESH_SIZE: u64 = 7;
 /// Two, so that a write still spans regions when one remote peer is slow.
 pub const MIN_REMOTE_LINKS: usize = 2;
 /// A small region dials this many links to each other one in all, and at most half of them from one

@@ -42,9 +42,14 @@ impl QueueMonitor {
 
     /// Notes a chunk of a transfer that has ended. Peers still answer its withdrawn requests.
     pub fn record_late_delivery(&mut self, payload_id: &PayloadId) {
-        if let Some(&(_, start)) = self.ended_transfers.iter().find(|(id, _)| id == payload_id) {
+        if let Some(start) = self.find_start_time(payload_id) {
             self.record_delivery(start);
         }
+    }
+
+    /// Returns when the payload's transfer began, if it has ended recently.
+    pub fn find_start_time(&self, payload_id: &PayloadId) -> Option<Duration> {
+        self.ended_transfers.iter().find(|(id, _)| id == payload_id).map(|(_, start)| *start)
     }
 
     pub fn record_end(&mut self, transfer: &Transfer) {

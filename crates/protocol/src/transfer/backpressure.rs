@@ -1,4 +1,4 @@
-//! Throttles a team that pushes faster than the fleet transfers, and serves other teams ahead of it.
+//! Throttles a team that pushes faster than the fleet transfers.
 //!
 //! Every node sees every offer, so each decides alone. A team's **backlog** is what this node has yet
 //! to receive or to seed of its payloads, in seconds at the node's peak rate. A payload that most
@@ -13,10 +13,10 @@ use mergemesh_types::{PayloadId, count_chunks};
 
 use super::{
     Transfers,
-    state::{Phase, Priority, Transfer},
+    state::{Phase, Transfer},
     tuning::{
-        BURST_DURATION, CONGESTED_BACKLOG, LEASE_PRIORITY, MAX_CONGESTION_TIME, MAX_RETRY_AFTER,
-        RATE_SAMPLE_COUNT, RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
+        BURST_DURATION, CONGESTED_BACKLOG, MAX_CONGESTION_TIME, MAX_RETRY_AFTER, RATE_SAMPLE_COUNT,
+        RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
     },
 };
 use crate::{peers::Links, wire::Availability};
@@ -54,15 +54,25 @@ impl Backpressure {
         self.team_ids.insert(payload_id, team_id);
     }
 
+    /// Iterates over the offered payloads and their teams.
+    pub fn iter_payloads(&self) -> impl Iterator<Item = (PayloadId, u64)> {
+        self.team_ids.iter().map(|(payload_id, team_id)| (*payload_id, *team_id))
+    }
+
     /// Counts chunks that this node has received from peers, or has seeded.
     pub fn record_chunks(&mut self, chunk_count: u64) {
         self.sample_chunk_count += chunk_count;
     }
 
-    /// Returns zero before the first sample. The peak estimates the capacity, whereas a mean would
-    /// fall with the throttled load.
+    /// Returns chunks per second. The peak estimates the capacity, whereas a mean would fall with the
+    /// throttled load.
+    pub fn get_peak_rate(&self) -> Option<f64> {
+        self.rates.iter().copied().reduce(f64::max)
+    }
+
+    /// Returns zero before the first sample.
     fn compute_transfer_time(&self, chunk_count: u64) -> Duration {
-        let peak_rate = self.rates.iter().copied().reduce(f64::max);
+        let peak_rate = self.get_peak_rate();
         peak_rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(chunk_count as f64 / rate))
     }
 
@@ -86,7 +96,7 @@ impl Backpressure {
 }
 
 /// Returns whether most neighbors in this region, or most of those in others, have the whole payload.
-fn is_widely_held(links: &Links, transfer: &Transfer) -> bool {
+pub(super) fn is_widely_held(links: &Links, transfer: &Transfer) -> bool {
     [false, true].into_iter().any(|is_remote_region| {
         let neighbors = links.iter().filter(|(_, link)| {
             link.is_remote_region() == is_remote_region && link.is_peer_caught_up()
@@ -163,35 +173,6 @@ impl Transfers {
             state.update_team(team_id, backlog, fair_share, elapsed);
         }
         state.congestion_times.retain(|_, time| !time.is_zero());
-        if !state.congestion_times.is_empty() {
-            for (payload_id, team_id) in state.team_ids.clone() {
-                self.grant_precedence(now, &payload_id, team_id);
-            }
-        }
-    }
-
-    /// Moves a transfer ahead of those of congested teams, if its own team is not one of them.
-    pub(super) fn grant_precedence(&mut self, now: Duration, payload_id: &PayloadId, team_id: u64) {
-        let Some(precedence) = self.compute_precedence(now, team_id) else { return };
-        let transfer = self.table.get_mut(payload_id);
-        if let Some(transfer) = transfer.filter(|it| it.priority == Priority::Normal) {
-            self.queue.remove(transfer);
-            transfer.priority = Priority::Preceding;
-            transfer.deadline = transfer.deadline.saturating_sub(precedence);
-            self.queue.insert(transfer);
-        }
-    }
-
-    /// Returns by how much a new transfer of the team must precede its deadline to pass those of
-    /// congested teams. Within a team, and among teams that are not congested, the order stays.
-    fn compute_precedence(&self, now: Duration, team_id: u64) -> Option<Duration> {
-        let Backpressure { team_ids, congestion_times, .. } = &self.backpressure;
-        if congestion_times.is_empty() || congestion_times.contains_key(&team_id) {
-            return None;
-        }
-        let congested = team_ids.iter().filter(|(_, id)| congestion_times.contains_key(id));
-        let deadlines = congested.filter_map(|(id, _)| Some(self.table.get(id)?.deadline));
-        deadlines.min().map(|it| (now + 2 * LEASE_PRIORITY).saturating_sub(it))
     }
 
     /// A team without a backlog always passes.

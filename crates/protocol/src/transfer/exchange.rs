@@ -1,12 +1,16 @@
 //! Routes the messages by which peers announce and request chunks.
 
-use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
+use std::{collections::BTreeSet, time::Duration};
+
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     TransferView, Transfers,
     announcer::{broadcast_availability, get_availability},
+    relays::avoid_entry_node,
     route::get_stripe_index,
-    tuning::{IMPORT_DEFERRAL, MAX_HASHES_PER_MESSAGE, SUBSCRIBED_CHUNK_COUNT},
+    state::compute_initial_deadline,
+    tuning::MAX_HASHES_PER_MESSAGE,
 };
 use crate::{
     ChunkSet, Effect, LinkId, Message,
@@ -14,20 +18,8 @@ use crate::{
     wire::{Availability, StripeSet},
 };
 
-/// Imports queue far more chunks on a link than ordinary requests do. Those past the start of a blob
-/// let others pass, so that a small payload does not wait for the large ones of a burst.
-pub(super) fn send_chunk(
-    context: &mut Context,
-    link: LinkId,
-    file: BlobFile,
-    index: u32,
-    requested_name: BlobName,
-    may_wait: bool,
-) {
-    let is_deferred = may_wait && index >= SUBSCRIBED_CHUNK_COUNT;
-    let deadline = context.now + IMPORT_DEFERRAL * u32::from(is_deferred);
-    context.emit_effect(Effect::SendChunk { link, file, index, requested_name, deadline });
-}
+/// Ordinary requests have small windows and come in the order of their urgency, so they pass all imports.
+const ORDINARY_DEADLINE: Duration = Duration::ZERO;
 
 impl Transfers {
     /// Tells the peers other than `complete_links` what this node has of the blob. While it seeds,
@@ -58,10 +50,17 @@ impl Transfers {
         else {
             return;
         };
+        let deadline = transfer.get_export_deadline(context.now);
         for &index in indexes {
             for (link, requested_name) in transfer.waiting_peers.remove(&index).unwrap_or_default()
             {
-                send_chunk(context, link, file, index, requested_name, true);
+                context.emit_effect(Effect::SendChunk {
+                    link,
+                    file,
+                    index,
+                    requested_name,
+                    deadline,
+                });
             }
         }
         if self.seedings.contains(&payload_id) {
@@ -181,7 +180,9 @@ impl Transfers {
             let chunk_count = count_chunks(transfer.blob.size);
             chunks.extend(indexes.iter().filter(|index| **index < chunk_count));
         }
-        if is_seed {
+        if is_seed && view.links.is_remote_region(link) {
+            avoid_entry_node(transfer, view.peers, link, context.now);
+        } else if is_seed {
             transfer.seed_link = Some(link);
         }
         for &index in indexes {
@@ -193,6 +194,15 @@ impl Transfers {
                 self.queue.insert(transfer);
             }
         }
+    }
+
+    /// Returns the position of the blob's imported chunks in the queue of a link.
+    fn find_export_deadline(&self, blob: &StoredBlob, now: Duration) -> Duration {
+        let transfer = self.table.get(&blob.get_payload_id());
+        transfer.map(|it| it.get_export_deadline(now)).unwrap_or_else(|| {
+            let start_time = self.queue_monitor.find_start_time(&blob.get_payload_id());
+            compute_initial_deadline(blob, start_time.unwrap_or(now))
+        })
     }
 
     /// With `may_wait`, a chunk that this node is still fetching is sent when it arrives.
@@ -207,10 +217,15 @@ impl Transfers {
     ) {
         let (blob, requested_name) = (self.offers.resolve_blob(requested), requested.get_name());
         let payload_id = blob.get_payload_id();
+        let deadline = if may_wait {
+            self.find_export_deadline(&blob, context.now)
+        } else {
+            ORDINARY_DEADLINE
+        };
         let is_sendable = |own: StoredBlob| own == blob && !view.blobs.is_withheld(&payload_id);
         let held_file = view.blobs.get_file(&payload_id).filter(|file| is_sendable(file.blob));
         let mut transfer = self.table.get_mut(&payload_id).filter(|it| is_sendable(it.blob));
-        let mut is_any_missing = false;
+        let mut refused_stripes = BTreeSet::new();
         for &index in indexes {
             let partial_file = transfer
                 .as_ref()
@@ -218,7 +233,13 @@ impl Transfers {
                 .and_then(|transfer| transfer.get_file());
             let is_in_range = |file: &BlobFile| index < count_chunks(file.blob.size);
             if let Some(file) = held_file.filter(is_in_range).or(partial_file) {
-                send_chunk(context, link, file, index, requested_name, may_wait);
+                context.emit_effect(Effect::SendChunk {
+                    link,
+                    file,
+                    index,
+                    requested_name,
+                    deadline,
+                });
             } else if let Some(transfer) = transfer
                 .as_mut()
                 .filter(|transfer| may_wait && index < count_chunks(transfer.blob.size))
@@ -227,12 +248,20 @@ impl Transfers {
                 peers.retain(|(other, _)| *other != link);
                 peers.push((link, requested_name));
                 self.queue.record_change(transfer);
-            } else {
-                // The bound of a growing upload has chunks that its blob lacks.
-                is_any_missing |= index < count_chunks(blob.size);
+            } else if index < count_chunks(blob.size) {
+                // A higher index is in the bound of a growing upload, and not in its blob.
+                refused_stripes.insert(get_stripe_index(index) as u8);
             }
         }
-        if is_any_missing {
+        // An importer of the previous release would repeat its request.
+        if may_wait && !context.previous_wire_links.contains_link(link) {
+            for &stripe_index in &refused_stripes {
+                let message =
+                    Message::CancelStripe { payload_id: requested_name.payload_id, stripe_index };
+                view.links.send_message(context, link, message);
+            }
+        }
+        if !refused_stripes.is_empty() {
             let entry = get_availability(view, &self.table, &payload_id)
                 .unwrap_or((blob, Availability::Partial(ChunkSet::new())));
             view.links.send_message(context, link, Message::Have(vec![entry]));
@@ -243,6 +272,7 @@ impl Transfers {
         self.subscriptions.set_subscriber(link, stripes);
     }
 
+    /// The peer either no longer waits for the stripe, or will not send it.
     pub fn handle_cancel_stripe(
         &mut self,
         link: LinkId,
@@ -258,9 +288,9 @@ impl Transfers {
                 !peers.is_empty()
             });
             if let Some(stripe) = transfer.route.stripes.get_mut(usize::from(stripe_index))
-                && stripe.upstream == Some(link)
+                && (stripe.end_subscription(link, stripe_index.into())
+                    || stripe.upstream.take_if(|upstream| *upstream == link).is_some())
             {
-                stripe.next_index = stripe_index.into();
                 self.queue.insert(transfer);
             }
         }

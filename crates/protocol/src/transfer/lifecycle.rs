@@ -6,7 +6,7 @@ use mergemesh_types::{BlobFile, BlobRef, MAX_BLOB_SIZE, PayloadId, StoredBlob};
 
 use super::{
     TransferView, Transfers,
-    exchange::send_chunk,
+    relays::select_relays,
     route::Route,
     state::{FileOrigin, Naming, Phase, Priority, Transfer},
     tuning::{LEASE_PRIORITY, MAX_REPLICA_DISTANCE},
@@ -93,10 +93,12 @@ impl Transfers {
                     self.subscriptions.add_waiting_peers(context, view.links, &mut transfer);
                 } else {
                     self.subscriptions.apply_to_route(
+                        context,
                         view.peers,
                         &offer.region,
                         &mut transfer.route,
                     );
+                    select_relays(&mut transfer.route, view.peers, &offer.region, now);
                 }
             }
             self.queue.insert(&transfer);
@@ -169,11 +171,18 @@ impl Transfers {
     /// Ends the transfer of a blob that is now held in `file`, and passes the blob on.
     pub fn finish_transfer(&mut self, context: &mut Context, view: TransferView, file: BlobFile) {
         let Some(transfer) = self.remove_transfer(&file.get_payload_id()) else { return };
+        let deadline = transfer.get_export_deadline(context.now);
         let is_sendable =
             transfer.blob == file.blob && !view.blobs.is_withheld(&file.get_payload_id());
         for (index, peers) in transfer.waiting_peers.into_iter().filter(|_| is_sendable) {
             for (link, requested_name) in peers {
-                send_chunk(context, link, file, index, requested_name, true);
+                context.emit_effect(Effect::SendChunk {
+                    link,
+                    file,
+                    index,
+                    requested_name,
+                    deadline,
+                });
             }
         }
         let complete = transfer

@@ -11,10 +11,13 @@
 //! | `seeding` | Which neighbor gets which chunk of this node's uploads |
 //! | `announcer` | What peers have yet to be told or asked |
 //! | `requests`, `selection` | The requests in flight, and the choice of the next ones |
+//! | `lookahead` | How far each transfer's imports and seeded chunks may be ahead |
+//! | `relays` | Through which region and peer an importer gets a stripe |
 //! | `stragglers` | Whether a stripe is late, or the whole path between regions is slow |
 //! | `subscriptions` | The standing requests between regions |
 //! | `pace` | Whether this node is slower than its neighbors |
 //! | `backpressure` | Each team's backlog, and whether its pushes are throttled |
+//! | `turns` | The order of one team's payloads among those of others |
 //! | `saturation` | Which payload of a slot is fetched, while the link cannot carry them all |
 //! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
 //! | `holders`, `absence` | The fleet-wide searches for holders, and what they show about each blob |
@@ -37,8 +40,10 @@ mod files;
 mod forms;
 mod holders;
 mod lifecycle;
+mod lookahead;
 mod offers;
 mod pace;
+mod relays;
 mod requests;
 mod route;
 mod saturation;
@@ -56,6 +61,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod turns;
 mod uploads;
 
 use std::time::Duration;

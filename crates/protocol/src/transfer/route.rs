@@ -8,7 +8,7 @@
 //! stripe has been blocked for a time that grows with its distance. Views of the membership that
 //! differ cost time or bytes, and nothing else.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use mergemesh_types::count_chunks;
 
@@ -31,6 +31,8 @@ pub(super) struct Route {
     pub stripes: Vec<Stripe>,
     /// Whether an offer started the transfer, so that all nodes give it about the same deadline.
     pub is_offered: bool,
+    /// The region of the offer's entry node, unless that is this node's.
+    pub source_region: Option<Arc<str>>,
     /// It starts when a stripe is first blocked.
     pub import_timer: Option<ImportTimer>,
     /// Whether a stripe has timed out at an importer that runs. That probably does not fetch the blob,
@@ -44,6 +46,12 @@ pub(super) struct Stripe {
     pub distance: u32,
     /// The peer that is asked for the stripe's chunks before it has them, which saves a round trip.
     pub upstream: Option<LinkId>,
+    /// Whether `upstream` is outside the source region.
+    pub is_relayed: bool,
+    /// Whether any chunk has been requested from `upstream`.
+    pub has_requests: bool,
+    /// The peer that sends the stripe's chunks below this index unasked.
+    pub subscription: Option<(LinkId, u32)>,
     /// Whether this node imports the stripe as a backup, until it sees that another node does.
     pub is_taken_over: bool,
     /// The chunks below this index have been requested from `upstream`.
@@ -52,7 +60,36 @@ pub(super) struct Stripe {
     pub blocked_since: Option<Duration>,
 }
 
+/// Iterates over the links to `region` except `excluded` whose peers are the least quiet or slow.
+pub(super) fn iter_best_links<'a>(
+    peers: &'a Peers,
+    region: &'a str,
+    excluded: Option<LinkId>,
+    now: Duration,
+) -> impl Iterator<Item = (&'a LinkId, &'a Link)> + Clone {
+    let links = peers.get_links().iter().filter(move |(id, link)| {
+        link.is_peer_caught_up() && &*link.get_peer().region == region && Some(**id) != excluded
+    });
+    let get_rank = move |link: &Link| (link.is_quiet(now), link.is_peer_slow());
+    let best_rank = links.clone().map(|(_, link)| get_rank(link)).min();
+    links.filter(move |(_, link)| Some(get_rank(link)) == best_rank)
+}
+
 impl Stripe {
+    /// Returns the first chunk of the stripe with `stripe_index` that its subscription does not cover.
+    pub fn get_first_requested_index(&self, stripe_index: u32) -> u32 {
+        self.subscription.map_or(0, |(_, chunk_count)| chunk_count) + stripe_index
+    }
+
+    /// Notes that `link` will send no more chunks of the stripe with `stripe_index` unasked.
+    pub fn end_subscription(&mut self, link: LinkId, stripe_index: u32) -> bool {
+        let has_ended = self.subscription.take_if(|(other, _)| *other == link).is_some();
+        if has_ended {
+            self.next_index = stripe_index;
+        }
+        has_ended
+    }
+
     /// Returns whether the stripe's chunks may be requested from a holder without waiting.
     pub fn is_open(&self, is_remote_region: bool) -> bool {
         self.upstream.is_none() && (!is_remote_region || self.distance == 0 || self.is_taken_over)
@@ -89,6 +126,7 @@ impl Route {
         Self {
             stripes: indexes.map(|next_index| Stripe { next_index, ..Stripe::default() }).collect(),
             is_offered: false,
+            source_region: None,
             import_timer: None,
             lacks_importers: false,
         }
@@ -112,7 +150,7 @@ impl Route {
     /// A transfer without a file discards them, and those peers send each chunk only once.
     pub fn reset_upstream_requests(&mut self) {
         for (index, stripe) in (0..).zip(&mut self.stripes) {
-            stripe.next_index = index;
+            (stripe.next_index, stripe.subscription) = (index, None);
         }
     }
 
@@ -142,13 +180,9 @@ impl Route {
             route.stripes.iter_mut().for_each(|stripe| stripe.distance += FAR_BACKUP_DISTANCE);
             return route;
         }
-        let links = peers.get_links().iter().filter(|(_, link)| {
-            link.is_peer_caught_up() && &*link.get_peer().region == source_region
-        });
-        let get_rank = |link: &Link| (link.is_quiet(now), link.is_peer_slow());
-        let best_rank = links.clone().map(|(_, link)| get_rank(link)).min();
+        route.source_region = Some(source_region.into());
         // Each connection has its own congestion window and send buffer.
-        let mut upstreams = links.filter(|(_, link)| Some(get_rank(link)) == best_rank).cycle();
+        let mut upstreams = iter_best_links(peers, source_region, None, now).cycle();
         for stripe in route.stripes.iter_mut().filter(|stripe| stripe.distance == 0) {
             stripe.upstream = upstreams.next().map(|(id, _)| *id);
         }

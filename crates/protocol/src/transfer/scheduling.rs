@@ -7,6 +7,7 @@ use mergemesh_types::PayloadId;
 
 use super::{
     TransferView, Transfers,
+    lookahead::Lookahead,
     requests::ChunkKey,
     selection::Pass,
     state::Transfer,
@@ -23,17 +24,22 @@ impl Transfers {
         ignores_shortage: impl Fn(&PayloadId) -> bool,
     ) {
         self.announcer.flush_wants(context, view.links, &self.table);
-        if !std::mem::take(&mut self.queue.is_dirty) || self.queue.is_empty() {
+        if !std::mem::take(&mut self.queue.is_dirty) {
+            return;
+        }
+        self.seedings.reset_lookaheads();
+        if self.queue.is_empty() {
             return;
         }
         let (now, has_ticked) = (context.now, std::mem::take(&mut self.queue.has_ticked));
         let (is_saturated, has_eviction_failed) = (self.is_saturated(), self.has_eviction_failed());
-        let mut pass =
-            Pass::new(context, view, &mut self.requests, self.seedings.has_backlog(), has_ticked);
+        let lookahead = Lookahead::new(self.backpressure.get_peak_rate().unwrap_or(0.0));
+        let mut pass = Pass::new(context, view, &mut self.requests, lookahead, has_ticked);
         pass.is_saturated = is_saturated;
         let (mut previous, mut active_count) = (None, 0);
         while active_count < MAX_ACTIVE_TRANSFERS
-            && let Some((key @ (_, payload_id), is_changed)) = self.queue.visit_next(previous)
+            && let Some((key @ (deadline, payload_id), is_changed)) =
+                self.queue.visit_next(previous)
         {
             previous = Some(key);
             // A dependency may evict what its dependents may.
@@ -53,6 +59,10 @@ impl Transfers {
                 pass.advance_transfer(transfer, is_offered)
             });
             if is_active {
+                if let Some(transfer) = self.table.get_mut(&payload_id) {
+                    pass.lookahead.subtract_claim(transfer, now);
+                    self.seedings.limit_lookaheads(deadline, pass.lookahead);
+                }
                 active_count += 1;
             } else {
                 self.queue.remove_key(&key);
@@ -71,6 +81,7 @@ impl Transfers {
         (self.queue.is_dirty, self.queue.has_ticked) = (true, true);
         self.announcer.flush_announcements(context, view, &mut self.table);
         self.seedings.handle_tick(context, view, &self.table);
+        self.postpone_queued_payloads(context.now);
         self.sample_backlogs(context.now, view.links);
         self.subscriptions.update_upstreams(
             context,

@@ -9,11 +9,14 @@ use mergemesh_types::{PayloadId, StoredBlob, count_chunks};
 use super::{
     TransferView,
     announcer::broadcast_availability,
+    lookahead::Lookahead,
+    state::{compute_initial_deadline, get_nominal_duration},
     table::TransferTable,
     tuning::{
         BUSY_CONFIRMATION_TIMEOUT, CHUNKS_PER_SEEDING_WINDOW, CONFIRMATION_TIMEOUT,
-        MAX_SEEDING_WINDOW, MIN_SEEDED_CHUNK_COUNT, MIN_SEEDING_WINDOW,
+        MAX_SEEDING_WINDOW, MIN_SEEDED_CHUNK_COUNT, MIN_SEEDING_WINDOW, SUBSCRIBED_CHUNK_COUNT,
     },
+    turns::Turn,
 };
 use crate::{ChunkSet, LinkId, Message, context::Context, wire::Availability};
 
@@ -29,6 +32,22 @@ struct Seeding {
     /// The chunks that no neighbor has confirmed.
     unconfirmed: ChunkSet,
     neighbors: BTreeMap<LinkId, Neighbor>,
+    /// The deadline that the neighbors' transfers have.
+    deadline: Duration,
+    postponement: Duration,
+    /// What the more urgent transfers have left.
+    lookahead: Lookahead,
+}
+
+impl Seeding {
+    /// Returns the next chunk to assign, unless it is beyond the lookahead.
+    fn get_next_index(&self) -> Option<u32> {
+        let chunk_count = count_chunks(self.blob.size);
+        let limit = self.lookahead.get_index_limit(u64::from(chunk_count) - self.unconfirmed.len());
+        // A small payload delays the others little.
+        let is_exempt = chunk_count <= SUBSCRIBED_CHUNK_COUNT && self.postponement.is_zero();
+        self.unassigned.min().filter(|index| *index < limit || is_exempt)
+    }
 }
 
 #[derive(Default)]
@@ -55,9 +74,27 @@ impl Seedings {
         self.seedings.contains_key(payload_id)
     }
 
-    /// Returns whether chunks are waiting for this node's uplink.
-    pub fn has_backlog(&self) -> bool {
-        self.seedings.values().any(|seeding| !seeding.unassigned.is_empty())
+    pub fn get_turn(&self, payload_id: &PayloadId) -> Option<Turn> {
+        let &Seeding { blob, deadline, postponement, .. } = self.seedings.get(payload_id)?;
+        Some(Turn { blob, deadline, postponement })
+    }
+
+    pub fn postpone_seeding(&mut self, payload_id: &PayloadId, delay: Duration) {
+        if let Some(seeding) = self.seedings.get_mut(payload_id) {
+            seeding.deadline += delay;
+            seeding.postponement += delay;
+        }
+    }
+
+    pub fn reset_lookaheads(&mut self) {
+        self.limit_lookaheads(Duration::ZERO, Lookahead::default());
+    }
+
+    /// Gives the seedings after `deadline` the `lookahead` that the transfers up to it have left.
+    pub fn limit_lookaheads(&mut self, deadline: Duration, lookahead: Lookahead) {
+        for seeding in self.seedings.values_mut().filter(|it| it.deadline > deadline) {
+            seeding.lookahead = lookahead;
+        }
     }
 
     pub fn count_unconfirmed_chunks(&self, payload_id: &PayloadId) -> u64 {
@@ -70,6 +107,8 @@ impl Seedings {
 
     pub fn seal_upload(&mut self, provisional_id: PayloadId, blob: StoredBlob) {
         if let Some(mut seeding) = self.seedings.remove(&provisional_id) {
+            seeding.deadline = (seeding.deadline + get_nominal_duration(&blob))
+                .saturating_sub(get_nominal_duration(&seeding.blob));
             seeding.blob = blob;
             seeding.unconfirmed.remove_range(count_chunks(blob.size)..);
             self.seedings.insert(blob.get_payload_id(), seeding);
@@ -108,7 +147,15 @@ impl Seedings {
             };
             self.seedings.insert(
                 blob.get_payload_id(),
-                Seeding { blob, unassigned, unconfirmed, neighbors },
+                Seeding {
+                    blob,
+                    unassigned,
+                    unconfirmed,
+                    neighbors,
+                    deadline: compute_initial_deadline(&blob, context.now),
+                    postponement: Duration::ZERO,
+                    lookahead: Lookahead::default(),
+                },
             );
         }
         self.advance_seeding(context, view, table, blob.get_payload_id(), &[]);
@@ -143,7 +190,7 @@ impl Seedings {
             );
         }
         let mut assignments: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
-        while let Some(index) = seeding.unassigned.min()
+        while let Some(index) = seeding.get_next_index()
             && let Some((link, neighbor)) = (seeding.neighbors.iter_mut())
                 .filter(|(_, neighbor)| neighbor.assigned.len() < neighbor.get_window())
                 .min_by_key(|(_, neighbor)| (neighbor.assigned.len(), neighbor.assigned_count))

@@ -4,21 +4,23 @@
 //! neighbors have, from the neighbors that answer fastest. Windows are small, so that a slow
 //! neighbor holds few chunks back and an urgent blob does not queue behind a large one.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_types::{BlobFile, CHUNK_SIZE, count_chunks};
 use rand::RngExt;
 
 use super::{
     TransferView,
+    backpressure::is_widely_held,
+    lookahead::Lookahead,
+    relays::bypass_relays,
     requests::Requests,
     route::get_stripe_index,
-    state::{FileOrigin, Naming, Phase, Priority, Transfer, get_nominal_duration},
+    state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
     stragglers::ImportTimer,
     tuning::{
         BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT,
-        REMOTE_LINK_WINDOW, SATURATED_BACKUP_DELAY, SEEDING_LOCAL_WINDOW, STRIPE_COUNT,
-        UPSTREAM_WINDOW,
+        REMOTE_LINK_WINDOW, SATURATED_BACKUP_DELAY, STRIPE_COUNT, UPSTREAM_WINDOW,
     },
 };
 use crate::{ChunkSet, Effect, LinkId, Message, context::Context};
@@ -31,8 +33,8 @@ pub(super) struct Pass<'a> {
     /// Whether a tick has passed, so that timeouts must be checked.
     has_ticked: bool,
     pub is_saturated: bool,
+    pub lookahead: Lookahead,
     local_bytes_in_flight: u64,
-    local_window: u64,
     local_link_window: u64,
     /// The last progress of a more urgent transfer. Until then, the region was busy and not blocked.
     last_progress: Duration,
@@ -46,8 +48,10 @@ struct Candidate {
     chunks: ChunkSet,
 }
 
-fn request_from_upstreams(context: &mut Context, transfer: &mut Transfer) {
-    let (chunk_count, step) = (count_chunks(transfer.blob.size), STRIPE_COUNT as u32);
+fn request_from_upstreams(context: &mut Context, transfer: &mut Transfer, index_limit: u32) {
+    let (chunk_count, step) =
+        (count_chunks(transfer.blob.size).min(index_limit), STRIPE_COUNT as u32);
+    let mut requests: BTreeMap<LinkId, Vec<u32>> = BTreeMap::new();
     for stripe in &mut transfer.route.stripes {
         let Some(link) = stripe.upstream.filter(|_| stripe.next_index < chunk_count) else {
             continue;
@@ -57,15 +61,20 @@ fn request_from_upstreams(context: &mut Context, transfer: &mut Transfer) {
         let in_flight_count =
             recent.filter(|index| !transfer.present.contains(*index)).count() as u32;
         let free_count = UPSTREAM_WINDOW.saturating_sub(in_flight_count);
-        let indexes: Vec<_> = (stripe.next_index..chunk_count)
-            .step_by(STRIPE_COUNT)
-            .take(free_count as usize)
-            .collect();
-        if let Some(last) = indexes.last() {
-            stripe.next_index = last + step;
-            let message = Message::RequestChunks { blob: transfer.blob, indexes, may_wait: true };
-            context.emit_effect(Effect::Send { link, message });
+        for index in
+            (stripe.next_index..chunk_count).step_by(STRIPE_COUNT).take(free_count as usize)
+        {
+            (stripe.next_index, stripe.has_requests) = (index + step, true);
+            if !transfer.present.contains(index) {
+                requests.entry(link).or_default().push(index);
+            }
         }
+    }
+    for (link, mut indexes) in requests {
+        // A region gets the chunks in this order, and a link sends them in that of their requests.
+        indexes.sort_unstable();
+        let message = Message::RequestChunks { blob: transfer.blob, indexes, may_wait: true };
+        context.emit_effect(Effect::Send { link, message });
     }
 }
 
@@ -74,7 +83,7 @@ impl<'a> Pass<'a> {
         context: &'a mut Context,
         view: TransferView<'a>,
         requests: &'a mut Requests,
-        is_seeding: bool,
+        lookahead: Lookahead,
         has_ticked: bool,
     ) -> Self {
         let local_links = || view.links.iter().filter(|(_, link)| !link.is_remote_region());
@@ -82,8 +91,7 @@ impl<'a> Pass<'a> {
         let link_window =
             (LOCAL_WINDOW / local_links().count().max(1) as u64).max(MIN_LOCAL_LINK_WINDOW);
         Self {
-            local_window: if is_seeding { SEEDING_LOCAL_WINDOW } else { LOCAL_WINDOW }
-                * CHUNK_SIZE as u64,
+            lookahead,
             local_bytes_in_flight: sources.map(|source| source.bytes_in_flight).sum(),
             local_link_window: link_window * CHUNK_SIZE as u64,
             last_progress: Duration::ZERO,
@@ -113,10 +121,9 @@ impl<'a> Pass<'a> {
         match transfer.seed_link {
             // A seeded chunk is the region's only copy, so it does not wait for other transfers.
             Some(seed_link) if seed_link == link => free_size,
-            // The seeded chunks of a congested team would otherwise keep the window full.
-            _ if transfer.priority == Priority::Preceding => free_size,
             _ if free_size < MIN_REFILL_COUNT * CHUNK_SIZE as u64 => 0,
-            _ => free_size.min(self.local_window.saturating_sub(self.local_bytes_in_flight)),
+            _ => free_size
+                .min((LOCAL_WINDOW * CHUNK_SIZE as u64).saturating_sub(self.local_bytes_in_flight)),
         }
     }
 
@@ -139,7 +146,11 @@ impl<'a> Pass<'a> {
             Phase::Creating => true,
             Phase::Receiving => {
                 let is_useful = self.request_chunks(transfer);
-                request_from_upstreams(self.context, transfer);
+                if self.has_ticked && self.lookahead.is_starved(transfer) {
+                    bypass_relays(self.context, self.view, transfer);
+                }
+                let index_limit = self.lookahead.get_index_limit(transfer.present.len());
+                request_from_upstreams(self.context, transfer, index_limit);
                 is_useful
             }
             Phase::Unallocated | Phase::Uploading | Phase::Verifying | Phase::Waiting => false,
@@ -159,6 +170,12 @@ impl<'a> Pass<'a> {
         }
         let mut candidates = self.list_candidates(transfer);
         let is_useful = !candidates.is_empty() || !transfer.requested.is_empty();
+        if self.has_ticked {
+            let announced =
+                candidates.iter().fold(transfer.requested.clone(), |all, it| all | &it.chunks);
+            transfer.claim.announced_count = announced.len();
+            transfer.claim.is_widely_held = is_widely_held(self.view.links, transfer);
+        }
         // The only holder may be behind a temporary link.
         if let [only] = &candidates[..]
             && transfer.holders.len() == 1
@@ -231,13 +248,17 @@ impl<'a> Pass<'a> {
         };
         let (last_progress, duration) =
             (transfer.get_last_import(), get_nominal_duration(&transfer.blob));
+        let index_limit = match transfer.route.is_offered {
+            true => self.lookahead.get_index_limit(transfer.present.len()),
+            false => u32::MAX,
+        };
         let mut blocking_holders: [Option<&Candidate>; STRIPE_COUNT] = [None; STRIPE_COUNT];
         for candidate in
             candidates.iter().filter(|candidate| candidate.is_remote_region || has_upstream)
         {
-            for index in
-                candidate.chunks.iter().take(CANDIDATE_COUNT * STRIPE_COUNT).map(get_stripe_index)
-            {
+            // No importer has requested the chunks beyond the lookahead.
+            let indexes = candidate.chunks.iter().take_while(|index| *index < index_limit);
+            for index in indexes.take(CANDIDATE_COUNT * STRIPE_COUNT).map(get_stripe_index) {
                 if !transfer.route.stripes[index].is_open(candidate.is_remote_region) {
                     blocking_holders[index].get_or_insert(candidate);
                 }

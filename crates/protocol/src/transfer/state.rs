@@ -6,9 +6,13 @@ use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     decoding::Verification,
+    lookahead::Claim,
     route::Route,
     supply::Supply,
-    tuning::{LEASE_PRIORITY, NOMINAL_BYTES_PER_SECOND, STALL_TIMEOUT, SUSPENSION},
+    tuning::{
+        LEASE_PRIORITY, NOMINAL_BYTES_PER_SECOND, NOMINAL_GROWING_SIZE, STALL_TIMEOUT, SUSPENSION,
+        WAITING_EXPORT_DELAY,
+    },
 };
 use crate::{ChunkSet, Effect, LinkId, context::Context, wire::Availability};
 
@@ -38,9 +42,12 @@ pub(super) struct Transfer {
     /// By chunk, the peers that requested it before it arrived, and their names for the blob.
     pub waiting_peers: BTreeMap<u32, Vec<(LinkId, BlobName)>>,
     pub route: Route,
+    pub claim: Claim,
     pub priority: Priority,
     /// Transfers are served in ascending order of this time.
     pub deadline: Duration,
+    /// The part of `deadline` that is due to earlier payloads of its team.
+    pub postponement: Duration,
     /// Whether it requests nothing, because a saturated node fetches another payload of its slot.
     pub is_deferred: bool,
     /// When it last ceased to be deferred.
@@ -104,8 +111,6 @@ pub(super) enum Priority {
     Normal,
     /// A write waits for the blob, so the deadline is earlier by [`LEASE_PRIORITY`].
     Leased,
-    /// Another team is congested, whose transfers this one passes.
-    Preceding,
 }
 
 /// What the node's own disk has done to the transfer.
@@ -121,7 +126,12 @@ pub(super) struct Suspension {
 }
 
 pub(super) fn get_nominal_duration(blob: &StoredBlob) -> Duration {
-    Duration::from_secs_f64(blob.size as f64 / NOMINAL_BYTES_PER_SECOND)
+    let size = if blob.is_growing() { blob.size.min(NOMINAL_GROWING_SIZE) } else { blob.size };
+    Duration::from_secs_f64(size as f64 / NOMINAL_BYTES_PER_SECOND)
+}
+
+pub(super) fn compute_initial_deadline(blob: &StoredBlob, now: Duration) -> Duration {
+    now + LEASE_PRIORITY + get_nominal_duration(blob)
 }
 
 impl Transfer {
@@ -143,8 +153,10 @@ impl Transfer {
             seed_link: None,
             waiting_peers: BTreeMap::new(),
             route,
+            claim: Claim::default(),
             priority: Priority::Normal,
-            deadline: now + LEASE_PRIORITY + get_nominal_duration(&blob),
+            deadline: compute_initial_deadline(&blob, now),
+            postponement: Duration::ZERO,
             is_deferred: false,
             resumed_at: now,
             backlog_time: None,
@@ -221,6 +233,13 @@ impl Transfer {
         !blob.is_canonical()
             && blob.size <= self.blob.size
             && self.present.max() < Some(count_chunks(blob.size))
+    }
+
+    /// Returns the deadline of a chunk that is queued for an importer now. A link's queue does not follow
+    /// later postponements, so that of a waiting payload is anticipated.
+    pub fn get_export_deadline(&self, now: Duration) -> Duration {
+        let is_waiting = !self.postponement.is_zero() && self.deadline > now + LEASE_PRIORITY;
+        self.deadline + WAITING_EXPORT_DELAY * u32::from(is_waiting)
     }
 
     /// Returns the deadline that the transfer would have had with the size of `blob`.
@@ -327,8 +346,11 @@ impl Transfer {
         {
             self.supply.failed_since = None;
         }
-        for stripe in &mut self.route.stripes {
+        for (index, stripe) in (0..).zip(&mut self.route.stripes) {
             stripe.upstream.take_if(|upstream| *upstream == link);
+            if !self.present.contains(index) {
+                stripe.end_subscription(link, index);
+            }
         }
     }
 }

@@ -597,18 +597,22 @@ fn an_importer_requests_its_subscribed_chunks_after_its_file_has_failed() {
 
 #[test]
 fn a_subscriber_gets_the_chunks_of_its_stripes_unasked() {
-    let (context, peers, blobs) =
-        (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
-    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
-    transfers.handle_subscription(LinkId(FIRST_REMOTE_INDEX), 0b10);
-    transfers.handle_offer(context, view, LinkId(1), create_upload_offer(40, 1));
-    let file = create_partial_file(&mut transfers, context, view);
-    (0..40).for_each(|index| transfers.handle_chunk_stored(context, view, LinkId(1), file, index));
-    let sent = take_effects(context).into_iter().filter_map(|effect| match effect {
-        Effect::SendChunk { link, index, .. } => Some((link.0, index)),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(sent), [(FIRST_REMOTE_INDEX, 1), (FIRST_REMOTE_INDEX, 33)]);
+    for (wire_version, expected) in [(5, vec![1, 33]), (6, vec![1])] {
+        let (context, peers, blobs) =
+            (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
+        let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+        context.previous_wire_links.add_link(LinkId(FIRST_REMOTE_INDEX), wire_version);
+        transfers.handle_subscription(LinkId(FIRST_REMOTE_INDEX), 0b10);
+        transfers.handle_offer(context, view, LinkId(1), create_upload_offer(40, 1));
+        let file = create_partial_file(&mut transfers, context, view);
+        (0..40)
+            .for_each(|index| transfers.handle_chunk_stored(context, view, LinkId(1), file, index));
+        let sent = take_effects(context).into_iter().filter_map(|effect| match effect {
+            Effect::SendChunk { link: LinkId(FIRST_REMOTE_INDEX), index, .. } => Some(index),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(sent), expected);
+    }
 }
 
 #[test]
@@ -648,6 +652,7 @@ fn an_importer_requests_a_stripe_that_its_upstream_has_cancelled() {
         (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
     let (view, mut transfers, link) =
         (create_view(&peers, &blobs), Transfers::default(), LinkId(FIRST_REMOTE_INDEX));
+    context.previous_wire_links.add_link(link, 5);
     transfers.handle_tick(context, view);
     transfers.handle_offer(context, view, link, create_upload_offer(40, link.0));
     let file = create_partial_file(&mut transfers, context, view);
@@ -657,22 +662,34 @@ fn an_importer_requests_a_stripe_that_its_upstream_has_cancelled() {
 }
 
 #[test]
-fn only_the_imports_past_the_start_of_a_blob_let_other_chunks_pass() {
-    let (context, peers, mut blobs) =
-        (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
-    let file = create_file(1, u64::from(SUBSCRIBED_CHUNK_COUNT) + 1);
-    _ = blobs.hold_file(context, file, true, None);
-    let (view, link) = (create_view(&peers, &blobs), LinkId(FIRST_REMOTE_INDEX));
-    let indexes = [SUBSCRIBED_CHUNK_COUNT - 1, SUBSCRIBED_CHUNK_COUNT];
-    for may_wait in [false, true] {
-        Transfers::default()
-            .handle_chunk_request(context, view, link, file.blob, &indexes, may_wait);
-    }
-    let deferrals = take_effects(context).into_iter().filter_map(|effect| match effect {
-        Effect::SendChunk { deadline, .. } => Some(deadline > context.now),
-        _ => None,
+fn a_link_sends_ordinary_chunks_first_and_then_imports_by_the_age_of_their_payloads() {
+    let (context, peers, blobs) =
+        (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
+    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+    let [older, newer] = [1, 2].map(|key| {
+        advance_time(context, 100);
+        let offer = Offer { key: UploadKey(Hash([key; 32])), ..create_upload_offer(4, 1) };
+        transfers.handle_offer(context, view, LinkId(1), offer);
+        let file = create_partial_file(&mut transfers, context, view);
+        transfers.handle_chunk_stored(context, view, LinkId(1), file, 0);
+        file.blob
     });
-    assert_eq!(Vec::from_iter(deferrals), [false, false, false, true]);
+    let deadlines = [(newer, true), (older, true), (newer, false)].map(|(blob, may_wait)| {
+        advance_time(context, 500);
+        transfers.handle_chunk_request(
+            context,
+            view,
+            LinkId(FIRST_REMOTE_INDEX),
+            blob,
+            &[0],
+            may_wait,
+        );
+        let Some(Effect::SendChunk { deadline, .. }) = take_effects(context).pop() else {
+            panic!("no chunk was sent")
+        };
+        deadline
+    });
+    assert!(deadlines.is_sorted_by(|a, b| a > b), "{deadlines:?}");
 }
 
 #[test]

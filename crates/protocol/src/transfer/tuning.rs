@@ -37,6 +37,8 @@ pub const MIN_REPORTED_ADVANCE: Duration = Duration::from_secs(1);
 pub const ENDED_TRANSFER_COUNT: usize = 4 * MAX_ACTIVE_TRANSFERS;
 /// Converts a blob's size into a delay of its deadline, so that small blobs overtake large ones.
 pub const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
+/// Stands for the size of an encoding until its upload ends. Its bound may be a hundred times too large.
+pub const NOMINAL_GROWING_SIZE: u64 = 32_000_000;
 /// A blob that a write waits for is this much more urgent than others. It overtakes 200 MB of
 /// blobs, which are not starved either.
 pub const LEASE_PRIORITY: Duration = Duration::from_secs(2);
@@ -103,7 +105,7 @@ pub const RECENT_FINGERPRINT_COUNT: usize = 1024;
 
 /// How many chunks a neighbor may have been told of without confirming them. A faster neighbor thus
 /// gets more chunks.
-pub const MIN_SEEDING_WINDOW: u64 = 2;
+pub const MIN_SEEDING_WINDOW: u64 = 3;
 /// A neighbor's window grows by one with this many of its chunks, so at the end of an upload its
 /// unconfirmed chunks take a small part of the time so far.
 pub const CHUNKS_PER_SEEDING_WINDOW: u64 = 8;
@@ -141,14 +143,29 @@ pub const SLOW_LINK_BYTES_PER_SECOND: f64 = SLOW_PATH_BYTES_PER_SECOND / 16.0;
 /// Connections that share a bottleneck differ less.
 pub const OUTPACED_LINK_FACTOR: u32 = 8;
 
-/// A subscriber gets this many chunks of an upload unasked, four of each stripe. It has requested the
-/// next ones before those have arrived.
-pub const SUBSCRIBED_CHUNK_COUNT: u32 = 4 * STRIPE_COUNT as u32;
-/// On a link, an imported chunk past those is passed by the chunks that are queued up to this much later.
-pub const IMPORT_DEFERRAL: Duration = Duration::from_secs(5);
+/// A subscriber gets this many chunks of an upload unasked, one of each stripe. At 30 MB/s, it has
+/// requested the next ones before those have arrived.
+pub const SUBSCRIBED_CHUNK_COUNT: u32 = STRIPE_COUNT as u32;
+/// The same on a link with the previous release.
+pub const PREVIOUS_SUBSCRIBED_CHUNK_COUNT: u32 = 4 * STRIPE_COUNT as u32;
+/// In a larger region, the copies for three others add under a fifth to the uplinks' load, which costs
+/// less than the hop through a relay.
+pub const MAX_RELAYED_REGION_SIZE: usize = 12;
+/// On a link, a chunk of a payload that waits for its team's turn is passed by payloads up to this much later.
+pub const WAITING_EXPORT_DELAY: Duration = Duration::from_secs(5);
 /// How long a chunk that was sent unasked waits for its offer and its file. It delays the link's
 /// other chunks meanwhile.
 pub const EARLY_CHUNK_TIMEOUT: Duration = Duration::from_millis(100);
+
+// The lookahead
+
+/// Covers a request's round trip between regions, and the hops within them.
+pub const LOOKAHEAD_DURATION: Duration = Duration::from_millis(500);
+/// In chunks. It applies until the node has measured its link.
+pub const MIN_LOOKAHEAD: u64 = 48;
+/// A transfer keeps the whole lookahead at two thirds of the peak rate, so one that shares the link
+/// equally with another regains it.
+pub const CLAIM_PER_CHUNK: f64 = 1.5;
 
 // Slow nodes
 
@@ -198,8 +215,6 @@ pub const MAX_ACTIVE_TRANSFERS: usize = 64;
 /// The bytes in flight from the whole region, in chunks. It keeps the link busy, and an urgent blob
 /// queues behind 6 MiB at most.
 pub const LOCAL_WINDOW: u64 = 24;
-/// The whole fleet waits for a node that is seeding, so it fetches less, and thus forwards less.
-pub const SEEDING_LOCAL_WINDOW: u64 = 1;
 /// In chunks. A neighbor's reading, sending and this node's writing can then overlap.
 pub const MIN_LOCAL_LINK_WINDOW: u64 = 4;
 /// A busy link gets a request only when this many chunks fit its window, which saves messages.

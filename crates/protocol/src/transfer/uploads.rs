@@ -76,6 +76,15 @@ impl Transfers {
             if let Some(transfer) = self.table.get_mut(&file.get_payload_id()) {
                 self.subscriptions.add_waiting_peers(context, view.links, transfer);
             }
+            let now = context.now;
+            // It tells importers which of their peers is the entry node.
+            let message =
+                Message::HaveChunks { blob: file.blob, indexes: Vec::new(), is_seed: true };
+            for (link, _) in
+                view.links.iter().filter(|(_, link)| link.is_remote_region() && !link.is_quiet(now))
+            {
+                view.links.send_message(context, *link, message.clone());
+            }
         }
     }
 
@@ -163,7 +172,6 @@ impl Transfers {
         self.backpressure.add_payload(blob.get_payload_id(), offer.team_id);
         if view.is_caught_up {
             self.fetch_offered_blob(context, view, blob, &offer);
-            self.grant_precedence(context.now, &blob.get_payload_id(), offer.team_id);
         }
         None
     }
