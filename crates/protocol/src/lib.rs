@@ -75,8 +75,8 @@ pub use self::{
     replication::SingleRegionCounts,
     share::{
         BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode,
-        MergeSize, OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeReply,
-        StripeRequest, StripeTask,
+        MergeSize, OPEN_TIMEOUT, ShareOutcome, SharedMerge, StripeLayout, StripePatch, StripeQuery,
+        StripeReply, StripeRequest, StripeTask, Suspects, WaitingSession, choose_session,
     },
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, Overload, UNAVAILABLE_TIMEOUT},
     upgrade::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization},

@@ -36,7 +36,7 @@ impl Merger {
         let served_digest = previous.as_ref().map(|previous| &previous.set_digest);
         let sharing = self.plan_sharing(job, pool, &engine, served_digest);
         if sharing.is_none() {
-            pool.sharing.lock().start_local_merge();
+            pool.start_local_merge(job);
             self.replace_unusable_snapshot(pool);
         }
         let (writer, model_file) = self
@@ -93,7 +93,7 @@ impl Merger {
             let reader = reference.and_then(|version| version.model.get_model_reader());
             reader.is_some_and(|reader| writer.reuse_chunk(reader, index, chunk_hash).is_ok())
         };
-        let open_payload = |hash: &Hash| self.open_payload(hash);
+        let open_payload = |hash: &Hash| self.open_summed_payload(pool, hash);
         let merged = engine
             .advance_to_set(&job.contributions, &open_payload, writer, &reuse_chunk, &cancellation)
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;

@@ -29,7 +29,7 @@ use self::{
     model_files::MODEL_MEMORY_UNIT,
     queue::MergeQueue,
     scheduling::MergeTask,
-    shared::{SharingState, StripeCache, StripeQueue},
+    shared::{SharingState, StripeCache, StripeQueue, StripeSums},
     snapshots::get_snapshot_path,
 };
 pub(crate) use self::{
@@ -191,6 +191,7 @@ struct PoolMerger {
     alternates_lock: Mutex<()>,
     sharing: Mutex<SharingState>,
     stripe_queue: StripeQueue,
+    stripe_sums: Mutex<StripeSums>,
 }
 
 #[derive(Default)]
@@ -224,6 +225,7 @@ impl PoolMerger {
             alternates_lock,
             sharing,
             stripe_queue,
+            stripe_sums: Mutex::default(),
         })
     }
 
@@ -279,6 +281,7 @@ impl Merger {
         let engine = pool.progress.lock().engine.take();
         engine.inspect(|engine| engine.close_snapshot());
         pool.stripe_queue.cancel_warm_up();
+        pool.stripe_sums.lock().clear_sums();
         self.stripe_cache.evict_pool(&pool.pool_id);
         let _ = std::fs::remove_file(get_snapshot_path(&self.disk.directory, &pool.pool_id));
     }

@@ -98,9 +98,10 @@ impl Merger {
     fn spawn_merge(self: &Arc<Self>, task: MergeTask, slot: Slot) {
         let MergeTask { job, pool, previous, discarded } = task;
         let (merger, start) = (self.clone(), Instant::now());
-        let is_urgent = previous.is_some()
-            && !job.must_rebuild
-            && (job.has_removal || job.definition.base.size <= MAX_SHORT_MERGE_SIZE);
+        // The next version of a whole cell waits for a shared merge.
+        let is_short =
+            job.definition.base.size <= MAX_SHORT_MERGE_SIZE || pool.sharing.lock().was_shared;
+        let is_urgent = previous.is_some() && !job.must_rebuild && (job.has_removal || is_short);
         let niceness = if is_urgent { 0 } else { LONG_MERGE_NICENESS };
         spawn_thread(&self.tasks.runtime, "merge", niceness, move || {
             drop(discarded);

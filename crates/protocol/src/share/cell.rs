@@ -107,6 +107,7 @@ impl Cell {
     ///
     /// It is rendezvous hashing with a limit on each member's stripes, so shares are even and a
     /// change of the members moves few stripes. A moved stripe's sums must be rebuilt.
+    /// The first owner sends the patch.
     pub(super) fn rank_members(&self, stripe_count: u32) -> Vec<Vec<usize>> {
         let (stripe_count, member_count) = (stripe_count as usize, self.members.len());
         let mut pairs = Vec::with_capacity(stripe_count * member_count);
@@ -118,15 +119,67 @@ impl Cell {
         pairs.sort_unstable();
         let max_load = (OWNER_COUNT * stripe_count).div_ceil(member_count);
         let (mut rankings, mut loads) = (vec![Vec::new(); stripe_count], vec![0; member_count]);
-        pairs.retain(|&(_, stripe, member)| {
-            let is_owner = rankings[stripe].len() < OWNER_COUNT && loads[member] < max_load;
-            if is_owner {
+        for &(_, stripe, member) in &pairs {
+            if rankings[stripe].len() < OWNER_COUNT && loads[member] < max_load {
                 rankings[stripe].push(member);
                 loads[member] += 1;
             }
-            !is_owner
-        });
-        pairs.into_iter().for_each(|(_, stripe, member)| rankings[stripe].push(member));
+        }
+        // If only its first owner has room, a stripe gets the other one by an exchange.
+        for stripe in 0..stripe_count {
+            let [member] = rankings[stripe][..] else { continue };
+            let has_others =
+                |it: &&mut Vec<usize>| it.len() == OWNER_COUNT && !it.contains(&member);
+            let other = rankings.iter_mut().find(has_others).filter(|_| loads[member] < max_load);
+            let replaced = other.map(|other| std::mem::replace(&mut other[1], member));
+            loads[member] += usize::from(replaced.is_some());
+            rankings[stripe].extend(replaced);
+        }
+        for (_, stripe, member) in pairs {
+            if !rankings[stripe].contains(&member) {
+                rankings[stripe].push(member);
+            }
+        }
+        if member_count > OWNER_COUNT {
+            balance_senders(&mut rankings, member_count);
+            spread_replacements(&mut rankings, member_count);
+        }
         rankings
+    }
+}
+
+/// Orders the two owners of each stripe so that every member is the first of half of its stripes.
+///
+/// Stripes are the edges of a graph of members. A walk leaves a member as often as it enters it, except
+/// at its ends, and those that start at an odd count of edges end at one.
+fn balance_senders(rankings: &mut [Vec<usize>], member_count: usize) {
+    let mut edges = vec![BTreeSet::new(); member_count];
+    for (stripe, ranking) in rankings.iter().enumerate() {
+        ranking[..OWNER_COUNT].iter().for_each(|&owner| _ = edges[owner].insert(stripe));
+    }
+    let find_start = |edges: &[BTreeSet<usize>]| {
+        let odd = edges.iter().position(|stripes| stripes.len() % 2 == 1);
+        odd.or_else(|| edges.iter().position(|stripes| !stripes.is_empty()))
+    };
+    while let Some(mut member) = find_start(&edges) {
+        while let Some(stripe) = edges[member].pop_first() {
+            if rankings[stripe][0] != member {
+                rankings[stripe].swap(0, 1);
+            }
+            member = rankings[stripe][1];
+            edges[member].remove(&stripe);
+        }
+    }
+}
+
+/// Chooses each stripe's third member so that different members replace an owner in its stripes.
+fn spread_replacements(rankings: &mut [Vec<usize>], member_count: usize) {
+    let mut counts = vec![vec![0; member_count]; member_count];
+    for ranking in rankings {
+        let (owners, others) = ranking.split_at_mut(OWNER_COUNT);
+        let get_load = |member: usize| owners.iter().map(|&it| counts[it][member]).max();
+        let index = (0..others.len()).min_by_key(|&index| get_load(others[index]));
+        others[..=index.expect("the cell has a third member")].rotate_right(1);
+        owners.iter().for_each(|&owner| counts[owner][others[0]] += 1);
     }
 }

@@ -19,14 +19,19 @@ pub struct StripeTask {
     pub reference_digest: Option<Hash>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StripeQuery {
+    pub stripe_index: u32,
+    /// Whether the answer is `Patch` instead of `Computed`.
+    pub needs_patch: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StripeRequest {
     /// The first request of a session: `Accepted` or `Refused`.
     Open(StripeTask),
-    /// Each stripe is answered with `Computed`, once the owner holds the task's payloads.
-    Compute { stripe_indexes: Vec<u32> },
-    /// Asks for the `Patch` of a stripe that was answered with `Computed`.
-    Fetch { stripe_index: u32 },
+    /// The stripes are answered in this order, once the owner holds the task's payloads.
+    Compute(Vec<StripeQuery>),
     /// Drops the session's remaining work.
     Close,
     /// It belongs to no session, and has no reply.
@@ -40,10 +45,11 @@ pub enum StripeReply {
     Computed {
         stripe_index: u32,
         hash: Hash,
-        patch_size: u64,
     },
+    /// `Computed`, with the patch.
     Patch {
         stripe_index: u32,
+        hash: Hash,
         patch: Arc<StripePatch>,
     },
     /// The session has ended. A driver also reports a failed connection in this way.

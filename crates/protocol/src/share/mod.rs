@@ -1,7 +1,7 @@
 //! Divides the merge of a large model among nodes. `docs/shared-merges.md` explains the design.
 //!
 //! The fleet is divided into cells, and a model into stripes. Two members of a cell own each stripe.
-//! A node asks both for the stripe's hash, fetches a patch from one, and accepts the result if it has
+//! A node asks both for the stripe's hash and one for a patch, and accepts the result if it has
 //! the hash of both. Any member computes any stripe of any set on request, so nodes need not agree
 //! on cells, owners or sets.
 //!
@@ -11,8 +11,10 @@
 mod cell;
 mod cost;
 mod message;
+mod owner;
 mod requester;
 mod stripe;
+mod suspects;
 #[cfg(test)]
 mod tests;
 mod tuning;
@@ -21,7 +23,11 @@ pub(crate) use self::tuning::OWNER_COUNT;
 pub use self::{
     cell::{Cell, StripeLayout},
     cost::{MergeCosts, MergeMode, MergeSize},
-    message::{MAX_STRIPE_FRAME_SIZE, StripePatch, StripeReply, StripeRequest, StripeTask},
+    message::{
+        MAX_STRIPE_FRAME_SIZE, StripePatch, StripeQuery, StripeReply, StripeRequest, StripeTask,
+    },
+    owner::{WaitingSession, choose_session},
     requester::{ShareOutcome, SharedMerge},
+    suspects::Suspects,
     tuning::{BUSY_INTERVAL, MIN_SHARED_MODEL_SIZE, OPEN_TIMEOUT},
 };

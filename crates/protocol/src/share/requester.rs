@@ -13,12 +13,12 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::{
-    Cell, StripeLayout, StripeReply, StripeRequest,
-    stripe::{Candidate, Content, Fetch, Stripe, StripeResult},
+    Cell, StripeLayout, StripeQuery, StripeReply, StripeRequest,
+    stripe::{Candidate, Content, Fetch, Stripe},
     tuning::{
-        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_MEMBER_FETCH_SIZE, MAX_SUSPECT_COUNT,
-        MIN_FALLBACK_DELAY, MIN_HEDGE_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, OWNER_COUNT,
-        STALL_TIMEOUT,
+        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_SUSPECT_COUNT, MIN_FALLBACK_DELAY,
+        MIN_HEDGE_DELAY, MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, OPEN_TIMEOUT, OWNER_COUNT,
+        PATCH_SIZE_DIVISOR, STALL_TIMEOUT, STRAGGLER_DIVISOR,
     },
 };
 
@@ -33,12 +33,14 @@ enum Session {
 struct Member {
     address: Arc<str>,
     session: Session,
-    /// Whether it was late or wrong in the previous merge, so that its requests are late at once.
+    /// Whether it was late or wrong in recent merges, so that its requests are late at once.
     is_suspect: bool,
     /// When it last sent a hash, or reported that it is busy.
     answer_time: Duration,
-    /// The bytes of the patches that it owes.
-    fetch_size: u64,
+    /// Whether it was among the last few that had not answered.
+    is_straggler: bool,
+    /// Whether a request to it was late as that of a straggler.
+    was_replaced: bool,
 }
 
 /// The sizes are bytes of the model, and add up to its size.
@@ -54,7 +56,7 @@ pub struct ShareOutcome {
     pub outvoted: BTreeSet<Arc<str>>,
     /// The addresses of the members that were late or unreachable.
     pub late: BTreeSet<Arc<str>>,
-    /// The outvoted members, and the late ones that had enough time, for the next merge.
+    /// The outvoted members, and the late ones that had enough time, for [`Suspects`](super::Suspects).
     pub suspects: BTreeSet<Arc<str>>,
 }
 
@@ -71,16 +73,21 @@ pub struct SharedMerge {
     priority_time: Duration,
     /// When half of the requests had been answered.
     median_time: Option<Duration>,
+    /// When the stragglers were found, and how long they are waited for.
+    straggler_times: Option<(Duration, Duration)>,
+    /// How long the other members take to compute the stripes of one without their sums.
+    replacement_time: Duration,
     /// When a peer last sent a hash or a patch, or reported that it is busy.
     progress_time: Duration,
     /// When a peer last sent a patch.
     patch_time: Duration,
-    /// The total time from request to arrival of the peers' patches, and their count.
-    fetch_times: (Duration, u32),
+    /// Of the peers' patches: their total time from request to arrival, their size and their count.
+    fetch_time: Duration,
+    fetched_size: u64,
+    fetched_count: u32,
 }
 
 impl SharedMerge {
-    /// `suspects` are those of the previous merge's outcome.
     pub fn new(
         cell: &Cell,
         layout: StripeLayout,
@@ -92,7 +99,8 @@ impl SharedMerge {
             session: Session::NotOpened,
             is_suspect: suspects.contains(&identity.address),
             answer_time: now,
-            fetch_size: 0,
+            is_straggler: false,
+            was_replaced: false,
         });
         let rankings = cell.rank_members(layout.count_stripes());
         Self {
@@ -104,9 +112,13 @@ impl SharedMerge {
             deadline: Duration::MAX,
             priority_time: Duration::MAX,
             median_time: None,
+            straggler_times: None,
+            replacement_time: Duration::ZERO,
             progress_time: now,
             patch_time: now,
-            fetch_times: Default::default(),
+            fetch_time: Duration::ZERO,
+            fetched_size: 0,
+            fetched_count: 0,
         }
     }
 
@@ -116,6 +128,9 @@ impl SharedMerge {
         self.deadline =
             self.start_time + local_time.max(MIN_FALLBACK_DELAY).saturating_sub(discarded_time);
         self.priority_time = self.start_time + local_time.max(MIN_FALLBACK_DELAY) * 2;
+        let (stripe_count, member_count) = (self.stripes.len(), self.members.len());
+        let replaced_count = (OWNER_COUNT * stripe_count).div_ceil(member_count * member_count);
+        self.replacement_time = local_time * replaced_count as u32 / stripe_count as u32;
         self
     }
 
@@ -128,7 +143,7 @@ impl SharedMerge {
     /// Returns true if `reply` is a patch that the driver must apply to the model file. It then
     /// calls [`Self::handle_applied_patch`].
     pub fn handle_reply(&mut self, now: Duration, member: usize, reply: &StripeReply) -> bool {
-        let (stripe_index, result) = match *reply {
+        let (stripe_index, hash, patch_size) = match *reply {
             StripeReply::Accepted | StripeReply::Refused => {
                 let session = &mut self.members[member].session;
                 let is_open = *reply == StripeReply::Accepted && *session != Session::Refused;
@@ -142,30 +157,30 @@ impl SharedMerge {
                 }
                 return false;
             }
-            StripeReply::Computed { stripe_index, hash, patch_size } => {
-                (stripe_index, Some(StripeResult { hash, patch_size, fetch: Fetch::NotRequested }))
+            StripeReply::Computed { stripe_index, hash } => (stripe_index, hash, None),
+            StripeReply::Patch { stripe_index, hash, ref patch } => {
+                (stripe_index, hash, Some(patch.compute_size()))
             }
-            StripeReply::Patch { stripe_index, .. } => (stripe_index, None),
         };
         let Some(stripe) = self.stripes.get_mut(stripe_index as usize) else { return false };
         let Some(index) = stripe.find_candidate(member) else { return false };
-        let is_peer = member != self.own_index;
+        let (is_peer, candidate) = (member != self.own_index, &mut stripe.candidates[index]);
         if is_peer {
             self.progress_time = now;
         }
-        let known = &mut stripe.candidates[index].result;
-        if result.is_some() {
-            *known = known.or(result);
-            self.members[member].answer_time = now;
+        self.members[member].answer_time = now;
+        candidate.hash.get_or_insert(hash);
+        let Fetch::Requested(request_time) = candidate.fetch else { return false };
+        let Some(patch_size) = patch_size else {
+            candidate.fetch = Fetch::Requested(now);
             return false;
-        }
-        let Some(StripeResult { fetch, .. }) = known else { return false };
-        let Fetch::Requested(request_time) = *fetch else { return false };
-        *fetch = Fetch::NotRequested;
+        };
+        candidate.fetch = Fetch::NotRequested;
         if is_peer {
-            let (total_time, count) = self.fetch_times;
-            (self.patch_time, self.fetch_times) =
-                (now, (total_time + now - request_time, count + 1));
+            self.patch_time = now;
+            self.fetch_time += now - request_time;
+            self.fetched_size += patch_size;
+            self.fetched_count += 1;
         }
         let is_needed = stripe.content == Content::Missing;
         if is_needed {
@@ -178,12 +193,13 @@ impl SharedMerge {
     pub fn handle_applied_patch(&mut self, stripe_index: u32, hash: Option<Hash>) {
         let stripe = &mut self.stripes[stripe_index as usize];
         let Content::Applying(index) = stripe.content else { return };
-        let result = stripe.candidates[index].result.as_mut().expect("a patch follows its hash");
-        stripe.content = if hash == Some(result.hash) {
-            Content::Written(result.hash)
-        } else {
-            result.fetch = Fetch::Invalid;
-            Content::Missing
+        let candidate = &mut stripe.candidates[index];
+        stripe.content = match hash {
+            Some(hash) if candidate.hash == Some(hash) => Content::Written(hash),
+            _ => {
+                candidate.fetch = Fetch::Invalid;
+                Content::Missing
+            }
         };
     }
 
@@ -192,25 +208,29 @@ impl SharedMerge {
     pub fn poll_requests(&mut self, now: Duration) -> Vec<(usize, StripeRequest)> {
         self.update_median_time(now);
         self.stripes.iter_mut().for_each(|stripe| accept_content(stripe, self.own_index));
+        self.update_stragglers(now);
         if now > self.deadline.min(self.progress_time + STALL_TIMEOUT) {
             self.start_fallback();
         }
-        let mut requests = Vec::new();
-        let mut stripes_by_member = BTreeMap::<usize, Vec<u32>>::new();
-        let mut fetch_size = self.count_fetch_sizes(now);
-        for stripe_index in 0..self.stripes.len() as u32 {
-            if let Some((member, size)) = self.start_fetch(now, stripe_index as usize, fetch_size) {
-                fetch_size += size;
-                requests.push((member, StripeRequest::Fetch { stripe_index }));
+        let mut queries = BTreeMap::<usize, BTreeMap<u32, bool>>::new();
+        let mut free_count = self.count_free_fetches(now);
+        for stripe_index in 0..self.stripes.len() {
+            while let Some(member) = self.add_candidate(now, stripe_index) {
+                queries.entry(member).or_default().insert(stripe_index as u32, false);
             }
-            while let Some(member) = self.add_candidate(now, stripe_index as usize) {
-                stripes_by_member.entry(member).or_default().push(stripe_index);
+            if let Some(member) = self.start_fetch(now, stripe_index, &mut free_count) {
+                queries.entry(member).or_default().insert(stripe_index as u32, true);
             }
         }
-        for (member, stripe_indexes) in stripes_by_member {
-            requests.push((member, StripeRequest::Compute { stripe_indexes }));
-        }
-        requests
+        let create_request = |(member, queries): (usize, BTreeMap<u32, bool>)| {
+            let create_query =
+                |(stripe_index, needs_patch)| StripeQuery { stripe_index, needs_patch };
+            let mut queries = Vec::from_iter(queries.into_iter().map(create_query));
+            // An owner's link carries its patches while it computes the stripes that it only confirms.
+            queries.sort_by_key(|query| self.find_sender(query.stripe_index) != Some(member));
+            (member, StripeRequest::Compute(queries))
+        };
+        queries.into_iter().map(create_request).collect()
     }
 
     /// Returns whether a stripe is missing that neither a peer nor this node can still supply.
@@ -218,13 +238,13 @@ impl SharedMerge {
         let has_failed = |stripe: &Stripe| {
             let own = stripe.find_candidate(self.own_index).map(|index| &stripe.candidates[index]);
             let trusted_hash = stripe.find_trusted_hash(self.own_index);
-            let is_useless = |result: StripeResult| {
-                result.fetch == Fetch::Invalid || Some(result.hash) != trusted_hash
+            let is_useless = |own: &Candidate| {
+                own.fetch == Fetch::Invalid || own.hash.is_some() && own.hash != trusted_hash
             };
             stripe.is_fallback
                 && self.needs_patch(now, stripe, FETCH_TIMEOUT)
                 && self.iter_sources(now, stripe).next().is_none()
-                && own.and_then(|own| own.result).is_some_and(is_useless)
+                && own.is_some_and(is_useless)
         };
         self.members[self.own_index].session == Session::Refused
             || self.stripes.iter().any(has_failed)
@@ -242,12 +262,13 @@ impl SharedMerge {
             } += self.layout.get_size(stripe_index);
             let is_confirmed = stripe.count_votes().is_some_and(|(_, count)| count >= OWNER_COUNT);
             for candidate in &stripe.candidates {
-                let is_outvoted =
-                    is_confirmed && candidate.result.is_some_and(|result| result.hash != hash);
+                let is_outvoted = is_confirmed && candidate.hash.is_some_and(|other| other != hash);
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
                 let is_late_by = |deadline| {
-                    candidate.result.is_none() && (now > deadline || self.is_late(now, candidate))
+                    self.members[candidate.member].was_replaced
+                        || candidate.hash.is_none()
+                            && (now > deadline || self.is_late(now, candidate))
                 };
                 outcome.late.extend(is_late_by(self.deadline).then(address));
                 // Discarded jobs can leave a deadline that is too short for a healthy member.
@@ -256,8 +277,10 @@ impl SharedMerge {
             }
         }
         // If more are late, the cause is the cell's load, which replacements would only add to.
-        if outcome.suspects.len() > MAX_SUSPECT_COUNT {
-            outcome.suspects.clone_from(&outcome.outvoted);
+        let known = self.members.iter().filter(|member| member.is_suspect).map(|it| &it.address);
+        let known = BTreeSet::from_iter(known.chain(&outcome.outvoted).cloned());
+        if outcome.suspects.difference(&known).count() > MAX_SUSPECT_COUNT {
+            outcome.suspects.retain(|address| known.contains(address));
         }
         Some(outcome)
     }
@@ -279,23 +302,55 @@ impl SharedMerge {
         self.members[candidate.member].is_suspect
             || self.is_unreachable(now, candidate.member)
             || self.median_time.is_some_and(is_overdue)
+            || self.is_late_straggler(now, candidate)
+    }
+
+    /// A straggler may be answering, or busy, but at a fraction of the others' rate.
+    fn is_late_straggler(&self, now: Duration, candidate: &Candidate) -> bool {
+        let is_overdue = |(time, delay)| now > candidate.request_time.max(time) + delay;
+        self.members[candidate.member].is_straggler && self.straggler_times.is_some_and(is_overdue)
+    }
+
+    /// Returns the owner that the whole cell asks for the stripe's patch.
+    fn find_sender(&self, stripe_index: u32) -> Option<usize> {
+        let mut ranking = self.stripes[stripe_index as usize].ranking.iter().copied();
+        ranking.find(|&member| !self.members[member].is_suspect)
     }
 
     /// Returns whether the candidate's patch was requested and should still be waited for. While
     /// any patches arrive, this node's own link may be what delays it.
     fn is_fetching(&self, now: Duration, candidate: &Candidate, timeout: Duration) -> bool {
-        let Some(StripeResult { fetch: Fetch::Requested(time), .. }) = candidate.result else {
-            return false;
-        };
+        let Fetch::Requested(time) = candidate.fetch else { return false };
+        if candidate.hash.is_none() {
+            return !self.is_late(now, candidate);
+        }
         !self.is_unreachable(now, candidate.member) && now <= time.max(self.patch_time) + timeout
     }
 
     fn update_median_time(&mut self, now: Duration) {
         let candidates = self.stripes.iter().flat_map(|stripe| &stripe.candidates);
         let reachable = candidates.filter(|candidate| !self.is_unreachable(now, candidate.member));
-        let answered_count = reachable.clone().filter(|other| other.result.is_some()).count();
+        let answered_count = reachable.clone().filter(|other| other.hash.is_some()).count();
         if answered_count > 0 && 2 * answered_count >= reachable.count() {
             self.median_time.get_or_insert(now);
+        }
+    }
+
+    fn update_stragglers(&mut self, now: Duration) {
+        let waiting = self.stripes.iter().filter(|stripe| !stripe.is_accepted());
+        let unanswered =
+            waiting.flat_map(|stripe| &stripe.candidates).filter(|it| it.hash.is_none());
+        let replaced = unanswered.clone().filter(|it| self.is_late_straggler(now, it));
+        for member in Vec::from_iter(replaced.map(|candidate| candidate.member)) {
+            self.members[member].was_replaced = true;
+        }
+        let pending = unanswered.filter(|candidate| !self.is_late(now, candidate));
+        let members = BTreeSet::from_iter(pending.map(|candidate| candidate.member));
+        let max_count = MAX_SUSPECT_COUNT.min(self.members.len() / STRAGGLER_DIVISOR);
+        if self.straggler_times.is_none() && (1..=max_count).contains(&members.len()) {
+            let delay = ((now - self.start_time) / 2).max(self.replacement_time);
+            self.straggler_times = Some((now, delay.max(MIN_STRAGGLER_DELAY)));
+            members.into_iter().for_each(|member| self.members[member].is_straggler = true);
         }
     }
 
@@ -313,33 +368,34 @@ impl SharedMerge {
         }
     }
 
-    /// Updates each member's `fetch_size`. Returns the bytes of all patches that will take memory.
-    fn count_fetch_sizes(&mut self, now: Duration) -> u64 {
-        let (mut sizes, mut applying_size) = (vec![0; self.members.len()], 0);
-        for stripe in &self.stripes {
-            for (index, candidate) in stripe.candidates.iter().enumerate() {
-                let size = candidate.result.map_or(0, |result| result.patch_size);
-                if self.is_fetching(now, candidate, FETCH_TIMEOUT) {
-                    sizes[candidate.member] += size;
-                } else if stripe.content == Content::Applying(index) {
-                    applying_size += size;
-                }
-            }
-        }
-        self.members.iter_mut().zip(&sizes).for_each(|(member, size)| member.fetch_size = *size);
-        applying_size + sizes.iter().sum::<u64>()
+    /// Returns how many more of the peers' patches fit in memory, beside those in flight or being applied.
+    fn count_free_fetches(&self, now: Duration) -> u64 {
+        let mean_size = self.fetched_size.checked_div(self.fetched_count.into());
+        let size = mean_size.unwrap_or(self.layout.get_size(0) / PATCH_SIZE_DIVISOR);
+        let count_patches = |stripe: &Stripe| {
+            let has_patch = |&(index, candidate): &(usize, &Candidate)| {
+                let is_applying = stripe.content == Content::Applying(index);
+                candidate.member != self.own_index
+                    && (is_applying || self.is_fetching(now, candidate, FETCH_TIMEOUT))
+            };
+            stripe.candidates.iter().enumerate().filter(has_patch).count() as u64
+        };
+        let max_count = MAX_FETCH_SIZE.div_ceil(size.max(1));
+        max_count.saturating_sub(self.stripes.iter().map(count_patches).sum())
     }
 
-    /// Returns the indexes of the candidates that can be asked for a patch with the right hash.
+    /// Returns the indexes of the candidates whose patch may have the right hash.
     fn iter_sources(&self, now: Duration, stripe: &Stripe) -> impl Iterator<Item = usize> {
         let trusted_hash = stripe.find_trusted_hash(self.own_index);
         (0..stripe.candidates.len()).filter(move |&index| {
-            let Candidate { member, result, .. } = stripe.candidates[index];
-            let is_source = |result: StripeResult| {
-                result.fetch == Fetch::NotRequested
-                    && trusted_hash.is_none_or(|hash| hash == result.hash)
+            let candidate = &stripe.candidates[index];
+            let may_be_right = match candidate.hash {
+                Some(hash) => trusted_hash.is_none_or(|trusted_hash| trusted_hash == hash),
+                None => !self.is_late(now, candidate),
             };
-            result.is_some_and(is_source) && !self.is_unreachable(now, member)
+            may_be_right
+                && candidate.fetch == Fetch::NotRequested
+                && !self.is_unreachable(now, candidate.member)
         })
     }
 
@@ -353,32 +409,30 @@ impl SharedMerge {
                 || !stripe.candidates.iter().any(|it| self.is_fetching(now, it, timeout)))
     }
 
-    /// Fetches as soon as one member has a hash, since the second nearly always confirms it.
-    /// Returns the member and the size of its patch.
+    /// Asks for a patch before any hash is known, since the second hash nearly always confirms it.
     fn start_fetch(
         &mut self,
         now: Duration,
         stripe_index: usize,
-        fetch_size: u64,
-    ) -> Option<(usize, u64)> {
+        free_count: &mut u64,
+    ) -> Option<usize> {
         let stripe = &self.stripes[stripe_index];
-        let mean_time = self.fetch_times.0.checked_div(self.fetch_times.1).unwrap_or(FETCH_TIMEOUT);
+        let mean_time = self.fetch_time.checked_div(self.fetched_count).unwrap_or(FETCH_TIMEOUT);
         if !self.needs_patch(now, stripe, mean_time.clamp(MIN_HEDGE_DELAY, FETCH_TIMEOUT)) {
             return None;
         }
+        let is_confirmed = stripe.find_trusted_hash(self.own_index).is_some();
         let get_cost = |&index: &usize| {
-            let Candidate { member, result, .. } = stripe.candidates[index];
-            let size = result.map_or(0, |result| result.patch_size);
-            (member != self.own_index, self.members[member].fetch_size.saturating_add(size))
+            let Candidate { member, hash, .. } = stripe.candidates[index];
+            let (is_needless, is_peer) = (is_confirmed && hash.is_none(), member != self.own_index);
+            let Member { is_suspect, was_replaced, .. } = self.members[member];
+            (is_needless && !stripe.is_fallback, is_peer, is_suspect || was_replaced)
         };
         let index = self.iter_sources(now, stripe).min_by_key(get_cost)?;
-        let Candidate { member, result, .. } = &mut self.stripes[stripe_index].candidates[index];
-        let member_size = &mut self.members[*member].fetch_size;
-        let has_room = fetch_size < MAX_FETCH_SIZE && *member_size < MAX_MEMBER_FETCH_SIZE;
-        let result = result.as_mut().filter(|_| has_room)?;
-        result.fetch = Fetch::Requested(now);
-        *member_size += result.patch_size;
-        Some((*member, result.patch_size))
+        let candidate = &mut self.stripes[stripe_index].candidates[index];
+        *free_count = free_count.checked_sub((candidate.member != self.own_index).into())?;
+        candidate.fetch = Fetch::Requested(now);
+        Some(candidate.member)
     }
 
     /// Asks one more member to compute the stripe, if those that may still answer are too few.
@@ -388,7 +442,7 @@ impl SharedMerge {
             return None;
         }
         let is_pending =
-            |candidate: &&Candidate| candidate.result.is_none() && !self.is_late(now, candidate);
+            |candidate: &&Candidate| candidate.hash.is_none() && !self.is_late(now, candidate);
         let pending_count = stripe.candidates.iter().filter(is_pending).count();
         let vote_count = stripe.count_votes().map_or(0, |(_, count)| count);
         let lacks_source = pending_count == 0
@@ -410,7 +464,12 @@ impl SharedMerge {
         stripe.is_fallback |= next.is_none();
         accept_content(stripe, self.own_index);
         let member = member?;
-        stripe.candidates.push(Candidate { member, request_time: now, result: None });
+        stripe.candidates.push(Candidate {
+            member,
+            request_time: now,
+            hash: None,
+            fetch: Fetch::NotRequested,
+        });
         let session = &mut self.members[member].session;
         if *session == Session::NotOpened {
             *session = Session::Opening(now);

@@ -10,19 +10,14 @@ use super::tuning::OWNER_COUNT;
 pub(super) struct Candidate {
     pub member: usize,
     pub request_time: Duration,
-    pub result: Option<StripeResult>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct StripeResult {
-    pub hash: Hash,
-    pub patch_size: u64,
+    pub hash: Option<Hash>,
     pub fetch: Fetch,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Fetch {
     NotRequested,
+    /// With the time of the request, or of the hash if that came later and without the patch.
     Requested(Duration),
     /// The patch gave other bytes than those of the member's hash.
     Invalid,
@@ -61,12 +56,12 @@ impl Stripe {
     }
 
     pub fn get_hash(&self, member: usize) -> Option<Hash> {
-        Some(self.candidates[self.find_candidate(member)?].result?.hash)
+        self.candidates[self.find_candidate(member)?].hash
     }
 
     /// Returns the hash that most members have computed, and their count.
     pub fn count_votes(&self) -> Option<(Hash, usize)> {
-        let hashes = self.candidates.iter().filter_map(|candidate| Some(candidate.result?.hash));
+        let hashes = self.candidates.iter().filter_map(|candidate| candidate.hash);
         let count_equal = |hash| (hash, hashes.clone().filter(|other| *other == hash).count());
         hashes.clone().map(count_equal).max_by_key(|(_, count)| *count)
     }

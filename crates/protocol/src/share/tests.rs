@@ -7,7 +7,10 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::{
-    tuning::{FETCH_TIMEOUT, MIN_LATE_DELAY, SAMPLE_COUNT, STALL_TIMEOUT},
+    tuning::{
+        FETCH_TIMEOUT, MAX_QUEUE_DELAY, MIN_LATE_DELAY, SAMPLE_COUNT, STALL_TIMEOUT,
+        SUSPECT_DURATIONS,
+    },
     *,
 };
 use crate::Identity;
@@ -122,7 +125,7 @@ fn run_limited_merge(
         |member: usize, is_wrong: bool| Hash([if is_wrong { member as u8 + 1 } else { 0 }; 32]);
     let mut merge = SharedMerge::new(&cell, layout, suspects, Duration::ZERO)
         .limit_wait(local_time, discarded_time);
-    let mut file = vec![None; layout.count_stripes() as usize];
+    let (mut file, mut computed) = (vec![None; layout.count_stripes() as usize], BTreeSet::new());
     let mut run =
         Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
     while run.outcome.is_none() && !merge.has_failed(run.duration) {
@@ -131,27 +134,26 @@ fn run_limited_merge(
         for (member, request) in merge.poll_requests(run.duration) {
             let behavior = get_behavior(member);
             match (request, behavior) {
-                (_, Behavior::Silent) | (StripeRequest::Fetch { .. }, Behavior::NoPatch) => {}
+                (_, Behavior::Silent) => {}
                 (_, Behavior::Refusing) => replies.push_back((member, StripeReply::Refused)),
                 (_, Behavior::Stalled | Behavior::Busy) => {
                     replies.push_back((member, StripeReply::Accepted))
                 }
-                (StripeRequest::Compute { stripe_indexes }, _) => {
+                (StripeRequest::Compute(queries), _) => {
                     replies.push_back((member, StripeReply::Accepted));
                     let hash = get_hash(member, behavior == Behavior::WrongBytes);
-                    for stripe_index in stripe_indexes {
-                        run.computed_count += 1;
-                        let reply =
-                            StripeReply::Computed { stripe_index, hash, patch_size: 1 << 20 };
+                    for StripeQuery { stripe_index, needs_patch } in queries {
+                        run.computed_count += usize::from(computed.insert((member, stripe_index)));
+                        let has_patch = needs_patch && behavior != Behavior::NoPatch;
+                        run.fetched_count += usize::from(has_patch);
+                        let chunks = vec![vec![0; 1 << 19].into()];
+                        let patch = Arc::new(StripePatch { chunks, ..StripePatch::default() });
+                        let reply = match has_patch {
+                            true => StripeReply::Patch { stripe_index, hash, patch },
+                            false => StripeReply::Computed { stripe_index, hash },
+                        };
                         replies.push_back((member, reply));
                     }
-                }
-                (StripeRequest::Fetch { stripe_index }, _) => {
-                    run.fetched_count += 1;
-                    replies.push_back((
-                        member,
-                        StripeReply::Patch { stripe_index, patch: Arc::default() },
-                    ));
                 }
                 (request, _) => panic!("unexpected {request:?}"),
             }
@@ -303,12 +305,13 @@ fn a_node_that_is_outvoted_in_a_fallback_takes_the_bytes_of_its_peers() {
 
 #[test]
 fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
-    let mut behaviors = [Behavior::Correct; 16];
+    // A larger cell would replace the owner as a straggler before that.
+    let mut behaviors = [Behavior::Correct; 7];
     behaviors[3] = Behavior::Stalled;
     let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::ZERO);
     let outcome = run.outcome.unwrap();
     assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
-    assert!(outcome.fallback_size > 0 && outcome.received_size > MODEL_SIZE / 2, "{outcome:?}");
+    assert!(outcome.fallback_size > 0 && outcome.received_size >= MODEL_SIZE / 2, "{outcome:?}");
     assert_eq!(outcome.suspects, ["host3:1".into()].into());
 }
 
@@ -320,24 +323,22 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
         let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO)
             .limit_wait(STALL_TIMEOUT, discarded_time);
         for (member, request) in merge.poll_requests(Duration::ZERO) {
-            let StripeRequest::Compute { stripe_indexes } = request else { continue };
-            for stripe_index in
-                stripe_indexes.into_iter().filter(|_| member == cell.get_own_index())
+            let StripeRequest::Compute(queries) = request else { continue };
+            for StripeQuery { stripe_index, .. } in
+                queries.into_iter().filter(|_| member == cell.get_own_index())
             {
-                let reply =
-                    StripeReply::Computed { stripe_index, hash: Hash::default(), patch_size: 1 };
+                let reply = StripeReply::Computed { stripe_index, hash: Hash::default() };
                 merge.handle_reply(Duration::ZERO, member, &reply);
             }
         }
-        let mut requests = merge.poll_requests(TICK).into_iter();
-        requests.any(|(_, request)| matches!(request, StripeRequest::Compute { .. }))
+        !merge.poll_requests(TICK).is_empty()
     };
     assert_eq!([Duration::ZERO, STALL_TIMEOUT].map(has_fallback), [false, true]);
 }
 
 #[test]
 fn an_owner_that_misses_a_shortened_deadline_is_late_but_not_suspect() {
-    let mut behaviors = [Behavior::Correct; 16];
+    let mut behaviors = [Behavior::Correct; 7];
     behaviors[3] = Behavior::Stalled;
     let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::from_secs(1));
     let outcome = run.outcome.unwrap();
@@ -346,9 +347,9 @@ fn an_owner_that_misses_a_shortened_deadline_is_late_but_not_suspect() {
 }
 
 #[test]
-fn a_busy_owner_is_not_replaced_before_a_local_merge_would_have_ended() {
+fn many_busy_owners_are_not_replaced_before_a_local_merge_would_have_ended() {
     let mut behaviors = [Behavior::Correct; 16];
-    behaviors[3] = Behavior::Busy;
+    behaviors[3..6].fill(Behavior::Busy);
     let run = run_limited_merge(&behaviors, &BTreeSet::new(), 2 * STALL_TIMEOUT, Duration::ZERO);
     assert!((2 * STALL_TIMEOUT..3 * STALL_TIMEOUT).contains(&run.duration), "{:?}", run.duration);
     assert!(run.outcome.unwrap().fallback_size > 0);
@@ -371,4 +372,77 @@ fn a_burst_of_slow_merges_does_not_end_the_local_mode() {
         costs.choose_mode(Duration::ZERO, size, 8)
     });
     assert_eq!(modes[SAMPLE_COUNT - 2..], [MergeMode::Local, MergeMode::Shared]);
+}
+
+#[test]
+fn others_replace_a_single_busy_owner_within_a_second() {
+    let mut behaviors = [Behavior::Correct; 16];
+    behaviors[3] = Behavior::Busy;
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), 2 * STALL_TIMEOUT, Duration::ZERO);
+    assert!(run.duration < Duration::from_secs(1), "{:?}", run.duration);
+    let outcome = run.outcome.unwrap();
+    assert_eq!((outcome.fallback_size, outcome.suspects), (0, ["host3:1".into()].into()));
+}
+
+#[test]
+fn the_first_requests_ask_each_owner_for_the_patches_of_the_first_half_of_its_stripes() {
+    let fleet = create_fleet(&[16]);
+    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE / 2));
+    let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO);
+    let (own_stripes, mut patch_stripes) = (cell.list_own_stripes(64), Vec::new());
+    for (member, request) in merge.poll_requests(Duration::ZERO) {
+        let StripeRequest::Compute(queries) = request else { panic!("{request:?}") };
+        assert_eq!(queries.len(), 8);
+        for (index, StripeQuery { stripe_index, needs_patch }) in queries.into_iter().enumerate() {
+            let is_own = member == cell.get_own_index();
+            assert_eq!(needs_patch, is_own || index < 4 && !own_stripes.contains(&stripe_index));
+            patch_stripes.extend(needs_patch.then_some(stripe_index));
+        }
+    }
+    patch_stripes.sort_unstable();
+    assert_eq!(patch_stripes, Vec::from_iter(0..64));
+}
+
+#[test]
+fn different_members_replace_an_owner_in_its_stripes() {
+    let fleet = create_fleet(&[16]);
+    let rankings = Cell::new(&fleet[0], fleet.iter()).rank_members(64);
+    for owner in 0..16 {
+        let own = rankings.iter().filter(|ranking| ranking[..2].contains(&owner));
+        assert_eq!(BTreeSet::from_iter(own.map(|ranking| ranking[2])).len(), 8);
+    }
+}
+
+#[test]
+fn a_member_that_is_late_again_after_its_return_stays_a_suspect_for_longer() {
+    let late = ShareOutcome { suspects: ["host3:1".into()].into(), ..ShareOutcome::default() };
+    let (mut suspects, mut now) = (Suspects::default(), Duration::ZERO);
+    for duration in SUSPECT_DURATIONS {
+        suspects.record_outcome(now, &late);
+        let end = now + duration.max(TICK);
+        while now < end {
+            assert_eq!(*suspects.get_addresses(), late.suspects);
+            now += TICK;
+            suspects.record_outcome(now, &ShareOutcome::default());
+        }
+        assert!(suspects.get_addresses().is_empty());
+    }
+}
+
+#[test]
+fn an_owner_computes_the_set_of_its_cell_first_and_starves_no_other() {
+    let create_session = |set: u8, is_own| WaitingSession {
+        set_digest: Hash([set; 32]),
+        wait_time: Duration::ZERO,
+        is_own,
+        has_priority: false,
+    };
+    let (lagging, own, peer) =
+        (create_session(1, false), create_session(2, true), create_session(3, false));
+    assert_eq!(choose_session(&[lagging, peer]), Some(0));
+    assert_eq!(choose_session(&[lagging, own]), Some(1));
+    assert_eq!(choose_session(&[lagging, own, peer, peer]), Some(2));
+    let overdue = WaitingSession { wait_time: MAX_QUEUE_DELAY + TICK, ..lagging };
+    assert_eq!(choose_session(&[overdue, own, peer, peer]), Some(0));
+    assert_eq!(choose_session(&[overdue, WaitingSession { has_priority: true, ..own }]), Some(1));
 }

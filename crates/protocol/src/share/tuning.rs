@@ -23,6 +23,12 @@ pub const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Its replacement computes each stripe from all deltas, which takes about 8 times as long, so a
 /// shorter delay overloads the cell and makes further members late.
 pub const MIN_LATE_DELAY: Duration = Duration::from_secs(4);
+/// Once all but an eighth of the cell have answered, the others are late after half as long again, after
+/// the time that their replacements need, and at least after this long. So few cannot overload a cell.
+pub const MIN_STRAGGLER_DELAY: Duration = Duration::from_millis(500);
+pub const STRAGGLER_DIVISOR: usize = 8;
+/// An owner serves a session that has waited this long before those of sets with more requesters.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// How often an owner tells the waiting sessions that it is busy, which keeps it from being late.
 pub const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 /// A patch counts as lost if none has arrived for this long.
@@ -32,6 +38,11 @@ pub const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// The members that are replaced from the start of a merge. Each adds its share to the others.
 pub const MAX_SUSPECT_COUNT: usize = 2;
+/// How long a member stays a suspect after its last late merge, at its first failure and at each further one.
+pub const SUSPECT_DURATIONS: [Duration; 3] =
+    [Duration::ZERO, Duration::from_secs(120), Duration::from_secs(600)];
+/// Exceeds those durations.
+pub const SUSPECT_HISTORY_LIFETIME: Duration = Duration::from_secs(1200);
 /// After this many members were asked for a stripe, the node relies on its own result.
 pub const MAX_ASKED_COUNT: usize = 4;
 /// After this long without a hash or a patch from a peer, the node computes stripes itself.
@@ -41,8 +52,8 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the memory of patches that are in flight or wait for a thread.
 pub const MAX_FETCH_SIZE: u64 = 64 << 20;
-/// Beyond this, a stripe's patch is requested from its other owner, so a slow link gets fewer.
-pub const MAX_MEMBER_FETCH_SIZE: u64 = 4 << 20;
+/// Until a patch has arrived, each counts as its stripe's size divided by this.
+pub const PATCH_SIZE_DIVISOR: u64 = 8;
 
 // The choice between a local and a shared merge
 

@@ -13,7 +13,7 @@ use mergemesh_protocol::StripePatch;
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
 
-/// Longer than the slowest member lags. Later, the served model is everyone's reference.
+/// Longer than the slowest member lags. For the served version's stripes, it starts with the next job.
 pub(super) const STRIPE_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(super) struct ComputedStripe {
@@ -35,13 +35,14 @@ impl ComputedStripe {
 
 struct Entry {
     pool_id: Hash,
-    time: Instant,
+    /// It is `None` while the stripe belongs to the served version.
+    time: Option<Instant>,
     stripe: Arc<ComputedStripe>,
 }
 
 impl Entry {
     fn is_expired(&self) -> bool {
-        self.time.elapsed() >= STRIPE_LIFETIME
+        self.time.is_some_and(|time| time.elapsed() >= STRIPE_LIFETIME)
     }
 
     fn into_buffers(self) -> Vec<Vec<u8>> {
@@ -53,7 +54,7 @@ impl Entry {
 pub(in crate::merger) struct StripeCache {
     max_size: u64,
     entries: Mutex<VecDeque<Entry>>,
-    /// The buffers of the last evicted stripe. New ones would be mapped and cleared page by page.
+    /// The buffers of evicted stripes. New ones would be mapped and cleared page by page.
     spare_chunks: Mutex<Vec<Vec<u8>>>,
 }
 
@@ -72,17 +73,15 @@ impl StripeCache {
 
     /// Returns `count` buffers for the chunks of a stripe.
     pub(super) fn take_buffers(&self, count: usize) -> Vec<Vec<u8>> {
-        let mut buffers = std::mem::take(&mut *self.spare_chunks.lock());
-        if buffers.is_empty() {
-            let expired = self.entries.lock().pop_front_if(|entry| entry.is_expired());
-            buffers = expired.map(Entry::into_buffers).unwrap_or_default();
-        }
+        let mut spare_chunks = self.spare_chunks.lock();
+        let kept_count = spare_chunks.len().saturating_sub(count);
+        let mut buffers = spare_chunks.split_off(kept_count);
         buffers.resize_with(count, Vec::new);
         buffers
     }
 
     pub(super) fn insert_stripe(&self, pool_id: Hash, stripe: Arc<ComputedStripe>) {
-        self.entries.lock().push_back(Entry { pool_id, time: Instant::now(), stripe });
+        self.entries.lock().push_back(Entry { pool_id, time: Some(Instant::now()), stripe });
         self.evict_excess();
     }
 
@@ -113,9 +112,20 @@ impl StripeCache {
         }
     }
 
-    pub(super) fn evict_expired_stripes(&self) {
-        self.entries.lock().retain(|entry| !entry.is_expired());
-        self.spare_chunks.lock().clear();
+    /// Keeps the stripes of the pool's served version, the reference of a member that skips the next.
+    pub(super) fn evict_expired_stripes(&self, pool_id: &Hash, served_digest: Option<&Hash>) {
+        let mut entries = self.entries.lock();
+        for entry in entries.iter_mut().filter(|entry| entry.pool_id == *pool_id) {
+            let is_served = served_digest == Some(&entry.stripe.set_digest);
+            entry.time = (!is_served).then(|| entry.time.unwrap_or_else(Instant::now));
+        }
+        let (expired, kept): (VecDeque<_>, _) = entries.drain(..).partition(Entry::is_expired);
+        *entries = kept;
+        self.spare_chunks.lock().extend(expired.into_iter().flat_map(Entry::into_buffers));
+    }
+
+    pub(super) fn drop_spare_buffers(&self) {
+        *self.spare_chunks.lock() = Vec::new();
     }
 
     pub fn evict_pool(&self, pool_id: &Hash) {

@@ -6,19 +6,17 @@ mod cache;
 mod owner;
 mod patches;
 mod requester;
+mod sums;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, io, sync::Arc};
 
-use mergemesh_merge::Engine;
+use mergemesh_merge::{Engine, PayloadReader};
 use mergemesh_protocol::{
-    Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize, StripeLayout,
+    Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize, StripeLayout, Suspects,
 };
 use mergemesh_types::Hash;
 
-pub(super) use self::{cache::StripeCache, owner::StripeQueue};
+pub(super) use self::{cache::StripeCache, owner::StripeQueue, sums::StripeSums};
 use super::{Merger, PoolMerger};
 
 /// A stripe that this node does not own keeps its sums if the last job asked for it, because its
@@ -29,30 +27,22 @@ const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
 #[derive(Default)]
 pub(super) struct SharingState {
     pub costs: MergeCosts,
-    suspects: BTreeSet<Arc<str>>,
+    suspects: Suspects,
     /// Whether the last merge failed. If the node's model is wrong, no patch applies to it, so the
     /// next merge takes patches against the base.
     is_reference_suspect: bool,
     /// The stripes that were requested since the last job started.
     requested_stripes: BTreeSet<u32>,
-    /// The set digest for which each stripe was last computed, which its sums describe.
-    summed_digests: BTreeMap<u32, Hash>,
-    /// Whether the last merge was shared, so that only the stripes in `summed_digests` have sums.
-    was_shared: bool,
+    /// Whether the last merge was shared, so that only the stripes in [`StripeSums`] have sums.
+    pub was_shared: bool,
 }
 
 impl SharingState {
     /// Returns whether a local merge would first have to build sums, which holds back every write.
     /// A snapshot does not count: it may hold only some sums, and loading it fills the same memory.
-    fn lacks_sums(&self, stripe_count: u32, served: Option<&Hash>) -> bool {
+    fn lacks_sums(&self, sums: &StripeSums, stripe_count: u32, served: Option<&Hash>) -> bool {
         let Some(served) = served else { return true };
-        self.was_shared
-            && (0..stripe_count).any(|index| self.summed_digests.get(&index) != Some(served))
-    }
-
-    pub fn start_local_merge(&mut self) {
-        self.was_shared = false;
-        self.summed_digests.clear();
+        self.was_shared && (0..stripe_count).any(|index| sums.get_digest(index) != Some(served))
     }
 
     /// Returns the stripes whose sums are still needed, or `None` for all of them.
@@ -64,10 +54,7 @@ impl SharingState {
         }
         let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
         let extra_stripes = requested.filter(|index| !own_stripes.contains(index));
-        let kept: Vec<_> =
-            own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect();
-        self.summed_digests.retain(|index, _| kept.contains(index));
-        Some(kept)
+        Some(own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect())
     }
 }
 
@@ -78,7 +65,24 @@ pub(super) struct SharingPlan {
     is_once: bool,
 }
 
+impl PoolMerger {
+    pub(super) fn start_local_merge(&self, job: &MergeJob) {
+        self.sharing.lock().was_shared = false;
+        self.stripe_sums.lock().start_local_job(&job.contributions);
+    }
+}
+
 impl Merger {
+    /// Also opens a deleted payload that the sums of one of the pool's stripes contain.
+    pub(super) fn open_summed_payload(
+        &self,
+        pool: &PoolMerger,
+        hash: &Hash,
+    ) -> io::Result<Arc<dyn PayloadReader>> {
+        self.open_payload(hash)
+            .or_else(|error| pool.stripe_sums.lock().get_payload(hash).ok_or(error))
+    }
+
     /// Returns `None` if `job` is merged locally.
     pub(super) fn plan_sharing(
         &self,
@@ -95,9 +99,9 @@ impl Merger {
         let cell = self.host.find_cell(self.transport.get_identity())?;
         let work = engine.estimate_work(job.contributions.len());
         let tensors = engine.get_model_layout().get_tensors();
-        let mut sharing = pool.sharing.lock();
+        let (sums, mut sharing) = (pool.stripe_sums.lock(), pool.sharing.lock());
         let stripe_count = StripeLayout::new(model_size).count_stripes();
-        let lacks_sums = sharing.lacks_sums(stripe_count, served_digest);
+        let lacks_sums = sharing.lacks_sums(&sums, stripe_count, served_digest);
         let size = MergeSize {
             model_size,
             element_count: tensors.iter().map(|tensor| tensor.count_elements()).sum(),
@@ -122,19 +126,26 @@ mod tests {
     #[test]
     fn a_node_that_shared_lacks_sums_until_every_stripe_describes_the_served_set() {
         let [old, new] = [b"old", b"new"].map(|name| Hash::hash_bytes(name));
-        let mut state = SharingState::default();
-        assert!(state.lacks_sums(3, None));
-        assert!(!state.lacks_sums(3, Some(&old)));
+        let (mut state, mut sums) = (SharingState::default(), StripeSums::default());
+        let update_sums = |sums: &mut StripeSums, index, digest| {
+            sums.start_update((digest, Default::default()), &|_| unreachable!("the set is empty"));
+            sums.finish_update(Some(index));
+        };
+        assert!(state.lacks_sums(&sums, 3, None));
+        assert!(!state.lacks_sums(&sums, 3, Some(&old)));
 
         assert_eq!(state.start_shared_merge(&[0], true), None);
-        state.summed_digests.extend([(0, new), (1, new), (2, old)]);
-        assert!(state.lacks_sums(3, Some(&new)));
-        state.summed_digests.insert(2, new);
-        assert!(!state.lacks_sums(3, Some(&new)));
+        (0..)
+            .zip([new, new, old])
+            .for_each(|(index, digest)| update_sums(&mut sums, index, digest));
+        assert!(state.lacks_sums(&sums, 3, Some(&new)));
+        update_sums(&mut sums, 2, new);
+        assert!(!state.lacks_sums(&sums, 3, Some(&new)));
 
         assert_eq!(state.start_shared_merge(&[0], false), Some(vec![0]));
-        assert!(state.lacks_sums(3, Some(&new)));
-        state.start_local_merge();
-        assert!(!state.lacks_sums(3, Some(&new)));
+        sums.start_shared_job(&Default::default(), Some(&[0]), None, &|_| unreachable!());
+        assert!(state.lacks_sums(&sums, 3, Some(&new)));
+        state.was_shared = false;
+        assert!(!state.lacks_sums(&sums, 3, Some(&new)));
     }
 }

@@ -1,10 +1,10 @@
 //! Computes the stripes that the members of the cell ask for, this node included.
 //!
-//! Each pool has one thread that works in the order of the requests. It answers from the cache
-//! first, and passes over the sessions whose payloads the node does not hold yet.
+//! Each pool has one thread. It answers from the cache first, and passes over the sessions whose
+//! payloads the node does not hold yet.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque},
+    collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, OnceLock, Weak},
@@ -14,7 +14,8 @@ use std::{
 use mergemesh_codec::compute_patch_checksum;
 use mergemesh_merge::{Engine, MergeError};
 use mergemesh_protocol::{
-    BUSY_INTERVAL, MergeFailure, StripeLayout, StripePatch, StripeReply, StripeRequest, StripeTask,
+    BUSY_INTERVAL, MergeFailure, StripeLayout, StripePatch, StripeQuery, StripeReply,
+    StripeRequest, StripeTask, WaitingSession, choose_session,
 };
 use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
 use mergemesh_types::{Contribution, Hash, defects::Defect};
@@ -39,6 +40,8 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// the cell have ended for this long.
 const WARM_UP_DELAY: Duration = Duration::from_secs(1);
 
+pub(super) type StripeHandler = Box<dyn Fn(Arc<ComputedStripe>) + Send + Sync>;
+
 /// The requests of one pool.
 #[derive(Default)]
 pub(in crate::merger) struct StripeQueue {
@@ -48,8 +51,8 @@ pub(in crate::merger) struct StripeQueue {
 
 #[derive(Default)]
 struct QueueState {
-    /// The oldest first. A closed session's requests are skipped.
-    requests: VecDeque<(Weak<Session>, VecDeque<u32>)>,
+    /// One entry for each session, the oldest first. A closed session's queries are skipped.
+    requests: VecDeque<(Weak<Session>, VecDeque<StripeQuery>)>,
     /// Stripes whose sums are built while there is no request, and the session with their set.
     warm_up: Option<(Arc<Session>, Vec<u32>)>,
     /// When the queue last had a request.
@@ -86,14 +89,11 @@ struct Session {
     set_digest: Hash,
     layout: StripeLayout,
     open_time: Instant,
-    must_update_sums: bool,
     handler: ReplyHandler,
+    /// In this node's own session, it takes the stripe that a peer would get as a patch.
+    stripe_handler: Option<StripeHandler>,
     /// The contributions whose payloads were not held at the last check.
     missing_payloads: Mutex<Vec<Contribution>>,
-    /// Those of the reported stripes. Only the cache keeps them, so that its limit bounds all sessions.
-    patches: Mutex<HashMap<u32, Weak<StripePatch>>>,
-    /// The stripes that are computed again, because their patch was fetched after its eviction.
-    waiting_fetches: Mutex<HashSet<u32>>,
     /// Why the session was refused, if computing failed.
     failure: OnceLock<MergeFailure>,
 }
@@ -101,9 +101,8 @@ struct Session {
 /// The owner's end of a session.
 pub(crate) struct OwnerSession {
     merger: Arc<Merger>,
-    /// Whether the sums must reach the set even if its stripes are cached. That is so for this node's
-    /// own retraction, whose payload is deleted after the job and can then not be subtracted.
-    pub(super) must_update_sums: bool,
+    /// See [`Session::stripe_handler`].
+    pub(super) stripe_handler: Option<StripeHandler>,
     /// Until the session is open.
     handler: Option<ReplyHandler>,
     open: Option<(Arc<PoolMerger>, Arc<Session>)>,
@@ -112,10 +111,6 @@ pub(crate) struct OwnerSession {
 impl OwnerSession {
     pub(super) fn get_failure(&self) -> Option<MergeFailure> {
         self.open.as_ref()?.1.failure.get().copied()
-    }
-
-    pub(super) fn get_stripe(&self, stripe_index: u32) -> Option<Arc<ComputedStripe>> {
-        self.merger.stripe_cache.get_stripe(&self.open.as_ref()?.1.set_digest, stripe_index)
     }
 
     /// Lets the session's requests pass those of the other sessions.
@@ -128,8 +123,7 @@ impl OwnerSession {
     /// Builds the sums of `stripe_indexes` for the session's set, while no member needs the thread.
     pub(super) fn start_warm_up(self, stripe_indexes: Vec<u32>) {
         let Some((pool, session)) = self.open else { return };
-        let warm_up = (Arc::new(Session::for_warm_up(&session)), stripe_indexes);
-        self.merger.change_queue(&pool, |state| state.warm_up = Some(warm_up));
+        self.merger.start_warm_up(&pool, session.task.clone(), stripe_indexes);
     }
 
     fn open_session(&mut self, task: StripeTask, handler: ReplyHandler) {
@@ -139,33 +133,34 @@ impl OwnerSession {
             return handler(StripeReply::Refused);
         };
         handler(StripeReply::Accepted);
-        let session = Session {
-            set_digest: engine.compute_set_digest(&task.contributions),
-            layout: StripeLayout::new(engine.get_model_size()),
-            open_time: Instant::now(),
-            must_update_sums: self.must_update_sums,
-            handler,
-            missing_payloads: Mutex::new(task.contributions.to_vec()),
-            patches: Mutex::default(),
-            waiting_fetches: Mutex::default(),
-            failure: OnceLock::new(),
-            task,
-        };
-        self.open = Some((pool, Arc::new(session)));
+        let session = Session::new(&engine, task, handler, self.stripe_handler.take());
+        self.open = Some((pool, session));
     }
 }
 
 impl Session {
+    fn new(
+        engine: &Engine,
+        task: StripeTask,
+        handler: ReplyHandler,
+        stripe_handler: Option<StripeHandler>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            set_digest: engine.compute_set_digest(&task.contributions),
+            layout: StripeLayout::new(engine.get_model_size()),
+            open_time: Instant::now(),
+            handler,
+            stripe_handler,
+            missing_payloads: Mutex::new(task.contributions.to_vec()),
+            failure: OnceLock::new(),
+            task,
+        })
+    }
+
     fn refuse_requests(&self, failure: MergeFailure) {
         if self.failure.set(failure).is_ok() {
             (self.handler)(StripeReply::Refused);
         }
-    }
-
-    fn for_warm_up(other: &Self) -> Self {
-        let (missing_payloads, patches, waiting_fetches, failure) = Default::default();
-        let (task, handler) = (other.task.clone(), Box::new(drop));
-        Self { task, handler, missing_payloads, patches, waiting_fetches, failure, ..*other }
     }
 }
 
@@ -177,24 +172,15 @@ impl StripeSession for OwnerSession {
                     self.open_session(task, handler);
                 }
             }
-            (StripeRequest::Compute { mut stripe_indexes }, Some((pool, session))) => {
-                stripe_indexes.retain(|&index| index < session.layout.count_stripes());
-                let request = (Arc::downgrade(session), stripe_indexes.into());
-                self.merger.change_queue(pool, |state| state.requests.push_back(request));
-            }
-            (StripeRequest::Fetch { stripe_index }, Some((pool, session))) => {
-                let patch = session.patches.lock().get(&stripe_index).map(Weak::upgrade);
-                match patch {
-                    None => (session.handler)(StripeReply::Refused),
-                    Some(Some(patch)) => {
-                        (session.handler)(StripeReply::Patch { stripe_index, patch })
+            (StripeRequest::Compute(mut queries), Some((pool, session))) => {
+                queries.retain(|query| query.stripe_index < session.layout.count_stripes());
+                let session = Arc::downgrade(session);
+                self.merger.change_queue(pool, |QueueState { requests, .. }| {
+                    match requests.iter_mut().find(|(other, _)| other.ptr_eq(&session)) {
+                        Some((_, earlier)) => earlier.extend(queries),
+                        None => requests.push_back((session, queries.into())),
                     }
-                    Some(None) if session.waiting_fetches.lock().insert(stripe_index) => {
-                        let request = (Arc::downgrade(session), [stripe_index].into());
-                        self.merger.change_queue(pool, |state| state.requests.push_front(request));
-                    }
-                    Some(None) => {}
-                }
+                });
             }
             _ => self.open = None,
         }
@@ -226,7 +212,7 @@ impl ChunkSink for DiscardingSink {
 }
 
 enum Work {
-    Request(Arc<Session>, u32),
+    Request(Arc<Session>, StripeQuery),
     WarmUp(Arc<Session>, u32),
 }
 
@@ -235,7 +221,7 @@ impl Merger {
     pub fn accept_stripe_session(self: &Arc<Self>, handler: ReplyHandler) -> OwnerSession {
         OwnerSession {
             merger: self.clone(),
-            must_update_sums: false,
+            stripe_handler: None,
             handler: Some(handler),
             open: None,
         }
@@ -256,21 +242,23 @@ impl Merger {
         }
     }
 
-    fn run_queue(self: &Arc<Self>, pool: &PoolMerger) {
+    fn run_queue(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
         let mut report_time = Instant::now();
         while let Some(work) = self.wait_for_work(&pool.stripe_queue) {
             if report_time.elapsed() > BUSY_INTERVAL {
                 report_time = Instant::now();
                 pool.stripe_queue.report_busy();
+                pool.stripe_sums.lock().close_payloads();
             }
-            let (Work::Request(session, stripe_index) | Work::WarmUp(session, stripe_index)) =
-                &work;
+            let (Work::Request(session, _) | Work::WarmUp(session, _)) = &work;
             let run_work = || {
                 let engine = pool.get_engine().ok_or(MergeFailure::Other)?;
-                if let Work::Request(..) = work {
-                    return self.answer_request(pool, &engine, session, *stripe_index);
+                match work {
+                    Work::Request(_, query) => self.answer_request(pool, &engine, session, query),
+                    Work::WarmUp(_, index) => {
+                        self.merge_stripe(pool, &engine, session, index, &DiscardingSink).map(drop)
+                    }
                 }
-                self.merge_stripe(pool, &engine, session, *stripe_index, &DiscardingSink).map(drop)
             };
             let result =
                 catch_unwind(AssertUnwindSafe(run_work)).unwrap_or(Err(MergeFailure::Other));
@@ -282,11 +270,44 @@ impl Merger {
                 }
             }
         }
-        let merger = self.clone();
+        let (merger, pool) = (self.clone(), Arc::downgrade(pool));
         self.tasks.spawn_task(async move {
             tokio::time::sleep(STRIPE_LIFETIME).await;
-            merger.stripe_cache.evict_expired_stripes();
+            let Some(pool) = pool.upgrade() else { return };
+            merger.tasks.run_blocking(&merger, move |merger| merger.clean_up_stripes(&pool));
         });
+    }
+
+    /// Once the queue is idle, it brings sums that keep a payload open to the served set.
+    fn clean_up_stripes(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
+        let is_busy = |state: &QueueState| {
+            state.has_thread || state.request_time.is_some_and(|it| it.elapsed() < STRIPE_LIFETIME)
+        };
+        if is_busy(&pool.stripe_queue.state.lock()) {
+            return;
+        }
+        let (pool_id, served) = (pool.pool_id, self.host.get_served_version(&pool.pool_id));
+        self.stripe_cache.evict_expired_stripes(&pool_id, served.as_ref().map(|it| &it.set_digest));
+        self.stripe_cache.drop_spare_buffers();
+        let Some(served) = served else { return pool.stripe_sums.lock().clear_sums() };
+        pool.stripe_sums.lock().close_payloads();
+        let stale_stripes = pool.stripe_sums.lock().list_stale_stripes(&served.set_digest);
+        if !stale_stripes.is_empty() {
+            let contributions = served.contributions.clone();
+            let task = StripeTask { pool_id, contributions, reference_digest: None };
+            self.start_warm_up(pool, task, stale_stripes);
+        }
+    }
+
+    fn start_warm_up(
+        self: &Arc<Self>,
+        pool: &Arc<PoolMerger>,
+        task: StripeTask,
+        stripe_indexes: Vec<u32>,
+    ) {
+        let Some(engine) = pool.get_engine() else { return };
+        let session = Session::new(&engine, task, Box::new(drop), None);
+        self.change_queue(pool, |state| state.warm_up = Some((session, stripe_indexes)));
     }
 
     /// Returns `None` once the queue is empty, which ends its thread.
@@ -297,7 +318,9 @@ impl Merger {
                 .lock()
                 .requests
                 .iter()
-                .filter_map(|(session, stripes)| Some((session.upgrade()?, *stripes.front()?)))
+                .filter_map(|(session, stripes)| {
+                    Some((session.upgrade()?, stripes.front()?.stripe_index))
+                })
                 .collect();
             // This takes the driver's lock, so the queue must not be locked.
             sessions
@@ -341,20 +364,27 @@ impl Merger {
     }
 
     fn take_work(&self, state: &mut QueueState) -> Option<Work> {
-        let is_cached = |session: &Session, index| {
-            self.stripe_cache.get_stripe(&session.set_digest, index).is_some()
-        };
-        let requests = state.requests.make_contiguous();
-        requests.sort_by_key(|(session, _)| !session.ptr_eq(&state.priority_session));
-        let is_ready = |session: &Session, _| session.missing_payloads.lock().is_empty();
-        for is_selected in [&is_cached as &dyn Fn(&Session, u32) -> bool, &is_ready] {
-            for (session, stripes) in &mut state.requests {
-                let Some(session) = session.upgrade() else { continue };
-                let position = stripes.iter().position(|&index| is_selected(&session, index));
-                if let Some(index) = position.and_then(|position| stripes.remove(position)) {
-                    return Some(Work::Request(session, index));
-                }
+        let mut ready = Vec::new();
+        for (weak_session, queries) in &mut state.requests {
+            let Some(session) = weak_session.upgrade() else { continue };
+            let is_cached = |query: &StripeQuery| {
+                self.stripe_cache.get_stripe(&session.set_digest, query.stripe_index).is_some()
+            };
+            if let Some(position) = queries.iter().position(is_cached) {
+                return Some(Work::Request(session, queries.remove(position)?));
+            } else if session.missing_payloads.lock().is_empty() {
+                let waiting = WaitingSession {
+                    set_digest: session.set_digest,
+                    wait_time: session.open_time.elapsed(),
+                    is_own: session.stripe_handler.is_some(),
+                    has_priority: weak_session.ptr_eq(&state.priority_session),
+                };
+                ready.push((waiting, session, queries));
             }
+        }
+        if let Some(index) = choose_session(&Vec::from_iter(ready.iter().map(|it| it.0))) {
+            let (_, session, queries) = ready.swap_remove(index);
+            return Some(Work::Request(session, queries.pop_front()?));
         }
         let is_idle = state.request_time.is_none_or(|time| time.elapsed() > WARM_UP_DELAY);
         let (session, stripes) = state.warm_up.as_mut().filter(|_| is_idle)?;
@@ -366,27 +396,22 @@ impl Merger {
         pool: &PoolMerger,
         engine: &Engine,
         session: &Session,
-        stripe_index: u32,
+        StripeQuery { stripe_index, needs_patch }: StripeQuery,
     ) -> Result<(), MergeFailure> {
         pool.sharing.lock().requested_stripes.insert(stripe_index);
         let stripe = match self.stripe_cache.get_stripe(&session.set_digest, stripe_index) {
-            Some(stripe) => {
-                let summed_digest = pool.sharing.lock().summed_digests.get(&stripe_index).copied();
-                if session.must_update_sums && summed_digest != Some(session.set_digest) {
-                    self.merge_stripe(pool, engine, session, stripe_index, &DiscardingSink)?;
-                }
-                stripe
-            }
+            Some(stripe) => stripe,
             None => self.compute_stripe(pool, engine, session, stripe_index)?,
         };
-        let patch = self.load_patch(engine, session, &stripe)?;
-        let patch_size = patch.compute_size();
-        session.patches.lock().insert(stripe_index, Arc::downgrade(&patch));
-        let is_fetched = session.waiting_fetches.lock().remove(&stripe_index);
-        (session.handler)(match is_fetched {
-            true => StripeReply::Patch { stripe_index, patch },
-            false => StripeReply::Computed { stripe_index, hash: stripe.hash, patch_size },
-        });
+        let hash = stripe.hash;
+        match &session.stripe_handler {
+            _ if !needs_patch => (session.handler)(StripeReply::Computed { stripe_index, hash }),
+            Some(stripe_handler) => stripe_handler(stripe),
+            None => {
+                let patch = self.load_patch(engine, session, &stripe)?;
+                (session.handler)(StripeReply::Patch { stripe_index, hash, patch });
+            }
+        }
         Ok(())
     }
 
@@ -400,15 +425,15 @@ impl Merger {
         sink: &dyn ChunkSink,
     ) -> Result<Vec<Hash>, MergeFailure> {
         let (chunks, start) = (session.layout.get_chunks(stripe_index), Instant::now());
-        let open_payload = |hash: &Hash| self.open_payload(hash);
-        let merged =
-            (engine.merge_chunks(&session.task.contributions, chunks, &open_payload, sink))
-                .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
+        let target = (session.set_digest, session.task.contributions.clone());
+        pool.stripe_sums.lock().start_update(target, &|hash| self.open_payload(hash));
+        let open_payload = |hash: &Hash| self.open_summed_payload(pool, hash);
+        let merged = engine.merge_chunks(&session.task.contributions, chunks, &open_payload, sink);
+        pool.stripe_sums.lock().finish_update(merged.is_ok().then_some(stripe_index));
+        let merged = merged.map_err(|error| self.convert_error(engine.get_recipe(), error))?;
         let (work, duration) = (merged.work, start.elapsed());
         tracing::debug!(stripe_index, work, ?duration, "computed a stripe");
-        let mut sharing = pool.sharing.lock();
-        sharing.costs.record_work(work, duration);
-        sharing.summed_digests.insert(stripe_index, session.set_digest);
+        pool.sharing.lock().costs.record_work(work, duration);
         Ok(merged.chunk_hashes)
     }
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::{
     SharingPlan,
+    cache::ComputedStripe,
     owner::OwnerSession,
     patches::{ApplyError, Reference, StripeSource, StripeWriter, WrittenStripe},
 };
@@ -34,6 +35,8 @@ const TICK: Duration = Duration::from_millis(20);
 
 enum Input {
     Reply(usize, StripeReply),
+    /// This node's answer to its own query for a patch.
+    OwnStripe(Arc<ComputedStripe>),
     /// A stripe's index, and its hashes unless the patch did not apply.
     Applied(u32, Result<Option<WrittenStripe>, MergeFailure>),
 }
@@ -58,11 +61,11 @@ impl<'a> Sessions<'a> {
         merger: &'a Arc<Merger>,
         cell: &'a Cell,
         task: StripeTask,
-        has_removal: bool,
         inputs: mpsc::Sender<Input>,
     ) -> Self {
         let mut own = merger.accept_stripe_session(create_handler(&inputs, cell.get_own_index()));
-        own.must_update_sums = has_removal;
+        let sender = inputs.clone();
+        own.stripe_handler = Some(Box::new(move |it| drop(sender.send(Input::OwnStripe(it)))));
         own.send_request(StripeRequest::Open(task.clone()));
         Self { merger, cell, task, inputs, own, remote: HashMap::new() }
     }
@@ -134,23 +137,33 @@ impl Merger {
     ) -> Result<MergeOutput, MergeFailure> {
         let (layout, start) = (StripeLayout::new(engine.get_model_size()), self.start.elapsed());
         tracing::debug!(pool_id = %job.pool_id, is_once, "starting a shared merge");
+        self.stripe_cache.evict_expired_stripes(&pool.pool_id, reference.map(|it| &it.set_digest));
+        let local_version = reference.filter(|_| !pool.sharing.lock().was_shared);
+        let local_set = local_version.map(|it| (it.set_digest, it.contributions.clone()));
         let reference = reference.filter(|_| !pool.sharing.lock().is_reference_suspect);
         let own_stripes = cell.list_own_stripes(layout.count_stripes());
         let (merge, local_time, kept_stripes) = {
             let mut sharing = pool.sharing.lock();
             let work = engine.estimate_work(job.contributions.len()).rebuild;
             let local_time = sharing.costs.estimate_local_time(work, self.thread_count);
-            let merge = SharedMerge::new(&cell, layout, &sharing.suspects, start)
+            let merge = SharedMerge::new(&cell, layout, sharing.suspects.get_addresses(), start)
                 .limit_wait(local_time, job.discarded_time);
             (merge, local_time, sharing.start_shared_merge(&own_stripes, is_once))
         };
+        let open_payload = |hash: &Hash| self.open_payload(hash);
+        (pool.stripe_sums.lock()).start_shared_job(
+            &job.contributions,
+            kept_stripes.as_deref(),
+            local_set,
+            &open_payload,
+        );
         if let Some(kept_stripes) = kept_stripes {
             engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
         } else {
             // Only a local merge keeps a snapshot independent of retracted payloads.
             engine.delete_snapshot();
         }
-        let base = (engine.open_base_model(&|hash| self.open_payload(hash)))
+        let base = (engine.open_base_model(&open_payload))
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
         let target = PatchTarget { merger: self, layout, file: writer, base, reference };
         let task = StripeTask {
@@ -159,7 +172,7 @@ impl Merger {
             reference_digest: reference.map(|version| version.set_digest),
         };
         let (sender, inputs) = mpsc::channel();
-        let mut sessions = Sessions::new(self, &cell, task, job.has_removal, sender);
+        let mut sessions = Sessions::new(self, &cell, task, sender);
         let cancellation = pool.progress.lock().cancellation.clone();
         let result = self.collect_stripes(merge, &mut sessions, &inputs, &target, &cancellation);
         if let Ok(_) | Err(MergeFailure::Other) = result {
@@ -167,13 +180,15 @@ impl Merger {
         }
         let (outcome, chunk_hashes) = result?;
 
+        let set_digest = engine.compute_set_digest(&job.contributions);
+        let own_size = own_stripes.iter().map(|&index| layout.get_size(index)).sum();
         if is_once {
             sessions.own.start_warm_up((0..layout.count_stripes()).collect());
-        } else if outcome.computed_size
-            < own_stripes.iter().map(|&index| layout.get_size(index)).sum()
-        {
-            // Others were faster, but the next merge needs this node's sums.
-            sessions.own.start_warm_up(own_stripes);
+        } else if job.has_removal || outcome.computed_size < own_size {
+            // Others were faster, or a retraction returned to a cached set. The next merge needs the sums.
+            let mut stale_stripes = own_stripes;
+            stale_stripes.retain(|&it| pool.stripe_sums.lock().get_digest(it) != Some(&set_digest));
+            sessions.own.start_warm_up(stale_stripes);
         }
         let is_copy = outcome.received_size > 0;
         if reference.is_some() {
@@ -181,7 +196,6 @@ impl Merger {
             pool.sharing.lock().costs.record_shared_merge(now, now - start);
         }
         self.record_outcome(pool, outcome);
-        let set_digest = engine.compute_set_digest(&job.contributions);
         let model_hash = combine_chunk_hashes(&chunk_hashes);
         let local_time = Some(local_time);
         Ok(MergeOutput { set_digest, model_hash, is_copy, local_time, is_sharing: !is_once })
@@ -235,15 +249,24 @@ impl Merger {
                         Input::Reply(member, reply) => {
                             let is_needed =
                                 merge.handle_reply(self.start.elapsed(), member, &reply);
-                            if let (StripeReply::Patch { stripe_index, patch }, true) =
+                            if let (StripeReply::Patch { stripe_index, patch, .. }, true) =
                                 (reply, is_needed)
                             {
-                                let own = (member == sessions.cell.get_own_index())
-                                    .then(|| sessions.own.get_stripe(stripe_index));
-                                let source = own
-                                    .flatten()
-                                    .map_or(StripeSource::Patch(patch), StripeSource::Own);
-                                let _ = patch_sender.send((stripe_index, source));
+                                let _ =
+                                    patch_sender.send((stripe_index, StripeSource::Patch(patch)));
+                            }
+                        }
+                        Input::OwnStripe(stripe) => {
+                            let ComputedStripe { stripe_index, hash, .. } = *stripe;
+                            let reply =
+                                StripeReply::Patch { stripe_index, hash, patch: Arc::default() };
+                            if merge.handle_reply(
+                                self.start.elapsed(),
+                                sessions.cell.get_own_index(),
+                                &reply,
+                            ) {
+                                let _ =
+                                    patch_sender.send((stripe_index, StripeSource::Own(stripe)));
                             }
                         }
                         Input::Applied(index, result) => {
@@ -259,10 +282,10 @@ impl Merger {
     }
 
     fn record_outcome(&self, pool: &PoolMerger, outcome: ShareOutcome) {
+        pool.sharing.lock().suspects.record_outcome(self.start.elapsed(), &outcome);
         let ShareOutcome { computed_size, received_size, fallback_size, outvoted, late, suspects } =
             outcome;
         tracing::debug!(pool_id = %pool.pool_id, computed_size, received_size, fallback_size, ?suspects, "finished a shared merge");
-        pool.sharing.lock().suspects = suspects;
         for address in &outvoted {
             tracing::error!(pool_id = %pool.pool_id, %address, "two nodes contradict this member's stripe");
         }

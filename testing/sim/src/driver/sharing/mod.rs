@@ -6,9 +6,9 @@ mod owner;
 mod requester;
 mod session;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use mergemesh_protocol::{MergeJob, StripeLayout};
+use mergemesh_protocol::{MergeJob, StripeLayout, Suspects};
 use mergemesh_types::Hash;
 
 use self::{owner::Owner, requester::Requester};
@@ -24,7 +24,7 @@ pub(crate) struct SharingState {
     owner: Owner,
     /// When the processor has run the turns that it has been given.
     processor_end: Duration,
-    suspects: BTreeSet<Arc<str>>,
+    suspects: Suspects,
     /// Whether no patch of a stripe applied in the last merge, so that the next has no reference.
     is_reference_suspect: bool,
 }

@@ -7,7 +7,8 @@ use std::{
 };
 
 use mergemesh_protocol::{
-    BUSY_INTERVAL, Event, MergeFailure, MergeJob, StripeReply, StripeRequest,
+    BUSY_INTERVAL, Event, MergeFailure, MergeJob, StripeQuery, StripeReply, StripeRequest,
+    WaitingSession, choose_session,
 };
 use mergemesh_types::{ContributionSet, Hash, PayloadId};
 use rand::RngExt;
@@ -31,7 +32,7 @@ const BASE_PATCH_FACTOR: f64 = 3.0;
 pub(super) struct Owner {
     /// Whether the node has a job's engine, without which it refuses sessions.
     has_engine: bool,
-    requests: VecDeque<(Rc<Session>, VecDeque<u32>)>,
+    requests: VecDeque<(Rc<Session>, VecDeque<StripeQuery>)>,
     /// Stripes whose sums are built while there is no request.
     warm_up: Option<(Rc<MergeJob>, Vec<u32>)>,
     pub is_running: bool,
@@ -106,15 +107,14 @@ impl World {
             }
             (StripeRequest::Open(_), None) => self.refuse_session(&session),
             _ if !session.is_open.get() => {}
-            (StripeRequest::Compute { stripe_indexes }, Some(owner)) => {
-                owner.requests.push_back((session, stripe_indexes.into()));
+            (StripeRequest::Compute(queries), Some(owner)) => {
+                match owner.requests.iter_mut().find(|(other, _)| Rc::ptr_eq(other, &session)) {
+                    Some((_, earlier)) => earlier.extend(queries),
+                    None => owner.requests.push_back((session, queries.into())),
+                }
                 self.wake_owner(node, pool_id);
             }
-            (StripeRequest::Compute { .. }, None) => self.refuse_session(&session),
-            (StripeRequest::Fetch { stripe_index }, _) => {
-                let reply = StripeReply::Patch { stripe_index, patch: Default::default() };
-                self.send_stripe_frame(&session, Frame::Reply(reply));
-            }
+            (StripeRequest::Compute(_), None) => self.refuse_session(&session),
         }
     }
 
@@ -133,23 +133,22 @@ impl World {
         }
     }
 
-    /// Removes the next request from the queue: a cached stripe, or the oldest whose payloads are held.
-    fn take_request(&mut self, node: usize, pool_id: &Hash) -> Option<(Rc<Session>, u32)> {
+    /// Removes the next request from the queue: a cached stripe, or one whose payloads are held.
+    fn take_request(&mut self, node: usize, pool_id: &Hash) -> Option<(Rc<Session>, StripeQuery)> {
         let mut requests = std::mem::take(&mut self.get_owner(node, pool_id)?.requests);
         let keeps_closed = self.scenario.defect == Some(Defect::KeepClosedSessions);
         requests.retain(|(session, stripes)| {
             let is_open = session.is_open.get() && self.is_endpoint_running(&session.requester);
             !stripes.is_empty() && (is_open || keeps_closed)
         });
-        requests.make_contiguous().sort_by_key(|(session, _)| !session.has_priority.get());
         let process = self.hosts[node].process.as_ref()?;
         let cache = &process.pools[pool_id].sharing.owner.cache;
         let find_missing = |session: &Session| {
             let mut entries = session.job.contributions.iter().copied();
             entries.find(|entry| process.get_file(entry.payload_hash).is_none())
         };
-        let is_futile = |(session, stripes): &&(Rc<Session>, VecDeque<u32>)| {
-            let is_cached = cache.contains_key(&(session.set_digest, stripes[0]));
+        let is_futile = |(session, stripes): &&(Rc<Session>, VecDeque<StripeQuery>)| {
+            let is_cached = cache.contains_key(&(session.set_digest, stripes[0].stripe_index));
             let is_obsolete = |id| process.core.is_contribution_obsolete(pool_id, &id);
             let is_expired = self.now > session.open_time + PAYLOAD_TIMEOUT;
             session.is_open.get()
@@ -159,12 +158,20 @@ impl World {
         let futile_sessions =
             Vec::from_iter(requests.iter().filter(is_futile).map(|it| it.0.clone()));
         let cached = requests.iter_mut().find_map(|(session, stripes)| {
-            let is_cached = |&index: &u32| cache.contains_key(&(session.set_digest, index));
+            let is_cached =
+                |query: &StripeQuery| cache.contains_key(&(session.set_digest, query.stripe_index));
             Some((session.clone(), stripes.remove(stripes.iter().position(is_cached)?)?))
         });
         let request = cached.or_else(|| {
-            let (session, stripes) =
-                requests.iter_mut().find(|it| find_missing(&it.0).is_none())?;
+            let mut ready =
+                Vec::from_iter(requests.iter_mut().filter(|it| find_missing(&it.0).is_none()));
+            let waiting = Vec::from_iter(ready.iter().map(|(session, _)| WaitingSession {
+                set_digest: session.set_digest,
+                wait_time: self.now - session.open_time,
+                is_own: session.requester.node == node,
+                has_priority: session.has_priority.get(),
+            }));
+            let (session, stripes) = ready.swap_remove(choose_session(&waiting)?);
             Some((session.clone(), stripes.pop_front()?))
         });
         let is_report_due = request.is_some()
@@ -189,17 +196,17 @@ impl World {
             return;
         }
         let proceed = move |world: &mut Self| world.run_owner(node, pool_id, instance_id);
-        let (request, now) = (self.take_request(node, &pool_id), self.now);
+        let request = self.take_request(node, &pool_id);
         let Some(owner) = self.get_owner(node, &pool_id) else { return };
         owner.warm_up.take_if(|(_, stripes)| stripes.is_empty());
-        if let Some((session, stripe_index)) = request {
+        if let Some((session, query @ StripeQuery { stripe_index, .. })) = request {
             owner.requested_stripes.insert(stripe_index);
             if owner.cache.contains_key(&(session.set_digest, stripe_index)) {
-                self.report_stripe(&session, stripe_index);
+                self.report_stripe(&session, query);
                 return self.schedule_work(node, Duration::ZERO, proceed);
             }
             self.compute_stripe(node, session.job.clone(), stripe_index, move |world, result| {
-                world.finish_request(&session, stripe_index, result);
+                world.finish_request(&session, query, result);
                 proceed(world);
             });
         } else if let Some((job, stripes)) = &mut owner.warm_up {
@@ -207,10 +214,23 @@ impl World {
             self.compute_stripe(node, job, stripe_index, move |world, _| proceed(world));
         } else if owner.requests.is_empty() {
             owner.is_running = false;
-            owner.cache.retain(|_, stripe| now < stripe.time + STRIPE_LIFETIME);
+            self.evict_expired_stripes(node, &pool_id);
         } else {
             self.wait_for_payload(node, pool_id, proceed);
         }
+    }
+
+    /// The stripes of the served version expire only after it is replaced.
+    pub(super) fn evict_expired_stripes(&mut self, node: usize, pool_id: &Hash) {
+        let now = self.now;
+        let Some(pool) = self.get_pool(node, pool_id) else { return };
+        let served_digest = pool.get_served().map(|version| version.output.set_digest);
+        pool.sharing.owner.cache.retain(|(set_digest, _), stripe| {
+            if served_digest == Some(*set_digest) {
+                stripe.time = now;
+            }
+            now < stripe.time + STRIPE_LIFETIME
+        });
     }
 
     fn wait_for_payload(
@@ -240,7 +260,13 @@ impl World {
         let (sharing, is_incremental) = (self.get_sharing(), self.scenario.is_merge_incremental);
         let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
         let summed_set = pool.map(|pool| get_summed_set(pool, stripe_index)).unwrap_or_default();
-        let result = self.read_inputs(node, &job, &summed_set.to_vec());
+        // The sums keep their payloads open, so a deleted one can still be subtracted.
+        let process = self.hosts[node].process.as_ref();
+        let (deleted, summed): (Vec<_>, Vec<_>) = summed_set.iter().copied().partition(|entry| {
+            !job.contributions.contains(entry)
+                && process.is_some_and(|it| it.get_file(entry.payload_hash).is_none())
+        });
+        let result = self.read_inputs(node, &job, &summed).map(|count| count + deleted.len());
         let (delta_count, set_size) = (result.unwrap_or(0), job.contributions.len());
         // A replacement reads two deltas, and a merge without sums reads all.
         let cold_share = delta_count.saturating_sub(2) as f64 / (set_size.max(3) - 2) as f64;
@@ -270,7 +296,7 @@ impl World {
     fn finish_request(
         &mut self,
         session: &Rc<Session>,
-        stripe_index: u32,
+        query: StripeQuery,
         result: Result<(), MergeFailure>,
     ) {
         let (node, set_digest) = (session.owner.node, session.set_digest);
@@ -282,13 +308,14 @@ impl World {
         let stripe = CachedStripe { time: self.now, bytes, patches: BTreeMap::new() };
         let Some(pool) = self.get_pool(node, &session.job.pool_id) else { return };
         pool.has_computed_wrong_model |= bytes.error != 0;
-        pool.sharing.owner.cache.insert((set_digest, stripe_index), stripe);
+        pool.sharing.owner.cache.insert((set_digest, query.stripe_index), stripe);
         self.meter.computed_sets.entry(node).or_default().insert(set_digest);
-        self.report_stripe(session, stripe_index);
+        self.report_stripe(session, query);
     }
 
-    /// Encodes the patch of a cached stripe, and sends its hash.
-    fn report_stripe(&mut self, session: &Rc<Session>, stripe_index: u32) {
+    /// Answers `query` from a cached stripe.
+    fn report_stripe(&mut self, session: &Rc<Session>, query: StripeQuery) {
+        let StripeQuery { stripe_index, needs_patch } = query;
         let (node, sharing) = (session.owner.node, self.get_sharing());
         // The owner does not verify its model's file when it encodes a patch.
         let is_read_damaged = self.draw_io_error(node);
@@ -306,11 +333,17 @@ impl World {
         let size = sharing.patch_size as f64 * factor * sharing.get_stripe_share(stripe_index);
         let patch = stripe.patches.get(&session.reference_digest).copied().unwrap_or_else(|| {
             let patch = Patch { reference, target: stripe.bytes, size: size as u64 };
+            if !needs_patch || node == session.requester.node {
+                return patch;
+            }
             *stripe.patches.entry(reference.map(|bytes| bytes.set_digest)).or_insert(patch)
         });
         session.patches.borrow_mut().insert(stripe_index, patch);
         let hash = patch.target.compute_hash();
-        let reply = StripeReply::Computed { stripe_index, hash, patch_size: patch.size };
+        let reply = match needs_patch {
+            true => StripeReply::Patch { stripe_index, hash, patch: Default::default() },
+            false => StripeReply::Computed { stripe_index, hash },
+        };
         self.send_stripe_frame(session, Frame::Reply(reply));
         if node != session.requester.node {
             self.inject_fault_at_owner(node);

@@ -91,6 +91,7 @@ impl World {
                 world.finish_merge(node, key, Err(failure));
             });
         }
+        self.evict_expired_stripes(node, &key.pool_id);
         let (job_id, now, layout) = (self.allocate_id(), self.now, self.get_sharing().get_layout());
         let (local_time, discarded_time) = (self.scenario.merge_time, job.discarded_time);
         let Some(process) = self.get_process(node) else { return };
@@ -104,7 +105,7 @@ impl World {
             key,
             set_digest: hash_set(&job.definition.compute_recipe_hash(), &job.contributions),
             job: Rc::new(job),
-            merge: SharedMerge::new(&cell, layout, &pool.sharing.suspects, now)
+            merge: SharedMerge::new(&cell, layout, pool.sharing.suspects.get_addresses(), now)
                 .limit_wait(local_time, discarded_time),
             cell,
             reference: pool
@@ -215,20 +216,27 @@ impl World {
 
     pub(super) fn handle_stripe_reply(&mut self, session: &Session, mut reply: StripeReply) {
         let (handle, now, sharing) = (session.get_handle(), self.now, self.get_sharing());
-        if let (Some(Defect::ConfirmAnyStripeHash), StripeReply::Computed { hash, .. }) =
-            (self.scenario.defect, &mut reply)
+        if let (
+            Some(Defect::ConfirmAnyStripeHash),
+            StripeReply::Computed { hash, .. } | StripeReply::Patch { hash, .. },
+        ) = (self.scenario.defect, &mut reply)
         {
             *hash = Hash::default();
         }
         let Some(requester) = self.get_requester(handle) else { return };
         let is_needed = requester.merge.handle_reply(now, session.member, &reply);
         if let (StripeReply::Patch { stripe_index, .. }, true) = (reply, is_needed) {
-            let patch = session.patches.borrow()[&stripe_index];
+            let mut patch = session.patches.borrow()[&stripe_index];
             if patch.target.error == 0 && requester.is_outvoted(stripe_index) {
                 requester.repair_time = now;
             }
-            self.report.sharing.patch_count += 1;
-            self.report.sharing.base_patch_count += u64::from(patch.reference.is_none());
+            if session.owner.node == handle.node {
+                // The node copies its own stripe, which needs no reference.
+                patch.reference = None;
+            } else {
+                self.report.sharing.patch_count += 1;
+                self.report.sharing.base_patch_count += u64::from(patch.reference.is_none());
+            }
             let duration = sharing.apply_time.mul_f64(sharing.get_stripe_share(stripe_index));
             self.run_on_processor(handle.node, handle.pool_id, duration, move |world| {
                 world.apply_patch(handle, stripe_index, patch);
@@ -279,19 +287,23 @@ impl World {
         if outcome.computed_size < own_stripes.iter().map(|&index| layout.get_size(index)).sum() {
             self.start_warm_up(node, job, own_stripes);
         }
+        let now = self.now;
         let process = self.get_process(node)?;
         let state = &mut process.pools.get_mut(&pool_id)?.sharing;
         if outcome.outvoted.contains(&process.core.get_identity().address) {
             state.owner.discard_engine();
             process.has_corrupt_cache = false;
         }
-        (state.suspects, state.is_reference_suspect) = (outcome.suspects, false);
+        state.suspects.record_outcome(now, &outcome);
+        state.is_reference_suspect = false;
         Some(version)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use mergemesh_protocol::StripeQuery;
+
     use super::*;
     use crate::{Scenario, Sharing};
 
@@ -316,7 +328,10 @@ mod tests {
                 has_priority: false.into(),
                 patches: Default::default(),
             };
-            let request = StripeRequest::Compute { stripe_indexes: vec![index % stripe_count] };
+            let request = StripeRequest::Compute(vec![StripeQuery {
+                stripe_index: index % stripe_count,
+                needs_patch: false,
+            }]);
             world.handle_stripe_request(session.into(), request);
         }
     }

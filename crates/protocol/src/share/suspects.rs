@@ -1,0 +1,56 @@
+//! The members that a node replaces as owners from the start of its merges.
+//!
+//! A suspect is still asked for its hashes, which keeps its sums current and shows its recovery. That
+//! does not test its link, so one that is late again after its return stays a suspect for ever longer.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use super::{
+    ShareOutcome,
+    tuning::{MAX_SUSPECT_COUNT, SUSPECT_DURATIONS, SUSPECT_HISTORY_LIFETIME},
+};
+
+#[derive(Default)]
+struct History {
+    /// The merges in which it was late although it was no suspect.
+    failure_count: usize,
+    late_time: Duration,
+}
+
+#[derive(Default)]
+pub struct Suspects {
+    addresses: BTreeSet<Arc<str>>,
+    histories: BTreeMap<Arc<str>, History>,
+}
+
+impl Suspects {
+    pub fn get_addresses(&self) -> &BTreeSet<Arc<str>> {
+        &self.addresses
+    }
+
+    pub fn record_outcome(&mut self, now: Duration, outcome: &ShareOutcome) {
+        for address in &outcome.suspects {
+            let history = self.histories.entry(address.clone()).or_default();
+            history.failure_count += usize::from(self.addresses.insert(address.clone()));
+            history.late_time = now;
+        }
+        let is_suspect = |address: &&Arc<str>| {
+            let History { failure_count, late_time } = self.histories[*address];
+            let duration = SUSPECT_DURATIONS[failure_count.clamp(1, SUSPECT_DURATIONS.len()) - 1];
+            outcome.suspects.contains(*address) || now < late_time + duration
+        };
+        let mut addresses = Vec::from_iter(self.addresses.iter().filter(is_suspect).cloned());
+        addresses.sort_by_key(|address| {
+            let History { failure_count, late_time } = self.histories[address];
+            Reverse((failure_count, late_time))
+        });
+        addresses.truncate(MAX_SUSPECT_COUNT);
+        self.addresses = addresses.into_iter().chain(outcome.outvoted.iter().cloned()).collect();
+        self.histories.retain(|_, history| now < history.late_time + SUSPECT_HISTORY_LIFETIME);
+    }
+}
