@@ -52,7 +52,9 @@ impl Bracket {
 
     /// Returns a bracket with these bounds, to which `values` have been added.
     pub fn count_values(&self, level: Level, values: &[f32]) -> Self {
-        let mut bracket = Self { high: self.high, low: self.low, ..Self::default() };
+        // Growing the candidates would copy them several times.
+        let candidates = Vec::with_capacity(values.len() / 4);
+        let mut bracket = Self { high: self.high, low: self.low, candidates, ..Self::default() };
         bracket.add_values(level, values);
         bracket.candidates.shrink_to_fit();
         bracket
@@ -154,6 +156,7 @@ fn filter_magnitudes<S: Simd>(
 ) -> FilterCounts {
     let (zero, group_length) = (S::i32s::splat(simd, 0), GROUP_LENGTH * S::i32s::LEN);
     let (mut above_counts, mut maxima, mut kept_count) = (zero, zero, 0);
+    let width = if high > low { high.abs_diff(low) } else { 0 };
     let (groups, remainder) = values.split_at(values.len() / group_length * group_length);
     for group_index in 0..groups.len() / group_length {
         let (group, mut vectors) =
@@ -164,10 +167,10 @@ fn filter_magnitudes<S: Simd>(
                     & i32::MAX;
         }
         for index in 0..GROUP_LENGTH {
-            let (magnitudes, is_above) = (vectors[index], vectors[index].simd_gt(high));
-            let is_kept = magnitudes.simd_gt(low) & !is_above;
-            // A true lane is -1.
-            above_counts -= is_above.to_vector();
+            let (magnitudes, distances) =
+                (vectors[index], S::i32s::splat(simd, high) - vectors[index]);
+            let is_kept = distances.bitcast::<S::u32s>().simd_lt(width);
+            above_counts -= distances >> 31;
             maxima = maxima.max(magnitudes);
             // The remainder only removes the bounds check.
             magnitudes
@@ -232,5 +235,41 @@ impl Sample {
         let variances = [magnitude, magnitude + 1].map(|m| self.estimate_variance(level, m));
         let variance = variances.into_iter().fold(length * fraction * (1.0 - fraction), f64::max);
         Bracket::for_sample(level, &self.values, fraction, variance.sqrt())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{list_simd_levels, plan::get_magnitude};
+
+    #[test]
+    fn every_simd_level_counts_like_a_scalar_filter() {
+        let (rng, bounds) = (&mut StdRng::seed_from_u64(1), [0, 1, 2, 3, 1 << 30, MAX_MAGNITUDE]);
+        let pairs = bounds.into_iter().flat_map(|low| bounds.map(|high| (low, high)));
+        for (low, high) in pairs.filter(|(low, high)| low <= high) {
+            let values: Vec<f32> = (0..rng.random_range(0..3 * PIECE_LENGTH))
+                .map(|_| bounds[rng.random_range(0..bounds.len())] | rng.random::<u32>() << 31)
+                .map(f32::from_bits)
+                .collect();
+            let magnitudes = values.iter().copied().map(get_magnitude);
+            let count_from =
+                |minimum| magnitudes.clone().filter(|&it| it >= minimum).count() as u64;
+            let inside: Vec<u32> = magnitudes.clone().filter(|&it| low < it && it < high).collect();
+            for level in list_simd_levels() {
+                let bracket =
+                    Bracket { high, low, ..Bracket::default() }.count_values(level, &values);
+                let counts = [bracket.above_count, bracket.high_count, bracket.low_count];
+                assert_eq!(
+                    counts,
+                    [high + 1, high, low].map(count_from),
+                    "{low}, {high}, {level:?}"
+                );
+                assert_eq!(bytemuck::cast_slice::<f32, u32>(&bracket.candidates), inside);
+                assert_eq!(Some(bracket.max_magnitude), magnitudes.clone().max());
+            }
+        }
     }
 }
