@@ -177,6 +177,7 @@ impl SumsUpdate<'_> {
         }
     }
 
+    /// A trimmed `piece` gets here only if its terms need i128 parts.
     #[inline(always)]
     fn add_all_values<S: Simd>(&mut self, simd: S, piece: &Piece<'_>, addend: &Addend) {
         let (sums, BatchScratch { decoded, positions, .. }) = (&mut *self.sums, &mut *self.scratch);
@@ -185,16 +186,16 @@ impl SumsUpdate<'_> {
             let values = &values[..values.len().min(piece.count_elements() - start)];
             let sum_index = piece.span.sum_index + start;
             let Some(PieceMask { block: &block, prf, rotations }) = piece.mask else {
+                if piece.trim.is_some() {
+                    let kept =
+                        values.iter().map(|&it| if it.abs() > largest_dropped { it } else { 0.0 });
+                    sums.add_wide_values(0, sum_index, &Vec::from_iter(kept), addend);
+                    continue;
+                }
+                let is_kept = S::mask32s::splat(simd, true);
                 // Only a running statistic has several groups here: it is kept at every offset.
                 for group in 0..sums.shape.group_count {
-                    sums.add_values(
-                        simd,
-                        (group, sum_index),
-                        values,
-                        #[inline(always)]
-                        |_, values: S::f32s| values.abs().simd_gt(largest_dropped),
-                        addend,
-                    );
+                    sums.add_values(simd, (group, sum_index), values, |_, _| is_kept, addend);
                 }
                 continue;
             };

@@ -405,7 +405,7 @@ impl TileSums {
     }
 
     #[inline(never)]
-    fn add_wide_values(&mut self, group: usize, start: usize, values: &[f32], addend: &Addend) {
+    pub fn add_wide_values(&mut self, group: usize, start: usize, values: &[f32], addend: &Addend) {
         let (shape, wide) = (self.shape, self.widen_sums());
         for (index, &value) in (start..).zip(values) {
             let term = round_wide_term(f64::from(value) * addend.factor);
