@@ -14,8 +14,9 @@ use super::{
     update::Updater,
 };
 
-/// Subtracting this many additions again costs about as much as a copy.
-const MAX_ADDITIONS_WITHOUT_ALTERNATE: usize = 1;
+/// Subtracting this many dense deltas again costs about twice as much as a copy with its page faults.
+/// Every burst pays for the copy, and only a cancelled one for the subtraction.
+const MAX_COST_WITHOUT_ALTERNATE: u64 = 4;
 
 impl Engine {
     /// Lets merges keep alternate sums until [`Self::drop_alternate_sums`]. Until then, a merge may
@@ -31,12 +32,19 @@ impl Engine {
         }
     }
 
-    /// Gives `tile`, whose slot must be locked, an alternate if `changes` are a burst.
-    pub(super) fn create_alternate(&self, tile: &mut ResidentTile, changes: &[Change]) {
-        let mut additions = changes.iter().filter(|change| !change.is_removal);
+    /// Gives `tile`, whose slot must be locked, an alternate if `changes` are a costly burst.
+    pub(super) fn create_alternate(
+        &self,
+        tile: &mut ResidentTile,
+        changes: &[Change],
+        updater: &Updater<'_>,
+    ) {
+        let additions = changes.iter().filter(|change| !change.is_removal);
         if tile.alternate.is_none()
             && self.accumulators.keeps_alternates.load(Ordering::Relaxed)
-            && additions.nth(MAX_ADDITIONS_WITHOUT_ALTERNATE).is_some()
+            && additions.clone().count() > 1
+            && additions.map(|change| updater.get_cost(change)).sum::<u64>()
+                > MAX_COST_WITHOUT_ALTERNATE
             && let Some(reservation) = self.memory_budget.reserve_memory(tile.sums.compute_size())
         {
             let mut sums = TileSums::new(tile.sums.shape, SumBuffers::default());

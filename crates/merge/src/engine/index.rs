@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mergemesh_tensor::FloatDtype;
+use mergemesh_tensor::{FloatDtype, Layout};
 use mergemesh_types::Hash;
 
 use super::{CancellationFlag, TensorReader, trim::Trim};
@@ -61,6 +61,16 @@ pub(crate) struct PayloadIndex {
 }
 
 impl PayloadIndex {
+    /// Returns the rank at which the delta's widest tensor has a right factor of `max_factor_size`.
+    pub(super) fn estimate_rank(&self, base: &Layout, max_factor_size: u64) -> u64 {
+        if max_factor_size == 0 {
+            return 0;
+        }
+        let shapes = self.table.tensors.iter().map(|it| &base.get_tensors()[it.base_index].shape);
+        let column_count = shapes.map(|shape| shape.iter().skip(1).product()).fold(1, u64::max);
+        max_factor_size / size_of::<f32>() as u64 / column_count
+    }
+
     pub(super) fn compute_memory_size(&self) -> usize {
         let TensorTable { tensors, payload_tensors, .. } = &*self.table;
         let table_size = size_of_val(&**tensors) + size_of_val(&**payload_tensors);

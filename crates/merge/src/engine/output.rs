@@ -6,8 +6,9 @@
 use super::{Engine, options::Reservation, tile::Tile};
 use crate::{AlignedBuffer, plan::SetPlan};
 
-/// With more of the budget in use, the memory is left to sums, which save more.
-const MAX_USED_BUDGET_SHARE: f64 = 0.75;
+/// With more of the budget in use, the memory is left to sums, which save more. The second share is
+/// for an existing output, which thus outlasts the alternate sums of most bursts.
+const MAX_USED_BUDGET_SHARES: [f64; 2] = [0.75, 0.9];
 
 pub(super) struct TileOutput {
     /// The tile's bytes of the model. Only the quads that are not stale are defined.
@@ -30,10 +31,9 @@ impl Engine {
     ) -> Option<TileOutput> {
         let (budget, scale_bits) = (&self.memory_budget, plan.finalizer.scale.to_bits());
         let used_size = budget.get_used_size() + if previous.is_some() { 0 } else { size };
+        let max_share = MAX_USED_BUDGET_SHARES[usize::from(previous.is_some())];
         // Masks are drawn from the set digest.
-        if plan.masks.is_some()
-            || used_size as f64 > MAX_USED_BUDGET_SHARE * budget.get_limit() as f64
-        {
+        if plan.masks.is_some() || used_size as f64 > max_share * budget.get_limit() as f64 {
             return None;
         }
         let Some(mut output) = previous else {

@@ -392,7 +392,7 @@ impl<'a> Pass<'a> {
             return Ok(None);
         };
         if let (Origin::Memory(changes), Some(resident)) = (origin, &mut *slot) {
-            engine.create_alternate(resident, changes);
+            engine.create_alternate(resident, changes, &self.updater);
         }
         let alternate = slot.as_mut().and_then(|resident| resident.alternate.take());
         let previous_output = slot.as_mut().and_then(|resident| resident.output.take());

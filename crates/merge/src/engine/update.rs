@@ -30,6 +30,9 @@ use crate::{MergeError, PayloadReader};
 /// holds at most this many readers plus the base and one per thread.
 const MAX_RETAINED_READER_COUNT: usize = 128;
 
+/// Expanding factors of this rank takes about as long as decoding and adding a dense delta.
+const RANK_PER_DENSE_DELTA: u64 = 64;
+
 /// Why a pass failed. After the first two, it can be repeated without the cause.
 pub(super) enum PassError {
     Snapshot(io::Error),
@@ -70,6 +73,8 @@ pub(super) struct TileUpdate<'a> {
 
 struct OpenDelta {
     max_factor_size: u64,
+    /// Of applying it, in dense deltas.
+    cost: u64,
     reference_hash: Option<Hash>,
     index: Arc<PayloadIndex>,
     retained_reader: Option<Arc<dyn PayloadReader>>,
@@ -162,6 +167,11 @@ impl<'a> Updater<'a> {
 
     pub fn count_deltas(&self) -> usize {
         self.deltas.len()
+    }
+
+    /// Returns the cost of a prepared change, in dense deltas.
+    pub fn get_cost(&self, change: &Change) -> u64 {
+        self.deltas[&change.contribution.payload_hash].cost
     }
 
     /// Returns the batch length for the deltas that are open. See [`BatchLength::new`].
@@ -294,9 +304,12 @@ impl<'a> Updater<'a> {
                 }
             };
             let is_retained = self.deltas.len() + position < MAX_RETAINED_READER_COUNT;
+            let max_factor_size = reader.get_max_factor_size();
             Ok(OpenDelta {
+                cost: 1 + index.estimate_rank(&indexer.base_layout, max_factor_size)
+                    / RANK_PER_DENSE_DELTA,
                 index,
-                max_factor_size: reader.get_max_factor_size(),
+                max_factor_size,
                 reference_hash: reader.get_reference_hash(),
                 retained_reader: is_retained.then_some(reader),
                 weight: contribution.weight,

@@ -126,3 +126,21 @@ fn the_previous_output_is_kept_only_while_the_budget_has_room_to_spare() {
         }
     }
 }
+
+#[test]
+fn only_a_costly_burst_copies_the_sums() {
+    const LENGTH: usize = 1 << 16;
+    let payload = build_payload(&[("a", Dtype::BF16, vec![0.001; LENGTH])]);
+    for (addition_count, expected_size) in [(4, 18), (5, 34)] {
+        let mut set = TestSet::new("ties density=0.2", payload.clone());
+        let memory_budget = MemoryBudget::new(usize::MAX);
+        let options = EngineOptions { memory_budget: memory_budget.clone(), ..Default::default() };
+        let engine = set.open_engine(options).unwrap();
+        engine.keep_alternate_sums();
+        for count in [12, addition_count] {
+            (0..count).for_each(|_| _ = set.add_delta(payload.clone(), 1.0));
+            assert!(set.run_engine(&engine).unwrap().0 == set.run_reference().unwrap());
+        }
+        assert_eq!(memory_budget.get_used_size() / LENGTH, expected_size);
+    }
+}

@@ -145,6 +145,10 @@ impl PayloadReader for SummarizedReader {
         self.reader.get_max_factor_size()
     }
 
+    fn get_reference_hash(&self) -> Option<Hash> {
+        self.reader.get_reference_hash()
+    }
+
     fn load_summary(&self) -> Option<ScanSummary> {
         self.disk.read_summary(self.file)
     }
