@@ -20,7 +20,7 @@ pub(crate) use self::{
     split::{BLOCK_LENGTH, SplitBuffers},
     values::{
         FloatBits, combine_elements, compute_deltas, compute_references, is_recoverable,
-        recover_checkpoint,
+        recover_checkpoint, subtract_checkpoint,
     },
 };
 use crate::{

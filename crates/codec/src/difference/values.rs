@@ -171,7 +171,8 @@ pub(crate) fn recover_checkpoint(
     }
 }
 
-/// Returns true only if [`recover_checkpoint`] gives `checkpoint` for its own deltas. Both are aligned.
+/// Returns true only if [`recover_checkpoint`] gives `checkpoint` for its own deltas, and if every
+/// element is finite. Both are aligned.
 ///
 /// That holds for an element that equals the base's. It holds for another if the F32 subtraction is
 /// exact, which near exponents ensure, and the element is not a zero, whose sign the sum would lose.
@@ -184,14 +185,31 @@ pub(crate) fn is_recoverable(base: Floats<'_>, checkpoint: Floats<'_>) -> bool {
         _ => return false,
     };
     let [base, checkpoint] = [base.bytes, checkpoint.bytes].map(bytemuck::cast_slice::<u8, i16>);
-    let mut has_failure = 0i16;
+    let (mut has_failure, mut highest) = (0i16, 0);
     for (&base, &element) in base.iter().zip(checkpoint) {
         let (base_magnitude, magnitude) = (base & i16::MAX, element & i16::MAX);
         let (low, high) = (base_magnitude.min(magnitude), base_magnitude.max(magnitude));
-        let is_exact = (high.wrapping_sub(low) < max_distance) & (high < max_magnitude) & (low > 0);
+        let is_exact = (high.wrapping_sub(low) < max_distance) & (low > 0);
+        highest = highest.max(high);
         has_failure |= select_unpredictable(is_exact, 0, element ^ base);
     }
-    has_failure == 0
+    has_failure == 0 && highest < max_magnitude
+}
+
+/// Like [`compute_deltas`], and returns the result of [`is_recoverable`].
+#[inline(always)]
+pub(crate) fn subtract_checkpoint(base: Floats<'_>, checkpoint: Floats<'_>, deltas: &mut [u8]) -> bool {
+    let is_recoverable = is_recoverable(base, checkpoint);
+    if !is_recoverable || base.dtype != FloatDtype::BF16 {
+        compute_deltas(base, checkpoint, deltas);
+        return is_recoverable;
+    }
+    // No base is infinite, and no difference is -0.
+    let pairs = checkpoint.bytes.as_chunks().0.iter().zip(base.bytes.as_chunks().0);
+    for (delta, (&value, &base)) in deltas.as_chunks_mut().0.iter_mut().zip(pairs) {
+        *delta = (widen_bf16(value) - widen_bf16(base)).to_le_bytes();
+    }
+    true
 }
 
 /// The bits of a float, whose neighbors in value differ by one unit in the last place.

@@ -22,7 +22,7 @@ use crate::{
     decoder::ReadWindow,
     difference::{
         Checkpoint, Difference, ResidualCoder, compute_deltas, compute_references, is_recoverable,
-        recover_checkpoint,
+        recover_checkpoint, subtract_checkpoint,
     },
     error::describe_malformed,
     planes::PlaneDecoder,
@@ -85,14 +85,14 @@ impl ChainDecoder {
         self.residuals.apply_residuals((level, &mut self.planes), difference, checkpoint)
     }
 
-    /// Fails unless `checkpoint` is the one that its `deltas` give, as a later link assumes.
-    pub fn check_checkpoint(
+    /// Fills `deltas`, and fails unless `checkpoint` is the one that they give, as a later link assumes.
+    pub fn compute_checked_deltas(
         &mut self,
         level: Level,
         [base, checkpoint]: [Floats<'_>; 2],
-        deltas: &[u8],
+        deltas: &mut [u8],
     ) -> io::Result<()> {
-        if dispatch!(level, _ => is_recoverable(base, checkpoint)) {
+        if dispatch!(level, _ => subtract_checkpoint(base, checkpoint, deltas)) {
             return Ok(());
         }
         let expected = self.deltas.ensure_length(checkpoint.bytes.len());

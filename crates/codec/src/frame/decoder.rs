@@ -86,10 +86,11 @@ impl FrameDecoder {
                 let base = BaseRange { hash, elements, floats, decoded: decoded.as_ref() };
                 let mut checkpoint = Checkpoint::new(dtype, element_count, &mut slot.checkpoint);
                 self.chain.decode_checkpoint(context, base, &difference, &mut checkpoint)?;
-                dispatch!(level, _ => compute_deltas(floats, checkpoint.as_floats(), output));
-                apply_exceptions(difference.exceptions, output)?;
                 if context.version == Version::V3 && difference.exceptions.is_empty() {
-                    self.chain.check_checkpoint(level, [floats, checkpoint.as_floats()], output)?;
+                    self.chain.compute_checked_deltas(level, [floats, checkpoint.as_floats()], output)?;
+                } else {
+                    dispatch!(level, _ => compute_deltas(floats, checkpoint.as_floats(), output));
+                    apply_exceptions(difference.exceptions, output)?;
                 }
                 key = difference.exceptions.is_empty().then(|| CheckpointKey {
                     container_id: context.container_id,

@@ -16,8 +16,8 @@ use crate::{
     base::BaseBuffer,
     container::Version,
     difference::{
-        Checkpoint, Coding, Difference, ResidualCoder, compute_deltas, find_checkpoint,
-        is_nearer_to_references, is_recoverable,
+        Checkpoint, Coding, Difference, ResidualCoder, find_checkpoint,
+        is_nearer_to_references, subtract_checkpoint,
     },
     entropy::EntropyEncoder,
     planes::PlaneEncoder,
@@ -81,8 +81,7 @@ impl FrameEncoder {
         let checkpoint =
             Checkpoint::new(dtype, deltas.len() / size_of::<f32>(), &mut self.checkpoint);
         let (level, checkpoint) = (self.planes.level, checkpoint.as_floats());
-        dispatch!(level, _ => compute_deltas(base, checkpoint, deltas));
-        if !dispatch!(level, _ => is_recoverable(base, checkpoint)) {
+        if !dispatch!(level, _ => subtract_checkpoint(base, checkpoint, deltas)) {
             return Ok(FloatDtype::F32.find_element_above(deltas, f32::MAX.to_bits()).is_none());
         }
         self.known_dtype = Some(dtype);

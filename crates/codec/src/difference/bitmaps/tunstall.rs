@@ -9,7 +9,7 @@ use crate::difference::bits::store_word;
 /// The probability of a one for each code, in 256ths.
 const PROBABILITIES: [u64; 7] = [20, 27, 36, 47, 60, 75, 92];
 /// The most flags that one step of the encoder reads.
-const STEP_LENGTH: usize = 10;
+const STEP_LENGTH: usize = 9;
 
 /// A string of flags.
 #[derive(Clone, Copy, Default)]
@@ -18,14 +18,27 @@ struct Word {
     length: usize,
 }
 
-/// A transition of the encoder. It completes the word with `code` if `next_offset` is 0.
+/// A transition of the encoder. It is small because each frame evicts the steps from the L1 cache.
 #[derive(Clone, Copy, Default)]
 struct Step {
-    next_offset: u32,
-    /// Selects the flags that index the next state's steps.
-    next_mask: u16,
-    flag_count: u8,
+    /// Of the next state's steps. If it is 0, this step completes the word with `code`.
+    next_offset: u16,
+    /// The count of flags that this step takes, and above it the count that indexes the next steps.
+    lengths: u8,
     code: u8,
+}
+
+impl Step {
+    const START: Self = Self { next_offset: 0, lengths: (STEP_LENGTH as u8) << 4, code: 0 };
+
+    #[inline(always)]
+    fn count_flags(self) -> usize {
+        usize::from(self.lengths & 15)
+    }
+
+    fn with_flag_count(self, count: usize) -> Self {
+        Self { lengths: self.lengths | count as u8, ..self }
+    }
 }
 
 pub(super) struct TunstallCode {
@@ -48,17 +61,17 @@ fn append_state(words: &[Word], prefix: Word, steps: &mut Vec<Step>) -> Step {
         let (flags, flag_count) = (word.flags >> start, word.length - start);
         let index = offset + keep_low_bits(flags, length) as usize;
         if flag_count <= length {
-            let next_mask = (1 << STEP_LENGTH) - 1;
-            let step = Step { next_offset: 0, next_mask, flag_count: flag_count as u8, code };
+            let step = Step { code, ..Step::START }.with_flag_count(flag_count);
             let indexes = (index..offset + (1 << length)).step_by(1 << flag_count);
             indexes.for_each(|index| steps[index] = step);
-        } else if steps[index].flag_count == 0 {
+        } else if steps[index].count_flags() == 0 {
             let prefix =
                 Word { flags: keep_low_bits(word.flags, start + length), length: start + length };
-            steps[index] = Step { flag_count: length as u8, ..append_state(words, prefix, steps) };
+            steps[index] = append_state(words, prefix, steps).with_flag_count(length);
         }
     }
-    Step { next_offset: offset as u32, next_mask: (1 << length) - 1, ..Step::default() }
+    let next_offset = u16::try_from(offset).expect("the constant codes have few steps");
+    Step { next_offset, lengths: (length as u8) << 4, code: 0 }
 }
 
 impl TunstallCode {
@@ -103,16 +116,16 @@ impl TunstallCode {
             steps
         });
         const STEP_COUNT: usize = MAX_FIELD_LENGTH / STEP_LENGTH;
-        let mut step = Step { next_mask: (1 << STEP_LENGTH) - 1, ..Step::default() };
+        let mut step = Step::START;
         let get_next = |step: Step, bits: u64| {
-            steps[step.next_offset as usize + usize::from(bits as u16 & step.next_mask)]
+            steps[usize::from(step.next_offset) + keep_low_bits(bits, (step.lengths >> 4).into()) as usize]
         };
         while flags.position + STEP_COUNT * STEP_LENGTH < length {
             let (mut bits, mut codes, mut bit_count) = (flags.peek_bits(), 0, 0);
             for _ in 0..STEP_COUNT {
                 step = get_next(step, bits);
-                bits >>= step.flag_count;
-                flags.position += usize::from(step.flag_count);
+                bits >>= step.count_flags();
+                flags.position += step.count_flags();
                 codes |= u64::from(step.code) << bit_count;
                 bit_count += 8 * usize::from(step.next_offset == 0);
             }
@@ -120,7 +133,7 @@ impl TunstallCode {
         }
         while flags.position < length || step.next_offset != 0 {
             step = get_next(step, flags.peek_bits());
-            flags.position += usize::from(step.flag_count);
+            flags.position += step.count_flags();
             output.write_bits(step.code.into(), 8 * usize::from(step.next_offset == 0));
         }
     }
