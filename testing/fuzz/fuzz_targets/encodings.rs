@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 use arbitrary::Arbitrary;
 use mergemesh_codec::{
     Base, CanonicalSource, Codec, Container, Decoder, DeltaLimits, EarlyVerification,
-    EncodeOptions, Factors, Header, PayloadSource, VerifiedPayload, compute_max_size,
+    EncodeOptions, Factors, Header, PayloadSource, Reference, VerifiedPayload, compute_max_size,
     encode_payload, subtract_elements,
 };
 use mergemesh_merge::Density;
@@ -30,6 +30,9 @@ struct Input {
     patterns: [[u8; 23]; 2],
     /// One in this many bytes is changed.
     step: u8,
+    is_fleet_finalized: bool,
+    /// The kind and the step of each earlier payload of the chain, from the first on.
+    predecessors: Vec<(Kind, u8)>,
     /// Each replaces, inserts or removes the byte at an offset from the start or from the end.
     edits: Vec<(i16, Option<u8>, bool)>,
     /// Makes the trailer's checksum match the edited header and index.
@@ -86,7 +89,7 @@ impl PayloadSource for Payload {
     }
 }
 
-fn create_pair(input: &Input) -> (Payload, Payload) {
+fn create_pair(input: &Input, kind: &Kind, step: u8) -> (Payload, Payload) {
     let shape = [usize::from(input.shape[0]), usize::from(input.shape[1] % 80)];
     let [base_dtype, dtype] = input.dtype_indexes.map(|index| DTYPES[usize::from(index) % 3]);
     let fill_bytes = |pattern: usize, size: usize| -> Vec<u8> {
@@ -94,13 +97,13 @@ fn create_pair(input: &Input) -> (Payload, Payload) {
     };
     let change_bytes = |bytes: &mut [u8]| {
         let changes = input.patterns[1].iter().cycle();
-        let step = usize::from(input.step) + 1;
+        let step = usize::from(step) + 1;
         bytes.iter_mut().step_by(step).zip(changes).for_each(|(byte, change)| *byte ^= change);
     };
     let count = shape[0] * shape[1];
     let base = fill_bytes(0, count * base_dtype.get_size());
     let (mut elements, mut deltas) = (vec![0; count * dtype.get_size()], vec![0; count * 4]);
-    let delta = match input.kind {
+    let delta = match *kind {
         Kind::Plain => {
             change_bytes(&mut elements);
             Payload::new(dtype, shape, &elements)
@@ -148,15 +151,25 @@ fn reseal_container(bytes: &mut [u8]) -> Option<()> {
     Some(())
 }
 
+/// The base, and any reference payload.
+type Origin<'a> = (&'a Arc<Base>, Option<&'a Arc<Reference>>);
+
 /// Verifies `encoded` in two steps, of which the first ends at `split`.
 fn verify_early(
     encoded: &[u8],
     split: usize,
-    base: &Arc<Base>,
+    (base, reference): Origin<'_>,
     limits: Option<DeltaLimits>,
 ) -> Option<EarlyVerification> {
     let start = &encoded.to_vec();
-    let mut early = EarlyVerification::start(start, limits, |_| Ok(base.clone())).ok()??;
+    let open_reference = |_| reference.cloned().ok_or(io::ErrorKind::NotFound.into());
+    let early = EarlyVerification::start_with_reference(
+        start,
+        limits,
+        |_| Ok(base.clone()),
+        open_reference,
+    );
+    let mut early = early.ok()??;
     for size in [split % (encoded.len() + 1), encoded.len()] {
         early.verify_ready_tensors(Arc::new(encoded[..size].to_vec()), 1).ok()?;
     }
@@ -168,15 +181,20 @@ fn verify_early(
 fn decode_payload(
     encoded: Vec<u8>,
     split: usize,
-    base: &Arc<Base>,
+    (base, reference): Origin<'_>,
     is_delta: bool,
 ) -> Result<(Hash, Vec<u8>, bool), IngestError> {
     let limits = is_delta.then(|| (base.get_layout().clone(), Weight::ONE));
-    let early = verify_early(&encoded, split, base, limits.clone());
+    let early = verify_early(&encoded, split, (base, reference), limits.clone());
     let container = Container::read(&encoded)?;
     assert!(encoded.len() as u64 <= compute_max_size(container.get_layout()));
     container.get_header().match_base(base.get_layout())?;
-    let decoder = Decoder::new(Arc::new(encoded), container, Some(base.clone()))?;
+    let decoder = Decoder::with_reference(
+        Arc::new(encoded),
+        container,
+        Some(base.clone()),
+        reference.cloned(),
+    )?;
     let (early, result) =
         (early.and_then(|early| early.finish(&decoder, 1)), decoder.verify_payload(limits, 1));
     // A summary may hold NaN, which only its text compares equal.
@@ -192,21 +210,43 @@ fn decode_payload(
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
-    let (base, delta) = create_pair(&input);
+    let (base, delta) = create_pair(&input, &input.kind, input.step);
     let base = Base::new(Hash([1; 32]), Arc::new(base.layout), Arc::new(base.bytes));
     let codec = CODECS[usize::from(input.codec_index) % CODECS.len()];
-    let options = EncodeOptions {
+    let mut options = EncodeOptions {
+        is_fleet_finalized: input.is_fleet_finalized,
         base: Some(base.clone()),
         trim_density: Density::from_percent(input.trim_percent),
         codec,
         thread_count: 1,
         ..Default::default()
     };
+    // The last predecessor, in its canonical form and as the end of its chain.
+    let mut references = [None, None];
+    for (kind, step) in input.predecessors.iter().take(4) {
+        let (predecessor, mut encoded) = (create_pair(&input, kind, *step).1, Vec::new());
+        let hash = Hash::hash_bytes(&predecessor.bytes);
+        encode_payload(&predecessor, hash, &options, &mut encoded).unwrap();
+        let container = Container::read(&encoded).unwrap();
+        let decoder = Decoder::with_reference(
+            Arc::new(encoded),
+            container,
+            Some(base.clone()),
+            options.reference,
+        );
+        options.reference = Some(Reference::from_decoder(hash, Arc::new(decoder.unwrap())));
+        let canonical = Reference::from_canonical(hash, Arc::new(predecessor.bytes)).unwrap();
+        references = [Some(canonical), options.reference.clone()];
+    }
+    let origins = references.each_ref().map(|reference| (&base, reference.as_ref()));
     let mut encoded = Vec::new();
     let claimed_hash = input.has_claimed_hash.then(|| Hash::hash_bytes(&delta.bytes));
     encode_payload(&delta, claimed_hash, &options, &mut encoded).unwrap();
-    let (_, bytes, is_early) = decode_payload(encoded.clone(), input.split, &base, false).unwrap();
-    assert!(bytes == delta.bytes && is_early);
+    for origin in origins {
+        let (_, bytes, is_early) =
+            decode_payload(encoded.clone(), input.split, origin, false).unwrap();
+        assert!(bytes == delta.bytes && is_early);
+    }
 
     for &(offset, byte, is_insertion) in input.edits.iter().take(64) {
         let offset = isize::from(offset).rem_euclid(encoded.len() as isize) as usize;
@@ -215,8 +255,14 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     if input.is_resealed {
         reseal_container(&mut encoded);
     }
-    match decode_payload(encoded, input.split, &base, true) {
-        Ok((hash, bytes, _)) => assert_eq!(hash, Hash::hash_bytes(&bytes)),
-        Err(error) => assert!(matches!(error, IngestError::Payload(_)), "{error}"),
-    }
+    let hashes =
+        origins.map(|origin| match decode_payload(encoded.clone(), input.split, origin, true) {
+            Ok((hash, bytes, _)) => {
+                assert_eq!(hash, Hash::hash_bytes(&bytes));
+                Some(hash)
+            }
+            Err(IngestError::Payload(_)) => None,
+            Err(error) => panic!("{error}"),
+        });
+    assert_eq!(hashes[0], hashes[1], "the form of the reference payload changes the result");
 });

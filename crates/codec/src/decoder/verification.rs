@@ -94,7 +94,8 @@ impl Verification {
         };
         let max_magnitude = tensor.dtype.to_float().map(summarize_piece).transpose()?;
         let Some((base, weight)) = &self.limits else { return Ok(()) };
-        let square_sum = tensor.dtype.to_float().map_or(0.0, |dtype| dtype.sum_squares(bytes));
+        let nonzero_dtype = tensor.dtype.to_float().filter(|_| max_magnitude != Some(0.0));
+        let square_sum = nonzero_dtype.map_or(0.0, |dtype| dtype.sum_squares(bytes));
         *self.square_sum.lock() += square_sum;
         let is_merged =
             base.find_tensor(&tensor.name).is_some_and(|t| t.dtype.to_float().is_some());

@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
-use mergemesh_codec::{Base, Container, Decoder, EncodeOptions, Factors, Reference};
-use mergemesh_merge::list_simd_levels;
+use mergemesh_codec::{
+    Base, Container, Decoder, EarlyVerification, EncodeOptions, Factors, Reference,
+};
+use mergemesh_merge::{
+    AlignedBuffer, ElementRange, PayloadReader, PayloadTensor, list_simd_levels,
+};
 use mergemesh_tensor::FloatDtype::{self, BF16, F16, F32};
+use mergemesh_types::Hash;
 use proptest::{prelude::*, test_runner::RngSeed};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -97,6 +102,7 @@ proptest! {
         let (base, payloads) = generate_run(rng, 5);
         let base = base.open_as_base();
         let mut forms = list_forms(&payloads[0], &base);
+        let mut previous = None::<(Hash, Arc<Decoder>)>;
         for payload in &payloads[1..] {
             let (hash, encoded) = (payload.compute_hash(), payload.encode_against(&base, &forms[0]));
             let options =
@@ -111,14 +117,76 @@ proptest! {
                 let decoder = open_chained(&encoded, &base, reference).unwrap();
                 let decoder = decoder.with_simd_level(simd_level);
                 prop_assert!(decode_payload(&decoder) == payload.bytes);
+                let (open_base, open_reference) = (|_| Ok(base.clone()), |_| Ok(reference.clone()));
+                let early =
+                    EarlyVerification::start_with_reference(&encoded, None, open_base, open_reference);
+                let (mut early, size) = (early.unwrap().unwrap(), rng.random_range(0..=encoded.len()));
+                early.verify_ready_tensors(Arc::new(encoded[..size].to_vec()), 1).unwrap();
+                prop_assert_eq!(early.finish(&decoder, 1).unwrap().payload.hash, hash);
                 if decoder.get_container().get_base_hash().is_some() {
                     prop_assert!(rebase_payload(&decoder, payload, rng.random_range(1..4)) == unchained);
                 }
                 next_forms.push(Reference::from_decoder(hash, decoder.into()));
             }
+            // A read leaves its checkpoints for a read of the successor.
+            if let Some((previous_hash, previous)) = previous {
+                decode_payload(&previous);
+                let reference = Reference::from_decoder(previous_hash, previous);
+                let decoder = open_chained(&encoded, &base, &reference).unwrap();
+                prop_assert!(decode_payload(&decoder) == payload.bytes);
+            }
+            let decoder = open_chained(&encoded, &base, forms.choose(rng).unwrap()).unwrap();
+            previous = Some((hash, Arc::new(decoder)));
             prop_assert_eq!(Container::read(&unchained).unwrap().get_header().reference, None);
             next_forms.push(Reference::from_decoder(hash, open_decoder(&unchained, &base).unwrap().into()));
             forms = next_forms;
         }
     }
+}
+
+#[test]
+fn a_tile_of_a_successor_continues_from_that_of_its_predecessor() {
+    const COUNT: usize = 40_000;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let create_payload = |dtype, values: &[f32]| {
+        TestPayload::new(&[create_tensor("w", dtype, &[COUNT as u64], values)])
+    };
+    let (values, mut updates) =
+        (round_values(BF16, &sample_values(rng, COUNT, 0.03)), sample_values(rng, COUNT, 1e-3));
+    let mut sources = vec![CountingSource::new(&create_payload(BF16, &values).bytes)];
+    let base = Base::open(Hash([1; 32]), sources[0].clone()).unwrap();
+    let (mut options, mut links) =
+        (EncodeOptions { base: Some(base.clone()), ..Default::default() }, Vec::new());
+    for _ in 0..4 {
+        updates
+            .iter_mut()
+            .zip(sample_values(rng, COUNT, 2e-4))
+            .for_each(|(sum, step)| *sum += step);
+        let payload = create_payload(F32, &compute_delta(&values, &updates, BF16));
+        let source = CountingSource::new(&payload.encode_with(&options));
+        let container = Container::read(&*source).unwrap();
+        let decoder = Decoder::with_reference(
+            source.clone(),
+            container,
+            Some(base.clone()),
+            options.reference,
+        );
+        let decoder = Arc::new(decoder.unwrap());
+        options.reference = Some(Reference::from_decoder(payload.compute_hash(), decoder.clone()));
+        links.push((payload, decoder));
+        sources.push(source);
+    }
+    let list_read_files = |(payload, decoder): &(TestPayload, Arc<Decoder>)| {
+        sources.iter().for_each(|source| _ = source.take_read_size());
+        let tensor = &PayloadTensor::new(0, &payload.layout.get_tensors()[0]);
+        let (ranges, buffer) =
+            ([ElementRange { tensor, elements: 0..COUNT as u64 }], &mut AlignedBuffer::default());
+        assert!(payload.bytes.ends_with(decoder.read_elements(&ranges, &[], buffer).unwrap()));
+        sources.iter().map(|source| source.take_read_size() > 0).collect::<Vec<_>>()
+    };
+    assert_eq!(list_read_files(&links[2]), [true, true, true, true, false]);
+    assert_eq!(list_read_files(&links[3]), [false, false, false, false, true]);
+    assert_eq!(links[3].1.get_reference_hash(), Some(links[2].0.compute_hash()));
+    // A rollback decodes its chain from the start, but finds the base.
+    assert_eq!(list_read_files(&links[1]), [false, true, true, false, false]);
 }

@@ -1,22 +1,13 @@
 //! Verifying a container while it arrives gives what verifying the complete one does.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use std::sync::Arc;
 
 use mergemesh_codec::{
     Base, Container, Decoder, EarlyVerification, EncodeOptions, Factors, VerifiedPayload,
     encode_payload,
 };
 use mergemesh_merge::Density;
-use mergemesh_tensor::{
-    ChunkSource,
-    FloatDtype::{BF16, F32},
-};
+use mergemesh_tensor::FloatDtype::{BF16, F32};
 use mergemesh_types::Weight;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -50,24 +41,6 @@ fn create_models() -> (Arc<Base>, TestPayload, Vec<u8>) {
     (base, delta, encoded)
 }
 
-/// Counts the bytes that frames take.
-struct CountingSource(Vec<u8>, AtomicU64);
-
-impl ChunkSource for CountingSource {
-    fn get_size(&self) -> u64 {
-        self.0.get_size()
-    }
-
-    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        self.0.read_chunk(index, buffer)
-    }
-
-    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
-        self.1.fetch_add(target.len() as u64, Ordering::Relaxed);
-        self.0.read_unverified(offset, target)
-    }
-}
-
 /// Verifies `arriving` in steps that end at `sizes`, and then `complete`. It also returns how many
 /// bytes of frames the last step has read.
 fn verify_in_steps(
@@ -84,9 +57,9 @@ fn verify_in_steps(
         }
         early.as_mut().map(|early| early.verify_ready_tensors(source, 3)).transpose().ok()?;
     }
-    let source = Arc::new(CountingSource(complete.to_vec(), AtomicU64::new(0)));
+    let source = CountingSource::new(complete);
     let decoder = Decoder::new(source.clone(), Container::read(&*source).ok()?, Some(base.clone()));
-    Some((early?.finish(&decoder.ok()?, 3)?, source.1.load(Ordering::Relaxed)))
+    Some((early?.finish(&decoder.ok()?, 3)?, source.take_read_size()))
 }
 
 #[test]

@@ -1,6 +1,14 @@
 //! Builds payloads, and passes them through the encoder and the decoder.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use mergemesh_codec::{
     Base, CanonicalSource, Container, Decoder, EncodeOptions, Factors, PayloadSource, Reference,
@@ -157,6 +165,35 @@ impl PayloadSource for TestPayload {
 
     fn load_factors(&self, tensor_index: usize) -> io::Result<Arc<Factors>> {
         Ok(self.find_factors(tensor_index).unwrap().1.clone())
+    }
+}
+
+/// Counts the bytes of unverified reads, which are those of frames.
+pub struct CountingSource(Vec<u8>, AtomicU64);
+
+impl CountingSource {
+    pub fn new(bytes: &[u8]) -> Arc<Self> {
+        Arc::new(Self(bytes.to_vec(), AtomicU64::new(0)))
+    }
+
+    /// Returns the count since the last call.
+    pub fn take_read_size(&self) -> u64 {
+        self.1.swap(0, Ordering::Relaxed)
+    }
+}
+
+impl ChunkSource for CountingSource {
+    fn get_size(&self) -> u64 {
+        self.0.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        self.0.read_chunk(index, buffer)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        self.1.fetch_add(target.len() as u64, Ordering::Relaxed);
+        self.0.read_unverified(offset, target)
     }
 }
 

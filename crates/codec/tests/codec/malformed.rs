@@ -3,7 +3,8 @@
 use std::{io, sync::Arc};
 
 use mergemesh_codec::{
-    Base, CanonicalSource, EncodeOptions, Factors, Header, encode_payload, is_base_error,
+    Base, CanonicalSource, Codec, Container, Decoder, EncodeOptions, Factors, Header,
+    MAX_LINK_COUNT, Reference, encode_payload, find_damaged_reference, is_base_error,
 };
 use mergemesh_tensor::{
     ChunkSource,
@@ -220,4 +221,155 @@ fn a_base_that_is_repaired_during_the_decoding_refuses_no_payload() {
     let (encoded, hash) = (delta.encode_for(&base.open_as_base()), base.compute_hash());
     let repaired = Base::new(hash, base.layout, Arc::new(RepairedSource(base.bytes)));
     verify_delta(&encoded, &repaired).unwrap();
+}
+
+/// Successive checkpoints of one tensor, each encoded against the one before.
+struct Chain {
+    base: Arc<Base>,
+    payloads: Vec<TestPayload>,
+    encodings: Vec<Vec<u8>>,
+}
+
+impl Chain {
+    fn new(length: usize) -> Self {
+        let rng = &mut StdRng::seed_from_u64(2);
+        let create_payload =
+            |dtype, values: &[f32]| TestPayload::new(&[create_tensor("b", dtype, &SHAPE, values)]);
+        let values = round_values(BF16, &sample_values(rng, COUNT, 0.03));
+        let (base, mut updates) =
+            (create_payload(BF16, &values).open_as_base(), sample_values(rng, COUNT, 1e-3));
+        let (mut payloads, mut encodings) = (Vec::<TestPayload>::new(), Vec::new());
+        for _ in 0..length {
+            updates
+                .iter_mut()
+                .zip(sample_values(rng, COUNT, 2e-5))
+                .for_each(|(sum, step)| *sum += step);
+            let payload = create_payload(F32, &compute_delta(&values, &updates, BF16));
+            encodings.push(match payloads.last() {
+                Some(previous) => payload.encode_against(&base, &previous.open_as_reference()),
+                None => payload.encode_for(&base),
+            });
+            payloads.push(payload);
+        }
+        Self { base, payloads, encodings }
+    }
+
+    /// Opens the last payload. One byte of a frame of the one at `damaged_index` has changed.
+    fn open_last(&self, damaged_index: Option<usize>) -> Result<Arc<Decoder>, IngestError> {
+        let (mut reference, mut decoders) = (None, Vec::new());
+        for (index, (payload, encoded)) in self.payloads.iter().zip(&self.encodings).enumerate() {
+            let (container, mut bytes) = (Container::read(encoded)?, encoded.clone());
+            let source: Arc<dyn ChunkSource> = if damaged_index == Some(index) {
+                bytes[encoded.len() - TRAILER_SIZE - 20] ^= 1;
+                Arc::new(DamagedSource(bytes))
+            } else {
+                Arc::new(bytes)
+            };
+            let decoder = Arc::new(Decoder::with_reference(
+                source,
+                container,
+                Some(self.base.clone()),
+                reference,
+            )?);
+            reference = Some(Reference::from_decoder(payload.compute_hash(), decoder.clone()));
+            decoders.push(decoder);
+        }
+        Ok(decoders.pop().unwrap())
+    }
+}
+
+#[test]
+fn a_damaged_link_is_named_and_not_blamed_on_its_successors() {
+    let chain = Chain::new(4);
+    chain.open_last(None).unwrap().verify_payload(None, 1).unwrap();
+    for index in 0..4 {
+        let result = chain.open_last(Some(index)).unwrap().verify_payload(None, 1);
+        let Err(IngestError::Io(error)) = result else { panic!("link {index}: {result:?}") };
+        let expected = (index < 3).then(|| chain.payloads[index].compute_hash());
+        assert_eq!((find_damaged_reference(&error), is_base_error(&error)), (expected, false));
+    }
+}
+
+#[test]
+fn a_chain_past_its_limit_is_refused() {
+    let decoder = Chain::new(MAX_LINK_COUNT + 1).open_last(None).unwrap();
+    decoder.verify_payload(None, 2).unwrap();
+    let error = Chain::new(MAX_LINK_COUNT + 2).open_last(None).err().unwrap();
+    assert!(error.to_string().contains("its chain has more than 64 links"), "{error}");
+}
+
+#[test]
+fn a_chained_container_with_a_wrong_or_missing_reference_is_refused() {
+    let Chain { base, payloads, encodings } = Chain::new(3);
+    let (encoded, reference) = (&encodings[2], payloads[1].open_as_reference());
+    let assert_refused = |encoded: &[u8], reference: &Arc<Reference>, expected: &str| {
+        let result = open_chained(encoded, &base, reference)
+            .and_then(|decoder| decoder.verify_payload(None, 1));
+        let is_expected =
+            matches!(&result, Err(IngestError::Payload(e)) if e.to_string().contains(expected));
+        assert!(is_expected, "expected an error with {expected:?}, got {result:?}");
+    };
+    let hash = payloads[1].compute_hash();
+    assert_refused(
+        encoded,
+        &payloads[0].open_as_reference(),
+        &format!("needs the reference payload {hash}"),
+    );
+    let mislabeled = Reference::from_canonical(hash, Arc::new(payloads[0].bytes.clone())).unwrap();
+    assert_refused(encoded, &mislabeled, "the frame of tensor \"b\"");
+    let renamed = TestPayload::new(&[create_tensor("c", F32, &SHAPE, &[1.0; COUNT])]);
+    let renamed = Reference::from_canonical(hash, Arc::new(renamed.bytes)).unwrap();
+    assert_refused(encoded, &renamed, "no tensor of a reference payload matches");
+    let edited = edit_metadata(encoded, None, |index| index[0] = 1);
+    assert_refused(&edited, &reference, "no tensor of a reference payload matches");
+    for (field, expected) in
+        [(24..56, "but no base"), (64..96, "needs a reference payload, but names none")]
+    {
+        let mut edited = encoded.clone();
+        edited[field].fill(0);
+        assert_refused(&edit_metadata(&edited, None, |_| {}), &reference, expected);
+    }
+    (0..encoded.len()).for_each(|size| assert_refused(&encoded[..size], &reference, "truncated"));
+}
+
+#[test]
+fn a_flipped_bit_of_any_link_is_refused_or_changes_no_decoded_byte() {
+    let mut chain = Chain::new(3);
+    for link in 1..3 {
+        for index in 0..8 * chain.encodings[link].len() {
+            chain.encodings[link][index / 8] ^= 1 << (index % 8);
+            if let Ok(decoder) = chain.open_last(None) {
+                let mut bytes = vec![0; chain.payloads[2].bytes.len()];
+                let result = CanonicalSource(decoder).read_unverified(0, &mut bytes);
+                assert!(
+                    result.is_err() || bytes == chain.payloads[2].bytes,
+                    "link {link}, bit {index}"
+                );
+            }
+            chain.encodings[link][index / 8] ^= 1 << (index % 8);
+        }
+    }
+}
+
+/// A later link would continue from the stored checkpoint on one node, and from the recovered one on
+/// a node that stores this payload in another form.
+#[test]
+fn a_checkpoint_that_its_deltas_do_not_give_is_refused() {
+    let base = TestPayload::new(&[create_tensor("b", BF16, &[128], &[1.0; 128])]).open_as_base();
+    let options = EncodeOptions {
+        base: Some(base.clone()),
+        codec: Codec::ZstdPlanes,
+        is_fleet_finalized: true,
+        ..Default::default()
+    };
+    let mut values = vec![0.5; 128];
+    values[0] = -1.0;
+    let mut encoded =
+        TestPayload::new(&[create_tensor("b", F32, &[128], &values)]).encode_with(&options);
+    verify_delta(&encoded, &base).unwrap();
+    // The residual from 1 to 0 is 0x7eff. That to the smallest subnormal, 0x7efd, gives the same delta.
+    let start = Header::parse_size(&encoded).unwrap().unwrap() + 16 + 6;
+    let offset = encoded[start..].iter().position(|&byte| byte == 0xff).unwrap();
+    encoded[start + offset] = 0xfd;
+    assert_refused(&encoded, &base, "its checkpoint is not the one that its deltas give");
 }
