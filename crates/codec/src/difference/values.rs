@@ -198,7 +198,11 @@ pub(crate) fn is_recoverable(base: Floats<'_>, checkpoint: Floats<'_>) -> bool {
 
 /// Like [`compute_deltas`], and returns the result of [`is_recoverable`].
 #[inline(always)]
-pub(crate) fn subtract_checkpoint(base: Floats<'_>, checkpoint: Floats<'_>, deltas: &mut [u8]) -> bool {
+pub(crate) fn subtract_checkpoint(
+    base: Floats<'_>,
+    checkpoint: Floats<'_>,
+    deltas: &mut [u8],
+) -> bool {
     let is_recoverable = is_recoverable(base, checkpoint);
     if !is_recoverable || base.dtype != FloatDtype::BF16 {
         compute_deltas(base, checkpoint, deltas);

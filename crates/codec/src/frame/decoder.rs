@@ -87,7 +87,11 @@ impl FrameDecoder {
                 let mut checkpoint = Checkpoint::new(dtype, element_count, &mut slot.checkpoint);
                 self.chain.decode_checkpoint(context, base, &difference, &mut checkpoint)?;
                 if context.version == Version::V3 && difference.exceptions.is_empty() {
-                    self.chain.compute_checked_deltas(level, [floats, checkpoint.as_floats()], output)?;
+                    self.chain.compute_checked_deltas(
+                        level,
+                        [floats, checkpoint.as_floats()],
+                        output,
+                    )?;
                 } else {
                     dispatch!(level, _ => compute_deltas(floats, checkpoint.as_floats(), output));
                     apply_exceptions(difference.exceptions, output)?;

@@ -16,8 +16,8 @@ use crate::{
     base::BaseBuffer,
     container::Version,
     difference::{
-        Checkpoint, Coding, Difference, ResidualCoder, find_checkpoint,
-        is_nearer_to_references, subtract_checkpoint,
+        Checkpoint, Coding, Difference, ResidualCoder, find_checkpoint, is_nearer_to_references,
+        subtract_checkpoint,
     },
     entropy::EntropyEncoder,
     planes::PlaneEncoder,

@@ -118,7 +118,8 @@ impl TunstallCode {
         const STEP_COUNT: usize = MAX_FIELD_LENGTH / STEP_LENGTH;
         let mut step = Step::START;
         let get_next = |step: Step, bits: u64| {
-            steps[usize::from(step.next_offset) + keep_low_bits(bits, (step.lengths >> 4).into()) as usize]
+            steps[usize::from(step.next_offset)
+                + keep_low_bits(bits, (step.lengths >> 4).into()) as usize]
         };
         while flags.position + STEP_COUNT * STEP_LENGTH < length {
             let (mut bits, mut codes, mut bit_count) = (flags.peek_bits(), 0, 0);
