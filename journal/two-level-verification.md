@@ -35,12 +35,16 @@ and so decodings, but no wrong model.
 ## Replicas in a burst
 
 - A replica was hedged once a peer had finished in a third of its time, plus 0.3 s. A hedge used to cost an fsync. It now costs a decoding from the start, during which
-  the hedge is itself outpaced, and so on. A replica that reports `Decoding` now gets 2.5 s for each GB first. In the unit test, the hedge moves from 0.35 to 2.85 s.
+  the hedge is itself outpaced, and so on. A replica that reports `Decoding` now gets 2.5 s for each GB first, up to 3 s, and one that is still
+  receiving a quarter of that. In the unit test, the hedge moves from 0.35 to 2.85 and 0.95 s.
 - The awaited decodings shared two permits in steps of 128 MiB, so all of a burst ended late. Now complete files go first and one at a time, and an arriving file keeps its
   turn until it has caught up with its chunks. In the unit test, two decodings of 0.4 s end at 0.4 and 0.8 s; a shared core ends both at 0.8 s. The second permit remains
   after a wait, so that a huge payload does not block another team.
 
 ## Gain and cost
+
+On 16 real nodes of an overloaded machine, a burst of 8 checkpoints of 64 MiB caused 40 decodings instead of 128, and no contradiction. The minimum is 32,
+and 10 replicas were hedged. That run had the later hedge only for replicas that were decoding. The handover of one node then caused about 15 more.
 
 Of N nodes, 4 decode a payload instead of N: 4 of 16 in `train-local`, and 4 of 600 in `train`. The others pay for the chunk hashes, which they did before, two small files,
 and three chunks for the sample hash. That is the floor for this rule, apart from the speed of the decoder.

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, StoredForm};
 
 use super::{
     WriteView,
@@ -168,13 +168,21 @@ fn a_write_waits_for_a_decode_queue_but_not_for_a_stuck_or_hung_replica() {
 }
 
 #[test]
-fn a_replica_that_is_decoding_is_hedged_later_than_one_that_is_receiving() {
-    for (status, expected_ms) in
-        [(ReplicaStatus::Preparing { progress: 1 }, 350), (ReplicaStatus::Decoding, 2850)]
-    {
-        let (context, node) = (&mut create_context(), Node::new(&[1, 2, 3]));
-        let coordinator =
-            &mut node.start_push_of(context, BlobRef { size: 1_000_000_000, ..create_payload(2) });
+fn a_replica_is_hedged_later_if_the_hedge_must_decode_the_upload() {
+    let (payload, receiving) = (
+        BlobRef { size: 1_000_000_000, ..create_payload(2) },
+        ReplicaStatus::Preparing { progress: 1 },
+    );
+    let canonical = StoredBlob::for_payload(payload);
+    let encoded = StoredBlob { form: StoredForm::Encoded { payload, base: None }, ..canonical };
+    for (blob, status, expected_ms) in [
+        (canonical, receiving, 350),
+        (encoded, receiving, 950),
+        (encoded, ReplicaStatus::Decoding, 2850),
+    ] {
+        let (context, mut node) = (&mut create_context(), Node::new(&[1, 2, 3]));
+        node.blobs.hold_file(context, BlobFile { blob, file_id: 1 }, true, None);
+        let coordinator = &mut node.start_push_of(context, payload);
         let links = Vec::from_iter(take_prepared_links(context));
         while take_prepared_links(context).iter().all(|link| links.contains(link)) {
             node.advance_write(coordinator, context, &[0, links[0]], ReplicaStatus::Prepared);

@@ -44,8 +44,10 @@ pub const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// usual fsync takes less, and a hedge costs one more copy.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// A replica that is decoding gets this long for its payloads before a faster peer makes it a straggler.
-/// A hedge would have to decode them from the start. It is a quarter of the rate of one core.
+/// It is a quarter of the rate of one core. One that is still receiving gets a quarter of the time.
 pub const NOMINAL_DECODING_BYTES_PER_SECOND: f64 = 400e6;
+/// Bounds that time, since nodes for larger models have more cores.
+pub const MAX_DECODING_ALLOWANCE: Duration = Duration::from_secs(3);
 /// A complete quorum in one region looks this long for a replica in another. It covers a dial and a
 /// poll over a long path.
 pub const SECOND_REGION_TIMEOUT: Duration = Duration::from_millis(1500);

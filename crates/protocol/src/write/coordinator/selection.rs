@@ -2,18 +2,20 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use mergemesh_types::BlobRef;
 use rand::RngExt;
 
 use super::{Phase, Replica, Write, phases::send_prepare};
 use crate::{
     LinkId, REPLICA_COUNT,
+    bindings::is_bindable,
     context::Context,
     peers::{Link, Links, MemberFilter},
     wire::{ReplicaKeys, ReplicaStatus},
     write::{
         WriteView,
         tuning::{
-            DIAL_INTERVAL, HEDGE_DELAY, IMPORT_TIMEOUT, MAX_REPLICAS,
+            DIAL_INTERVAL, HEDGE_DELAY, IMPORT_TIMEOUT, MAX_DECODING_ALLOWANCE, MAX_REPLICAS,
             NOMINAL_DECODING_BYTES_PER_SECOND, POLL_INTERVAL, REMOTE_REPLICA_TIMEOUT,
             ROUND_TRIP_RESOLUTION_MS, SECOND_REGION_TIMEOUT,
         },
@@ -69,6 +71,20 @@ impl Write {
         is_working || may_answer
     }
 
+    /// Returns how much later a replica counts as outpaced, because its hedge would start to decode only then.
+    fn get_decoding_time(&self, view: WriteView, replica: &Replica) -> Duration {
+        let time =
+            self.compute_blob_time(NOMINAL_DECODING_BYTES_PER_SECOND).min(MAX_DECODING_ALLOWANCE);
+        let has_binding = |blob: &BlobRef| {
+            view.blobs.get_file(&blob.get_payload_id()).is_some_and(|file| is_bindable(&file.blob))
+        };
+        match replica.status {
+            ReplicaStatus::Decoding => time,
+            _ if self.request.list_uploaded_blobs().iter().any(has_binding) => time / 4,
+            _ => Duration::ZERO,
+        }
+    }
+
     pub(super) fn is_replica_on_schedule(
         &self,
         context: &Context,
@@ -78,8 +94,7 @@ impl Write {
         let (network_time, is_silent) =
             (replica.get_network_time(view), replica.is_silent(context.now, view));
         let is_stuck = context.now > replica.last_progress + network_time + self.get_disk_time();
-        let decoding_time = self.compute_blob_time(NOMINAL_DECODING_BYTES_PER_SECOND)
-            * u32::from(replica.status == ReplicaStatus::Decoding);
+        let decoding_time = self.get_decoding_time(view, replica);
         // A replica that makes progress is still hedged if a peer finished in a third of its time.
         let is_outpaced = self.replicas.iter().any(|other| {
             let duration = other.last_progress - other.selected_at;
