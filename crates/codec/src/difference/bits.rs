@@ -34,11 +34,10 @@ fn deposit_bits(mut bits: u64, mask: u64) -> u64 {
 /// The bits that one unaligned word has, from any position within its first byte on.
 const WORD_BIT_COUNT: usize = 56;
 
-/// Returns each 8 bytes as a word, in groups of `N`.
+/// Returns `bytes` as groups of `N` words.
 #[inline(always)]
-fn iter_groups<const N: usize>(bytes: &[u8]) -> impl Iterator<Item = [u64; N]> {
-    let groups = bytes.as_chunks().0.as_chunks::<N>().0.iter();
-    groups.map(|group| group.map(u64::from_le_bytes))
+fn as_groups<const N: usize>(bytes: &[u8]) -> &[[[u8; 8]; N]] {
+    bytes.as_chunks().0.as_chunks().0
 }
 
 /// Packs `N` words with one store, unless they have too many bits.
@@ -56,18 +55,24 @@ fn pack_with<const N: usize>(
         pending >>= (position % 8 + count) & !7;
         position += count;
     };
-    for (values, masks) in iter_groups::<N>(values).zip(iter_groups::<N>(masks)) {
+    for (values, masks) in as_groups::<N>(values).iter().zip(as_groups::<N>(masks)) {
+        let extract_field = |index: usize| {
+            let mask = u64::from_le_bytes(masks[index]);
+            (extract(u64::from_le_bytes(values[index]), mask), mask.count_ones() as usize)
+        };
         let (mut bits, mut count) = (0u64, 0);
         for index in 0..N {
-            bits |= extract(values[index], masks[index]).wrapping_shl(count);
-            count += masks[index].count_ones();
+            let (field, length) = extract_field(index);
+            bits |= field.wrapping_shl(count as u32);
+            count += length;
         }
-        if count as usize <= WORD_BIT_COUNT {
-            append_bits(bits, count as usize);
+        if count <= WORD_BIT_COUNT {
+            append_bits(bits, count);
             continue;
         }
-        for (value, mask) in values.into_iter().zip(masks) {
-            append_bits(extract(value, mask), mask.count_ones() as usize);
+        for index in 0..N {
+            let (field, length) = extract_field(index);
+            append_bits(field, length);
         }
     }
     position.div_ceil(8)
@@ -86,7 +91,7 @@ fn unpack_with<const N: usize>(
             >> (position % 8)
     };
     let (mut position, groups) = (0, values.as_chunks_mut::<8>().0.as_chunks_mut::<N>().0);
-    for (values, masks) in groups.iter_mut().zip(masks.as_chunks::<8>().0.as_chunks::<N>().0) {
+    for (values, masks) in groups.iter_mut().zip(as_groups::<N>(masks)) {
         let (bits, mut count) = (load_bits(position), 0);
         for (value, &mask) in values.iter_mut().zip(masks) {
             let mask = u64::from_le_bytes(mask);
@@ -133,8 +138,10 @@ pub(super) fn pack_bits(
             #[target_feature(enable = "bmi2,popcnt")]
             fn pack_with_bmi2(values: &[u8], masks: &[u8], packed: &mut [u8]) -> usize {
                 let extract = |value, mask| std::arch::x86_64::_pext_u64(value, mask);
-                let sample = iter_groups::<1>(masks).step_by(64).map(|[mask]| mask.count_ones());
-                let size = 8 * sample.sum::<u32>() as usize;
+                let mut size = 0;
+                for masks in masks.as_chunks::<512>().0 {
+                    size += 8 * u64::from_le_bytes(masks.as_chunks().0[0]).count_ones() as usize;
+                }
                 call_with_group!(size, values.len(), pack_with(extract, values, masks, packed))
             }
             // SAFETY: that level includes BMI2 and POPCNT.
