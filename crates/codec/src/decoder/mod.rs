@@ -32,7 +32,7 @@ use crate::{
     reference::ReferenceTensor,
 };
 
-/// A thread's working memory, under 1 MB.
+/// A thread's working memory, about 1 MB.
 #[derive(Default)]
 struct Scratch {
     decoder: FrameDecoder,

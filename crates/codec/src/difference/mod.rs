@@ -192,7 +192,8 @@ pub(crate) fn is_nearer_to_references(
 pub(crate) struct ResidualCoder {
     residuals: AlignedBuffer,
     split: SplitBuffers,
-    bitmaps: Box<BitmapCoder>,
+    /// Only a thread that codes bitmaps pays for these buffers.
+    bitmaps: Option<Box<BitmapCoder>>,
 }
 
 impl ResidualCoder {
@@ -212,7 +213,8 @@ impl ResidualCoder {
         if coding == Coding::Bitmaps {
             let (references, elements) =
                 (bytemuck::cast_slice(references), bytemuck::cast_slice_mut(elements));
-            return self.bitmaps.write_residuals(planes.level, dtype, references, elements, output);
+            let bitmaps = self.bitmaps.get_or_insert_default();
+            return bitmaps.write_residuals(planes.level, dtype, references, elements, output);
         }
         dispatch!(planes.level, _ => match dtype {
             FloatDtype::F32 => combine_elements(elements, references, u32::subtract_reference),
@@ -240,7 +242,9 @@ impl ResidualCoder {
             Coding::Unchanged => return input.expect_end(),
             Coding::Bitmaps => {
                 let elements = bytemuck::cast_slice_mut(elements);
-                self.bitmaps.apply_residuals(level, dtype, &mut input, elements)?;
+                self.bitmaps
+                    .get_or_insert_default()
+                    .apply_residuals(level, dtype, &mut input, elements)?;
                 return input.expect_end();
             }
             Coding::Sequence => {

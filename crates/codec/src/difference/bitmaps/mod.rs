@@ -58,9 +58,9 @@ pub(crate) struct BitmapCoder {
     bytes: AlignedBuffer,
 }
 
-impl Default for Box<BitmapCoder> {
+impl Default for BitmapCoder {
     fn default() -> Self {
-        Box::new(BitmapCoder {
+        Self {
             masks: Bytes([[0; _]; _]),
             raw_bits: Bytes([[0; _]; _]),
             below: [[0; _]; _],
@@ -71,7 +71,7 @@ impl Default for Box<BitmapCoder> {
             escapes: Vec::new(),
             indexes: Indexes([0; _]),
             bytes: AlignedBuffer::default(),
-        })
+        }
     }
 }
 
