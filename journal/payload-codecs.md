@@ -25,7 +25,7 @@ Each row below the first changes one thing. Rates are for the long fine-tune, th
 | The target: byte planes of whole tensors with zstd level 1, in Python | 4.28 | 2.63 | 0.284 | | |
 
 Fine-tunes with the same settings were known to have an entropy of 3.37 and 1.47 bits given the base's exponent, so a
-context-coding ANS could gain at most 2 to 13% more. It was not built. zstd's search for matches finds only accidental
+context-coding ANS could gain at most 2 to 13% more. It was not built; [container 3](chained-frames.md) gets that gain from bitmaps. zstd's search for matches finds only accidental
 ones in residuals: without it, planes are 10% smaller and decode a third faster.
 
 Bit packing saves 0.055 s of decoding for each 34 MB that it adds. With three decodings it wins above 200 MB/s for each core,

@@ -1,5 +1,6 @@
-//! An F32 delta as the checkpoint that it came from: each element's distance from the base's, in
-//! units in the last place of the checkpoint's dtype. That distance is its residual.
+//! An F32 delta as the checkpoint that it came from: each element's distance from its reference, in
+//! units in the last place of the checkpoint's dtype. That distance is its residual. The reference is
+//! the base's element, or in a chained frame the previous checkpoint's.
 //!
 //! The encoder recovers the checkpoint from the delta, so it also serves a plain upload. An element
 //! that no checkpoint gives, such as -0, is listed as an exception.
