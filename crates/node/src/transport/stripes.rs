@@ -194,6 +194,8 @@ impl Transport {
                     }
                     if request == StripeRequest::Close {
                         sessions.remove(&session_id);
+                        // The patches of a cancelled job would delay those of the next one.
+                        sender.outbox.retain_items(|(other_id, _)| *other_id != session_id);
                     } else if let Some(session) = sessions.get_mut(&session_id) {
                         session.send_request(request);
                     }
