@@ -108,6 +108,8 @@ same run; the last is for 32 x 10 MB.
 A release build without LTO and with many codegen units does not inline the loops' iterators, and redraws up to eight
 times slower. It made the first comparison useless.
 
+[A third round](sparse-merge-updates.md) built sparse updates in another form.
+
 ### What limits it now
 
 - `redraw` is limited by arithmetic: the PRF and the sum are 26 vector instructions for each vector of elements, and 44%

@@ -1,0 +1,71 @@
+# Sparse updates of the sums
+
+## Problem
+
+Under [the training load](training-load.md), the owner of 31 million elements took 0.3 to 1 CPU s for one replacement, against a budget of
+0.12 s, or 3.9 ns an element. The engine streamed all sums three times: to subtract, to add and to finalize. With the weights 0.3, 1 and 2.5
+they had 24 bytes an element. Yet `ties` at 0.2 drops 80% of each delta, and a run's next checkpoint repeats most of the rest.
+
+`crates/codec/examples/time_merges.rs` times this case. *Loaded* figures are profile shares from a shared machine with AVX-512, with the
+engine limited to AVX2. Its times varied by a factor of two, so BLAKE3's share served as the unit.
+
+## Design
+
+- **Quads.** The planes are interleaved by four elements, so the sums of a quad of `ties` are one cache line and two AVX2 vectors. One pass
+  compares the two trimmed deltas and gives a bitmap of quads. A table turns it into a list, by which one loop prefetches, subtracts and adds.
+  A change of 3%, 12% or 25% of independent elements touches 11%, 40% or 68% of the quads. With separate planes it would touch 22%, 64% or 90% of the lines.
+- **Pairs.** The engine knows no slots. It pairs a removal with an addition of the same weight: the one that is chained to it, or else the one
+  with the nearest largest magnitude. A wrong pair only costs time.
+- **The previous output.** Only the quads whose sums changed are finalized, unless the scale changed or the recipe has masks. Their base elements
+  are gathered, so the rounding loops stay dense. The output adds 2 bytes to 16 for BF16.
+- **Decimal weights.** The f32 nearest to 0.3 is an odd multiple of 2^-24, so a sum of 40 weights had 30 bits, which did not fit beside the terms.
+  But 1,000 times a weight is a whole number plus a tiny error, and each part has a large divisor. Two bit fields hold them in 15 bits.
+  The code depends on the sum alone, so a tile still converts between layouts without reading a delta.
+- **DARE** selects each element's rotation while it finalizes. It used to zero and fill a second copy of the tile's sums.
+
+| Option, not built | Why not |
+|---|---|
+| A list of elements instead of quads | It touches the same lines. I estimated 15 cycles for each changed element against 20 for each changed quad, and a density of 1 would be three times slower. |
+| A bit field for each distinct weight | A sum of weights does not tell its fields, so a tile could not return from a wider layout. |
+| One dense loop that subtracts, adds and finalizes | It still moves 32 to 48 bytes an element, and 16 nodes of one machine share the memory's bandwidth. |
+| Keeping the trimmed deltas in memory | 40 of them are larger than the sums. A chained payload decodes its predecessor anyway. |
+| Mapping the base | [Measured before](merge-engine.md#what-failed). Its copy and checksum are 5% of an adapter's replacement (loaded). |
+
+No time was measured on an idle machine yet.
+
+## Copies of the sums
+
+Every version with two additions [copied all sums](bug-late-retraction-undoes-burst.md) into new pages, in shared merges too. I found that by reading the
+node, since the benchmark makes no copy. It is 16 bytes an element of page faults and copying, which I estimate at two replacements, and it would have displaced the outputs.
+Now a burst is copied if it costs more than 4 dense deltas, where each 64 of an adapter's rank count as one more. A retraction that cancels a smaller one subtracts it again.
+
+## Adapters
+
+The product of two f32 values has 48 significant bits and an exponent within ±300, so it is exact in f64, and a fused multiply-add gives the
+bits of the separate operations. The expansion already used it. The ban in `crates/merge/clippy.toml` covers the scalar methods of that crate.
+Its loop has 12 multiply-adds and 2 conversions for each rank, so the roofline of AVX2 is rank / 8 cycles an element: 2.7 ns at rank 64 and 3 GHz.
+A replacement expands two adapters, so **no replacement above rank 16 can meet the budget with AVX2.**
+
+Skipping trimmed elements was not built. A filter in 16-bit integers followed by exact dot products for a fifth of the elements came to 7 cycles
+on paper, against 8 at rank 64. Bounds from the norms of rows and columns exclude elements only at ranks that are cheap anyway.
+
+## The threshold scan
+
+The pass over a piece now finds the largest magnitude too, and compares only the values inside the bracket with its bounds. It takes 0.42 to 0.45 of
+BLAKE3's time (loaded, AVX-512 for both), so it is not yet a small fraction. Its gain with LTO was not measured separately.
+
+## What failed
+
+| Attempt (loaded) | Result |
+|---|---|
+| Prefetching into the L2 cache instead of L1 | The update's share stayed at 30 to 33%. |
+| One unsigned comparison in the scan instead of two signed ones | 0.41 of BLAKE3's time before, 0.45 after. It stays for its shorter code path. |
+| Finalizing in place | The compiler made it a masked store again. It now writes to a second buffer. |
+
+My first profiles were of a build without LTO, in which `zip` over an array of vectors is a call inside the loop. I took that for the cost of the kernels. The
+inner loops now use indexes, which do not depend on it.
+
+## What remains
+
+In a checkpoint's replacement (loaded), the update is 18% and finalizing 16%, BLAKE3 8%, and reading and decoding the rest. About half of the update
+waits for memory, and finalizing is bound by arithmetic. Prefetching a batch's sums while the previous batch is finalized would overlap them, for up to 8%.
