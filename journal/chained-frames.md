@@ -26,7 +26,7 @@ The reference's exponent has to be the context: without it, the entropy of a rea
 changes alone. I also rejected, on paper, a vector ANS (a gather for each element) and sorting a frame by exponent (more than a whole link).
 
 Bitmaps make the context cheap. Three comparisons give a block's four classes as 64-bit masks, and `pdep` places each class's flags. Flags use static Tunstall codes, where a byte is one
-independent lookup. With 256 words those lose 5 to 9% below a probability of 0.1, so rarer flags are Rice-coded gaps. The count of ones selects the code, and replaces both a table and a size.
+independent lookup. With 256 words those lose, by the asymptotic formula, 5 to 9% below a probability of 0.1, so rarer flags are Rice-coded gaps. The count of ones selects the code, and replaces both a table and a size.
 
 Times the entropy, for Gaussian steps after a first update 5 times as large, from `a_successor_costs_little_more_than_its_entropy`. Each row adds to the one above.
 
@@ -53,4 +53,5 @@ rules for transfer and repair. That does not pay for 7% of the bytes.
 - I expected changes at every exponent. A run starts on BF16 values, so a large weight does not change until the whole update reaches half its spacing. The last class is then empty, and its boundary matters.
 - A sample of a fifth of the frame chained some frames of an unrelated checkpoint with few changes, which made it depend on its reference. The sample now grows until it has seen about 200 changes.
 - Without link-time optimization, an 8-byte `copy_from_slice` in the bit writer was a call of `memmove`.
-- The Tunstall encoder waits for its tables, which each frame evicts from the L1 cache. Steps of 4 bytes over 9 flags, instead of 8 over 10, cut its share of the profile by about a third.
+- The Tunstall encoder waits for its tables, which each frame evicts from the L1 cache. Steps of 4 bytes over 9 flags, instead of 8 over 10, saved only about a tenth of writing the flags, relative to the checksum in the same profile.
+- Passing the decoder's checkpoint to the encoder, so that a rebase need not recover it, saved 4% of the rebase's profile. It was not kept.
