@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use mergemesh_sim::{
     ControlPlaneSettings, Defect, Fault, FleetSettings, Report, Scenario, SharedFleetSettings,
-    Sharing, Trace, fuzz_messages, measure_control_plane, measure_fleet, measure_shared_fleet,
-    run_scenario,
+    Sharing, Trace, TrainingSettings, fuzz_messages, measure_control_plane, measure_fleet,
+    measure_shared_fleet, measure_training, run_scenario,
 };
 use mergemesh_statistics::get_percentile;
 use rayon::prelude::*;
@@ -57,6 +57,14 @@ enum Command {
     SharedFleet {
         #[command(flatten)]
         settings: SharedFleetSettings,
+        /// Print every event, effect and request
+        #[arg(long)]
+        trace: bool,
+    },
+    /// Measure shared merges under the load of the benchmark `train-local`
+    Training {
+        #[command(flatten)]
+        settings: TrainingSettings,
         /// Print every event, effect and request
         #[arg(long)]
         trace: bool,
@@ -173,6 +181,9 @@ fn main() -> Result<()> {
         Command::SharedFleet { settings, trace } => {
             let print_report = |group, report| println!("{group:?}: {report}");
             measure_shared_fleet(&settings, create_trace(trace), print_report)?;
+        }
+        Command::Training { settings, trace } => {
+            println!("{}", measure_training(&settings, create_trace(trace))?);
         }
         Command::ControlPlane(settings) => {
             measure_control_plane(&settings, |phase, report| println!("{phase:?}: {report}"))?;

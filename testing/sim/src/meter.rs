@@ -28,6 +28,8 @@ pub(crate) struct Meter {
     pub stall_ends: HashMap<usize, Duration>,
     /// By node, the digests of the sets of which it has computed a stripe.
     pub computed_sets: BTreeMap<usize, BTreeSet<Hash>>,
+    /// The recipient of the last report of a cell's member.
+    pub last_proposer: Option<usize>,
     nodes: Vec<NodeCounts>,
     start_time: Duration,
     min_live_count: usize,

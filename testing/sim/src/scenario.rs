@@ -81,6 +81,8 @@ pub struct Sharing {
     pub verification_time: Duration,
     /// The probability that a node merges a job locally. It still answers its peers.
     pub local_probability: f64,
+    /// Whether a cell agrees on its sets. Only a measurement of their gain disables that.
+    pub has_cuts: bool,
 }
 
 impl Sharing {
@@ -95,6 +97,7 @@ impl Sharing {
             apply_time: merge_time / 20,
             verification_time: Duration::ZERO,
             local_probability: choose_option(rng, &[0.0, 0.0, 0.3]),
+            has_cuts: true,
         }
     }
 }

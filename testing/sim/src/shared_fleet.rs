@@ -1,5 +1,7 @@
 //! Measures shared merges of a large model under bursts of replacements. The oracle still runs.
 
+mod training;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
@@ -15,6 +17,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
+pub use self::training::{ProposerFault, TrainingReport, TrainingSettings, measure_training};
 use crate::{
     Check, Scenario, Sharing, SharingReport, Trace, Violation,
     workload::{Push, create_requester, describe_payload},
@@ -39,6 +42,7 @@ const SHARING: Sharing = Sharing {
     apply_time: Duration::from_millis(600),
     verification_time: Duration::from_millis(750),
     local_probability: 0.0,
+    has_cuts: true,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -172,10 +176,7 @@ impl World {
             starts.push((contribution_id, self.now + delay));
             self.schedule_task(delay, move |world| world.send_request(node, request, 0));
         }
-        self.wait_until(Check::Convergence, TIMEOUT, |world| match world.workload.acks.len() {
-            ack_count if ack_count == starts.len() => world.check_convergence(),
-            ack_count => Err(format!("{ack_count} of {} writes are acknowledged", starts.len())),
-        })?;
+        self.wait_until(Check::Convergence, TIMEOUT, |world| world.check_writes(starts.len()))?;
         self.run_for(ROUND_GAP)?;
         let versions = &self.oracle.versions;
         let get_end = |id| {
@@ -183,6 +184,31 @@ impl World {
                 .max(versions.last_removal.get(id).copied().unwrap_or_default())
         };
         Ok(starts.iter().map(|(id, start)| get_end(id) - *start).collect())
+    }
+
+    fn check_writes(&self, write_count: usize) -> Result<(), String> {
+        match self.workload.acks.len() {
+            ack_count if ack_count == write_count => self.check_convergence(),
+            ack_count => Err(format!("{ack_count} of {write_count} writes are acknowledged")),
+        }
+    }
+
+    /// Creates the measured pool, with a push in each slot.
+    fn fill_slots(&mut self, seed: u64, entry_nodes: Vec<usize>) -> Result<Writer, Violation> {
+        let mut writer = Writer {
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            pool_id: self.create_pool_everywhere("measured")?,
+            entry_nodes,
+            slots: BTreeMap::new(),
+            next_slot: 0,
+        };
+        // The writes after the first ones let every replacement of an owner drop its sums.
+        for write_count in [SLOT_COUNT, 1, 1, 1, 1] {
+            let writes = (0..write_count).map(|_| writer.create_replacement(1000)).collect();
+            self.publish_writes(writes, &writer.entry_nodes)?;
+        }
+        self.meter.computed_sets.clear();
+        Ok(writer)
     }
 
     /// Returns, for each cell, the count of the distinct sets that its members have computed.
@@ -206,19 +232,8 @@ impl World {
         self.start_joined_fleet()?;
         let killed_count = (settings.nodes * settings.killed_percent / 100) as usize;
         let killed_nodes = self.list_nodes().sample(&mut self.rng, killed_count);
-        let writer = &mut Writer {
-            rng: Xoshiro256PlusPlus::seed_from_u64(settings.seed),
-            pool_id: self.create_pool_everywhere("measured")?,
-            entry_nodes: self.list_nodes().filter(|node| !killed_nodes.contains(node)).collect(),
-            slots: BTreeMap::new(),
-            next_slot: 0,
-        };
-        // The first writes fill the slots, and those after them let every replacement of an owner drop its sums.
-        for write_count in [SLOT_COUNT, 1, 1, 1, 1] {
-            let writes = (0..write_count).map(|_| writer.create_replacement(1000)).collect();
-            self.publish_writes(writes, &writer.entry_nodes)?;
-        }
-        self.meter.computed_sets.clear();
+        let entry_nodes = self.list_nodes().filter(|node| !killed_nodes.contains(node)).collect();
+        let writer = &mut self.fill_slots(settings.seed, entry_nodes)?;
 
         let groups = [Adapter, Retraction, Burst, Checkpoint].map(|group| (group, settings.rounds));
         let last_group = (killed_count > 0).then_some((BurstWithKills, 1));

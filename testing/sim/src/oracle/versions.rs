@@ -31,6 +31,8 @@ pub(crate) struct Versions {
     /// When each contribution id last entered, and last left, any node's served set.
     pub last_addition: HashMap<Hash, Duration>,
     pub last_removal: HashMap<Hash, Duration>,
+    /// A node that a measurement strikes with a fault, and whose versions these times omit.
+    pub unmeasured_node: Option<usize>,
 }
 
 /// A peer, and its records when a link to it opened.
@@ -243,12 +245,11 @@ impl World {
             observation.published_slots.entry(pool_id).or_default().extend(histories);
         }
         let (versions, now) = (&mut self.oracle.versions, self.now);
-        versions
-            .last_addition
-            .extend(subtract_sets(set, previous_set).map(|entry| (entry.contribution_id, now)));
-        versions
-            .last_removal
-            .extend(subtract_sets(previous_set, set).map(|entry| (entry.contribution_id, now)));
+        if versions.unmeasured_node != Some(node) {
+            let add_time = |entry: &Contribution| (entry.contribution_id, now);
+            versions.last_addition.extend(subtract_sets(set, previous_set).map(add_time));
+            versions.last_removal.extend(subtract_sets(previous_set, set).map(add_time));
+        }
         let output = version.output;
         if !version.is_faulty
             && *versions.model_hashes.entry(output.set_digest).or_insert(output.model_hash)

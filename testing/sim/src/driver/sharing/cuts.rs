@@ -17,6 +17,9 @@ impl World {
     ) {
         self.report.sharing.cut_message_count += 1;
         let Some(peer) = self.find_node(address) else { return };
+        if matches!(message, CutMessage::Report(_)) {
+            self.meter.last_proposer = Some(peer);
+        }
         if self.network.is_blocked_either_way(node, peer)
             || self.draw_bool(self.faults.loss_probability)
         {

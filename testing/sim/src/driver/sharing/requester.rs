@@ -276,7 +276,7 @@ impl World {
         let errors = requester.written.iter().map(|it| it.expect("it was accepted").error);
         let mut version = Version::new(&job, errors.collect(), outcome.received_size > 0);
         version.output.local_time = Some(self.scenario.merge_time);
-        version.output.is_sharing = true;
+        version.output.is_sharing = self.get_sharing().has_cuts;
         let version = self.check_shared_version(node, version, &outcome);
 
         let report = &mut self.report.sharing;
