@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use mergemesh_sim::{
-    Check, Defect, Fault, Scenario, SharedFleetSettings, Sharing, SharingReport, WriteGroup,
-    measure_shared_fleet, run_scenario,
+    Check, Defect, Fault, GroupReport, ProposerFault, Scenario, SharedFleetSettings, Sharing,
+    SharingReport, TrainingSettings, WriteGroup, measure_shared_fleet, measure_training,
+    run_scenario,
 };
 use rayon::prelude::*;
 
@@ -113,4 +114,39 @@ fn a_cell_computes_a_single_write_once_and_with_sums() {
     assert_eq!((*group, &report.set_counts[..]), (WriteGroup::Adapter, &[1][..]));
     let SharingReport { merge_count, stripe_count, cold_stripe_count, .. } = report.sharing;
     assert_eq!((merge_count, stripe_count, cold_stripe_count), (8, 2 * 64, 0));
+}
+
+const WRITE_COUNT: usize = 14;
+
+fn run_training(without_cuts: bool, proposer_fault: Option<ProposerFault>) -> GroupReport {
+    let writes = WRITE_COUNT as u32;
+    let settings = TrainingSettings {
+        nodes: 8,
+        writes,
+        cost_factor: 1,
+        without_cuts,
+        proposer_fault,
+        seed: 1,
+    };
+    measure_training(&settings, None).unwrap_or_else(|violation| panic!("{violation}")).group
+}
+
+#[test]
+fn with_cuts_a_cell_computes_at_most_one_set_for_each_write() {
+    let count_sets = |without_cuts| run_training(without_cuts, None).set_counts[0];
+    let (with_cuts, without_cuts) = rayon::join(|| count_sets(false), || count_sets(true));
+    assert!(with_cuts <= WRITE_COUNT && with_cuts < without_cuts, "{with_cuts}, {without_cuts}");
+}
+
+/// Most of the delay is that of the proposer's stripes, which other members must compute without sums.
+#[test]
+fn a_dead_or_paused_proposer_costs_seconds() {
+    use ProposerFault::*;
+    let faults = [None, Some(Kill), Some(PowerLoss), Some(Pause)];
+    let reports: Vec<_> = faults.par_iter().map(|fault| run_training(false, *fault)).collect();
+    let max_time = *reports[0].fleet_times.last().unwrap() + Duration::from_secs(8);
+    for (fault, report) in faults.iter().zip(&reports) {
+        assert!(report.fleet_times.iter().all(|time| *time < max_time), "{fault:?}: {report}");
+        assert!(report.set_counts[0] <= WRITE_COUNT + 2, "{fault:?}: {report}");
+    }
 }

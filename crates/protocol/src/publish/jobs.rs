@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::tuning::{MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY};
+use super::tuning::{
+    DEFERRAL_GAP_FACTOR, MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY,
+};
 use crate::{MergeFailure, MergeOutput};
 
 #[derive(Default)]
@@ -20,8 +22,8 @@ pub(super) struct Jobs {
     merge_time: Duration,
     /// The duration of the jobs since the last version that deferred no write for a retraction.
     unpublished_time: Duration,
-    /// The versions since then.
-    deferral_count: u32,
+    /// How long a job must run before writes are deferred again. `None` once one has.
+    min_gap_duration: Option<Duration>,
     /// Whether the last job defers writes for a retraction.
     is_deferring: bool,
 }
@@ -129,8 +131,9 @@ impl Jobs {
         is_rebuild
     }
 
-    pub fn get_deferral_count(&self) -> u32 {
-        self.deferral_count
+    pub fn may_defer_writes(&self, now: Duration) -> bool {
+        let elapsed = self.running.as_ref().map_or(Duration::ZERO, |job| now - job.start_time);
+        self.min_gap_duration.is_none_or(|duration| elapsed > duration)
     }
 
     /// Notes that the running job defers writes. Another one follows even if those are undone, since
@@ -147,6 +150,7 @@ impl Jobs {
         let RunningJob { start_time, is_rebuild, is_preempted, .. } = self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
+        self.min_gap_duration.take_if(|min_duration| duration > *min_duration);
         if let Some(output) = output {
             self.merge_time = duration.min(output.local_time.unwrap_or(Duration::MAX));
             self.failure = None;
@@ -166,11 +170,10 @@ impl Jobs {
         self.next_attempt = now + RETRY_DELAY;
     }
 
-    pub fn record_valid_result(&mut self) {
-        if self.is_deferring {
-            self.deferral_count += 1;
-        } else {
-            (self.unpublished_time, self.deferral_count) = Default::default();
+    pub fn record_valid_result(&mut self, duration: Duration) {
+        self.min_gap_duration = self.is_deferring.then(|| duration * DEFERRAL_GAP_FACTOR);
+        if !self.is_deferring {
+            self.unpublished_time = Duration::ZERO;
         }
     }
 }

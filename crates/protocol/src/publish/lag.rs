@@ -48,11 +48,6 @@ impl UnpublishedWrites {
         }
     }
 
-    /// Returns when the node stored the write that adds or removes the contribution.
-    pub fn get_write_time(&self, id: &Hash) -> Option<Duration> {
-        self.writes.get(id).map(|(_, time)| *time)
-    }
-
     pub fn has_write_until(&self, end_time: Duration) -> bool {
         self.writes.values().any(|(_, time)| *time <= end_time)
     }

@@ -8,8 +8,8 @@
 //! discarded even if the retraction is not stored yet. While retractions arrive faster than merges
 //! finish, nothing is published, so the served version is withdrawn if it has a retracted contribution.
 //!
-//! A job may defer ready writes, in the groups of `write_groups`. It does so for a retraction
-//! (`retraction_job`), or to merge the same set as the other members of its cell (`cuts`).
+//! A job may defer ready writes, in the groups of `write_groups`. It does so to publish a retraction
+//! before a burst, or to merge the same set as the other members of its cell (`cuts`).
 //!
 //! Merges pause while a slot permits no version, or a record lacks a prerequisite. A pool that cannot be merged at all is stopped. In
 //! both cases it is served until its version has a retracted contribution, and never affects another
@@ -25,7 +25,6 @@ mod peer_lags;
 mod prerequisites;
 mod publisher;
 mod ready_set;
-mod retraction_job;
 mod selection;
 mod slots;
 #[cfg(test)]

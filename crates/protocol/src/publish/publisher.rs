@@ -51,7 +51,7 @@ pub(super) struct Publisher {
     is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
-    /// Whether such a retraction was stored since the last job started, or was checked for a preemption.
+    /// Whether such a retraction was stored since the last attempt to defer writes for one.
     has_unplanned_retraction: bool,
     /// A plan visits every unpublished write, so a running job is not preempted before this time.
     next_preemption_check: Duration,
@@ -286,7 +286,7 @@ impl Publisher {
             self.discard_result(context, job.is_preempted && result.is_err());
             return None;
         };
-        self.jobs.record_valid_result();
+        self.jobs.record_valid_result(job.duration);
         self.is_outpaced = false;
         if !self.divergence.is_withdrawn() {
             self.publish_version(context, view, output);

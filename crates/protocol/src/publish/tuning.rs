@@ -23,10 +23,12 @@ pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
 /// after the retraction of one of its contributions. So a short burst of retractions ends no event stream.
 pub const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
 pub const OUTPACED_MERGE_COUNT: u32 = 2;
-/// At most this many versions in a row defer writes for retractions. The first has an eighth of them.
-pub const MAX_DEFERRAL_COUNT: u32 = 3;
-/// A retraction preempts a job that has more additions than this beyond those of its own job.
-pub const MAX_UNPREEMPTED_ADDITION_COUNT: usize = 1;
+/// A retraction's job adds at most this many contributions that are not tied to it, which costs about
+/// as much as the retraction.
+pub const MAX_ADDITIONS_WITH_RETRACTION: usize = 1;
+/// After a version that deferred writes for a retraction, a job with those writes must run this many
+/// times as long before the next such version. So they get two thirds of the time.
+pub const DEFERRAL_GAP_FACTOR: u32 = 2;
 /// After a start, retracted payloads are kept at most this long for a snapshot that may need them.
 /// Subtracting them is cheaper than a rebuild, but they must not stay for good.
 pub const SNAPSHOT_LOAD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -52,7 +54,7 @@ pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every running member has reported a write this long after the first one.
 pub const RECORD_SPREAD_TIME: Duration = Duration::from_millis(600);
 /// How long a member waits for a payload of a cut, before it merges the cut's other writes.
-pub const MAX_CUT_PAYLOAD_WAIT: Duration = Duration::from_secs(2);
+pub const MAX_CUT_PAYLOAD_WAIT: Duration = MAX_PACING_INTERVAL;
 /// A ready write waits for a cut as long as a local merge takes, which is the cost of going on alone,
 /// but within these limits.
 pub const CUT_TIMEOUTS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);

@@ -10,10 +10,9 @@ use crate::{
     context::Context,
     publish::{
         cuts::{CellView, MemberState},
-        retraction_job::select_deferred_writes,
         slots::PoolView,
         tuning::{
-            MAX_REPORTED_WRITE_COUNT, MAX_UNPREEMPTED_ADDITION_COUNT, RECEPTION_WINDOW,
+            MAX_ADDITIONS_WITH_RETRACTION, MAX_REPORTED_WRITE_COUNT, RECEPTION_WINDOW,
             TIMEOUT_CHECK_INTERVAL,
         },
         write_groups::{DeferredWrites, WriteGroup, list_write_groups},
@@ -98,7 +97,7 @@ impl Publisher {
         let deferred = if is_following {
             self.cuts.follower.select_deferred_writes(now, || is_receiving(view))
         } else {
-            Some(self.plan_retraction_job(view))
+            Some(self.plan_retraction_job(view).unwrap_or_default())
         };
         let Some(deferred) = deferred else { return false };
 
@@ -106,7 +105,6 @@ impl Publisher {
         if !is_following && !deferred.is_empty() {
             self.jobs.defer_writes();
         }
-        self.has_unplanned_retraction = false;
         self.ready.apply_changes(job_number, &deferred.published_entries);
         self.slots.record_job(view, &deferred);
         let slots = self.assignments.record_job(&deferred.ids);
@@ -129,16 +127,21 @@ impl Publisher {
     }
 
     /// A job that answers a divergence has every ready write.
-    fn may_defer_writes(&self) -> bool {
+    fn allows_partial_job(&self) -> bool {
         !self.jobs.is_rebuild_due() && !self.divergence.is_withdrawn()
     }
 
-    fn plan_retraction_job(&self, view: PoolView) -> DeferredWrites {
-        if self.retraction_time.is_none() || !self.may_defer_writes() {
-            return DeferredWrites::default();
-        }
+    /// Returns the writes that a retraction is not tied to, if those are a burst and may wait.
+    fn plan_retraction_job(&mut self, view: PoolView) -> Option<DeferredWrites> {
+        self.retraction_time
+            .filter(|_| self.allows_partial_job() && self.jobs.may_defer_writes(view.now))?;
+        self.has_unplanned_retraction = false;
         let groups = list_write_groups(view, &self.slots, &self.ready);
-        select_deferred_writes(groups, &self.unpublished, self.jobs.get_deferral_count())
+        let others = groups.iter().filter(|group| !group.is_mandatory);
+        let addition_count: usize = others.clone().map(|group| group.added_ids.len()).sum();
+        let needs_all = groups.iter().any(|group| group.is_mandatory && group.has_rollback());
+        (addition_count > MAX_ADDITIONS_WITH_RETRACTION && !needs_all)
+            .then(|| DeferredWrites::new(others))
     }
 
     /// Cancels the merge of a burst that a retraction waits for, although its set lacks the
@@ -152,12 +155,12 @@ impl Publisher {
         {
             return;
         }
-        self.has_unplanned_retraction = false;
         self.next_preemption_check = view.now + TIMEOUT_CHECK_INTERVAL;
-        let entries = self.plan_retraction_job(view).published_entries;
-        let additions = (entries.iter())
-            .filter(|(id, entry)| entry.is_none() && self.ready.get_merged().contains_id(id));
-        if additions.count() > MAX_UNPREEMPTED_ADDITION_COUNT {
+        let entries = self.plan_retraction_job(view).unwrap_or_default().published_entries;
+        let merged = self.ready.get_merged();
+        let additions =
+            entries.keys().filter(|id| self.ready.contains_id(id) && merged.contains_id(id));
+        if additions.count() > MAX_ADDITIONS_WITH_RETRACTION {
             self.jobs.record_preemption();
             context.emit_effect(Effect::CancelMerge { pool_id: self.pool_id });
         }
@@ -171,7 +174,7 @@ impl Publisher {
     }
 
     fn is_following(&self) -> bool {
-        self.cuts.follower.is_following() && self.may_defer_writes()
+        self.cuts.follower.is_following() && self.allows_partial_job()
     }
 
     pub fn handle_cut_message(

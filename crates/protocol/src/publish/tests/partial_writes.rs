@@ -63,9 +63,9 @@ fn the_job_of_a_retraction_splits_no_team_wide_write() {
         let mut node = Node::with_slots();
         let (batch, _) = plan_records(&node, &create_request(create_team_request(&node)));
         batch.iter().for_each(|record| node.apply_record(record));
-        node.push_payloads(3..=4);
+        (3..=4).for_each(|number| node.push_payload(number));
         node.apply_record(&node.create_retraction(1));
-        assert_eq!(node.publish_version(), Some(vec![3]));
+        assert_eq!(node.publish_version(), Some(vec![]));
         assert_eq!(node.publish_version(), Some(vec![3, 4]));
     }
 }
@@ -79,9 +79,9 @@ fn the_job_of_a_retraction_splits_no_team_wide_write_after_an_unpublished_move()
     node.write_slots(&[("b", 2)]);
     let (batch, _) = plan_records(&node, &WriteRequest::RetractTeam(create_team_request(&node)));
     batch.iter().for_each(|record| node.apply_record(record));
-    node.push_payloads(3..=4);
+    (3..=4).for_each(|number| node.push_payload(number));
     node.apply_record(&node.create_retraction(1));
-    assert_eq!(node.publish_version(), Some(vec![3]));
+    assert_eq!(node.publish_version(), Some(vec![]));
 }
 
 #[test]
