@@ -308,7 +308,7 @@ impl Publisher {
     fn record_publication(&mut self, view: PoolView) {
         self.slots.record_publication(view, self.ready.get_merged());
         self.assignments.record_publication();
-        self.cuts.follower.record_publication(view.now);
+        self.cuts.follower.record_publication();
         self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
         self.update_ready_set(view);
     }

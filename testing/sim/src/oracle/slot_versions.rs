@@ -452,7 +452,9 @@ impl<'a> JobCheck<'a> {
             let has_one_slot =
                 slots.get_plain_weight(id).is_none() && slots.list_slots(&id).len() == 1;
             let head = slots.iter_own_heads(id).next().filter(|_| has_one_slot)?;
-            (head.content.contribution_id == id && head.get_selected_id().is_none())
+            // A retracted contribution also leaves while its rollback waits for earlier writes.
+            let shows_batch = !head.is_rollback() || !self.is_retracted(id);
+            (head.content.contribution_id == id && head.get_selected_id().is_none() && shows_batch)
                 .then_some(head.batch_id)
         };
         let batch_ids = BTreeSet::from_iter(removed.iter().filter_map(find_deactivation_batch));

@@ -43,8 +43,8 @@ pub(in crate::publish) struct Follower {
 
     groups: Vec<ReadyGroup>,
     pending_keys: BTreeSet<WriteKey>,
-    /// The items of the last job, whose later writes have waited only since its publication.
-    job_items: BTreeSet<Item>,
+    /// The items of the last job, and its start. Later writes to them have waited at most since then.
+    job: (BTreeSet<Item>, Duration),
     proposed_keys: BTreeSet<WriteKey>,
     /// When each write was first heard in a cut. The writes of one cut have one time.
     cut_times: BTreeMap<WriteKey, Duration>,
@@ -89,11 +89,11 @@ impl Follower {
         self.merge_times.push_front(duration);
     }
 
-    pub fn record_publication(&mut self, now: Duration) {
-        let job_items = std::mem::take(&mut self.job_items);
+    pub fn record_publication(&mut self) {
+        let (job_items, start_time) = std::mem::take(&mut self.job);
         let published =
             self.groups.iter_mut().filter(|it| !it.writes.items.is_disjoint(&job_items));
-        published.for_each(|group| group.ready_time = now);
+        published.for_each(|group| group.ready_time = start_time);
     }
 
     /// Replaces the unpublished writes. Both are empty if the next job can follow no cut.
@@ -156,7 +156,7 @@ impl Follower {
             (included, deferred) = (vec![group], Vec::new());
             self.proposed_keys.extend(&group.keys);
         }
-        self.job_items = included.iter().flat_map(|it| it.writes.items.iter().cloned()).collect();
+        self.job = (included.iter().flat_map(|it| it.writes.items.iter().cloned()).collect(), now);
         Some(DeferredWrites::new(deferred.iter().map(|group| &group.writes)))
     }
 }

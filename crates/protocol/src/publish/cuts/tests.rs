@@ -194,6 +194,17 @@ fn a_member_that_hears_no_cut_merges_its_overdue_writes_alone() {
 }
 
 #[test]
+fn the_timeout_of_a_write_to_a_slot_of_the_running_job_does_not_restart_at_its_publication() {
+    let (mut follower, end_time) = (Follower::create_idle(Duration::ZERO), START + MERGE_TIME);
+    follower.set_pushes(START, &[1], &[]);
+    assert_eq!(follower.list_deferred(START, false), Some(vec![]));
+    follower.end_job(end_time, MERGE_TIME, None);
+    follower.record_publication();
+    follower.set_pushes(end_time, &[1], &[]);
+    assert_eq!(follower.list_deferred(START + CUT_TIMEOUTS.start, false), Some(vec![]));
+}
+
+#[test]
 fn a_silent_proposer_is_replaced_until_it_answers() {
     let mut follower = Follower::create_idle(Duration::ZERO);
     follower.set_pushes(START, &[1, 2], &[]);
