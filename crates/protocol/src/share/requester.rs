@@ -123,10 +123,11 @@ impl SharedMerge {
     }
 
     /// Limits the wait for peers to `local_time`, in which the node computes the model without sums.
-    /// The `discarded_time` of the jobs since the last version counts against the limit.
+    /// The `discarded_time` of the jobs since the last version counts against the limit, but leaves half of
+    /// `local_time`. Otherwise two cancellations would make a healthy cell compute every stripe on every node.
     pub fn limit_wait(mut self, local_time: Duration, discarded_time: Duration) -> Self {
-        self.deadline =
-            self.start_time + local_time.max(MIN_FALLBACK_DELAY).saturating_sub(discarded_time);
+        let remaining_time = local_time.max(MIN_FALLBACK_DELAY).saturating_sub(discarded_time);
+        self.deadline = self.start_time + remaining_time.max(local_time / 2);
         self.priority_time = self.start_time + local_time.max(MIN_FALLBACK_DELAY) * 2;
         let (stripe_count, member_count) = (self.stripes.len(), self.members.len());
         let replaced_count = (OWNER_COUNT * stripe_count).div_ceil(member_count * member_count);

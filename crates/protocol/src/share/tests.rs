@@ -319,9 +319,10 @@ fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
 fn discarded_jobs_count_against_the_wait_for_peers() {
     let fleet = create_fleet(&[16]);
     let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
-    let has_fallback = |discarded_time| {
+    let local_time = Duration::from_secs(2);
+    let has_fallback = |discarded_time, now| {
         let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO)
-            .limit_wait(STALL_TIMEOUT, discarded_time);
+            .limit_wait(local_time, discarded_time);
         for (member, request) in merge.poll_requests(Duration::ZERO) {
             let StripeRequest::Compute(queries) = request else { continue };
             for StripeQuery { stripe_index, .. } in
@@ -331,9 +332,11 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
                 merge.handle_reply(Duration::ZERO, member, &reply);
             }
         }
-        !merge.poll_requests(TICK).is_empty()
+        !merge.poll_requests(now).is_empty()
     };
-    assert_eq!([Duration::ZERO, STALL_TIMEOUT].map(has_fallback), [false, true]);
+    assert!(!has_fallback(Duration::ZERO, local_time / 2));
+    assert!(has_fallback(local_time, local_time / 2));
+    assert!(!has_fallback(local_time, TICK));
 }
 
 #[test]
