@@ -6,5 +6,4 @@
 - **Fix:** A retraction's job also preempts a running job that has 2 or more of the pushes that it defers. A preemption withdraws no version.
 - **Test:** `a_retraction_cancels_a_burst_that_has_the_successor`, and the script of this name.
 - **Cost:** One more version, and the burst waits for its merge.
-- **What remains:** A slot that a rollback, a team's deactivation or a shared contribution ties to others is still merged with the burst, as
-  `retraction_with_second_slot_waits_for_burst` shows. A job for all tied slots has not been tried. It needs new rules in the simulation's oracle.
+- **Later:** A slot that a team's deactivation or a shared contribution tied to others was still merged with the burst, until [groups of writes](cuts.md#retractions).

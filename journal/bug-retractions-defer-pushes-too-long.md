@@ -7,3 +7,5 @@
   The exception is gone.
 - **Test:** `a_stream_of_retractions_defers_pushes_for_a_bounded_time`, and `NoStarvation`.
 - **Cost:** After those 2 s, a further retraction is merged with the rest of the burst.
+
+[One rule](cuts.md#retractions) has since replaced the limits of this fix, and its test.

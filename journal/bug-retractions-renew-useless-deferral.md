@@ -10,3 +10,5 @@
 - **Cost:** If retractions of unpublished pushes cancel every such job sooner, the node withdraws its version, as under any stream that outpaces its merges.
 
 A burst whose merge takes longer than the gaps between retractions is still cancelled by each of them, which is the limit of promise 25.
+
+[One rule](cuts.md#retractions) has since replaced the limits of this fix, and its test.

@@ -8,3 +8,5 @@
   so a faster stream still leaves all merge time to the burst. A longer timeout was rejected, since it would serve the retracted contribution for longer.
 - **Test:** `spaced_retractions_alternate_with_a_long_burst_and_withdraw_no_version`, and the script of this name.
 - **Cost:** A steady stream of retractions slows a long burst by up to two of their merges for each 2 s of its own.
+
+[One rule](cuts.md#retractions) has since replaced the limits of this fix.

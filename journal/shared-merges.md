@@ -88,7 +88,7 @@ The first version waited only for a transfer whose extrapolated end was near. It
 
 Commit `5ccd313` waits for a quarter of a local merge without sums, at most 4 s, and only after a shared merge. **It was reverted.** Promise 25 says
 that a missing payload delays no other push, and with that commit one slow upload delays every other push by 4 s for as long as it lasts.
-A design that keeps the promise would let the members of a cell agree on their next set, or pace merges regardless of transfers. Neither was built.
+A design that keeps the promise would let the members of a cell agree on their next set, or pace merges regardless of transfers. [Both were built later](cuts.md).
 On 40 machines, with one run on different machines for each, the revert changed the maximum little (21.7 s both times), and the median from 5.5 to 6.3 s.
 
 What remains is the processor. The last payload of a burst of 880 MB is verified after about 19 s, where the link needs 8 s.

@@ -5,7 +5,7 @@ Trigger: while 8 large adapters are merged, a team replaces an adapter, pushes t
 retracts the replaced adapter.
 Expected: node 0 serves the retraction before the burst, or within 1 s plus 3 times the time of a retraction without
 pushes. All times are CPU seconds of node 0.
-With the bug: `Slots::find_successors` advances no slot that shares a contribution, so all writes are merged together.
+With the bug: a retraction's job advances no slot that shares a contribution, so all writes are merged together.
 Control: the successor has one slot.
 """
 

@@ -6,7 +6,7 @@ an admin runs `retract --team`. Another team pushes small deltas in the other re
 The order of records is random, so this is repeated for up to 6 teams.
 Expected: after the heal, each node of the other region drops all 30 contributions in one version.
 With the bug: a node that has the team's batch of deactivations and a part of its tombstones starts a retraction's job.
-`find_successors` advances only the slots whose tombstone has arrived, and defers the rest of the same batch.
+A retraction's job advances only the slots whose tombstone has arrived, and defers the rest of the same batch.
 Control: the other team pushes only once, before the heal.
 """
 
