@@ -334,8 +334,8 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
         }
         !merge.poll_requests(now).is_empty()
     };
-    assert!(!has_fallback(Duration::ZERO, local_time / 2));
-    assert!(has_fallback(local_time, local_time / 2));
+    assert!(!has_fallback(Duration::ZERO, local_time / 2 + TICK));
+    assert!(has_fallback(local_time, local_time / 2 + TICK));
     assert!(!has_fallback(local_time, TICK));
 }
 

@@ -38,7 +38,7 @@ pub(in crate::publish) struct Follower {
     /// How long a ready write waits for a cut. `None` unless the node shares the pool's merges.
     cut_timeout: Option<Duration>,
     merge_times: VecDeque<Duration>,
-    /// When the last job ended.
+    /// When the last job succeeded.
     idle_time: Duration,
 
     groups: Vec<ReadyGroup>,
@@ -80,9 +80,10 @@ impl Follower {
 
     /// `duration` is that of the job, and `output` its result unless it failed.
     pub fn end_job(&mut self, now: Duration, duration: Duration, output: Option<MergeOutput>) {
-        (self.idle_time, self.has_changed) = (now, true);
+        self.has_changed = true;
         self.proposed_keys.clear();
         let Some(output) = output else { return };
+        self.idle_time = now;
         let local_time = output.local_time.filter(|_| output.is_sharing);
         self.cut_timeout = local_time.map(|time| time.clamp(CUT_TIMEOUTS.start, CUT_TIMEOUTS.end));
         self.merge_times.truncate(MERGE_TIME_SAMPLE_COUNT - 1);

@@ -112,7 +112,13 @@ fn a_proposed_write_becomes_a_cut_at_once_and_a_late_member_hears_it() {
 impl Follower {
     /// Returns a follower whose last merge was shared and ended at `end_time`.
     fn create_idle(end_time: Duration) -> Self {
-        let (mut follower, hash) = (Self::default(), Hash::default());
+        let mut follower = Self::default();
+        follower.finish_shared_job(end_time);
+        follower
+    }
+
+    fn finish_shared_job(&mut self, end_time: Duration) {
+        let hash = Hash::default();
         let output = MergeOutput {
             set_digest: hash,
             model_hash: hash,
@@ -120,8 +126,7 @@ impl Follower {
             local_time: Some(MERGE_TIME),
             is_sharing: true,
         };
-        follower.end_job(end_time, MERGE_TIME, Some(output));
-        follower
+        self.end_job(end_time, MERGE_TIME, Some(output));
     }
 
     fn set_pushes(&mut self, now: Duration, ready: &[u8], pending: &[u8]) {
@@ -188,7 +193,7 @@ fn a_member_that_hears_no_cut_merges_its_overdue_writes_alone() {
     follower.set_pushes(START + STEP, &[1, 2], &[]);
     assert_eq!(follower.list_deferred(deadline - STEP, false), None);
     assert_eq!(follower.list_deferred(deadline, false), Some(vec![2]));
-    follower.end_job(deadline + MERGE_TIME, MERGE_TIME, None);
+    follower.finish_shared_job(deadline + MERGE_TIME);
     assert_eq!(follower.list_deferred(deadline + MERGE_TIME, false), None);
     assert_eq!(follower.list_deferred(deadline + MERGE_TIME + CUT_ROUND_TRIP, false), Some(vec![]));
 }
@@ -198,7 +203,7 @@ fn the_timeout_of_a_write_to_a_slot_of_the_running_job_does_not_restart_at_its_p
     let (mut follower, end_time) = (Follower::create_idle(Duration::ZERO), START + MERGE_TIME);
     follower.set_pushes(START, &[1], &[]);
     assert_eq!(follower.list_deferred(START, false), Some(vec![]));
-    follower.end_job(end_time, MERGE_TIME, None);
+    follower.finish_shared_job(end_time);
     follower.record_publication();
     follower.set_pushes(end_time, &[1], &[]);
     assert_eq!(follower.list_deferred(START + CUT_TIMEOUTS.start, false), Some(vec![]));
