@@ -61,7 +61,7 @@ came 0.5 s later. So the upload is the slowest stage before the merge. [upload-c
 
 **The client claims no hash.** Each frame has the checksum of its decoded bytes and the entry node computes the hash anyway, so the
 claim protected nothing. The client hashes its copy of the base during the upload, and withholds the trailer until that matches.
-Frame checksums can't replace that: a tensor that equals a wrong copy is not sent at all.
+Frame checksums can't replace that: a tensor that equals a wrong copy is not sent at all. [client-slot-cache.md](client-slot-cache.md) later replaced that hash with a checksum.
 
 **A duplicate is found by a sample of the canonical form.** Two other ways were rejected without being built. Hashing during the
 upload ends after an adapter's upload does. Comparing the first stored chunk misses the same payload in another encoding.
