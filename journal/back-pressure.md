@@ -36,6 +36,8 @@ after 48 s. These are single runs of a debug build on a loaded machine. The heav
 
 ## What remains
 
+[Turns between teams](payload-order.md#teams) have since replaced the precedence, and that file has the causes of the slow drain.
+
 - The goal was twice the normal latency, and the onset misses it by far: with four regions it reached 18 s after the second step. Uploads share
   an entry node's link equally, and chunks cross regions in order of arrival.
 - Slow links between all regions throttle nobody in the uploading region, since no node can tell them from one slow region.

@@ -24,6 +24,8 @@ dropping them, hears its neighbors' announcements, and selects the payload of wh
 
 ## Remaining costs
 
+[Later changes](payload-order.md#slow-nodes) address the first and the third.
+
 - The requests of the 2 to 3 s before the saturation still arrive. They took about 25 s of the simulated slow node's link.
 - A payload that a write waits for is never deferred. If the slow region is the only other one, writes are acknowledged at its rate.
 - In one model run of real nodes at 4 Mbit/s, a slow node served push 0 until push 30, and was then 5 to 9 behind. A slow region of 3 among 9 nodes without

@@ -83,6 +83,10 @@ impl Fleet {
         let timeout = Duration::from_secs(600);
         self.world.run_for(Duration::from_secs(10)).unwrap();
         self.world.wait_until(Check::Convergence, timeout, World::check_convergence).unwrap();
+        self.take_completed_latencies()
+    }
+
+    fn take_completed_latencies(&mut self) -> [Vec<Duration>; 2] {
         let mut latencies = [Vec::new(), Vec::new()];
         for ack in std::mem::take(&mut self.world.workload.acks) {
             let versions = &self.world.oracle.versions;
@@ -108,7 +112,8 @@ fn a_team_at_three_times_the_capacity_waits_and_others_keep_their_latency() {
         let normal = fleet.take_latencies();
         // The onset is admitted like any burst, and drains within this time.
         fleet.run_load(70, 3);
-        fleet.world.workload.acks.clear();
+        let [onset, _] = fleet.take_completed_latencies();
+        assert!(onset.last() < Some(&Duration::from_secs(10)), "{onset:?} at the onset");
         let admitted_count = fleet.run_load(50, 3);
         assert!((20..50).contains(&admitted_count), "{admitted_count} of 150 pushes were admitted");
         for (normal, loaded) in normal.iter().zip(fleet.take_latencies()) {

@@ -91,6 +91,7 @@ pub struct FleetReport {
     pub push_ack_times: Vec<Duration>,
     pub push_fleet_times: Vec<Duration>,
     /// The part of each time to fleet that exceeds the time of a first-in, first-out link at `--min-rate`.
+    /// The slow nodes do not count.
     pub push_excess_times: Vec<Duration>,
     pub retraction_fleet_times: Vec<Duration>,
     /// The time of one delta through the slowest downlink, without latency or queueing.
@@ -187,6 +188,7 @@ impl World {
                 interface.upload_rate = interface.download_rate;
             }
         }
+        self.oracle.versions.slow_nodes = slow_nodes.to_vec();
         self.network.queue_limit = settings.queue_limit;
         self.start_joined_fleet()?;
         let pool_id = self.create_pool_everywhere("measured")?;
@@ -253,7 +255,7 @@ impl World {
         let mut times = Vec::from_iter(acks.into_iter().map(|ack| {
             link_end = link_end.max(ack.attempt.first_byte_time)
                 + Duration::from_secs_f64(get_pushed_size(&ack.attempt.request) / rate as f64);
-            self.oracle.versions.last_addition[&ack.subject_id].saturating_sub(link_end)
+            self.oracle.versions.last_fast_addition[&ack.subject_id].saturating_sub(link_end)
         }));
         times.sort_unstable();
         times

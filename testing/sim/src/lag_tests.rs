@@ -16,7 +16,7 @@ const PAYLOAD_SIZE: u64 = 2_000_000;
 const PUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// A payload takes 4 push intervals at this rate.
 const SLOW_RATE: f64 = 500e3;
-const WARMUP_PUSH_COUNT: usize = 90;
+const PUSH_COUNT: usize = 120;
 /// A node misses the pushes during the transfer of its version and of the next one, which are 8 at best.
 const MAX_MISSED_COUNT: usize = 20;
 
@@ -70,15 +70,17 @@ impl Fleet {
         self.payload_hashes.iter().rev().take_while(|hash| !is_served(hash)).count()
     }
 
-    /// Asserts that every node serves a recent push, once the requests from before its saturation have arrived.
+    /// Asserts that every node serves a recent push at all times.
     fn assert_nodes_advance(&mut self) {
-        (0..WARMUP_PUSH_COUNT).for_each(|_| self.replace_slot());
-        let mut counts = Vec::new();
-        for _ in 0..30 {
+        for index in 0..PUSH_COUNT {
             self.replace_slot();
-            counts.extend(self.world.list_nodes().map(|node| self.count_missed_pushes(node)).max());
+            let counts =
+                Vec::from_iter(self.world.list_nodes().map(|node| self.count_missed_pushes(node)));
+            assert!(
+                counts.iter().all(|count| *count <= MAX_MISSED_COUNT),
+                "nodes have missed {counts:?} pushes after push {index}"
+            );
         }
-        assert!(counts.iter().all(|count| *count <= MAX_MISSED_COUNT), "{counts:?}");
         self.wait_for_convergence();
     }
 
@@ -143,4 +145,20 @@ fn a_fleet_whose_merges_are_all_slow_stays_ready() {
     fleet.world.scenario.merge_time = Duration::from_secs(300);
     assert_eq!(fleet.list_unready_nodes_after_push(&[]), [0; 0]);
     assert!(fleet.world.list_nodes().all(|node| fleet.count_missed_pushes(node) == 1));
+}
+
+#[test]
+fn the_nearest_region_advances_under_replacements_if_it_is_slow() {
+    let mut fleet = Fleet::start(9, 3);
+    fleet.world.network.limit_region_ingress(1, SLOW_RATE);
+    fleet.assert_nodes_advance();
+}
+
+/// Every write needs a replica there, and a replica defers nothing.
+#[test]
+#[should_panic(expected = "nodes have missed")]
+fn known_bug_a_slow_region_of_two_stops_advancing_under_replacements() {
+    let mut fleet = Fleet::start(16, 2);
+    fleet.world.network.limit_region_ingress(1, SLOW_RATE);
+    fleet.assert_nodes_advance();
 }

@@ -122,8 +122,8 @@ impl Core {
                 self.close_link(link);
             }
         }
-        let is_lagging = self.transfers.is_lagging();
-        let has_new_delegate = self.peers.update_delegate(is_lagging, self.context.now);
+        let slowness = self.transfers.get_slowness(self.context.now);
+        let has_new_delegate = self.peers.update_delegate(slowness, self.context.now);
         let has_new_report = self.catch_up.poll_start_report(self.context.now);
         let is_heartbeat_due = self.peers.poll_heartbeat(self.context.now);
         if is_heartbeat_due {

@@ -8,6 +8,15 @@ use std::time::Duration;
 
 use super::{Peers, directory::mix_bits, links::Link};
 
+/// Why peers should prefer other nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slowness {
+    /// A neighbor imports for it.
+    Node,
+    /// No neighbor would be faster, so it names itself as its delegate.
+    Region,
+}
+
 impl Peers {
     /// Returns, for each of `stripe_count` stripes, how many members this node comes after its
     /// importer. `key` must be the same on every node that fetches the payload.
@@ -33,7 +42,7 @@ impl Peers {
         let get_distance = move |rank: usize| {
             let distance = (own_rank + member_count - rank) % member_count;
             if distance == 0 {
-                return u32::from(self.delegate_key.is_some());
+                return u32::from(self.is_delegating());
             }
             let mut links = self.iter_local_links(now).filter(|link| link.peer_key == keys[rank]);
             let is_own_stripe = match links.next() {
@@ -63,14 +72,21 @@ impl Peers {
         self.delegate_key
     }
 
-    /// Selects a neighbor that is not slow if this node `is_lagging`. Returns whether that has changed.
-    pub fn update_delegate(&mut self, is_lagging: bool, now: Duration) -> bool {
+    /// Returns whether another node imports this node's stripes.
+    pub fn is_delegating(&self) -> bool {
+        self.delegate_key.is_some_and(|key| key != self.get_own_key())
+    }
+
+    /// Selects a neighbor that is not slow for a slow node. Returns whether that has changed.
+    pub fn update_delegate(&mut self, slowness: Option<Slowness>, now: Duration) -> bool {
+        let is_lagging = slowness == Some(Slowness::Node);
         let candidates =
             self.iter_local_links(now).filter(|link| is_lagging && !link.is_peer_slow());
         let keys = candidates.map(|link| link.peer_key);
         let delegate_key = keys.max_by_key(|key| {
             (Some(*key) == self.delegate_key, mix_bits(key ^ self.get_own_key()))
         });
+        let delegate_key = delegate_key.or(slowness.map(|_| self.get_own_key()));
         std::mem::replace(&mut self.delegate_key, delegate_key) != delegate_key
     }
 
@@ -150,7 +166,7 @@ mod tests {
     #[test]
     fn a_neighbor_imports_for_a_slow_member() {
         let mut nodes = create_region();
-        assert!(nodes[0].update_delegate(true, Duration::ZERO));
+        assert!(nodes[0].update_delegate(Some(Slowness::Node), Duration::ZERO));
         let delegate_key = nodes[0].get_delegate_key();
         nodes[1..].iter_mut().for_each(|peers| receive_summary(peers, 1, delegate_key));
         assert_eq!(count_imported_stripes(&nodes)[0], 0);
@@ -160,7 +176,8 @@ mod tests {
     fn a_member_whose_neighbors_are_all_slow_keeps_its_stripes() {
         let peers = &mut create_region()[0];
         (2..=MEMBER_COUNT).for_each(|index| receive_summary(peers, index, Some(0)));
-        assert!(!peers.update_delegate(true, Duration::ZERO));
+        peers.update_delegate(Some(Slowness::Node), Duration::ZERO);
+        assert!(!peers.is_delegating());
     }
 
     #[test]

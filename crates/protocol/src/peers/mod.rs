@@ -19,6 +19,7 @@ use mergemesh_crdt::FleetFacts;
 pub use self::membership::{MemberSelection, RemovalError, SilentMember};
 pub(crate) use self::{
     directory::{BucketHashes, mix_bits, toggle_checksum},
+    importers::Slowness,
     links::{Link, LinkHealth, Links},
     membership::Membership,
     overlay::MemberFilter,

@@ -103,7 +103,7 @@ impl Announcer {
         }
         self.unannounced.insert(transfer.get_payload_id());
         // A slow node only receives, except for chunks that may be its region's only copy.
-        let is_slow = view.peers.get_delegate_key().is_some() && transfer.seed_link.is_none();
+        let is_slow = view.peers.is_delegating() && transfer.seed_link.is_none();
         transfer
             .unannounced
             .extend(indexes.iter().filter(|index| !is_slow || transfer.route.is_imported(**index)));

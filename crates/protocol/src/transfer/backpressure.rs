@@ -13,13 +13,14 @@ use mergemesh_types::{PayloadId, count_chunks};
 
 use super::{
     Transfers,
-    state::{Phase, Transfer},
+    pace::is_widely_held,
+    state::Phase,
     tuning::{
         BURST_DURATION, CONGESTED_BACKLOG, MAX_CONGESTION_TIME, MAX_RETRY_AFTER, RATE_SAMPLE_COUNT,
         RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
     },
 };
-use crate::{peers::Links, wire::Availability};
+use crate::peers::Links;
 
 /// The refusal of a push before its upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,19 +94,6 @@ impl Backpressure {
             false => time.saturating_sub(elapsed),
         };
     }
-}
-
-/// Returns whether most neighbors in this region, or most of those in others, have the whole payload.
-pub(super) fn is_widely_held(links: &Links, transfer: &Transfer) -> bool {
-    [false, true].into_iter().any(|is_remote_region| {
-        let neighbors = links.iter().filter(|(_, link)| {
-            link.is_remote_region() == is_remote_region && link.is_peer_caught_up()
-        });
-        let is_complete = |id| transfer.holders.get(id) == Some(&Availability::Complete);
-        let complete_count = neighbors.clone().filter(|(id, _)| is_complete(*id)).count();
-        // One of them may be the entry node.
-        complete_count > (neighbors.count() / 2).max(1)
-    })
 }
 
 impl Transfers {

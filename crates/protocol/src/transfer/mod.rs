@@ -97,7 +97,7 @@ pub(crate) use self::{
 use crate::{
     ChunkSet,
     blobs::Blobs,
-    peers::{Links, Peers},
+    peers::{Links, Peers, Slowness},
 };
 
 #[derive(Default)]
@@ -121,8 +121,6 @@ pub(crate) struct Transfers {
     last_decoding_end: Duration,
     /// Until when the node is [saturated](saturation).
     saturation_end: Option<Duration>,
-    /// Whether, during that time, neighbors in its region have completed a payload that it deferred.
-    is_saturated_alone: bool,
 }
 
 /// What transfers read.
@@ -143,9 +141,9 @@ impl Transfers {
             || self.is_saturated()
     }
 
-    /// Returns whether this node receives payloads more slowly than its neighbors.
-    pub fn is_lagging(&self) -> bool {
-        self.pace.is_lagging() || self.is_saturated_alone
+    /// Returns whether this node, or its whole region, receives payloads more slowly than its neighbors.
+    pub fn get_slowness(&self, now: Duration) -> Option<Slowness> {
+        self.pace.get_slowness(now)
     }
 
     pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {

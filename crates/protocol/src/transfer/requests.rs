@@ -10,8 +10,9 @@ use super::{
     saturation::has_stalled,
     state::Transfer,
     tuning::{
-        FAILED_SOURCE_TIMEOUT_COUNT, MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_REQUEST_COST,
-        MIN_REQUEST_TIMEOUT, OUTPACED_LINK_FACTOR, SLOW_LINK_BYTES_PER_SECOND,
+        FAILED_SOURCE_TIMEOUT_COUNT, LOCAL_WINDOW, MAX_LOCAL_QUEUE_TIME, MAX_SILENCE,
+        MAX_TIMEOUT_DOUBLINGS, MIN_LOCAL_WINDOW, MIN_REQUEST_COST, MIN_REQUEST_TIMEOUT,
+        OUTPACED_LINK_FACTOR, SLOW_LINK_BYTES_PER_SECOND,
     },
 };
 use crate::{LinkId, peers::Links};
@@ -26,6 +27,10 @@ pub(super) struct Requests {
     pub last_backlog_delivery: Duration,
     /// When the node last stored a chunk that it lacked, of any blob.
     pub last_new_chunk: Duration,
+    /// By how many chunks the region's window is below [`LOCAL_WINDOW`], because this node's link is slow.
+    window_reduction: u64,
+    /// The time that the last chunk from this region took, also if its request was withdrawn.
+    last_local_latency: Duration,
 }
 
 /// A peer from which this node requests chunks.
@@ -43,6 +48,8 @@ pub(super) struct Source {
     chunk_duration: Option<Duration>,
     /// When the latest request that it has answered was sent. Chunks arrive in that order.
     last_answered_request: Duration,
+    /// When the first of the requests was sent that were withdrawn since its last timely answer.
+    first_withdrawn_request: Option<Duration>,
 }
 
 struct Request {
@@ -55,9 +62,11 @@ impl Source {
         self.timeout_count >= FAILED_SOURCE_TIMEOUT_COUNT
     }
 
-    fn get_timeout(&self, now: Duration, round_trip: Duration) -> Duration {
+    /// `queue_time` is what this node's own link may add to any request.
+    fn get_timeout(&self, now: Duration, round_trip: Duration, queue_time: Duration) -> Duration {
         let timeout = (4 * self.latency).max(MIN_REQUEST_TIMEOUT + 4 * round_trip);
         let timeout = timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+        let timeout = timeout.max(4 * queue_time);
         if now > self.last_delivery + MAX_SILENCE { timeout.min(MAX_SILENCE) } else { timeout }
     }
 
@@ -108,6 +117,23 @@ impl Requests {
         self.sources.entry(link).or_default()
     }
 
+    /// Returns how many chunks may be in flight from this node's region.
+    pub fn get_local_window(&self) -> u64 {
+        LOCAL_WINDOW - self.window_reduction
+    }
+
+    /// Adapts the region's window to the latency of a chunk that has arrived from it.
+    pub fn record_local_latency(&mut self, link: LinkId, key: &ChunkKey, now: Duration) {
+        let source = self.get_source(link);
+        let sent_at = source.requests.get(key).map(|request| request.sent_at);
+        let Some(sent_at) = sent_at.or(source.first_withdrawn_request) else { return };
+        self.last_local_latency = (now - sent_at).min(MAX_SILENCE);
+        self.window_reduction = match self.last_local_latency > MAX_LOCAL_QUEUE_TIME {
+            true => (self.window_reduction + 1).min(LOCAL_WINDOW - MIN_LOCAL_WINDOW),
+            false => self.window_reduction.saturating_sub(1),
+        };
+    }
+
     /// Notes that a chunk has arrived on the open `link`. Returns whether it was requested there.
     pub fn finish_request(&mut self, link: LinkId, key: ChunkKey, now: Duration) -> bool {
         let source = self.get_source(link);
@@ -119,7 +145,7 @@ impl Requests {
         source.chunk_duration =
             Some(source.chunk_duration.map_or(duration, |known| (known * 7 + duration) / 8));
         source.last_answered_request = source.last_answered_request.max(request.sent_at);
-        source.timeout_count = 0;
+        (source.timeout_count, source.first_withdrawn_request) = (0, None);
         true
     }
 
@@ -169,7 +195,17 @@ impl Requests {
                 links.is_remote_region(*link)
                     && source.is_path_slow(now, sent_at, idle_chunk_duration)
             };
-            if now > sent_at + source.get_timeout(now, links.get_round_trip(*link)) && !is_excused {
+            let is_local = !links.is_remote_region(*link);
+            let queue_time =
+                self.last_local_latency * u32::from(is_local && now < last_delivery + MAX_SILENCE);
+            if now > sent_at + source.get_timeout(now, links.get_round_trip(*link), queue_time)
+                && !is_excused
+            {
+                // If nothing arrives, this node's own link may be the cause, and requests would only fill it.
+                if is_local && now > last_delivery + MIN_REQUEST_TIMEOUT {
+                    self.window_reduction = LOCAL_WINDOW - MIN_LOCAL_WINDOW;
+                }
+                source.first_withdrawn_request.get_or_insert(sent_at);
                 withdrawn.extend(std::mem::take(&mut source.requests).into_keys());
                 source.bytes_in_flight = 0;
                 source.timeout_count += 1;

@@ -17,7 +17,7 @@ use super::{
         SKIPPED_TRANSFER_DELAY,
     },
 };
-use crate::{ChunkSet, peers::Links, wire::Availability};
+use crate::{ChunkSet, peers::Links};
 
 /// The missing payloads of one slot, of which any would advance it.
 pub(crate) struct SlotBacklog {
@@ -100,7 +100,6 @@ impl Transfers {
             self.saturation_end = Some(now + SATURATION_DURATION);
         }
         self.saturation_end.take_if(|end_time| now > *end_time);
-        self.is_saturated_alone &= self.is_saturated();
         if !was_saturated && !self.is_saturated() {
             return;
         }
@@ -110,25 +109,15 @@ impl Transfers {
             let start_time = transfer.supply.last_progress.max(transfer.resumed_at);
             !transfer.is_deferred && has_stalled(now, start_time, last_delivery)
         };
+        let mut fetched_ids = BTreeSet::new();
         for backlog in backlogs.iter().filter(|_| self.is_saturated()) {
             let transfers = backlog.payload_ids.iter().filter_map(|id| self.table.get(id));
-            // A complete file that lacks links goes first, or newer payloads would displace them forever.
-            let is_fetching_links = |transfer: &Transfer| {
-                let blocking = self.table.get_blocking_transfer(&transfer.get_payload_id());
-                transfer.phase == Phase::Waiting
-                    && blocking.is_some_and(|it| it.has_holder() && !is_stalled(&it))
-            };
-            if transfers.clone().any(is_fetching_links) {
-                let others = transfers.filter(|it| it.phase != Phase::Waiting);
-                deferred_ids.extend(others.map(Transfer::get_payload_id));
-                continue;
-            }
-            deferred_ids.extend(select_deferred(
-                view.links,
-                &Vec::from_iter(transfers),
-                is_stalled,
-            ));
+            let ids = select_deferred(view.links, &Vec::from_iter(transfers), is_stalled);
+            fetched_ids.extend(backlog.payload_ids.iter().filter(|id| !ids.contains(id)));
+            deferred_ids.extend(ids);
         }
+        // Two slots with the same payloads could otherwise each defer the other's selection.
+        let deferred_ids = &deferred_ids - &fetched_ids;
         let is_saturated = self.is_saturated();
         let backlog_ids = BTreeSet::from_iter(backlogs.iter().flat_map(|it| &it.payload_ids));
         let waiting = self.table.iter().filter(|it| it.phase == Phase::Waiting);
@@ -149,10 +138,6 @@ impl Transfers {
                 && !awaited_ids.contains(&payload_id);
             if is_deferred && transfer.has_holder() {
                 transfer.supply.last_queued = now;
-                let complete_holders = transfer.holders.iter().filter(|(link, availability)| {
-                    **availability == Availability::Complete && !view.links.is_remote_region(**link)
-                });
-                self.is_saturated_alone |= complete_holders.count() >= 2;
             }
             if std::mem::replace(&mut transfer.is_deferred, is_deferred) && !is_deferred {
                 transfer.resumed_at = now;

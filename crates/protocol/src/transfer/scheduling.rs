@@ -24,11 +24,9 @@ impl Transfers {
         ignores_shortage: impl Fn(&PayloadId) -> bool,
     ) {
         self.announcer.flush_wants(context, view.links, &self.table);
-        if !std::mem::take(&mut self.queue.is_dirty) {
-            return;
-        }
-        self.seedings.reset_lookaheads();
-        if self.queue.is_empty() {
+        if !std::mem::take(&mut self.queue.is_dirty)
+            || self.queue.is_empty() && self.seedings.is_empty()
+        {
             return;
         }
         let (now, has_ticked) = (context.now, std::mem::take(&mut self.queue.has_ticked));
@@ -36,12 +34,14 @@ impl Transfers {
         let lookahead = Lookahead::new(self.backpressure.get_peak_rate().unwrap_or(0.0));
         let mut pass = Pass::new(context, view, &mut self.requests, lookahead, has_ticked);
         pass.is_saturated = is_saturated;
-        let (mut previous, mut active_count) = (None, 0);
+        let (mut previous, mut previous_deadline, mut active_count) = (None, Duration::ZERO, 0);
         while active_count < MAX_ACTIVE_TRANSFERS
             && let Some((key @ (deadline, payload_id), is_changed)) =
                 self.queue.visit_next(previous)
         {
             previous = Some(key);
+            let deadlines = std::mem::replace(&mut previous_deadline, deadline)..deadline;
+            self.seedings.claim_lookahead(deadlines, &mut pass.lookahead, now);
             // A dependency may evict what its dependents may.
             let may_evict =
                 !has_eviction_failed && self.table.iter_dependents(payload_id).next().is_some();
@@ -60,14 +60,14 @@ impl Transfers {
             });
             if is_active {
                 if let Some(transfer) = self.table.get_mut(&payload_id) {
-                    pass.lookahead.subtract_claim(transfer, now);
-                    self.seedings.limit_lookaheads(deadline, pass.lookahead);
+                    pass.lookahead.subtract_transfer(transfer, now);
                 }
                 active_count += 1;
             } else {
                 self.queue.remove_key(&key);
             }
         }
+        self.seedings.claim_lookahead(previous_deadline..Duration::MAX, &mut pass.lookahead, now);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, view: TransferView) {
@@ -81,6 +81,9 @@ impl Transfers {
         (self.queue.is_dirty, self.queue.has_ticked) = (true, true);
         self.announcer.flush_announcements(context, view, &mut self.table);
         self.seedings.handle_tick(context, view, &self.table);
+        for transfer in self.table.iter_mut().filter(|it| !it.holders.is_empty()) {
+            self.pace.check_lateness(context.now, view.links, transfer);
+        }
         self.postpone_queued_payloads(context.now);
         self.sample_backlogs(context.now, view.links);
         self.subscriptions.update_upstreams(
@@ -105,6 +108,9 @@ impl Transfers {
         link: LinkId,
         key: ChunkKey,
     ) {
+        if view.links.is_open(link) && !view.links.is_remote_region(link) {
+            self.requests.record_local_latency(link, &key, context.now);
+        }
         if view.links.is_open(link) && self.requests.finish_request(link, key, context.now) {
             self.reopen_chunk(key);
         }

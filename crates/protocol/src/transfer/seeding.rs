@@ -2,14 +2,14 @@
 //! chunks on. If it told all of them, each would fetch the same chunks from it, and its uplink would
 //! carry the payload several times before the region had one copy.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use mergemesh_types::{PayloadId, StoredBlob, count_chunks};
 
 use super::{
     TransferView,
     announcer::broadcast_availability,
-    lookahead::Lookahead,
+    lookahead::{Claim, Lookahead},
     state::{compute_initial_deadline, get_nominal_duration},
     table::TransferTable,
     tuning::{
@@ -37,13 +37,18 @@ struct Seeding {
     postponement: Duration,
     /// What the more urgent transfers have left.
     lookahead: Lookahead,
+    claim: Claim,
 }
 
 impl Seeding {
+    fn count_confirmed_chunks(&self) -> u64 {
+        u64::from(count_chunks(self.blob.size)) - self.unconfirmed.len()
+    }
+
     /// Returns the next chunk to assign, unless it is beyond the lookahead.
     fn get_next_index(&self) -> Option<u32> {
         let chunk_count = count_chunks(self.blob.size);
-        let limit = self.lookahead.get_index_limit(u64::from(chunk_count) - self.unconfirmed.len());
+        let limit = self.lookahead.get_index_limit(self.count_confirmed_chunks());
         // A small payload delays the others little.
         let is_exempt = chunk_count <= SUBSCRIBED_CHUNK_COUNT && self.postponement.is_zero();
         self.unassigned.min().filter(|index| *index < limit || is_exempt)
@@ -76,7 +81,7 @@ impl Seedings {
 
     pub fn get_turn(&self, payload_id: &PayloadId) -> Option<Turn> {
         let &Seeding { blob, deadline, postponement, .. } = self.seedings.get(payload_id)?;
-        Some(Turn { blob, deadline, postponement })
+        Some(Turn { blob, deadline, postponement, is_active: true })
     }
 
     pub fn postpone_seeding(&mut self, payload_id: &PayloadId, delay: Duration) {
@@ -86,14 +91,22 @@ impl Seedings {
         }
     }
 
-    pub fn reset_lookaheads(&mut self) {
-        self.limit_lookaheads(Duration::ZERO, Lookahead::default());
-    }
-
-    /// Gives the seedings after `deadline` the `lookahead` that the transfers up to it have left.
-    pub fn limit_lookaheads(&mut self, deadline: Duration, lookahead: Lookahead) {
-        for seeding in self.seedings.values_mut().filter(|it| it.deadline > deadline) {
-            seeding.lookahead = lookahead;
+    /// Gives the seedings with a deadline in `deadlines` their parts of `lookahead`, the most urgent first.
+    pub fn claim_lookahead(
+        &mut self,
+        deadlines: Range<Duration>,
+        lookahead: &mut Lookahead,
+        now: Duration,
+    ) {
+        let mut seedings = Vec::from_iter(
+            self.seedings.values_mut().filter(|it| deadlines.contains(&it.deadline)),
+        );
+        seedings.sort_by_key(|seeding| seeding.deadline);
+        for seeding in seedings {
+            let confirmed_count = seeding.count_confirmed_chunks();
+            (seeding.lookahead, seeding.claim.announced_count) =
+                (*lookahead, seeding.unconfirmed.len());
+            lookahead.subtract_upload(&mut seeding.claim, confirmed_count, now);
         }
     }
 
@@ -155,6 +168,7 @@ impl Seedings {
                     deadline: compute_initial_deadline(&blob, context.now),
                     postponement: Duration::ZERO,
                     lookahead: Lookahead::default(),
+                    claim: Claim::default(),
                 },
             );
         }

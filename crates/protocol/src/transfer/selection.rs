@@ -11,8 +11,8 @@ use rand::RngExt;
 
 use super::{
     TransferView,
-    backpressure::is_widely_held,
     lookahead::Lookahead,
+    pace::is_widely_held,
     relays::bypass_relays,
     requests::Requests,
     route::get_stripe_index,
@@ -122,8 +122,10 @@ impl<'a> Pass<'a> {
             // A seeded chunk is the region's only copy, so it does not wait for other transfers.
             Some(seed_link) if seed_link == link => free_size,
             _ if free_size < MIN_REFILL_COUNT * CHUNK_SIZE as u64 => 0,
-            _ => free_size
-                .min((LOCAL_WINDOW * CHUNK_SIZE as u64).saturating_sub(self.local_bytes_in_flight)),
+            _ => free_size.min(
+                (self.lookahead.scale_window(self.requests.get_local_window()) * CHUNK_SIZE as u64)
+                    .saturating_sub(self.local_bytes_in_flight),
+            ),
         }
     }
 

@@ -56,6 +56,8 @@ pub(super) struct Transfer {
     pub backlog_time: Option<Duration>,
     /// Whether its progress has been compared with that of the neighbors.
     pub is_compared: bool,
+    /// Since when most neighbors in this region have been ahead, and since when most of those in others.
+    pub neighbor_end_times: [Option<Duration>; 2],
     pub supply: Supply,
     pub suspension: Suspension,
 }
@@ -161,6 +163,7 @@ impl Transfer {
             resumed_at: now,
             backlog_time: None,
             is_compared: false,
+            neighbor_end_times: [None; 2],
             supply: Supply::new(now),
             suspension: Suspension::default(),
         }

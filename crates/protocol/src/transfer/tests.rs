@@ -710,7 +710,11 @@ fn a_node_is_slow_if_most_neighbors_are_complete_long_before_it() {
                 vec![(file.blob, Availability::Complete)],
             );
         }
-        assert_eq!(transfers.is_lagging(), expected, "{present_count}, {complete_count}");
+        assert_eq!(
+            transfers.get_slowness(context.now).is_some(),
+            expected,
+            "{present_count}, {complete_count}"
+        );
     }
 }
 

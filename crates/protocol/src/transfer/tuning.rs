@@ -177,6 +177,15 @@ pub const LAGGING_SCORE: u32 = 2;
 /// A slow node recovers after keeping up with at most three payloads.
 pub const MAX_LAG_SCORE: u32 = 4;
 
+/// A node or a region is slow if a payload takes this many times as long as for most neighbors.
+pub const LATE_FACTOR: u32 = 3;
+/// A shorter delay may be a lost packet or a busy disk.
+pub const MIN_LATENESS: Duration = Duration::from_millis(600);
+/// The source region is ahead of the others by up to a second.
+pub const MIN_REGION_LATENESS: Duration = Duration::from_secs(2);
+/// Peers try such a node again after this long without a late payload.
+pub const SLOWNESS_DURATION: Duration = Duration::from_secs(60);
+
 // Back-pressure
 
 /// Spans several ticks and chunks, so that one batch of chunks is not taken for a rate.
@@ -215,6 +224,10 @@ pub const MAX_ACTIVE_TRANSFERS: usize = 64;
 /// The bytes in flight from the whole region, in chunks. It keeps the link busy, and an urgent blob
 /// queues behind 6 MiB at most.
 pub const LOCAL_WINDOW: u64 = 24;
+/// That window shrinks while chunks take longer than this, so a slow link has no queue of many seconds.
+pub const MAX_LOCAL_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// One chunk is requested while the other arrives.
+pub const MIN_LOCAL_WINDOW: u64 = 2;
 /// In chunks. A neighbor's reading, sending and this node's writing can then overlap.
 pub const MIN_LOCAL_LINK_WINDOW: u64 = 4;
 /// A busy link gets a request only when this many chunks fit its window, which saves messages.

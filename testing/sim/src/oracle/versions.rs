@@ -33,6 +33,9 @@ pub(crate) struct Versions {
     pub last_removal: HashMap<Hash, Duration>,
     /// A node that a measurement strikes with a fault, and whose versions these times omit.
     pub unmeasured_node: Option<usize>,
+    /// Like `last_addition`, without the `slow_nodes`.
+    pub last_fast_addition: HashMap<Hash, Duration>,
+    pub slow_nodes: Vec<usize>,
 }
 
 /// A peer, and its records when a link to it opened.
@@ -245,6 +248,10 @@ impl World {
             observation.published_slots.entry(pool_id).or_default().extend(histories);
         }
         let (versions, now) = (&mut self.oracle.versions, self.now);
+        if !versions.slow_nodes.contains(&node) {
+            let added = subtract_sets(set, previous_set);
+            versions.last_fast_addition.extend(added.map(|entry| (entry.contribution_id, now)));
+        }
         if versions.unmeasured_node != Some(node) {
             let add_time = |entry: &Contribution| (entry.contribution_id, now);
             versions.last_addition.extend(subtract_sets(set, previous_set).map(add_time));

@@ -1,7 +1,7 @@
 //! A slow path, a long queue and a hung decoder.
 
 use super::*;
-use crate::transfer::tuning::MAX_SILENCE;
+use crate::transfer::{SlotBacklog, tuning::MAX_SILENCE};
 
 const REMOTE: u64 = FIRST_REMOTE_INDEX;
 
@@ -211,4 +211,36 @@ fn a_node_that_fetches_alone_waits_for_the_importers_once() {
         }
     }
     assert_eq!(complete_count, 8);
+}
+
+#[test]
+fn two_slots_with_the_same_payloads_do_not_defer_both() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+    let [first, second] = [1, 2].map(|seed| {
+        let blob = create_file(seed, 4).blob;
+        transfers.fetch_blob(context, view, blob.get_payload());
+        transfers.handle_have(context, view, LinkId(1), vec![(blob, Availability::Complete)]);
+        blob.get_payload_id()
+    });
+    let backlogs = [vec![first, second], vec![second, first]]
+        .map(|payload_ids| SlotBacklog { payload_ids, is_outpaced: true });
+    advance_time(context, 3000);
+    transfers.update_saturation(context.now, view, &Default::default(), &backlogs, |_| false);
+    assert!(transfers.is_saturated());
+    assert!(!transfers.is_deferred(&first) || !transfers.is_deferred(&second));
+}
+
+#[test]
+fn an_importer_stops_waiting_for_an_upstream_peer_that_has_no_transfer() {
+    let (context, peers, blobs) = (&mut create_context(), create_peers(&[REMOTE]), create_blobs());
+    let (view, link) = (create_view(&peers, &blobs), LinkId(REMOTE));
+    let (mut importer, file) = start_import(context, view, 4);
+    Transfers::default().handle_chunk_request(context, view, link, file.blob, &[2], true);
+    let [(_, Message::CancelStripe { payload_id, stripe_index }), ..] = take_messages(context)[..]
+    else {
+        panic!("the request was dropped silently")
+    };
+    importer.handle_cancel_stripe(link, payload_id, stripe_index);
+    assert_eq!(take_requests(&mut importer, context, view), [(REMOTE, 2)]);
 }

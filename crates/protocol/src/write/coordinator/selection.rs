@@ -242,7 +242,7 @@ pub(crate) fn select_intended_replicas(context: &mut Context, links: &Links) -> 
 }
 
 /// Returns the best eligible peer: in this region before others, then one whose member key
-/// `is_intended`, then the nearest, and then one that is not slow.
+/// `is_intended`, then one that is not slow, and then the nearest.
 fn select_peer(
     context: &mut Context,
     links: &Links,
@@ -260,8 +260,8 @@ fn select_peer(
             is_quiet,
             link.is_remote_region(),
             !is_intended(link.get_peer_key()),
-            distance,
             link.is_peer_slow(),
+            distance,
             context.rng.random::<u32>(),
             *id,
         );
