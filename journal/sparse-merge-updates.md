@@ -31,7 +31,9 @@ engine limited to AVX2. Its times varied by a factor of two, so BLAKE3's share s
 | Keeping the trimmed deltas in memory | 40 of them are larger than the sums. A chained payload decodes its predecessor anyway. |
 | Mapping the base | [Measured before](merge-engine.md#what-failed). Its copy and checksum are 5% of an adapter's replacement (loaded). |
 
-No time was measured on an idle machine yet.
+In single runs of `train-local` on an idle machine with AVX2, a node's stripe thread took 62 CPU s for 60 writes at `64031bfa`, 22 at `24aae5dc` and 17.2 at
+`c2a065e0`. That is 0.29 s a write, so **the budget is missed**. These figures include encoding the patches, and the gains of fewer versions and of a faster
+decoder. `time_merges` has not run on an idle machine, so no change above has a time of its own.
 
 ## Copies of the sums
 
