@@ -59,5 +59,6 @@ its end, promise 32 forbids every version. Without the exclusion, 1 of 150 seeds
 ## What went wrong
 
 - A write to a slot of the running job restarted its timeout at that job's publication. Behind a silent proposer it then exceeded `NoStarvation` (seed 88005 on `3e1e2a36`).
+  So did a write that arrived during the first shared job after a local one (seed 4126). Both now count from the start of that job.
 - After two retractions had cancelled two jobs in `train-local`, a node computed 37 stripes for the third. The probable cause is that the cancelled jobs had used up
   its wait for peers. A job now keeps half of the time of a local merge.

@@ -42,6 +42,8 @@ pub(in crate::publish) struct Follower {
     idle_time: Duration,
 
     groups: Vec<ReadyGroup>,
+    /// The start of a job that has just ended, if `groups` did not follow the writes during it.
+    untracked_time: Option<Duration>,
     pending_keys: BTreeSet<WriteKey>,
     /// The items of the last job, and its start. Later writes to them have waited at most since then.
     job: (BTreeSet<Item>, Duration),
@@ -81,6 +83,7 @@ impl Follower {
     /// `duration` is that of the job, and `output` its result unless it failed.
     pub fn end_job(&mut self, now: Duration, duration: Duration, output: Option<MergeOutput>) {
         self.has_changed = true;
+        self.untracked_time = self.groups.is_empty().then(|| now.saturating_sub(duration));
         self.proposed_keys.clear();
         let Some(output) = output else { return };
         self.idle_time = now;
@@ -100,6 +103,7 @@ impl Follower {
     /// Replaces the unpublished writes. Both are empty if the next job can follow no cut.
     pub fn set_writes(&mut self, now: Duration, groups: Vec<WriteGroup>, pending_ids: &[Hash]) {
         let previous = std::mem::take(&mut self.groups);
+        let first_time = self.untracked_time.take().unwrap_or(now);
         let ready_times = BTreeMap::from_iter(
             previous
                 .iter()
@@ -107,7 +111,11 @@ impl Follower {
         );
         self.groups = Vec::from_iter(groups.into_iter().map(|writes| {
             let times = writes.items.iter().filter_map(|item| ready_times.get(item).copied());
-            ReadyGroup { ready_time: times.min().unwrap_or(now), keys: list_keys(&writes), writes }
+            ReadyGroup {
+                ready_time: times.min().unwrap_or(first_time),
+                keys: list_keys(&writes),
+                writes,
+            }
         }));
         self.pending_keys = pending_ids.iter().map(|id| WriteKey::new(id, true)).collect();
         self.has_changed = true;

@@ -114,6 +114,7 @@ impl Follower {
     fn create_idle(end_time: Duration) -> Self {
         let mut follower = Self::default();
         follower.finish_shared_job(end_time);
+        follower.set_pushes(end_time, &[], &[]);
         follower
     }
 
@@ -205,6 +206,14 @@ fn the_timeout_of_a_write_to_a_slot_of_the_running_job_does_not_restart_at_its_p
     assert_eq!(follower.list_deferred(START, false), Some(vec![]));
     follower.finish_shared_job(end_time);
     follower.record_publication();
+    follower.set_pushes(end_time, &[1], &[]);
+    assert_eq!(follower.list_deferred(START + CUT_TIMEOUTS.start, false), Some(vec![]));
+}
+
+#[test]
+fn the_timeout_of_a_write_includes_its_wait_for_the_first_shared_job() {
+    let (mut follower, end_time) = (Follower::default(), START + MERGE_TIME);
+    follower.finish_shared_job(end_time);
     follower.set_pushes(end_time, &[1], &[]);
     assert_eq!(follower.list_deferred(START + CUT_TIMEOUTS.start, false), Some(vec![]));
 }
