@@ -42,6 +42,27 @@ remove that, but a merge reads by tile. A fifth class would save 2% of the flags
 Real weights do better than the generated ones that the coding was tuned on: [1.02 to 1.09](../docs/encodings.md#sizes), for the start of the embedding and three layers of SmolLM2-135M-Instruct.
 F32 checkpoints keep their byte planes: a step of 1e-5 takes 15.8 bits for an entropy of 14.9, and 18.8 against a base 8 steps' lengths away.
 
+## Speed
+
+[The manual](../docs/encodings.md#the-time-of-a-chain) has the times, from an idle AMD EPYC with AVX2. Runs of one build differed by up to 45%. AVX-512 was tested, but not timed on an idle machine.
+
+| Nanoseconds for each element of a link, as the median of 3 runs | Steps of 1e-6 | 1e-5 | 9e-5 |
+|---|---|---|---|
+| The first bitmaps, in `3c1d1580` | 0.53 | 1.09 | 1.12 |
+| **Differences of bits instead of ordinals, escapes as a list, no check for each link, and one load for several words of raw bits** | 0.32 | 0.55 | 0.85 |
+
+Those four changes were timed together. A replacement reads the old and then the new payload of a tile, and the thread keeps each frame's base and checkpoint. With one link, both take 2.15 ns instead of 1.27 + 1.78.
+
+| Step | Bound | Measured |
+|---|---|---|
+| A link at 1e-5: about 290 instructions for 64 elements, at 4 a cycle and 3 GHz | 0.38 | 0.55 |
+| Verifying without a link: BLAKE3 and the base's copy, estimated from the profile | 1.4 | 2.8 |
+| Encoding against one link: the goal was 1.0 | | 2.95 |
+
+So a link's time does not follow its changes: classifying the references and placing the flags is half of a sparse link, whatever changed. Only the last step visits just the changed elements, below one in 24.
+The encoder misses its goal threefold. It copies two files from the page cache, decodes its reference, computes and hashes the F32 deltas, and writes the flags, of which none is much over a quarter.
+Mapping the base instead of copying it is the largest step left for every reader. Without BMI2, a link took 2.9 ns, before the portable loops skipped zeros.
+
 ## Adapters are not chained
 
 In the harness's runs, BF16 factors have 10.9 bits of entropy alone, and 5.9 to 7.6 given their predecessors. So a successor would be 30 to 45% smaller, and adapters miss the limit of 1.3. I estimate that at 1 MB of the

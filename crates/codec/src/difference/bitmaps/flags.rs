@@ -51,7 +51,8 @@ fn deposit_bits<S: Simd>(simd: S, mut bits: u64, mut mask: u64) -> u64 {
         return unsafe { std::arch::x86_64::_pdep_u64(bits, mask) };
     }
     let mut result = 0;
-    while mask != 0 {
+    bits &= !u64::MAX.unbounded_shl(mask.count_ones());
+    while bits != 0 {
         result |= (bits & 1) << mask.trailing_zeros();
         (bits, mask) = (bits >> 1, mask & (mask - 1));
     }
@@ -60,16 +61,16 @@ fn deposit_bits<S: Simd>(simd: S, mut bits: u64, mut mask: u64) -> u64 {
 
 /// Reverses [`deposit_bits`].
 #[inline(always)]
-fn extract_bits<S: Simd>(simd: S, bits: u64, mut mask: u64) -> u64 {
+fn extract_bits<S: Simd>(simd: S, bits: u64, mask: u64) -> u64 {
     #[cfg(target_arch = "x86_64")]
     if simd.level().as_avx2().is_some() {
         // SAFETY: that level includes BMI2.
         return unsafe { std::arch::x86_64::_pext_u64(bits, mask) };
     }
-    let mut result = 0;
-    for index in 0..mask.count_ones() {
-        result |= (bits >> mask.trailing_zeros() & 1) << index;
-        mask &= mask - 1;
+    let (mut result, mut ones) = (0, bits & mask);
+    while ones != 0 {
+        result |= 1 << keep_low_bits(mask, ones.trailing_zeros() as usize).count_ones();
+        ones &= ones - 1;
     }
     result
 }
