@@ -132,6 +132,8 @@ fn print_summary(reports: &[Report]) {
     println!("faults of an owner during a version: {owner_fault_count}");
     println!("decodings: {}", sum(|report| report.decoding_count));
     println!("bindings: {}", sum(|report| report.binding_count));
+    println!("chained uploads: {}", sum(|report| report.chained_upload_count));
+    println!("rebases: {}", sum(|report| report.rebase_count));
     println!("finalizations: {}", sum(|report| report.finalization_count));
     println!("evictions: {}", sum(|report| report.eviction_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());

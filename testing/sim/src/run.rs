@@ -49,6 +49,8 @@ pub struct Report {
     pub wrong_summary_count: u64,
     /// Files that a node held by a binding, before or without its own decoding.
     pub binding_count: u64,
+    pub chained_upload_count: u64,
+    pub rebase_count: u64,
     pub finalization_count: u64,
     pub dial_count: u64,
     pub fault_counts: BTreeMap<Fault, u64>,

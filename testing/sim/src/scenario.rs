@@ -55,6 +55,8 @@ pub struct Scenario {
     pub odd_upload_probability: f64,
     /// The share of the uploads that are encoded, as adapters and checkpoints are.
     pub encoded_upload_share: f64,
+    /// The share of the pushes that are chained to an earlier payload of their team, if the node allows it.
+    pub chained_upload_share: f64,
     /// Whether one node computes wrong thresholds in each decoding.
     pub has_faulty_verifier: bool,
     pub faults: Vec<Fault>,
@@ -113,6 +115,10 @@ pub enum Defect {
     SkipDecoding,
     /// Every node computes the same wrong thresholds.
     WrongSummaries,
+    /// Reports the file of a rebase as durable without an fsync.
+    SkipRebaseSync,
+    /// Fails every rebase, so that a retracted link stays.
+    FailRebases,
     /// Hides a broadcast retraction from the state machine.
     DropTombstone,
     SkipDeletion,
@@ -276,6 +282,7 @@ impl Scenario {
             },
             encoded_upload_share: choose_option(rng, &[0.0, 0.5, 0.9]),
             has_faulty_verifier: seed % 5 == 4,
+            chained_upload_share: [0.0, 0.4, 0.0, 0.95][(seed % 4) as usize],
             has_upgrade: seed % 7 == 6,
             is_scale_test: false,
             defect: None,
@@ -308,6 +315,7 @@ impl Scenario {
             max_payload_size: 1_000_000,
             odd_upload_probability: 0.0,
             encoded_upload_share: 0.0,
+            chained_upload_share: 0.0,
             has_faulty_verifier: false,
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),

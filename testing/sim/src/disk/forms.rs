@@ -1,4 +1,6 @@
-//! Encoded files, which may need a base, and growing files, whose size is not known yet.
+//! Encoded files, which may need a base and a reference, and growing files, whose size is not known yet.
+
+use std::collections::BTreeSet;
 
 use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, StoredBlob, StoredForm};
 
@@ -29,10 +31,22 @@ impl File {
         self.form == Some(StoredForm::Growing)
     }
 
-    /// Returns the payload without which the file's content cannot be decoded.
-    pub fn get_base_hash(&self) -> Option<Hash> {
+    fn get_blob(&self) -> StoredBlob {
         // A file without a valid chunk has only its trailer.
-        Some(self.content.unwrap_or(self.describe_blob(self.initial_hash)).get_base()?.hash)
+        self.content.unwrap_or(self.describe_blob(self.initial_hash))
+    }
+
+    pub fn get_base_hash(&self) -> Option<Hash> {
+        Some(self.get_blob().get_base()?.hash)
+    }
+
+    pub fn get_reference_hash(&self) -> Option<Hash> {
+        Some(self.get_blob().get_reference()?.hash)
+    }
+
+    /// Iterates over the payloads without which the file's content cannot be decoded.
+    pub fn iter_dependency_hashes(&self) -> impl Iterator<Item = Hash> + use<> {
+        self.get_blob().iter_dependencies().map(|dependency| dependency.hash)
     }
 }
 
@@ -49,17 +63,44 @@ impl Disk {
             .is_some_and(|blob| blob.is_canonical() || self.decoded_hashes.contains(&blob.hash))
     }
 
-    /// Returns whether `predicate` holds for a file of the payload, and for one of each base that it needs.
+    /// Returns whether `predicate` holds for a file of the payload, and for one of each base and link
+    /// that it needs.
     pub fn has_copy(&self, hash: Hash, predicate: &dyn Fn(&File) -> bool) -> bool {
-        self.iter_copies(hash).any(|file| {
-            predicate(file)
-                && file.get_base_hash().is_none_or(|base| self.has_copy(base, predicate))
-        })
+        self.has_acyclic_copy(hash, predicate, &mut Vec::new())
     }
 
-    /// Iterates over the files that cannot be decoded without the payload `base_hash`.
-    pub fn iter_dependents(&self, base_hash: Hash) -> impl Iterator<Item = &File> {
-        self.files.values().filter(move |file| file.get_base_hash() == Some(base_hash))
+    /// `dependent_hashes` are the payloads that need `hash`, and so cannot be its links.
+    fn has_acyclic_copy(
+        &self,
+        hash: Hash,
+        predicate: &dyn Fn(&File) -> bool,
+        dependent_hashes: &mut Vec<Hash>,
+    ) -> bool {
+        let is_cycle = dependent_hashes.contains(&hash);
+        dependent_hashes.push(hash);
+        let has_copy = !is_cycle
+            && self.iter_copies(hash).any(|file| {
+                predicate(file)
+                    && (file.iter_dependency_hashes())
+                        .all(|other| self.has_acyclic_copy(other, predicate, dependent_hashes))
+            });
+        dependent_hashes.pop();
+        has_copy
+    }
+
+    /// Returns `hash`, and each payload that one of its files may need.
+    pub fn list_needed_hashes(&self, hash: Hash) -> BTreeSet<Hash> {
+        let (mut hashes, mut unvisited) = (BTreeSet::from([hash]), vec![hash]);
+        while let Some(hash) = unvisited.pop() {
+            let dependencies = self.iter_copies(hash).flat_map(File::iter_dependency_hashes);
+            unvisited.extend(dependencies.filter(|hash| hashes.insert(*hash)));
+        }
+        hashes
+    }
+
+    /// Iterates over the files that cannot be decoded without the payload `hash`.
+    pub fn iter_dependents(&self, hash: Hash) -> impl Iterator<Item = &File> {
+        self.files.values().filter(move |file| file.iter_dependency_hashes().any(|it| it == hash))
     }
 
     /// Gives a growing file at least `size` bytes. Returns false if the disk is full.
@@ -76,7 +117,7 @@ impl Disk {
     /// The first operation that names a growing file by its final blob allocates the rest of it, and
     /// writes its trailer. Returns false if the disk is full.
     pub fn seal_file(&mut self, BlobFile { blob, file_id }: BlobFile) -> bool {
-        if !matches!(blob.form, StoredForm::Encoded { .. }) {
+        if !matches!(blob.form, StoredForm::Encoded { .. } | StoredForm::Chained { .. }) {
             return true;
         }
         let has_room = self.extend_growing_file(file_id, blob.size);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mergemesh_protocol::{DecodeFailure, Event, SlotPush, WriteRequest, is_bindable};
 use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, StoredForm};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::{Defect, clients::Attempt, disk::MAX_PACKED_SIZE, world::World};
 
@@ -39,8 +39,34 @@ pub(super) fn describe_rebased_blob(payload: BlobRef, base: BlobRef) -> StoredBl
 }
 
 impl World {
+    /// Chains a push to its team's latest payload that the node accepts, or sometimes to any. That of a
+    /// repeated push may be its own successor.
+    fn draw_chained_blob(&mut self, attempt: &Attempt, payload: BlobRef) -> Option<StoredBlob> {
+        let (WriteRequest::Push { pool_id, requester, .. }
+        | WriteRequest::SlotPush(SlotPush { pool_id, requester, .. })) = &attempt.request
+        else {
+            return None;
+        };
+        let share = self.scenario.chained_upload_share;
+        (payload.size > MAX_PACKED_SIZE && share > 0.0 && self.draw_bool(share)).then_some(())?;
+        let count = if share < 1.0 && self.draw_bool(0.1) { usize::MAX } else { 1 };
+        let process = self.hosts[attempt.node].process.as_ref()?;
+        let base = process.observation.ledger.get_base(pool_id).filter(|base| *base != payload)?;
+        let references = self.workload.iter_team_payloads(*pool_id, &requester.team).filter(|it| {
+            *it != payload
+                && process.core.check_reference(pool_id, &requester.team, Some(*it)).is_ok()
+        });
+        let reference = references.take(count).choose(&mut self.rng)?;
+        self.check_chained_upload(attempt.node);
+        Some(describe_encoding(payload, Some(base), Some(reference), ("a chained difference", 0.12)))
+    }
+
     /// Draws the form of one upload, so the attempts and duplicates of a write differ in theirs.
     pub fn draw_stored_blob(&mut self, attempt: &Attempt, payload: BlobRef) -> StoredBlob {
+        if let Some(blob) = self.draw_chained_blob(attempt, payload) {
+            self.report.chained_upload_count += 1;
+            return blob;
+        }
         let (pool_id, encodings) = match &attempt.request {
             WriteRequest::Push { pool_id, .. }
             | WriteRequest::SlotPush(SlotPush { pool_id, .. }) => (Some(pool_id), &ENCODINGS[..]),

@@ -261,6 +261,7 @@ impl World {
             Effect::CloseLink { link } => self.close_link_gracefully(node, link),
             Effect::Send { link, message } => self.send_message(node, link, message),
             Effect::SendChunk { link, file, index, requested_name, deadline } => {
+                self.check_sent_chunk(node, file);
                 self.queue_chunk(node, link, file, index, requested_name, deadline);
             }
             Effect::CancelQueuedChunks { file_ids } => self.cancel_queued_chunks(node, &file_ids),

@@ -5,7 +5,7 @@ use mergemesh_types::{BlobFile, StoredBlob, count_chunks};
 use rand::RngExt;
 
 use super::encodings::describe_rebased_blob;
-use crate::{disk::Name, world::World};
+use crate::{Defect, disk::Name, world::World};
 
 impl World {
     pub(super) fn rebase_file(&mut self, node: usize, old_file: BlobFile, cause: RebaseCause) {
@@ -19,6 +19,7 @@ impl World {
             if !is_success {
                 world.hosts[node].disk.delete_file(file.file_id);
             }
+            world.report.rebase_count += u64::from(is_success);
             let new_file = is_success.then_some(file);
             world.deliver_event(node, Event::FileRebased { payload_id, cause, new_file });
         };
@@ -31,7 +32,9 @@ impl World {
         self.schedule_work(node, delay, move |world| {
             let is_read = !world.draw_io_error(node)
                 && world.find_unreadable_blob(node, payload_id).is_none();
-            match is_read && world.write_rebased_file(node, file, cause) {
+            let defect = world.scenario.defect;
+            match is_read && defect != Some(Defect::FailRebases) && world.write_rebased_file(node, file, cause) {
+                true if defect == Some(Defect::SkipRebaseSync) => verify(world, true),
                 true => world.sync_file(node, file, verify),
                 false => finish(world, false),
             }

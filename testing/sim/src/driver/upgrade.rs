@@ -185,6 +185,14 @@ impl World {
         }
     }
 
+    /// The previous release cannot read a chained file.
+    pub(super) fn check_chained_upload(&mut self, node: usize) {
+        if self.upgrade.is_in_progress && !self.is_in_new_fleet(node, &[]) {
+            let message = format!("node{node} accepts a chained upload before the finalization");
+            self.report_violation(Check::PreviousRelease, message);
+        }
+    }
+
     /// Returns whether `node` has no record, and no way to learn of a directory that has seen the upgrade.
     fn is_isolated_from_upgrade(&self, node: usize) -> bool {
         !self.hosts[node].disk.log.has_durable_record()

@@ -106,7 +106,7 @@ impl World {
                         was_unreadable || self.oracle.durability.destroyed_blobs.contains(hash);
                     loss.is_some_and(|loss| loss.time >= repair_start)
                         || was_lost && !self.can_supply_since(node, *hash, time)
-                        || self.hosts[node].disk.iter_copies(*hash).any(|file| file.was_damaged)
+                        || self.has_damaged_chain(node, *hash)
                 })
             })
     }

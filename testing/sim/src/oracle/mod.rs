@@ -5,6 +5,7 @@
 
 mod assignments;
 mod bindings;
+mod chains;
 mod channels;
 mod deletions;
 mod durability;
@@ -91,6 +92,8 @@ pub enum Check {
     SlotOrder,
     AtomicRollback,
     SafeEviction,
+    WholeChain,
+    RetractedLinkWithheld,
     ChannelResolves,
     KillLosesNothing,
     PendingCount,
@@ -121,6 +124,8 @@ pub(crate) struct Oracle {
     sealed_uploads: BTreeMap<Hash, Hash>,
     /// By payload hash, when its last upload ended.
     pub upload_times: BTreeMap<Hash, Duration>,
+    /// The payloads whose upload has ended more than once.
+    reuploaded_payloads: BTreeSet<Hash>,
     /// Every record that any node has sent or tried to store.
     ledger: Ledger,
     /// The payload hash and revision behind each contribution id.
@@ -203,6 +208,8 @@ pub(crate) struct Observation {
     unverified_files: BTreeSet<u64>,
     /// When the driver last reported a lack of disk space, and whether that was for a manifest.
     space_request: Option<(Duration, bool)>,
+    /// Since when each held link has been retracted, while no write has run on the process.
+    retracted_links: BTreeMap<Hash, Duration>,
     /// The refreshes and queries that have not been answered.
     requests: BTreeSet<RequestId>,
 }
@@ -411,6 +418,7 @@ impl World {
             self.check_channels(node);
             self.check_ready_node(node);
             self.check_false_alarm(node);
+            self.check_chains(node);
             self.check_link_count(node);
         }
     }

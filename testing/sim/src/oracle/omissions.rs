@@ -67,13 +67,9 @@ impl World {
         let host = &self.hosts[node];
         let core = host.process.as_ref().map(|process| &process.core);
         self.is_node_healthy(node)
-            && core.is_some_and(|core| {
-                core.is_caught_up() && core.get_file(&PayloadId(hash)).is_some()
-            })
-            && host.disk.iter_copies(hash).all(|file| {
-                file.is_intact()
-                    && !file.was_damaged
-                    && file.get_base_hash().is_none_or(|base| self.can_supply(node, base))
+            && host.disk.list_needed_hashes(hash).into_iter().all(|hash| {
+                core.is_some_and(|it| it.is_caught_up() && it.get_file(&PayloadId(hash)).is_some())
+                    && host.disk.iter_copies(hash).all(|it| it.is_intact() && !it.was_damaged)
             })
     }
 
@@ -130,7 +126,8 @@ impl World {
         }
         if let Event::FileUploaded { file, upload_key, .. } = event {
             let hash = file.get_payload_id().0;
-            self.oracle.upload_times.insert(hash, self.now);
+            let previous_time = self.oracle.upload_times.insert(hash, self.now);
+            self.oracle.reuploaded_payloads.extend(previous_time.map(|_| hash));
             self.oracle
                 .sealed_uploads
                 .extend(upload_key.map(|key| (key.get_provisional_id().0, hash)));
@@ -314,9 +311,8 @@ impl World {
         };
         // A payload that every node had evicted, or its lost base, may just have been uploaded again.
         let is_new = |id: &PayloadId| {
-            let base_hashes =
-                self.hosts[node].disk.iter_copies(id.0).filter_map(|it| it.get_base_hash());
-            let hashes = base_hashes.filter(|hash| self.lacks_payload(node, *hash)).chain([id.0]);
+            let needed_hashes = self.hosts[node].disk.list_needed_hashes(id.0).into_iter();
+            let hashes = needed_hashes.filter(|hash| self.lacks_payload(node, *hash)).chain([id.0]);
             let mut times = hashes.filter_map(|hash| self.oracle.upload_times.get(&hash));
             times.any(|time| self.now < *time + PAYLOAD_WAIT)
         };

@@ -29,7 +29,7 @@ impl World {
             hashes.extend(saved.map(|tag| tag.payload_hash));
         }
         hashes.retain(|hash| !process.observation.unreadable_blobs.contains(hash));
-        hashes.retain(|hash| host.disk.iter_copies(*hash).all(|file| !file.was_damaged));
+        hashes.retain(|hash| !self.has_damaged_chain(node, *hash));
         hashes
     }
 

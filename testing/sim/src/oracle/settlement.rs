@@ -137,14 +137,14 @@ impl World {
         }
     }
 
-    /// Returns whether a fault has destroyed the blob, or the base of a copy that is otherwise intact.
+    /// Returns whether a fault has destroyed the blob, or the base or a link of a copy that is otherwise intact.
     /// That may be the base of another pool with the same payload.
     fn is_destroyed(&self, hash: Hash) -> bool {
         let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
-        let copies = self.hosts.iter().flat_map(|host| host.disk.iter_copies(hash));
-        let mut base_hashes =
-            copies.filter(|file| file.is_intact()).filter_map(File::get_base_hash);
-        destroyed_blobs.contains(&hash) || base_hashes.any(|base| destroyed_blobs.contains(&base))
+        let disks = self.hosts.iter().map(|host| &host.disk);
+        let disks = disks.filter(|disk| disk.iter_copies(hash).any(File::is_intact));
+        let mut hashes = disks.flat_map(|disk| disk.list_needed_hashes(hash)).chain([hash]);
+        hashes.any(|hash| destroyed_blobs.contains(&hash))
     }
 
     /// Fails unless every node serves every saved write, with one model per pool.
@@ -252,6 +252,7 @@ impl World {
         let mut total_link_count = 0;
         for (node, process) in self.iter_processes() {
             self.check_files(node, process, &state)
+                .and_then(|()| self.check_final_chains(node, process))
                 .and_then(|()| self.check_resources(node, process, &state))
                 .and_then(|()| check_alarms(self, process, &state))
                 .map_err(|reason| format!("node{node} {reason}"))?;
@@ -331,10 +332,10 @@ impl World {
         };
         let served_blobs = list_served_blobs(process);
         let retained = state.retained.kept.union(&state.retained.evictable).chain(&served_blobs);
-        // A node also seeks the base of each encoded file that it keeps.
+        // A node also seeks the base and the reference of each encoded file that it keeps.
         let files = self.hosts[node].disk.files.values();
-        let base_hashes: Vec<_> = files.filter_map(|file| file.get_base_hash()).collect();
-        let damaged = retained.chain(&base_hashes).filter(|hash| {
+        let dependency_hashes: Vec<_> = files.flat_map(File::iter_dependency_hashes).collect();
+        let damaged = retained.chain(&dependency_hashes).filter(|hash| {
             core.get_transfer_idle_time(&PayloadId(**hash)).is_some()
                 && !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash))
         });

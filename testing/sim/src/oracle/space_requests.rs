@@ -78,7 +78,7 @@ impl World {
         } else {
             let mut files = self.hosts.iter().flat_map(|host| host.disk.files.values());
             self.is_needed_by_write(node, process, hash)
-                || files.any(|file| file.get_base_hash() == Some(hash))
+                || files.any(|file| file.iter_dependency_hashes().any(|other| other == hash))
         };
         if !is_allowed {
             let message =

@@ -124,6 +124,18 @@ impl Workload {
         }
     }
 
+    /// Iterates over the payloads that `team` has tried to push to the pool, the latest first.
+    pub fn iter_team_payloads(&self, pool_id: Hash, team: &str) -> impl Iterator<Item = BlobRef> {
+        let is_own =
+            move |push: &&Push| push.pool_id == pool_id && create_requester(push.team).team == team;
+        self.pushes.iter().rev().filter(is_own).map(|push| push.payload)
+    }
+
+    #[cfg(test)]
+    pub fn add_push(&mut self, push: Push) {
+        self.pushes.push(push);
+    }
+
     pub fn get_latest_payload(&self) -> Option<Hash> {
         self.pushes.last().map(|push| push.payload.hash)
     }
