@@ -21,6 +21,8 @@
 
 #[cfg(test)]
 mod backpressure_tests;
+#[cfg(test)]
+mod chain_tests;
 mod clients;
 mod cold_start;
 mod control_plane;

@@ -84,6 +84,9 @@ struct Overrides {
     /// Share the merges, whether or not the seed does
     #[arg(long)]
     sharing: bool,
+    /// Chain most pushes, with payloads that are large enough for that
+    #[arg(long)]
+    chains: bool,
     /// Add a deliberate bug, which the oracle must report
     #[arg(long)]
     defect: Option<Defect>,
@@ -95,6 +98,7 @@ impl Overrides {
             Some(node_count) => Scenario::create_scale_test(seed, node_count as usize),
             None => Scenario::generate_from_seed(seed),
         };
+        let scenario = if self.chains { scenario.with_chains() } else { scenario };
         let faults = self.faults.clone().unwrap_or(scenario.faults);
         let sharing = self.sharing.then(|| Sharing::generate_from_seed(seed, scenario.merge_time));
         Scenario { faults, sharing: sharing.or(scenario.sharing), defect: self.defect, ..scenario }

@@ -289,6 +289,17 @@ impl Scenario {
         }
     }
 
+    /// Chains most pushes, with payloads that are large enough for that, and many replacements.
+    pub fn with_chains(self) -> Self {
+        Self {
+            chained_upload_share: 0.95,
+            max_payload_size: self.max_payload_size.clamp(600_000, 3_000_000),
+            slot_request_share: self.slot_request_share.max(0.5),
+            mean_write_gap: self.mean_write_gap.min(Duration::from_millis(1200)),
+            ..self
+        }
+    }
+
     /// Returns a fleet in four regions that joins through one seed, under 50 writes a minute.
     pub fn create_scale_test(seed: u64, node_count: usize) -> Self {
         Self {

@@ -109,6 +109,34 @@ fn a_payload_that_is_lost_in_several_forms_raises_the_alarm_and_causes_no_traffi
 }
 
 #[test]
+fn chained_pushes_keep_every_promise_under_each_seeds_faults() {
+    let run_seed = |seed| {
+        run_scenario(
+            Scenario { node_count: 5, ..Scenario::generate_from_seed(seed).with_chains() },
+            None,
+        )
+        .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    };
+    let reports: Vec<_> = (0..20).into_par_iter().map(run_seed).collect();
+    assert!(reports.iter().map(|report| report.chained_upload_count).sum::<u64>() > 300);
+    assert!(reports.iter().map(|report| report.rebase_count).sum::<u64>() > 20);
+}
+
+#[test]
+fn the_oracle_reports_a_rebase_that_is_not_durable_or_never_succeeds() {
+    for (defect, check) in
+        [(Defect::SkipRebaseSync, Check::NoLostWrite), (Defect::FailRebases, Check::NoLeak)]
+    {
+        let is_reported = |seed| {
+            let scenario = create_slot_scenario(seed, Vec::new()).with_chains();
+            run_scenario(Scenario { defect: Some(defect), ..scenario }, None)
+                .is_err_and(|violation| violation.check == check)
+        };
+        assert!((0..20).into_par_iter().any(is_reported), "{defect:?}");
+    }
+}
+
+#[test]
 fn a_quorum_between_a_heal_and_a_crash_restarts_the_refusal_timeout() {
     run_scenario(Scenario::generate_from_seed(159000213), None).unwrap();
 }

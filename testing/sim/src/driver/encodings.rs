@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mergemesh_protocol::{DecodeFailure, Event, SlotPush, WriteRequest, is_bindable};
 use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob, StoredForm};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 
 use crate::{Defect, clients::Attempt, disk::MAX_PACKED_SIZE, world::World};
 
@@ -16,6 +16,8 @@ const ENCODINGS: [(&str, f64, bool); 4] = [
     ("a checkpoint's difference", 0.3, true),
     ("the same difference under another codec", 0.45, true),
 ];
+/// A team has several slots, so a reference is one of its last payloads. With a share of 1 it is the last.
+const REFERENCE_WINDOW: usize = 20;
 const DECODED_BYTES_PER_SECOND: f64 = 1e9;
 
 /// The name of an encoding determines its stored hash, together with its dependencies.
@@ -49,16 +51,22 @@ impl World {
         };
         let share = self.scenario.chained_upload_share;
         (payload.size > MAX_PACKED_SIZE && share > 0.0 && self.draw_bool(share)).then_some(())?;
-        let count = if share < 1.0 && self.draw_bool(0.1) { usize::MAX } else { 1 };
+        let is_random = share < 1.0 && self.draw_bool(0.1);
+        let window = if share < 1.0 { REFERENCE_WINDOW } else { 1 };
         let process = self.hosts[attempt.node].process.as_ref()?;
         let base = process.observation.ledger.get_base(pool_id).filter(|base| *base != payload)?;
-        let references = self.workload.iter_team_payloads(*pool_id, &requester.team).filter(|it| {
-            *it != payload
-                && process.core.check_reference(pool_id, &requester.team, Some(*it)).is_ok()
-        });
-        let reference = references.take(count).choose(&mut self.rng)?;
+        let earlier = self.workload.iter_team_payloads(*pool_id, &requester.team);
+        let references = (earlier.filter(|it| *it != payload).take(window))
+            .filter(|it| process.core.check_reference(pool_id, &requester.team, Some(*it)).is_ok());
+        let references = Vec::from_iter(references.take(if is_random { window } else { 1 }));
+        let reference = *references.choose(&mut self.rng)?;
         self.check_chained_upload(attempt.node);
-        Some(describe_encoding(payload, Some(base), Some(reference), ("a chained difference", 0.12)))
+        Some(describe_encoding(
+            payload,
+            Some(base),
+            Some(reference),
+            ("a chained difference", 0.12),
+        ))
     }
 
     /// Draws the form of one upload, so the attempts and duplicates of a write differ in theirs.

@@ -33,7 +33,10 @@ impl World {
             let is_read = !world.draw_io_error(node)
                 && world.find_unreadable_blob(node, payload_id).is_none();
             let defect = world.scenario.defect;
-            match is_read && defect != Some(Defect::FailRebases) && world.write_rebased_file(node, file, cause) {
+            match is_read
+                && defect != Some(Defect::FailRebases)
+                && world.write_rebased_file(node, file, cause)
+            {
                 true if defect == Some(Defect::SkipRebaseSync) => verify(world, true),
                 true => world.sync_file(node, file, verify),
                 false => finish(world, false),

@@ -189,7 +189,7 @@ impl World {
         self.damage_disk(node, |world| world.hosts[node].disk = disk);
     }
 
-    fn wipe_disk(&mut self, node: usize, downtime: Duration) {
+    pub fn wipe_disk(&mut self, node: usize, downtime: Duration) {
         let disk = Disk::new(Hash(self.rng.random()));
         self.replace_disk(node, disk, downtime);
     }

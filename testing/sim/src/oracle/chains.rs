@@ -37,19 +37,21 @@ impl World {
 
     pub(super) fn check_chains(&mut self, node: usize) {
         let now = self.now;
-        let Some(Process { core, observation, .. }) = self.hosts[node].process.as_deref_mut() else {
+        let Some(Process { core, observation, .. }) = self.hosts[node].process.as_deref_mut()
+        else {
             return;
         };
         let link_ids = core.iter_held_files().filter_map(|file| file.blob.get_reference_id());
         let link_hashes = Vec::from_iter(link_ids.map(|id| id.0));
         let is_writing = core.count_writes() + core.count_leases() > 0;
-        let retracted = link_hashes.iter().filter(|hash| {
-            !is_writing && is_retracted_everywhere(&observation.ledger, **hash)
-        });
+        let retracted = link_hashes
+            .iter()
+            .filter(|hash| !is_writing && is_retracted_everywhere(&observation.ledger, **hash));
         observation.retracted_links = retracted
             .map(|hash| (*hash, *observation.retracted_links.get(hash).unwrap_or(&now)))
             .collect();
-        if let Some(hash) = link_hashes.iter().find(|it| core.get_file(&PayloadId(**it)).is_none()) {
+        if let Some(hash) = link_hashes.iter().find(|it| core.get_file(&PayloadId(**it)).is_none())
+        {
             let message = format!("node{node} holds a payload without its link {hash:?}");
             self.report_violation(Check::WholeChain, message);
         }
@@ -79,7 +81,8 @@ impl World {
             let hash = file.get_payload_id().0;
             let get_reference = |id: &PayloadId| process.core.get_file(id)?.blob.get_reference_id();
             let links = Vec::from_iter(successors(file.blob.get_reference_id(), get_reference));
-            let is_needed = || ledger.iter_pools().any(|(id, _)| ledger.iter_blobs(id).any(|it| it == hash));
+            let is_needed =
+                || ledger.iter_pools().any(|(id, _)| ledger.iter_blobs(id).any(|it| it == hash));
             if links.is_empty() || !disk.has_intact_copy(hash) {
                 continue;
             } else if let Some(id) = links.iter().find(|id| is_retracted_everywhere(ledger, id.0)) {

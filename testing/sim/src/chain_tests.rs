@@ -1,0 +1,307 @@
+//! A slot whose payloads are chained, under the faults of each link.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{
+    Event, REPLICA_COUNT, RetentionConfig, SlotGuard, SlotPush, SlotTarget, WriteRequest,
+};
+use mergemesh_types::{BlobRef, Hash, StoredBlob, Weight};
+use rand::RngExt;
+
+use crate::{
+    Check, Defect, Scenario,
+    driver::Crash,
+    workload::{Push, create_requester, describe_payload},
+    world::World,
+};
+
+const NODE_COUNT: usize = 6;
+const PAYLOAD_SIZE: u64 = 8_000_000;
+const TEAM: u32 = 1;
+const STEP: Duration = Duration::from_millis(5);
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Two regions and one pool. By default a replaced payload expires at once, so only a chain keeps it.
+struct Fleet {
+    world: World,
+    pool_id: Hash,
+    pushes: Vec<Push>,
+}
+
+impl Fleet {
+    fn start(seed: u64) -> Self {
+        Self::start_with_period(seed, Duration::ZERO)
+    }
+
+    fn start_with_period(seed: u64, replaced_period: Duration) -> Self {
+        let scenario = Scenario {
+            region_count: 2,
+            disk_stall_probability: 0.0,
+            segment_size: 64 << 10,
+            scrub_interval: Duration::from_secs(10),
+            chained_upload_share: 1.0,
+            retention: RetentionConfig { replaced_period, ..Default::default() },
+            ..Scenario::create_scale_test(seed, NODE_COUNT)
+        };
+        let mut world = World::new(scenario, None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        world.run_for(Duration::from_secs(20)).unwrap();
+        Self { world, pool_id, pushes: Vec::new() }
+    }
+
+    fn start_with_chain(seed: u64, length: usize) -> Self {
+        let mut fleet = Self::start(seed);
+        for _ in 0..length {
+            fleet.replace_slot();
+            fleet.wait_for_convergence();
+        }
+        fleet
+    }
+
+    /// Sends the request through node 0, and returns at its acknowledgement.
+    fn write_request(&mut self, request: WriteRequest) {
+        let (world, deadline) = (&mut self.world, TIMEOUT);
+        world.workload.acks.clear();
+        world.send_request(0, request, 0);
+        let start_time = world.now;
+        while world.workload.acks.is_empty() {
+            assert!(world.now < start_time + deadline, "the write is not acknowledged");
+            world.advance_time(STEP).unwrap();
+        }
+    }
+
+    fn replace_slot(&mut self) {
+        let payload = BlobRef { hash: Hash(self.world.rng.random()), size: PAYLOAD_SIZE };
+        let push =
+            Push { pool_id: self.pool_id, payload, revision: 0, weight: Weight::ONE, team: TEAM };
+        self.pushes.push(push);
+        self.world.workload.add_push(push);
+        self.write_request(WriteRequest::SlotPush(SlotPush {
+            pool_id: self.pool_id,
+            payload,
+            revision: Some(0),
+            weight: None,
+            label: None,
+            details: describe_payload(payload),
+            requester: create_requester(TEAM),
+            target: SlotTarget::Named("run".into()),
+            is_staged: false,
+            guard: SlotGuard::default(),
+        }));
+    }
+
+    fn retract_step(&mut self, step: usize) {
+        self.write_request(self.pushes[step].create_retraction());
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        self.world.run_for(Duration::from_secs(seconds)).unwrap();
+    }
+
+    fn wait_for_convergence(&mut self) {
+        self.world.wait_until(Check::Convergence, TIMEOUT, World::check_convergence).unwrap();
+    }
+
+    fn wait_for_cleanup(&mut self) {
+        self.wait_for_convergence();
+        self.world.wait_until(Check::NoLeak, TIMEOUT, World::check_cleanup).unwrap();
+    }
+
+    fn get_blob(&self, node: usize, step: usize) -> Option<StoredBlob> {
+        let process = self.world.hosts[node].process.as_ref()?;
+        Some(process.get_file(self.pushes[step].payload.hash)?.blob)
+    }
+
+    /// Lists the steps of which the node's disk has a file.
+    fn list_stored_steps(&self, node: usize) -> Vec<usize> {
+        let disk = &self.world.hosts[node].disk;
+        let is_stored =
+            |step: &usize| disk.iter_copies(self.pushes[*step].payload.hash).next().is_some();
+        (0..self.pushes.len()).filter(is_stored).collect()
+    }
+
+    #[track_caller]
+    fn assert_stored_steps(&self, expected: impl IntoIterator<Item = usize>) {
+        let actual = Vec::from_iter((0..NODE_COUNT).map(|node| self.list_stored_steps(node)));
+        assert_eq!(actual, vec![Vec::from_iter(expected); NODE_COUNT]);
+    }
+
+    fn get_served_step(&self, node: usize) -> Option<usize> {
+        let version = self.world.hosts[node].process.as_ref()?.get_latest(&self.pool_id)?;
+        let payload_hash = version.contributions.first()?.payload_hash;
+        self.pushes.iter().position(|push| push.payload.hash == payload_hash)
+    }
+
+    fn damage_step(&mut self, node: usize, step: usize) {
+        let hash = self.pushes[step].payload.hash;
+        self.world.damage_disk(node, |world| {
+            let files = world.hosts[node].disk.files.values_mut();
+            for file in files.filter(|file| file.content_hash == Some(hash)) {
+                file.corrupt_chunks.insert(0);
+                file.was_damaged = true;
+            }
+        });
+    }
+
+    fn wipe_node(&mut self, node: usize) {
+        self.world.observe_disturbance();
+        self.world.wipe_disk(node, Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn an_expired_link_stays_without_a_rebase_until_the_chain_has_eight() {
+    let mut fleet = Fleet::start_with_chain(0, 8);
+    fleet.run_for(60);
+    fleet.assert_stored_steps(0..8);
+    assert_eq!(fleet.world.report.rebase_count, 0);
+    fleet.replace_slot();
+    fleet.wait_for_cleanup();
+    fleet.assert_stored_steps([8]);
+    assert_eq!(fleet.world.report.rebase_count, NODE_COUNT as u64);
+}
+
+#[test]
+fn pushes_that_outpace_the_rebases_start_a_new_chain() {
+    let mut fleet = Fleet::start(0);
+    (0..20).for_each(|_| fleet.replace_slot());
+    fleet.wait_for_cleanup();
+    assert_eq!(fleet.world.report.rebase_count, 0);
+    assert!(fleet.list_stored_steps(0).len() <= 4, "{:?}", fleet.list_stored_steps(0));
+}
+
+/// The pushes follow each other so fast that a node's links are not fsynced for their own sake.
+#[test]
+fn any_sole_replica_restores_the_chain_after_a_power_loss() {
+    for seed in 0..8 {
+        let mut fleet = Fleet::start(seed);
+        (0..4).for_each(|_| fleet.replace_slot());
+        let hash = fleet.pushes[3].payload.hash;
+        let is_replica = |node: &usize| {
+            let disk = &fleet.world.hosts[*node].disk;
+            disk.log.ledger.find_saved(fleet.pool_id, hash).is_some()
+                && disk.iter_copies(hash).any(|file| file.is_durable())
+        };
+        let replicas = Vec::from_iter(fleet.world.list_nodes().filter(is_replica));
+        let survivor = replicas[seed as usize % REPLICA_COUNT];
+        let crash = Crash { is_power_loss: true, downtime: Duration::from_secs(1) };
+        fleet.world.crash_process(survivor, crash);
+        (0..NODE_COUNT).filter(|node| *node != survivor).for_each(|node| fleet.wipe_node(node));
+        fleet.run_for(2);
+        fleet.wait_for_cleanup();
+        fleet.assert_stored_steps(0..4);
+        assert!((0..NODE_COUNT).all(|node| fleet.get_served_step(node) == Some(3)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_retracted_link_reaches_no_wiped_node_and_is_deleted_on_both_sides_of_a_partition() {
+    for step in 0..3 {
+        let mut fleet = Fleet::start_with_chain(step as u64, 4);
+        fleet.world.partition_regions(2, Duration::from_secs(40));
+        fleet.run_for(15);
+        fleet.retract_step(step);
+        let region = fleet.world.network.get_region(0);
+        let wiped =
+            (1..NODE_COUNT).find(|it| fleet.world.network.get_region(*it) == region).unwrap();
+        fleet.wipe_node(wiped);
+        for _ in 0..4000 {
+            fleet.world.advance_time(STEP).unwrap();
+            assert!(!fleet.list_stored_steps(wiped).contains(&step));
+        }
+        assert_eq!(fleet.list_stored_steps(0), Vec::from_iter(step + 1..4));
+        fleet.wait_for_cleanup();
+        fleet.assert_stored_steps(step + 1..4);
+    }
+}
+
+#[test]
+fn a_transfer_of_a_chain_continues_when_its_peers_rebase() {
+    for (step, delay) in (0..3).flat_map(|step| [3, 6, 10].map(|delay| (step, delay))) {
+        let mut fleet = Fleet::start_with_chain(delay, 4);
+        fleet.world.network.interfaces[5].download_rate = 400e3;
+        fleet.wipe_node(5);
+        fleet.run_for(delay);
+        assert_eq!(fleet.get_blob(5, 3), None);
+        fleet.retract_step(step);
+        fleet.wait_for_cleanup();
+        fleet.assert_stored_steps(step + 1..4);
+    }
+}
+
+#[test]
+fn a_failed_rebase_keeps_the_retracted_link_to_itself_and_raises_the_alarm() {
+    let mut fleet = Fleet::start_with_chain(0, 2);
+    fleet.world.scenario.defect = Some(Defect::FailRebases);
+    fleet.retract_step(0);
+    fleet.wipe_node(5);
+    let count_alarms =
+        |it: &mut Fleet| it.world.get_process(0).unwrap().core.get_counters().link_alarms;
+    fleet.run_for(60);
+    assert_eq!(count_alarms(&mut fleet), 0);
+    fleet.run_for(250);
+    assert_eq!((count_alarms(&mut fleet), fleet.list_stored_steps(0)), (1, vec![0, 1]));
+    assert_eq!(fleet.get_served_step(0), Some(1));
+    assert!(!fleet.list_stored_steps(5).contains(&0));
+    fleet.world.scenario.defect = None;
+    fleet.wait_for_cleanup();
+    fleet.assert_stored_steps([1]);
+}
+
+#[test]
+fn a_link_that_is_damaged_on_all_nodes_but_one_is_repaired() {
+    for step in 0..4 {
+        let mut fleet = Fleet::start_with_chain(step as u64, 4);
+        fleet.run_for(10);
+        fleet.world.observe_disturbance();
+        (1..NODE_COUNT).for_each(|node| fleet.damage_step(node, step));
+        fleet.run_for(30);
+        fleet.wait_for_cleanup();
+        let hash = fleet.pushes[3].payload.hash;
+        assert!(fleet.world.hosts.iter().all(|host| host.disk.has_intact_copy(hash)));
+    }
+}
+
+#[test]
+fn a_node_whose_retracted_link_is_damaged_gets_the_rebased_file_of_a_peer() {
+    let mut fleet = Fleet::start_with_chain(0, 3);
+    fleet.run_for(10);
+    fleet.world.observe_disturbance();
+    fleet.damage_step(5, 1);
+    fleet.retract_step(1);
+    fleet.wait_for_cleanup();
+    fleet.assert_stored_steps([2]);
+}
+
+#[test]
+fn a_write_that_lacks_space_has_the_links_rebased_away() {
+    let mut fleet = Fleet::start_with_chain(0, 4);
+    let event = Event::SpaceNeeded { size: PAYLOAD_SIZE, is_for_manifest: false };
+    fleet.world.deliver_event(5, event);
+    fleet.run_for(20);
+    assert_eq!([0, 5].map(|node| fleet.list_stored_steps(node)), [vec![0, 1, 2, 3], vec![3]]);
+    // The chains of the two nodes now differ, and the next payload extends both.
+    fleet.replace_slot();
+    fleet.wait_for_cleanup();
+    assert_eq!([0, 5].map(|node| fleet.list_stored_steps(node).len()), [5, 2]);
+}
+
+/// A chained payload takes 3 push intervals on the slow link, and the first of a chain 25.
+#[test]
+fn a_node_that_skips_links_on_a_slow_link_keeps_advancing() {
+    let mut fleet = Fleet::start_with_period(0, Duration::from_secs(60));
+    fleet.replace_slot();
+    fleet.wait_for_convergence();
+    fleet.world.network.interfaces[5].download_rate = 320e3;
+    let mut served_steps = Vec::new();
+    for _ in 0..5 {
+        for _ in 0..60 {
+            fleet.replace_slot();
+            fleet.run_for(1);
+        }
+        served_steps.push(fleet.get_served_step(5).unwrap());
+    }
+    assert!(served_steps.is_sorted_by(|a, b| a < b) && served_steps[4] > 200, "{served_steps:?}");
+    fleet.wait_for_cleanup();
+}
