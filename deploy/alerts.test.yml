@@ -244,6 +244,19 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: Under 15% of the data directory's disk is free.
+  - name: a kept retracted link fires until its alarms end
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_link_alarms_total{instance="a"}', values: 0x4 1x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MergemeshRetractedLinkKept, exp_alerts: []}
+      - eval_time: 5m
+        alertname: MergemeshRetractedLinkKept
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: A retracted payload is still stored, because its successor cannot be rebased.
+      - {eval_time: 20m, alertname: MergemeshRetractedLinkKept, exp_alerts: []}
   - name: one corrupt file fires for an hour
     interval: 1m
     input_series:

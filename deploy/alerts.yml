@@ -128,6 +128,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Under 15% of the data directory's disk is free.
+      - alert: MergemeshRetractedLinkKept
+        expr: increase(mergemesh_link_alarms_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A retracted payload is still stored, because its successor cannot be rebased.
       - alert: MergemeshCorruptFiles
         expr: |
           increase(mergemesh_corrupt_files_total[1h]) > 0
