@@ -58,15 +58,16 @@ impl Core {
         let list_dependents = |id| self.transfers.iter_dependents(&id);
         let dependent_ids = collect_reachable_ids(file.get_payload_id(), list_dependents);
         let is_leased = dependent_ids.iter().any(|id| self.is_leased(id));
-        for dependency in file.blob.iter_dependencies() {
-            let view = transfer_view!(self);
-            if self.blobs.is_withheld(&dependency.get_payload_id()) {
+        for dependency in self.transfers.list_next_dependencies(&file.get_payload_id()) {
+            let (dependency_id, view) = (dependency.get_payload_id(), transfer_view!(self));
+            if self.blobs.is_held(&dependency_id) || self.blobs.is_withheld(&dependency_id) {
                 continue;
-            } else if is_leased && file.blob.get_reference() == Some(dependency) {
+            } else if is_leased && file.blob.get_base() != Some(dependency) {
                 self.transfers.fetch_leased_blob(&self.context, view, dependency);
             } else {
                 self.transfers.fetch_blob(&self.context, view, dependency);
             }
+            self.release_unreferenced_dependency(&dependency_id);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use mergemesh_types::{BlobFile, MAX_BLOB_SIZE, PayloadId, StoredBlob};
+use mergemesh_types::{BlobFile, BlobRef, MAX_BLOB_SIZE, PayloadId, StoredBlob};
 
 use super::{
     TransferView, Transfers,
@@ -46,6 +46,13 @@ impl Transfers {
             (links.chain([id]))
                 .any(|id| id == payload_id || blobs.is_withheld(&id) && !blobs.is_held(&id))
         })
+    }
+
+    /// Lists the dependencies of the payload's form, and those of the oldest link that it is known to lack.
+    pub fn list_next_dependencies(&self, payload_id: &PayloadId) -> Vec<BlobRef> {
+        let oldest = self.table.iter_chain(payload_id).skip(1).last();
+        let transfers = self.table.get(payload_id).into_iter().chain(oldest);
+        transfers.flat_map(|transfer| transfer.blob.iter_dependencies()).collect()
     }
 
     /// Iterates over the references of the forms that are being fetched, or kept as alternate copies.

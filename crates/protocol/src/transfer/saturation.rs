@@ -82,6 +82,25 @@ impl Transfers {
         self.table.get(payload_id).is_some_and(|transfer| transfer.is_deferred)
     }
 
+    /// Selects one of a slot's complete files that lack links, since newer payloads would displace those
+    /// forever, and returns it with its oldest missing link. Each link then advances the slot, even if the
+    /// peers evict the chain before its end.
+    fn select_chain<'a>(
+        &'a self,
+        transfers: impl Iterator<Item = &'a Transfer>,
+        is_stalled: impl Fn(&&Transfer) -> bool,
+    ) -> Option<[PayloadId; 2]> {
+        let chains = transfers.filter(|it| it.phase == Phase::Waiting).filter_map(|transfer| {
+            let links = self.table.iter_chain(&transfer.get_payload_id());
+            let link = links.filter(|it| it.phase != Phase::Waiting).last()?;
+            let is_usable = !is_stalled(&link) && (link.has_holder() || !transfer.is_deferred);
+            is_usable.then_some([transfer, link])
+        });
+        let selected = chains
+            .min_by_key(|[transfer, link]| (transfer.is_deferred, Reverse(link.present.len())));
+        Some(selected?.map(Transfer::get_payload_id))
+    }
+
     /// Must be called at each tick. A blob that `is_leased` is never deferred, since a write waits for it.
     pub fn update_saturation(
         &mut self,
@@ -93,8 +112,9 @@ impl Transfers {
     ) {
         let was_saturated = self.is_saturated();
         let is_outpaced = backlogs.iter().filter(|backlog| backlog.is_outpaced).any(|backlog| {
-            let oldest = backlog.payload_ids.last().and_then(|id| self.table.get(id));
-            oldest.is_some_and(|it| now > it.selected_at + SATURATION_DELAY && it.has_holder())
+            let oldest = backlog.payload_ids.last().filter(|id| self.has_holder(id));
+            let oldest = oldest.and_then(|id| self.table.get(id));
+            oldest.is_some_and(|it| now > it.selected_at + SATURATION_DELAY)
         });
         if is_outpaced {
             self.saturation_end = Some(now + SATURATION_DURATION);
@@ -112,16 +132,18 @@ impl Transfers {
         let mut fetched_ids = BTreeSet::new();
         for backlog in backlogs.iter().filter(|_| self.is_saturated()) {
             let transfers = backlog.payload_ids.iter().filter_map(|id| self.table.get(id));
+            if let Some(ids) = self.select_chain(transfers.clone(), is_stalled) {
+                let chains = backlog.payload_ids.iter().flat_map(|id| self.table.iter_chain(id));
+                deferred_ids.extend(chains.map(Transfer::get_payload_id));
+                fetched_ids.extend(ids);
+                continue;
+            }
             let ids = select_deferred(view.links, &Vec::from_iter(transfers), is_stalled);
             fetched_ids.extend(backlog.payload_ids.iter().filter(|id| !ids.contains(id)));
             deferred_ids.extend(ids);
         }
-        // Two slots with the same payloads could otherwise each defer the other's selection.
-        let deferred_ids = &deferred_ids - &fetched_ids;
         let is_saturated = self.is_saturated();
         let backlog_ids = BTreeSet::from_iter(backlogs.iter().flat_map(|it| &it.payload_ids));
-        let waiting = self.table.iter().filter(|it| it.phase == Phase::Waiting);
-        let awaited_ids = BTreeSet::from_iter(waiting.filter_map(|it| it.blob.get_reference_id()));
         for transfer in self.table.iter_mut() {
             let payload_id = transfer.get_payload_id();
             if backlog_ids.contains(&payload_id) {
@@ -133,9 +155,10 @@ impl Transfers {
                 && transfer
                     .backlog_time
                     .is_some_and(|time| time < now && now < time + SKIPPED_TRANSFER_DELAY);
+            // Two slots with the same payloads could otherwise each defer the other's selection.
             let is_deferred = (deferred_ids.contains(&payload_id) || is_skipped && is_saturated)
                 && !is_leased(&payload_id)
-                && !awaited_ids.contains(&payload_id);
+                && !fetched_ids.contains(&payload_id);
             if is_deferred && transfer.has_holder() {
                 transfer.supply.last_queued = now;
             }
