@@ -181,6 +181,10 @@ impl Core {
     /// Notes that one use of each blob has ended.
     pub(super) fn release_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
+            // A lease or an offer may have outlasted the removal of a dependency.
+            if self.blobs.iter_dependents(&payload_id).next().is_some() {
+                self.collector.schedule_rebase_review();
+            }
             if self.collector.release_blob(collector_view!(self), payload_id) {
                 self.delete_blobs([payload_id]);
             }
