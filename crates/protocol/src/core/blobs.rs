@@ -232,9 +232,13 @@ impl Core {
 
     pub(super) fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
+            let reference_id =
+                self.transfers.get_blob(&payload_id).and_then(|it| it.get_reference_id());
             let partial_file = self.transfers.cancel_transfer(&payload_id);
             self.transfers.delete_alternate_copies(&mut self.context, &payload_id);
             self.blobs.delete_blob(&mut self.context, &payload_id, partial_file);
+            // The transfers of its links end at once, before they request anything.
+            self.release_blobs(reference_id.filter(|id| self.transfers.get_blob(id).is_some()));
         }
     }
 
