@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_protocol::{
-    Event, REPLICA_COUNT, RetentionConfig, SlotGuard, SlotPush, SlotTarget, WriteRequest,
+    Event, Message, REPLICA_COUNT, RetentionConfig, SlotGuard, SlotPush, SlotTarget, WriteRequest,
 };
 use mergemesh_types::{BlobRef, Hash, StoredBlob, Weight};
 use rand::RngExt;
@@ -228,6 +228,23 @@ fn a_transfer_of_a_chain_continues_when_its_peers_rebase() {
         fleet.wait_for_cleanup();
         fleet.assert_stored_steps(step + 1..4);
     }
+}
+
+#[test]
+fn a_retracted_link_is_deleted_although_a_late_lease_outlasts_its_retraction() {
+    let mut fleet = Fleet::start(0);
+    fleet.world.oracle.captured_messages = Some(Vec::new());
+    fleet.replace_slot();
+    let mut messages = fleet.world.oracle.captured_messages.take().unwrap().into_iter();
+    let message = messages.find(|it| matches!(it, Message::Prepare { .. })).unwrap();
+    fleet.replace_slot();
+    fleet.run_for(30);
+    let link = *fleet.world.get_process(5).unwrap().links.keys().next().unwrap();
+    fleet.world.deliver_event(5, Event::Message { link, message });
+    assert_eq!(fleet.world.get_process(5).unwrap().core.count_leases(), 1);
+    fleet.retract_step(0);
+    fleet.wait_for_cleanup();
+    fleet.assert_stored_steps([1]);
 }
 
 #[test]
