@@ -50,16 +50,17 @@ impl World {
             return None;
         };
         let share = self.scenario.chained_upload_share;
-        (payload.size > MAX_PACKED_SIZE && share > 0.0 && self.draw_bool(share)).then_some(())?;
-        let is_random = share < 1.0 && self.draw_bool(0.1);
+        (payload.size > MAX_PACKED_SIZE && share > 0.0).then_some(())?;
         let window = if share < 1.0 { REFERENCE_WINDOW } else { 1 };
         let process = self.hosts[attempt.node].process.as_ref()?;
         let base = process.observation.ledger.get_base(pool_id).filter(|base| *base != payload)?;
         let earlier = self.workload.iter_team_payloads(*pool_id, &requester.team);
         let references = (earlier.filter(|it| *it != payload).take(window))
             .filter(|it| process.core.check_reference(pool_id, &requester.team, Some(*it)).is_ok());
-        let references = Vec::from_iter(references.take(if is_random { window } else { 1 }));
-        let reference = *references.choose(&mut self.rng)?;
+        let references = Vec::from_iter(references);
+        let latest = references.first().copied().filter(|_| self.draw_bool(share))?;
+        let reference =
+            if self.draw_bool(0.1) { *references.choose(&mut self.rng)? } else { latest };
         self.check_chained_upload(attempt.node);
         Some(describe_encoding(
             payload,
