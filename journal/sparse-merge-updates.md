@@ -33,7 +33,25 @@ engine limited to AVX2. Its times varied by a factor of two, so BLAKE3's share s
 
 In single runs of `train-local` on an idle machine with AVX2, a node's stripe thread took 62 CPU s for 60 writes at `64031bfa`, 22 at `24aae5dc` and 17.2 at
 `c2a065e0`. That is 0.29 s a write, so **the budget is missed**. These figures include encoding the patches, and the gains of fewer versions and of a faster
-decoder. `time_merges` has not run on an idle machine, so no change above has a time of its own.
+decoder.
+
+`time_merges` ran at `59794d88` and `c171cc10` on a 32-core AMD EPYC with AVX2, three times each, with 8 configurations at once. Cells are ns an element for `ties`, as the
+median and range of the runs. A run is the slower of two samples. The later commit also has chained payloads and another decoder, so no change has a time of its own.
+
+| Case | Before | After |
+|---|---|---|
+| Replace a checkpoint of deviation 6e-5 | 7.2 (7.0 to 7.7) | 5.6 (5.3 to 9.4) |
+| The same on 8 threads | 1.7 (1.3 to 2.3) | 2.3 (1.9 to 3.1) |
+| Replace an adapter of rank 2 | 4.6 (4.6 to 5.0) | 4.8 (4.6 to 6.3) |
+| Of rank 16 | 6.3 (5.8 to 8.7) | 6.3 (6.0 to 10.3) |
+| Of rank 64 | 10.6 (10.4 to 14.1) | 11.2 (10.7 to 21.3) |
+| Retract a checkpoint | 5.0 (5.0 to 6.8) | 7.1 (5.3 to 9.5) |
+| Four replacements at once | 19.2 (18.7 to 19.4) | 17.0 (14.6 to 25.1) |
+| First merge of 40 | 114 (111 to 186) | 90 (74 to 92) |
+
+**Only the first merge is faster beyond the noise.** Adapters gain nothing, and a retraction and 8 threads may be slower. I had expected a factor of two.
+On this CPU the dense loops were evidently not bound by memory, so touching 60 to 70% of the quads through lists saves nothing. The certain gain is a quarter less memory.
+`task_arithmetic` and `average` gained nothing either. Still to be measured: a dense loop above some share of changed quads, and 16 processes at once.
 
 ## Copies of the sums
 
