@@ -12,7 +12,7 @@ use std::{
 
 use futures::TryStreamExt;
 use mergemesh_api::{
-    BaseSample, FileEntry, FileList, FileListParameters, FilesStored, PoolAddress,
+    BaseSample, FileEntry, FileList, FileListParameters, FilesStored, PoolAddress, PoolSummary,
 };
 use mergemesh_merge::{Density, Recipe};
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
@@ -32,7 +32,7 @@ use crate::{
 const USUAL_HEADER_SIZE: u64 = 128 << 10;
 
 /// Identifies the base of a pool.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct BaseReference {
     pool: PoolAddress,
     pub hash: Hash,
@@ -45,6 +45,17 @@ pub struct BaseReference {
 }
 
 impl BaseReference {
+    pub fn from_summary(summary: &PoolSummary) -> Result<Self, ClientError> {
+        let hash: Hash = serde_json::from_value(summary.recipe["base_payload_hash"].clone())
+            .map_err(|error| {
+                ClientError::Configuration(format!("unknown recipe format: {error}"))
+            })?;
+        let (pool, size) = (summary.get_address(), summary.base_size);
+        let recipe = serde_json::from_value::<Recipe>(summary.recipe.clone()).ok();
+        let trim_density = recipe.and_then(|recipe| recipe.get_trim_density());
+        Ok(Self { pool, hash, size, trim_density, is_fleet_finalized: summary.finalized })
+    }
+
     /// Returns where [`Client::fetch_base`] keeps its copy.
     pub fn get_cache_path(&self, cache_directory: &Path) -> PathBuf {
         cache_directory.join(format!("{}.safetensors", self.hash))
@@ -72,15 +83,7 @@ impl Client {
         &self,
         pool: &PoolAddress,
     ) -> Result<BaseReference, ClientError> {
-        let summary = self.get_pool(pool).await?;
-        let hash: Hash = serde_json::from_value(summary.recipe["base_payload_hash"].clone())
-            .map_err(|error| {
-                ClientError::Configuration(format!("unknown recipe format: {error}"))
-            })?;
-        let (pool, size) = (summary.get_address(), summary.base_size);
-        let recipe = serde_json::from_value::<Recipe>(summary.recipe).ok();
-        let trim_density = recipe.and_then(|recipe| recipe.get_trim_density());
-        Ok(BaseReference { pool, hash, size, trim_density, is_fleet_finalized: summary.finalized })
+        BaseReference::from_summary(&self.get_pool(pool).await?)
     }
 
     /// Returns the path of a verified copy of `base` in `cache_directory`.
@@ -172,6 +175,13 @@ impl Client {
         Ok(self.get_json::<FileList>(&["pools", &pool.to_string(), "files"]).await?.files)
     }
 
+    /// Like [`Self::list_files`], but only the client's [`crate::Freshness`] makes the node synchronize.
+    pub async fn list_local_files(&self, pool: &PoolAddress) -> Result<Vec<FileEntry>, ClientError> {
+        let (segments, query) =
+            (["pools", &pool.to_string(), "files"], FileListParameters { local: true });
+        Ok(self.read_json::<FileList>(&segments, &query).await?.files)
+    }
+
     /// Does what [`Self::list_files`] does, but if no node has peers that confirm the absence of files,
     /// it returns what one knows. The flag is then false.
     pub async fn list_known_files(
@@ -183,9 +193,7 @@ impl Client {
             Err(error) if is_transient(&error) => {}
             result => return Ok((result?, true)),
         }
-        let (segments, query) =
-            (["pools", &pool.to_string(), "files"], FileListParameters { local: true });
-        let FileList { files } = self.read_json(&segments, &query).await?;
+        let files = self.list_local_files(pool).await?;
         // The node may have been starting or unreachable, and have peers now.
         match single_round.list_files(pool).await {
             Err(error) if is_transient(&error) => Ok((files, false)),
@@ -208,26 +216,27 @@ impl Client {
         .await
     }
 
-    /// Returns the path of a verified copy of each of the pool's files: the one in `local_paths` if
+    /// Returns the path of a verified copy of each of the pool's `files`: the one in `local_paths` if
     /// it is identical, and otherwise one in `cache_directory`, which is downloaded once.
     pub async fn fetch_files(
         &self,
         pool: &PoolAddress,
+        files: &[FileEntry],
         local_paths: &BTreeMap<String, PathBuf>,
         cache_directory: &Path,
     ) -> Result<BTreeMap<String, PathBuf>, ClientError> {
         let mut paths = BTreeMap::new();
-        for file in self.list_files(pool).await? {
+        for file in files {
             let path = match local_paths.get(&file.name) {
                 Some(path) if has_hash(path, file.hash).await => path.clone(),
                 _ => {
                     let directory = cache_directory.join(file.hash.to_string());
                     let path = directory.join(&file.name);
-                    persist_download(self.stage_pool_file(pool, &file, &directory).await?, &path)?;
+                    persist_download(self.stage_pool_file(pool, file, &directory).await?, &path)?;
                     path
                 }
             };
-            paths.insert(file.name, path);
+            paths.insert(file.name.clone(), path);
         }
         Ok(paths)
     }

@@ -97,6 +97,7 @@ impl Client {
         query: &(impl Serialize + ?Sized),
         has_full_disk: &AtomicBool,
     ) -> Result<T, ClientError> {
+        self.wait_for_confirmation().await;
         let lock_urls = || self.synchronized_urls.lock().expect("no holder of the lock panics");
         self.run_with_failover(Operation::Read, |endpoint| {
             let mut request = endpoint.build_request(Method::GET, segments).query(query);

@@ -72,6 +72,7 @@ impl Client {
         pool: &PoolAddress,
         query: &ParentQuery,
     ) -> Result<ParentResponse, ClientError> {
+        self.wait_for_confirmation().await;
         let segments = ["pools", &pool.to_string(), "parent"];
         self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await
     }

@@ -26,6 +26,7 @@ mod removals;
 mod requests;
 mod slot_cache;
 mod slots;
+mod speculation;
 mod striping;
 mod transfer;
 mod union;
@@ -97,6 +98,7 @@ pub struct Client {
     report_throttling: fn(&str),
     freshness: Freshness,
     synchronized_urls: freshness::SynchronizedUrls,
+    confirmation: Option<speculation::Confirmation>,
 }
 
 impl Client {
@@ -110,6 +112,7 @@ impl Client {
             report_throttling: config.report_throttling,
             freshness: Freshness::default(),
             synchronized_urls: Arc::default(),
+            confirmation: None,
         })
     }
 }

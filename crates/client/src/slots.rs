@@ -9,7 +9,7 @@ use mergemesh_api::{
 use mergemesh_types::{Hash, Weight};
 use reqwest::Method;
 
-use crate::{Client, ClientError, failover::Operation};
+use crate::{Client, ClientError, Freshness, failover::Operation};
 
 pub(crate) fn generate_request_id() -> Option<String> {
     Some(format!("{:032x}", rand::random::<u128>()))
@@ -29,6 +29,15 @@ pub(crate) fn select_missing_head(parameters: &PushParameters) -> Option<HeadPar
     })
 }
 
+/// A staging has no head that could tell its retry from a later staging.
+pub(crate) fn add_request_id(parameters: &PushParameters) -> PushParameters {
+    let mut parameters = parameters.clone();
+    if parameters.stage && parameters.request_id.is_none() {
+        parameters.request_id = generate_request_id();
+    }
+    parameters
+}
+
 impl Client {
     pub(crate) async fn get_head(
         &self,
@@ -41,6 +50,20 @@ impl Client {
         Ok(Some(response.head))
     }
 
+    /// Like [`Self::get_head`], but a node that has synchronized for this client does not do it again.
+    async fn get_synchronized_head(
+        &self,
+        pool: &PoolAddress,
+        parameters: HeadParameters,
+    ) -> Result<Option<Hash>, ClientError> {
+        if self.freshness != Freshness::Required {
+            return self.get_head(pool, parameters).await;
+        }
+        let segments = ["pools", &pool.to_string(), "head"];
+        let parameters = HeadParameters { local: true, ..parameters };
+        Ok(Some(self.read_json::<HeadResponse>(&segments, &parameters).await?.head))
+    }
+
     /// Returns `parameters` with a head, if the push writes to a slot. Only a staging gets a request id, so
     /// that equal pushes with the same head, as from the ranks of one run, are one write.
     pub async fn guard_push(
@@ -48,13 +71,10 @@ impl Client {
         pool: &PoolAddress,
         parameters: &PushParameters,
     ) -> Result<PushParameters, ClientError> {
-        let mut parameters = parameters.clone();
+        self.wait_for_confirmation().await;
+        let mut parameters = add_request_id(parameters);
         if let Some(query) = select_missing_head(&parameters) {
-            parameters.head = self.get_head(pool, query).await?;
-        }
-        // A staging has no head that could tell its retry from a later staging.
-        if parameters.stage && parameters.request_id.is_none() {
-            parameters.request_id = generate_request_id();
+            parameters.head = self.get_synchronized_head(pool, query).await?;
         }
         Ok(parameters)
     }

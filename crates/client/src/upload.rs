@@ -31,7 +31,7 @@ use crate::{
     Client, ClientError, SlotCache,
     endpoint::{BodyPiece, Endpoint, UPLOAD_BUFFER_SIZE},
     requests::select_push_operation,
-    slots::select_missing_head,
+    slots::{add_request_id, select_missing_head},
 };
 
 /// The pieces between the encoder and the socket.
@@ -357,15 +357,24 @@ impl Client {
     ) -> Result<(PushResponse, u64), ClientError> {
         // An upload that starts with its hash gains nothing. The node checks a parent only before
         // the upload, for which it needs the newest records.
-        let can_start_early = !upload.starts_with_hash() && parameters.parent.is_none();
-        let Some(query) = select_missing_head(parameters).filter(|_| can_start_early) else {
+        if upload.starts_with_hash() || parameters.parent.is_some() {
             return self
                 .push_guarded(pool, &self.guard_push(pool, parameters).await?, upload)
                 .await;
+        }
+        let (early_upload, approval) = upload.require_approval();
+        let Some(query) = select_missing_head(parameters) else {
+            let approve_upload = async {
+                self.wait_for_confirmation().await;
+                let _ = approval.send(());
+                Ok(())
+            };
+            let parameters = add_request_id(parameters);
+            let push = self.push_guarded(pool, &parameters, &early_upload);
+            return Ok(tokio::try_join!(approve_upload, push)?.1);
         };
         // The node asks other regions for the head. Meanwhile the upload starts with the head that
         // the node knows, and it is repeated if that was stale.
-        let (early_upload, approval) = upload.require_approval();
         let guessed_head = OnceCell::new();
         let mut early_push = Box::pin(async {
             let head = self.get_head(pool, HeadParameters { local: true, ..query }).await?;

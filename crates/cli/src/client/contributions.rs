@@ -13,7 +13,6 @@ use mergemesh_api::{
 };
 use mergemesh_client::Client;
 use mergemesh_codec::Codec;
-use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{Hash, Norm, Weight};
 use serde_json::json;
 use strum::VariantNames;
@@ -22,7 +21,7 @@ use super::{
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
     teams::{format_kept_versions, format_other_pools},
-    upload::{PushInput, PushedInput, format_report, push_input},
+    upload::{PoolState, PushInput, PushedInput, format_report, push_input},
     versions::{create_table, format_time},
     wait::WaitArguments,
 };
@@ -95,33 +94,32 @@ pub async fn push_delta(
         parent,
         codec,
     } = arguments;
-    let summary = client.get_pool(&resolve_pool(client, &pool).await?).await?;
-    let pool = summary.get_address();
-    let mut parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
+    let lacks_slot = !stage && slot.is_none() && replaces.is_none();
+    let parameters = PushParameters { weight, label, slot, stage, ..Default::default() };
     parameters.validate()?;
-    let mut slot_name = parameters.slot.clone();
-    if let Some(id) = replaces {
-        // A wrong id fails the command before anything is pushed.
-        let id = resolve_contribution(client, &pool, &id).await?;
-        let entry = client.get_contribution(&pool, &id).await?;
-        (parameters.replaces, slot_name) = (Some(entry.contribution_id), entry.slot);
-    }
-    let lacks_slot = !stage && parameters.slot.is_none() && parameters.replaces.is_none();
-    let (path, base_path) = (&path, base.as_deref());
-    let max_norm = summary.policy.and_then(|policy| policy.max_norm);
-    let input = PushInput {
-        path,
-        arguments: input,
-        base_path,
-        parent,
-        base_digest: compute_set_digest(&summary.recipe_hash, &[]),
-        max_norm,
-        codec,
-        is_resubmission: resubmit,
-        team_slot: slot_name.as_deref().map(|slot| (team, slot)),
+    let pool = resolve_pool(client, &pool).await?;
+    let read_state = async |client: &Client| PoolState::read(client, &pool).await;
+    let push = async |client: &Client, state: &PoolState| -> Result<_> {
+        let (mut parameters, mut slot_name) = (parameters.clone(), parameters.slot.clone());
+        if let Some(id) = &replaces {
+            // A wrong id fails the command before anything is pushed.
+            let id = resolve_contribution(client, &state.address, id).await?;
+            let entry = client.get_contribution(&state.address, &id).await?;
+            (parameters.replaces, slot_name) = (Some(entry.contribution_id), entry.slot);
+        }
+        let input = PushInput {
+            path: &path,
+            arguments: input,
+            base_path: base.as_deref(),
+            parent: parent.clone(),
+            codec,
+            is_resubmission: resubmit,
+            team_slot: slot_name.as_deref().map(|slot| (team, slot)),
+        };
+        Ok((state.address.clone(), push_input(client, state, parameters, input).await?))
     };
-    let PushedInput { response: pushed, uploaded_size, report } =
-        push_input(client, &pool, parameters, input).await?;
+    let (pool, PushedInput { response: pushed, uploaded_size, report }) =
+        client.run_speculatively(read_state, push).await?;
     if lacks_slot {
         check_selection(&pushed)?;
     }

@@ -7,12 +7,13 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use mergemesh_api::{ApiError, ErrorCode, PoolAddress, PushParameters, PushResponse, Revision};
+use mergemesh_api::{ApiError, ErrorCode, FileEntry, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
-use mergemesh_client::{BaseReference, Client, SlotCache, Upload};
+use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
+use mergemesh_merge::compute_set_digest;
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
 use mergemesh_types::{Hash, Norm};
 
@@ -33,6 +34,32 @@ const SLOT_DIRECTORY: &str = "slots";
 /// For a delta this much smaller than the base, verifying the base takes longer than it saves.
 const MAX_BASE_RATIO: u64 = 4;
 
+/// What a push reads of its pool before it converts its input.
+#[derive(PartialEq)]
+pub struct PoolState {
+    pub address: PoolAddress,
+    reference: BaseReference,
+    /// The digest of the version without contributions.
+    base_digest: Hash,
+    /// The limit of the pool's policy.
+    max_norm: Option<Norm>,
+    files: Vec<FileEntry>,
+}
+
+impl PoolState {
+    pub async fn read(client: &Client, pool: &PoolAddress) -> Result<Self, ClientError> {
+        let summary = client.get_pool(pool).await?;
+        let address = summary.get_address();
+        Ok(Self {
+            reference: BaseReference::from_summary(&summary)?,
+            base_digest: compute_set_digest(&summary.recipe_hash, &[]),
+            max_norm: summary.policy.and_then(|policy| policy.max_norm),
+            files: client.list_local_files(&address).await?,
+            address,
+        })
+    }
+}
+
 /// What `push` sends.
 pub struct PushInput<'a> {
     pub path: &'a Path,
@@ -41,10 +68,6 @@ pub struct PushInput<'a> {
     pub base_path: Option<&'a Path>,
     /// The text of `--parent`.
     pub parent: Option<String>,
-    /// The digest of the version without contributions.
-    pub base_digest: Hash,
-    /// The limit of the pool's policy.
-    pub max_norm: Option<Norm>,
     pub codec: Codec,
     pub is_resubmission: bool,
     /// The team and the name of the slot that is written.
@@ -60,6 +83,7 @@ pub struct PushedInput {
 struct Pusher<'a> {
     client: &'a Client,
     pool: &'a PoolAddress,
+    state: &'a PoolState,
     input: PushInput<'a>,
     source: Arc<Source>,
     reference: BaseReference,
@@ -122,7 +146,9 @@ impl Pusher<'_> {
     async fn prepare_delta(&mut self) -> Result<Upload> {
         let (client, reader) = (self.client, self.source.get_reader().clone());
         if !self.input.arguments.force {
-            check_delta(&self.source, &client.get_base_sample(self.pool).await?)?;
+            // The address names one base, so no record can change the sample.
+            let local_client = client.with_freshness(Freshness::Local);
+            check_delta(&self.source, &local_client.get_base_sample(self.pool).await?)?;
         }
         // An F32 delta may be a checkpoint's, which the base makes smaller. That is not worth a download.
         if self.base.is_none()
@@ -166,7 +192,7 @@ impl Pusher<'_> {
 
     async fn find_lineage(&self, base_config: &[u8]) -> Result<Lineage> {
         let (base, input) =
-            ((self.input.base_digest, base_config), (&*self.source, self.input.path));
+            ((self.state.base_digest, base_config), (&*self.source, self.input.path));
         let evidence = Evidence::read(self.client, self.pool, base, input).await?;
         match &self.input.parent {
             Some(text) => evidence.confirm_parent(text, self.input.arguments.force).await,
@@ -230,7 +256,7 @@ impl Pusher<'_> {
         }
         let (directory, paths) =
             (create_cache_directory()?.join(FILE_DIRECTORY), self.source.list_model_files()?);
-        let base_paths = self.client.fetch_files(self.pool, &paths, &directory).await?;
+        let base_paths = self.client.fetch_files(self.pool, &self.state.files, &paths, &directory).await?;
         let base_config = base_paths.get(CONFIG_NAME).map(fs::read).transpose()?;
         let lineage = self.find_lineage(&base_config.unwrap_or_default()).await?;
         let base_files = ModelFiles::read(&base_paths)?;
@@ -247,7 +273,7 @@ impl Pusher<'_> {
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
             parameters.revision = Some(Revision::Number(revision));
         }
-        if let Some(limit) = self.input.max_norm {
+        if let Some(limit) = self.state.max_norm {
             parameters.norm = compute_suspect_norm(&**upload.get_source(), limit)
                 .map_err(CheckpointError::from)?;
         }
@@ -272,16 +298,16 @@ impl Pusher<'_> {
 /// Converts, encodes and uploads `input` in one pass.
 pub async fn push_input(
     client: &Client,
-    pool: &PoolAddress,
+    state: &PoolState,
     mut parameters: PushParameters,
     input: PushInput<'_>,
 ) -> Result<PushedInput> {
-    let (source, reference) =
-        (Arc::new(Source::open(input.path)?), client.get_base_reference(pool).await?);
+    let (pool, reference) = (&state.address, state.reference.clone());
+    let source = Arc::new(Source::open(input.path)?);
     let open_base = |path| BaseCopy::open(path, reference.hash, false);
     let base = input.base_path.map(open_base).transpose()?;
     let mut pusher =
-        Pusher { client, pool, input, source, reference, base, is_cache_trusted: true };
+        Pusher { client, pool, state, input, source, reference, base, is_cache_trusted: true };
     let result = pusher.push_input(&mut parameters).await;
     // A wrong base explains any failure, and no node has accepted an upload that depends on one.
     match pusher.base.take().filter(|_| result.is_err()).map(|copy| copy.wait_for_check()) {
