@@ -264,6 +264,7 @@ impl Metrics {
                 counters.backup_imports,
             ),
             ("sync_sessions", "Record reconciliations", counters.sync_sessions),
+            ("refreshes", "Waits for the records of all linked peers", counters.refreshes),
             ("hedged_replicas", "Replicas added to a slow write", counters.hedged_replicas),
             ("hedged_chunks", "Chunks requested from a second source", counters.hedged_chunks),
             ("corrupt_files", "Stored files that failed verification", counters.corrupt_files),

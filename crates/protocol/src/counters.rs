@@ -6,6 +6,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
     pub sync_sessions: u64,
+    pub refreshes: u64,
     pub hedged_replicas: u64,
     pub hedged_chunks: u64,
     pub backup_imports: u64,

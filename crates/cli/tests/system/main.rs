@@ -30,6 +30,7 @@ mod pull_output;
 mod retention;
 mod retracted_versions;
 mod rights;
+mod round_trips;
 mod shutdown;
 mod slot_plans;
 mod slots;

@@ -138,6 +138,7 @@ impl Core {
     }
 
     pub(super) fn start_refresh(&mut self, request_id: RequestId, purpose: RefreshPurpose) {
+        self.context.counters.refreshes += 1;
         self.refreshes.start_refresh(self.context.now, self.peers.get_links(), request_id, purpose);
         self.peers.probe_links(&mut self.context);
         self.advance_refreshes();
