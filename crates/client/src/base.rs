@@ -176,7 +176,10 @@ impl Client {
     }
 
     /// Like [`Self::list_files`], but only the client's [`crate::Freshness`] makes the node synchronize.
-    pub async fn list_local_files(&self, pool: &PoolAddress) -> Result<Vec<FileEntry>, ClientError> {
+    pub async fn list_local_files(
+        &self,
+        pool: &PoolAddress,
+    ) -> Result<Vec<FileEntry>, ClientError> {
         let (segments, query) =
             (["pools", &pool.to_string(), "files"], FileListParameters { local: true });
         Ok(self.read_json::<FileList>(&segments, &query).await?.files)

@@ -7,7 +7,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use mergemesh_api::{ApiError, ErrorCode, FileEntry, PoolAddress, PushParameters, PushResponse, Revision};
+use mergemesh_api::{
+    ApiError, ErrorCode, FileEntry, PoolAddress, PushParameters, PushResponse, Revision,
+};
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
@@ -256,7 +258,8 @@ impl Pusher<'_> {
         }
         let (directory, paths) =
             (create_cache_directory()?.join(FILE_DIRECTORY), self.source.list_model_files()?);
-        let base_paths = self.client.fetch_files(self.pool, &self.state.files, &paths, &directory).await?;
+        let base_paths =
+            self.client.fetch_files(self.pool, &self.state.files, &paths, &directory).await?;
         let base_config = base_paths.get(CONFIG_NAME).map(fs::read).transpose()?;
         let lineage = self.find_lineage(&base_config.unwrap_or_default()).await?;
         let base_files = ModelFiles::read(&base_paths)?;

@@ -104,6 +104,8 @@ struct Replica {
     is_remote_region: bool,
     status: ReplicaStatus,
     has_commit: bool,
+    /// Whether the `Prepare` that created its lease named any blob.
+    has_blobs: bool,
     /// Whether its lease waits for no blob.
     is_exempt: bool,
     selected_at: Duration,

@@ -169,7 +169,7 @@ impl Write {
     pub(super) fn poll_replicas(&mut self, context: &mut Context, view: WriteView) {
         for replica in &mut self.replicas {
             // Without blobs, a replica is prepared on receipt, so `Commit` can follow `Prepare` at once.
-            let is_prepared = replica.status == ReplicaStatus::Prepared || self.plan.blobs.is_empty();
+            let is_prepared = replica.status == ReplicaStatus::Prepared || !replica.has_blobs;
             let is_commit_due = self.phase == Phase::Committing && is_prepared;
             let is_first_commit = is_commit_due && !replica.has_commit;
             let has_ended =

@@ -178,6 +178,7 @@ impl Write {
                 is_remote_region: state.is_some_and(Link::is_remote_region),
                 status: ReplicaStatus::Preparing { progress: 0 },
                 has_commit: false,
+                has_blobs: !self.plan.blobs.is_empty(),
                 is_exempt: false,
                 selected_at: now,
                 last_poll: now,

@@ -83,3 +83,38 @@ fn the_clone_of_a_silent_replica_replaces_it() {
         assert_eq!(take_prepared_links(context).contains(&3), is_expected);
     }
 }
+
+#[test]
+fn a_retraction_needs_one_round_trip_to_a_second_region_and_a_push_two() {
+    let list_committed_links = |node: &Node,
+                                coordinator: &mut Coordinator,
+                                context: &mut Context| {
+        let mut list_links = |prepared_links: &[u64]| {
+            node.advance_write(coordinator, context, prepared_links, ReplicaStatus::Prepared);
+            let messages = take_messages(context).into_iter();
+            let commits = messages.filter(|(_, message)| matches!(message, Message::Commit { .. }));
+            BTreeSet::from_iter(commits.map(|(link, _)| link).filter(|link| *link != 0))
+        };
+        [list_links(&[0, 1]), list_links(&[2])]
+    };
+    let (context, mut node) = (&mut create_context(), Node::new(&[1, 2, REMOTE]));
+    let coordinator = &mut node.start_push(context);
+    assert_eq!(list_committed_links(&node, coordinator, context), [[].into(), [1, 2].into()]);
+
+    let (payload, pool_id) = (create_payload(2), node.pool_id);
+    let (_, creation) = create_pool_record(create_payload(1));
+    node.records = create_records(&[creation, create_add_record(pool_id, payload)]);
+    let request = WriteRequest::Retract {
+        pool_id,
+        contribution_id: mergemesh_types::derive_contribution_id(&payload.hash, 0),
+        requester: Requester { team: "t".into(), is_admin: true },
+        conflict_id: None,
+    };
+    let coordinator = &mut Coordinator::default();
+    let output =
+        coordinator.start_write(context, node.get_view(), WRITE_ID, request, Duration::ZERO);
+    assert!(matches!(output, WriteOutput::Planned { .. }), "{output:?}");
+    node.advance_write(coordinator, context, &[], ReplicaStatus::Failed);
+    let expected = [[].into(), [1, 2, REMOTE].into()];
+    assert_eq!(list_committed_links(&node, coordinator, context), expected);
+}
