@@ -8,7 +8,12 @@ mod patches;
 mod requester;
 mod sums;
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use mergemesh_merge::{Engine, PayloadReader};
 use mergemesh_protocol::{
@@ -19,9 +24,11 @@ use mergemesh_types::Hash;
 pub(super) use self::{cache::StripeCache, owner::StripeQueue, sums::StripeSums};
 use super::{Merger, PoolMerger};
 
-/// A stripe that this node does not own keeps its sums if the last job asked for it, because its
-/// owner may stay slow. There are at most this many for each own stripe, so the own ones always fit.
+/// A stripe that this node does not own keeps its sums if it was requested recently, because its
+/// owner may be slow again. There are at most this many for each own stripe, so the own ones always fit.
 const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
+/// Shorter than the time for which sums keep a payload open.
+const EXTRA_STRIPE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// What the shared merges of one pool keep from one job to the next.
 #[derive(Default)]
@@ -31,8 +38,8 @@ pub(super) struct SharingState {
     /// Whether the last merge failed. If the node's model is wrong, no patch applies to it, so the
     /// next merge takes patches against the base.
     is_reference_suspect: bool,
-    /// The stripes that were requested since the last job started.
-    requested_stripes: BTreeSet<u32>,
+    /// When each stripe was last requested.
+    request_times: BTreeMap<u32, Instant>,
     /// Whether the last merge was shared, so that only the stripes in [`StripeSums`] have sums.
     pub was_shared: bool,
 }
@@ -48,12 +55,16 @@ impl SharingState {
     /// Returns the stripes whose sums are still needed, or `None` for all of them.
     fn start_shared_merge(&mut self, own_stripes: &[u32], is_once: bool) -> Option<Vec<u32>> {
         self.was_shared = true;
-        let requested = std::mem::take(&mut self.requested_stripes).into_iter();
         if is_once {
             return None;
         }
         let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
-        let extra_stripes = requested.filter(|index| !own_stripes.contains(index));
+        self.request_times.retain(|index, time| {
+            !own_stripes.contains(index) && time.elapsed() < EXTRA_STRIPE_LIFETIME
+        });
+        let mut requests = Vec::from_iter(&self.request_times);
+        requests.sort_by_key(|(_, time)| *time);
+        let extra_stripes = requests.into_iter().rev().map(|(index, _)| *index);
         Some(own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect())
     }
 }
@@ -143,7 +154,7 @@ mod tests {
         assert!(!state.lacks_sums(&sums, 3, Some(&new)));
 
         assert_eq!(state.start_shared_merge(&[0], false), Some(vec![0]));
-        sums.start_shared_job(&Default::default(), Some(&[0]), None, &|_| unreachable!());
+        sums.start_shared_job(&Default::default(), Some(vec![0]), None, &|_| unreachable!());
         assert!(state.lacks_sums(&sums, 3, Some(&new)));
         state.was_shared = false;
         assert!(!state.lacks_sums(&sums, 3, Some(&new)));

@@ -398,7 +398,7 @@ impl Merger {
         session: &Session,
         StripeQuery { stripe_index, needs_patch }: StripeQuery,
     ) -> Result<(), MergeFailure> {
-        pool.sharing.lock().requested_stripes.insert(stripe_index);
+        pool.sharing.lock().request_times.insert(stripe_index, Instant::now());
         let stripe = match self.stripe_cache.get_stripe(&session.set_digest, stripe_index) {
             Some(stripe) => stripe,
             None => self.compute_stripe(pool, engine, session, stripe_index)?,
@@ -425,6 +425,9 @@ impl Merger {
         sink: &dyn ChunkSink,
     ) -> Result<Vec<Hash>, MergeFailure> {
         let (chunks, start) = (session.layout.get_chunks(stripe_index), Instant::now());
+        if let Some(kept) = { pool.stripe_sums.lock().take_kept_stripes() } {
+            engine.retain_sums(kept.into_iter().flat_map(|it| session.layout.get_chunks(it)));
+        }
         let target = (session.set_digest, session.task.contributions.clone());
         pool.stripe_sums.lock().start_update(target, &|hash| self.open_payload(hash));
         let open_payload = |hash: &Hash| self.open_summed_payload(pool, hash);

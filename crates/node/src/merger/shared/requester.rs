@@ -153,16 +153,12 @@ impl Merger {
         let open_payload = |hash: &Hash| self.open_payload(hash);
         (pool.stripe_sums.lock()).start_shared_job(
             &job.contributions,
-            kept_stripes.as_deref(),
+            kept_stripes,
             local_set,
             &open_payload,
         );
-        if let Some(kept_stripes) = kept_stripes {
-            engine.retain_sums(kept_stripes.into_iter().flat_map(|index| layout.get_chunks(index)));
-        } else {
-            // Only a local merge keeps a snapshot independent of retracted payloads.
-            engine.delete_snapshot();
-        }
+        // Only a local merge keeps a snapshot independent of retracted payloads.
+        engine.delete_snapshot();
         let base = (engine.open_base_model(&open_payload))
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
         let target = PatchTarget { merger: self, layout, file: writer, base, reference };

@@ -25,6 +25,8 @@ pub(in crate::merger) struct StripeSums {
     /// The set that a stripe's sums are being moved to.
     target: Option<(Hash, ContributionSet)>,
     job_set: ContributionSet,
+    /// The stripes whose sums the last job keeps, until the engine has dropped the others.
+    kept_stripes: Option<Vec<u32>>,
     /// By hash, with the time of their opening.
     payloads: HashMap<Hash, (Instant, Arc<dyn PayloadReader>)>,
 }
@@ -50,6 +52,7 @@ impl StripeSums {
     /// The job brings every stripe to its set. It may need the open payloads.
     pub(super) fn start_local_job(&mut self, set: &ContributionSet) {
         self.sets.clear();
+        self.kept_stripes = None;
         self.job_set = set.clone();
     }
 
@@ -57,18 +60,24 @@ impl StripeSums {
     pub(super) fn start_shared_job(
         &mut self,
         set: &ContributionSet,
-        kept_stripes: Option<&[u32]>,
+        kept_stripes: Option<Vec<u32>>,
         local_set: Option<(Hash, ContributionSet)>,
         open_payload: &OpenPayload<'_>,
     ) {
-        if let Some(kept_stripes) = kept_stripes {
+        if let Some(kept_stripes) = &kept_stripes {
             self.sets.retain(|index, _| kept_stripes.contains(index));
             for (index, set) in kept_stripes.iter().zip(local_set.iter().cycle()) {
                 self.sets.entry(*index).or_insert_with(|| set.clone());
             }
         }
-        self.job_set = set.clone();
+        (self.job_set, self.kept_stripes) = (set.clone(), kept_stripes);
         self.update_payloads(open_payload);
+    }
+
+    /// Once after a job's start, returns the stripes whose sums the engine must keep. The owner's thread
+    /// drops the others before its next update, since the engine cannot do so during one.
+    pub(super) fn take_kept_stripes(&mut self) -> Option<Vec<u32>> {
+        Some(self.kept_stripes.take()?.into_iter().chain(self.sets.keys().copied()).collect())
     }
 
     pub(super) fn start_update(
@@ -145,7 +154,7 @@ mod tests {
         };
         let (mut sums, (digest, set)) = (StripeSums::default(), create_set(&[1, 3]));
         // The job replaces 2 with 3, and ends with stripe 1 from the cache or from its peers.
-        sums.start_shared_job(&set, Some(&[0, 1]), Some(create_set(&[1, 2])), &open_payload);
+        sums.start_shared_job(&set, Some(vec![0, 1]), Some(create_set(&[1, 2])), &open_payload);
         update_sums(&mut sums, 0, &[1, 3]);
         assert_eq!((list_open(&sums), sums.list_stale_stripes(&digest)), (vec![2], vec![1]));
         // A peer asks for a set that this node never merges.
@@ -153,7 +162,8 @@ mod tests {
         assert_eq!((list_open(&sums), sums.list_stale_stripes(&digest)), (vec![2, 4], vec![0, 1]));
         update_sums(&mut sums, 1, &[1, 3]);
         assert_eq!(list_open(&sums), [4]);
-        sums.start_shared_job(&set, Some(&[1]), None, &open_payload);
+        sums.start_shared_job(&set, Some(vec![1]), None, &open_payload);
+        assert!(!sums.take_kept_stripes().unwrap().contains(&0));
         assert_eq!((list_open(&sums), sums.list_stale_stripes(&digest)), (vec![], vec![]));
     }
 }

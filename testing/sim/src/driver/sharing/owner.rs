@@ -24,6 +24,7 @@ const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const STRIPE_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
+const EXTRA_STRIPE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// A patch against the base is this many times as large as one against the previous version.
 const BASE_PATCH_FACTOR: f64 = 3.0;
@@ -44,8 +45,8 @@ pub(super) struct Owner {
     pub sums: BTreeMap<u32, ContributionSet>,
     /// By set digest and stripe.
     cache: BTreeMap<(Hash, u32), CachedStripe>,
-    /// The stripes that were requested since the last job started.
-    requested_stripes: BTreeSet<u32>,
+    /// When each stripe was last requested.
+    request_times: BTreeMap<u32, Duration>,
 }
 
 struct CachedStripe {
@@ -69,9 +70,11 @@ impl Owner {
         self.cache.clear();
     }
 
-    /// Keeps the sums of `own_stripes`, and of a few others that the last job asked for.
-    pub fn retain_sums(&mut self, own_stripes: &[u32]) {
-        let requested = std::mem::take(&mut self.requested_stripes).into_iter();
+    /// Keeps the sums of `own_stripes`, and of a few others that were requested last.
+    pub fn retain_sums(&mut self, now: Duration, own_stripes: &[u32]) {
+        let requests = self.request_times.iter().map(|(index, time)| (*time, *index));
+        let recent = BTreeSet::from_iter(requests.filter(|it| now < it.0 + EXTRA_STRIPE_LIFETIME));
+        let requested = recent.into_iter().rev().map(|(_, index)| index);
         let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
         let extra = requested.filter(|index| !own_stripes.contains(index)).take(extra_count);
         let kept = BTreeSet::from_iter(extra.chain(own_stripes.iter().copied()));
@@ -196,11 +199,11 @@ impl World {
             return;
         }
         let proceed = move |world: &mut Self| world.run_owner(node, pool_id, instance_id);
-        let request = self.take_request(node, &pool_id);
+        let (request, now) = (self.take_request(node, &pool_id), self.now);
         let Some(owner) = self.get_owner(node, &pool_id) else { return };
         owner.warm_up.take_if(|(_, stripes)| stripes.is_empty());
         if let Some((session, query @ StripeQuery { stripe_index, .. })) = request {
-            owner.requested_stripes.insert(stripe_index);
+            owner.request_times.insert(stripe_index, now);
             if owner.cache.contains_key(&(session.set_digest, stripe_index)) {
                 self.report_stripe(&session, query);
                 return self.schedule_work(node, Duration::ZERO, proceed);

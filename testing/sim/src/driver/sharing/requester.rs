@@ -99,7 +99,7 @@ impl World {
         let live = members.filter_map(|(identity, is_live)| is_live.then_some(identity));
         let cell = Cell::new(process.core.get_identity(), live);
         let Some(pool) = process.pools.get_mut(&key.pool_id) else { return };
-        pool.sharing.owner.retain_sums(&cell.list_own_stripes(layout.count_stripes()));
+        pool.sharing.owner.retain_sums(now, &cell.list_own_stripes(layout.count_stripes()));
         pool.sharing.requester = Some(Requester {
             job_id,
             key,
