@@ -16,6 +16,7 @@ const RETRACTION_SHARE: f64 = 0.1;
 /// Sizes are uniform in their logarithm, which gives a mean of 18 MB.
 const PAYLOAD_SIZES: [f64; 2] = [1e6, 80e6];
 const LINK_RATE: f64 = 30e6;
+const SLOW_FACTOR: u32 = 20;
 const PAUSE_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -24,6 +25,12 @@ pub enum ProposerFault {
     PowerLoss,
     /// For 30 s
     Pause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum SlowResource {
+    Link,
+    Processor,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -42,6 +49,9 @@ pub struct TrainingSettings {
     /// Strikes a cell's proposer in the middle of the load
     #[arg(long)]
     pub proposer_fault: Option<ProposerFault>,
+    /// Reduces this resource of the last node to a twentieth, and times only the others
+    #[arg(long, conflicts_with = "proposer_fault")]
+    pub slow_resource: Option<SlowResource>,
     /// It selects the same writes for any number of nodes
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -112,12 +122,29 @@ impl Writer {
 }
 
 impl World {
+    fn set_link_rate(&mut self, node: usize, rate: f64) {
+        let interface = &mut self.network.interfaces[node];
+        (interface.upload_rate, interface.download_rate) = (rate, rate);
+    }
+
+    fn slow_down_last_node(&mut self, resource: SlowResource) -> usize {
+        let node = self.hosts.len() - 1;
+        match resource {
+            SlowResource::Link => self.set_link_rate(node, LINK_RATE / f64::from(SLOW_FACTOR)),
+            SlowResource::Processor => self.meter.slow_processor = Some((node, SLOW_FACTOR)),
+        }
+        self.observe_slowdown(node, TIMEOUT);
+        node
+    }
+
     fn run_training(&mut self, settings: &TrainingSettings) -> Result<TrainingReport, Violation> {
         self.report.has_long_merges = true;
         self.start_joined_fleet()?;
         let writer = &mut self.fill_slots(settings.seed, self.list_nodes().collect())?;
         let proposer = settings.proposer_fault.and(self.meter.last_proposer);
-        writer.entry_nodes.retain(|node| Some(*node) != proposer);
+        let faulty_node =
+            proposer.or(settings.slow_resource.map(|it| self.slow_down_last_node(it)));
+        writer.entry_nodes.retain(|node| Some(*node) != faulty_node);
         self.report.sharing = SharingReport::default();
         self.workload.acks.clear();
 
@@ -134,7 +161,7 @@ impl World {
                 }
             });
         }
-        self.oracle.versions.unmeasured_node = proposer;
+        self.oracle.versions.unmeasured_node = faulty_node;
         let load_time = schedule.iter().map(|(delay, ..)| *delay).max().unwrap_or_default();
         for (delay, (request, contribution_id), is_retraction) in schedule {
             let node = *writer.entry_nodes.choose(&mut writer.rng).expect("most nodes run");
@@ -142,6 +169,11 @@ impl World {
             self.schedule_task(delay, move |world| world.send_request(node, request, 0));
         }
         self.run_for(load_time)?;
+        if settings.slow_resource.is_some() {
+            self.run_for(PAUSE_TIME)?;
+            self.meter.slow_processor = None;
+            self.set_link_rate(self.hosts.len() - 1, LINK_RATE);
+        }
         self.wait_until(Check::Convergence, TIMEOUT, |world| world.check_writes(starts.len()))?;
 
         let (mut group, mut max_retraction_time) = (GroupReport::default(), Duration::ZERO);
