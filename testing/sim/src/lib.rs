@@ -65,7 +65,7 @@ pub use run::{Report, SharingReport, run_scenario};
 pub use scenario::{Defect, Scenario, Sharing};
 pub use seed_recovery::{SeedRecoverySettings, measure_seed_recovery};
 pub use shared_fleet::{
-    GroupReport, ProposerFault, SharedFleetSettings, TrainingReport, TrainingSettings, WriteGroup,
-    measure_shared_fleet, measure_training,
+    GroupReport, ProposerFault, SharedFleetSettings, SlowResource, TrainingReport,
+    TrainingSettings, WriteGroup, measure_shared_fleet, measure_training,
 };
 pub use world::Trace;

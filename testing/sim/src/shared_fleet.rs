@@ -17,7 +17,9 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-pub use self::training::{ProposerFault, TrainingReport, TrainingSettings, measure_training};
+pub use self::training::{
+    ProposerFault, SlowResource, TrainingReport, TrainingSettings, measure_training,
+};
 use crate::{
     Check, Scenario, Sharing, SharingReport, Trace, Violation,
     workload::{Push, create_requester, describe_payload},

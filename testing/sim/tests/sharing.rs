@@ -121,6 +121,7 @@ const WRITE_COUNT: usize = 14;
 fn run_training(without_cuts: bool, proposer_fault: Option<ProposerFault>) -> GroupReport {
     let writes = WRITE_COUNT as u32;
     let settings = TrainingSettings {
+        slow_resource: None,
         nodes: 8,
         writes,
         cost_factor: 1,

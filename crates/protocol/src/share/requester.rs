@@ -39,8 +39,6 @@ struct Member {
     answer_time: Duration,
     /// Whether it was among the last few that had not answered.
     is_straggler: bool,
-    /// Whether a request to it was late as that of a straggler.
-    was_replaced: bool,
 }
 
 /// The sizes are bytes of the model, and add up to its size.
@@ -100,7 +98,6 @@ impl SharedMerge {
             is_suspect: suspects.contains(&identity.address),
             answer_time: now,
             is_straggler: false,
-            was_replaced: false,
         });
         let rankings = cell.rank_members(layout.count_stripes());
         Self {
@@ -209,7 +206,8 @@ impl SharedMerge {
     pub fn poll_requests(&mut self, now: Duration) -> Vec<(usize, StripeRequest)> {
         self.update_median_time(now);
         self.stripes.iter_mut().for_each(|stripe| accept_content(stripe, self.own_index));
-        self.update_stragglers(now);
+        self.mark_overdue_candidates(now);
+        self.find_stragglers(now);
         if now > self.deadline.min(self.progress_time + STALL_TIMEOUT) {
             self.start_fallback();
         }
@@ -267,7 +265,7 @@ impl SharedMerge {
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
                 let is_late_by = |deadline| {
-                    self.members[candidate.member].was_replaced
+                    candidate.is_overdue
                         || candidate.hash.is_none()
                             && (now > deadline || self.is_late(now, candidate))
                 };
@@ -295,21 +293,22 @@ impl SharedMerge {
 
     /// Returns whether the candidate's hash, if it is missing, should no longer be waited for.
     fn is_late(&self, now: Duration, candidate: &Candidate) -> bool {
-        let is_overdue = |median_time: Duration| {
-            let delay = MIN_LATE_DELAY.max(median_time - self.start_time);
-            let answer_time = self.members[candidate.member].answer_time;
-            now > median_time.max(candidate.request_time).max(answer_time) + delay
-        };
-        self.members[candidate.member].is_suspect
+        candidate.is_overdue
+            || self.members[candidate.member].is_suspect
             || self.is_unreachable(now, candidate.member)
-            || self.median_time.is_some_and(is_overdue)
-            || self.is_late_straggler(now, candidate)
     }
 
-    /// A straggler may be answering, or busy, but at a fraction of the others' rate.
-    fn is_late_straggler(&self, now: Duration, candidate: &Candidate) -> bool {
-        let is_overdue = |(time, delay)| now > candidate.request_time.max(time) + delay;
-        self.members[candidate.member].is_straggler && self.straggler_times.is_some_and(is_overdue)
+    /// Returns whether the candidate's member is silent, or a straggler. That may be answering, or busy,
+    /// but at a fraction of the others' rate.
+    fn is_overdue(&self, now: Duration, candidate: &Candidate) -> bool {
+        let Member { answer_time, is_straggler, .. } = self.members[candidate.member];
+        let has_passed = |(time, delay)| now > candidate.request_time.max(time) + delay;
+        // While any patches arrive, this node's own link may be what delays the answer.
+        let silence_times = self.median_time.map(|time| {
+            (time.max(answer_time).max(self.patch_time), MIN_LATE_DELAY.max(time - self.start_time))
+        });
+        silence_times.is_some_and(has_passed)
+            || is_straggler && self.straggler_times.is_some_and(has_passed)
     }
 
     /// Returns the owner that the whole cell asks for the stripe's patch.
@@ -337,15 +336,25 @@ impl SharedMerge {
         }
     }
 
-    fn update_stragglers(&mut self, now: Duration) {
-        let waiting = self.stripes.iter().filter(|stripe| !stripe.is_accepted());
-        let unanswered =
-            waiting.flat_map(|stripe| &stripe.candidates).filter(|it| it.hash.is_none());
-        let replaced = unanswered.clone().filter(|it| self.is_late_straggler(now, it));
-        for member in Vec::from_iter(replaced.map(|candidate| candidate.member)) {
-            self.members[member].was_replaced = true;
+    fn mark_overdue_candidates(&mut self, now: Duration) {
+        for stripe_index in 0..self.stripes.len() {
+            for index in 0..self.stripes[stripe_index].candidates.len() {
+                let stripe = &self.stripes[stripe_index];
+                let candidate = &stripe.candidates[index];
+                if candidate.hash.is_none()
+                    && !stripe.is_accepted()
+                    && self.is_overdue(now, candidate)
+                {
+                    self.stripes[stripe_index].candidates[index].is_overdue = true;
+                }
+            }
         }
-        let pending = unanswered.filter(|candidate| !self.is_late(now, candidate));
+    }
+
+    fn find_stragglers(&mut self, now: Duration) {
+        let waiting = self.stripes.iter().filter(|stripe| !stripe.is_accepted());
+        let candidates = waiting.flat_map(|stripe| &stripe.candidates);
+        let pending = candidates.filter(|it| it.hash.is_none() && !self.is_late(now, it));
         let members = BTreeSet::from_iter(pending.map(|candidate| candidate.member));
         let max_count = MAX_SUSPECT_COUNT.min(self.members.len() / STRAGGLER_DIVISOR);
         if self.straggler_times.is_none() && (1..=max_count).contains(&members.len()) {
@@ -424,10 +433,13 @@ impl SharedMerge {
         }
         let is_confirmed = stripe.find_trusted_hash(self.own_index).is_some();
         let get_cost = |&index: &usize| {
-            let Candidate { member, hash, .. } = stripe.candidates[index];
+            let Candidate { member, hash, is_overdue, .. } = stripe.candidates[index];
             let (is_needless, is_peer) = (is_confirmed && hash.is_none(), member != self.own_index);
-            let Member { is_suspect, was_replaced, .. } = self.members[member];
-            (is_needless && !stripe.is_fallback, is_peer, is_suspect || was_replaced)
+            (
+                is_needless && !stripe.is_fallback,
+                is_peer,
+                self.members[member].is_suspect || is_overdue,
+            )
         };
         let index = self.iter_sources(now, stripe).min_by_key(get_cost)?;
         let candidate = &mut self.stripes[stripe_index].candidates[index];
@@ -469,6 +481,7 @@ impl SharedMerge {
             member,
             request_time: now,
             hash: None,
+            is_overdue: false,
             fetch: Fetch::NotRequested,
         });
         let session = &mut self.members[member].session;

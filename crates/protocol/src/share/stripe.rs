@@ -11,6 +11,8 @@ pub(super) struct Candidate {
     pub member: usize,
     pub request_time: Duration,
     pub hash: Option<Hash>,
+    /// Whether the wait for its hash has timed out. That stays so if the hash arrives.
+    pub is_overdue: bool,
     pub fetch: Fetch,
 }
 
