@@ -323,7 +323,8 @@ mod tests {
                 job: job.clone(),
                 set_digest: Hash::hash_bytes(&index.to_le_bytes()),
                 reference_digest: None,
-                open_time: world.now,
+                // They have waited so long that they pass the set with the most requesters.
+                open_time: world.now - Duration::from_secs(10),
                 is_open: true.into(),
                 has_priority: false.into(),
                 patches: Default::default(),
