@@ -124,10 +124,10 @@ A node also has its own stripes confirmed. Otherwise the one that computes wrong
 
 ## Not built
 
+[Pipelined stripes](pipelined-stripes.md) later added the replacement of slow owners, and sent each patch with its hash.
+
 | Idea | Expected gain |
 |---|---|
-| Take a slow machine out of the owners | In one cell, the same three of 16 machines gave the last hash of most merges in a burst |
-| Send the patch with the first hash | One round trip, in cells that span regions |
 | Keep an unchanged chunk of the old file | Most of the writing, for deltas of few tensors. Those pools measure a cheap local merge, and stay local |
 
 `MERGEMESH_FORCE_SHARING=true` or `false` overrides the choice, for tests and for comparing both on the same machines.

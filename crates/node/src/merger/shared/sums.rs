@@ -25,8 +25,8 @@ pub(in crate::merger) struct StripeSums {
     /// The set that a stripe's sums are being moved to.
     target: Option<(Hash, ContributionSet)>,
     job_set: ContributionSet,
-    /// The stripes whose sums the last job keeps, until the engine has dropped the others.
-    kept_stripes: Option<Vec<u32>>,
+    /// Whether the engine must still drop the sums of the stripes without a set.
+    is_drop_due: bool,
     /// By hash, with the time of their opening.
     payloads: HashMap<Hash, (Instant, Arc<dyn PayloadReader>)>,
 }
@@ -52,7 +52,7 @@ impl StripeSums {
     /// The job brings every stripe to its set. It may need the open payloads.
     pub(super) fn start_local_job(&mut self, set: &ContributionSet) {
         self.sets.clear();
-        self.kept_stripes = None;
+        self.is_drop_due = false;
         self.job_set = set.clone();
     }
 
@@ -70,14 +70,15 @@ impl StripeSums {
                 self.sets.entry(*index).or_insert_with(|| set.clone());
             }
         }
-        (self.job_set, self.kept_stripes) = (set.clone(), kept_stripes);
+        self.job_set = set.clone();
+        self.is_drop_due |= kept_stripes.is_some();
         self.update_payloads(open_payload);
     }
 
     /// Once after a job's start, returns the stripes whose sums the engine must keep. The owner's thread
     /// drops the others before its next update, since the engine cannot do so during one.
     pub(super) fn take_kept_stripes(&mut self) -> Option<Vec<u32>> {
-        Some(self.kept_stripes.take()?.into_iter().chain(self.sets.keys().copied()).collect())
+        std::mem::take(&mut self.is_drop_due).then(|| self.sets.keys().copied().collect())
     }
 
     pub(super) fn start_update(
@@ -163,7 +164,9 @@ mod tests {
         update_sums(&mut sums, 1, &[1, 3]);
         assert_eq!(list_open(&sums), [4]);
         sums.start_shared_job(&set, Some(vec![1]), None, &open_payload);
-        assert!(!sums.take_kept_stripes().unwrap().contains(&0));
+        // The engine may not keep the sums of stripe 0, whose payloads are no longer open.
+        sums.start_shared_job(&set, Some(vec![0, 1]), None, &open_payload);
+        assert_eq!(sums.take_kept_stripes(), Some(vec![1]));
         assert_eq!((list_open(&sums), sums.list_stale_stripes(&digest)), (vec![], vec![]));
     }
 }
