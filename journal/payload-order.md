@@ -34,14 +34,17 @@ Nodes receive 1.000 to 1.004 times the payloads, and a region 1.00 to 1.03 times
 | A link sent the first chunks of later payloads before the last ones of earlier ones | Its queue is ordered by the payload's deadline | Backlog 35 backup imports | 22 |
 | A node with 3 neighbors got less of the busy uplinks than one with 5, and had nothing to forward | Regions of up to 7 are fully linked | Backlog 3.69 / 12.3; most sent by a node in a burst 1.24x | 3.15 / 5.98; 1.11x |
 | A relay that had ignored an offer dropped requests silently, which cost 10 to 20 s | It answers with `CancelStripe` | Measured with the row above | |
+| At 30 MB/s, a delay of the size over 100 MB/s let hardly any small payload overtake | Each doubling adds 0.5 s | A sweep of 18 pushes of 1.5 to 70 MB by 40 teams: time to fleet 4.52 / 10.6 | 3.17 / 10.7 |
 
-Region windows of 12 and 48 chunks, a lookahead of 0.8 s, and a limit on the most urgent transfer changed nothing beyond the noise. Neither did the window of one chunk for a
+The last change gained less on 4 other schedules of a single team: 4.79 / 11.8 s before, and 4.49 / 12.3 s after. It stayed because the training runs are different teams.
+
+Region windows of 12 and 48 chunks, a lookahead of 0.8 s, a limit on the most urgent transfer, and a claim for chunks that are not announced yet changed nothing beyond the noise. Neither did the window of one chunk for a
 seeding node. Its replacement shrinks the window only for less urgent transfers, and only as far as the upload uses the link; it changed none of the four loads.
 
 Wrong guesses: that duplicates after timeouts mattered on equal links, where no chunk was hedged; that nodes which wrongly declared themselves slow cost capacity, when disabling
 that changed nothing; and that the teams' turns caused the long stalls, which were the dropped requests.
 
-On real nodes behind the harness's links, the first three changes shortened a load of 17 pushes too. The machine was shared, so those times are not reported.
+On real nodes behind the harness's links, a load of 17 pushes moved 1.002 times the minimum, before and after. The machine was shared, so its times are not reported.
 
 ## Teams
 
@@ -62,7 +65,7 @@ These are single runs, and the maxima vary by a factor of 2 with unrelated chang
 |---|---|---|---|
 | A node at a twentieth raised the others' excess for 2 MB from 0.33 to 0.83 s | Payloads under 16 chunks were never compared. Waiting for complete neighbors found nothing, since they waited for its imports | It is slow if most neighbors have had half of its missing chunks for 0.6 s and twice the time until then | 0.31 s; for 15 MB, 0.70 against 0.68 s |
 | Under replacements a slow node first stalled for 25 s | Each timeout requested the whole window again | The window collapses when nothing arrives, and timeouts follow the latency of late chunks | It misses at most 11 pushes. In the 15 MB load, 10 chunks are hedged instead of 98 |
-| A slow region kept being the second region, and a replica defers nothing | Slowness was relative to a node's own region, and distance ranked first | A region that is late names no other delegate, but is slow | It misses at most 15 pushes |
+| A slow region kept being the second region, and a replica defers nothing | Slowness was relative to a node's own region, and distance ranked first | A region that is late names no other delegate, but is slow | It misses at most 15 pushes. Real nodes had missed 47 to 69 of 70, and now pass a limit of 30 |
 | A simulated node never fetched a payload again | Probably two slots that each deferred the other's selection | A payload that any slot selects is fetched | Shown by a unit test only |
 
 With two regions, every write needs the slow one, which then never advances. That load once also failed `TwoRegions`, and no longer does in 120 pushes. The likely cause is the documented

@@ -10,7 +10,7 @@ use super::{
     TransferView,
     announcer::broadcast_availability,
     lookahead::{Claim, Lookahead},
-    state::{compute_initial_deadline, get_nominal_duration},
+    state::{compute_initial_deadline, compute_size_delay},
     table::TransferTable,
     tuning::{
         BUSY_CONFIRMATION_TIMEOUT, CHUNKS_PER_SEEDING_WINDOW, CONFIRMATION_TIMEOUT,
@@ -120,8 +120,8 @@ impl Seedings {
 
     pub fn seal_upload(&mut self, provisional_id: PayloadId, blob: StoredBlob) {
         if let Some(mut seeding) = self.seedings.remove(&provisional_id) {
-            seeding.deadline = (seeding.deadline + get_nominal_duration(&blob))
-                .saturating_sub(get_nominal_duration(&seeding.blob));
+            seeding.deadline = (seeding.deadline + compute_size_delay(&blob))
+                .saturating_sub(compute_size_delay(&seeding.blob));
             seeding.blob = blob;
             seeding.unconfirmed.remove_range(count_chunks(blob.size)..);
             self.seedings.insert(blob.get_payload_id(), seeding);

@@ -10,8 +10,8 @@ use super::{
     route::Route,
     supply::Supply,
     tuning::{
-        LEASE_PRIORITY, NOMINAL_BYTES_PER_SECOND, NOMINAL_GROWING_SIZE, STALL_TIMEOUT, SUSPENSION,
-        WAITING_EXPORT_DELAY,
+        DELAY_PER_DOUBLING, LEASE_PRIORITY, NOMINAL_BYTES_PER_SECOND, NOMINAL_GROWING_SIZE,
+        STALL_TIMEOUT, SUSPENSION, WAITING_EXPORT_DELAY,
     },
 };
 use crate::{ChunkSet, Effect, LinkId, context::Context, wire::Availability};
@@ -127,13 +127,22 @@ pub(super) struct Suspension {
     pub refused_at: Option<Duration>,
 }
 
+fn get_nominal_size(blob: &StoredBlob) -> f64 {
+    (if blob.is_growing() { blob.size.min(NOMINAL_GROWING_SIZE) } else { blob.size }) as f64
+}
+
 pub(super) fn get_nominal_duration(blob: &StoredBlob) -> Duration {
-    let size = if blob.is_growing() { blob.size.min(NOMINAL_GROWING_SIZE) } else { blob.size };
-    Duration::from_secs_f64(size as f64 / NOMINAL_BYTES_PER_SECOND)
+    Duration::from_secs_f64(get_nominal_size(blob) / NOMINAL_BYTES_PER_SECOND)
+}
+
+/// Returns the part of a deadline that is due to the blob's size.
+pub(super) fn compute_size_delay(blob: &StoredBlob) -> Duration {
+    let doubling_count = (get_nominal_size(blob) / 1e6).max(1.0).log2();
+    get_nominal_duration(blob) + DELAY_PER_DOUBLING.mul_f64(doubling_count)
 }
 
 pub(super) fn compute_initial_deadline(blob: &StoredBlob, now: Duration) -> Duration {
-    now + LEASE_PRIORITY + get_nominal_duration(blob)
+    now + LEASE_PRIORITY + compute_size_delay(blob)
 }
 
 impl Transfer {
@@ -247,8 +256,7 @@ impl Transfer {
 
     /// Returns the deadline that the transfer would have had with the size of `blob`.
     pub fn compute_deadline(&self, blob: &StoredBlob) -> Duration {
-        (self.deadline + get_nominal_duration(blob))
-            .saturating_sub(get_nominal_duration(&self.blob))
+        (self.deadline + compute_size_delay(blob)).saturating_sub(compute_size_delay(&self.blob))
     }
 }
 

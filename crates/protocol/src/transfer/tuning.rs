@@ -37,10 +37,12 @@ pub const MIN_REPORTED_ADVANCE: Duration = Duration::from_secs(1);
 pub const ENDED_TRANSFER_COUNT: usize = 4 * MAX_ACTIVE_TRANSFERS;
 /// Converts a blob's size into a delay of its deadline, so that small blobs overtake large ones.
 pub const NOMINAL_BYTES_PER_SECOND: f64 = 100e6;
+/// Each doubling of a blob's size above 1 MB adds this, so that small blobs also overtake on slow links.
+pub const DELAY_PER_DOUBLING: Duration = Duration::from_millis(500);
 /// Stands for the size of an encoding until its upload ends. Its bound may be a hundred times too large.
 pub const NOMINAL_GROWING_SIZE: u64 = 32_000_000;
-/// A blob that a write waits for is this much more urgent than others. It overtakes 200 MB of
-/// blobs, which are not starved either.
+/// A blob that a write waits for is this much more urgent than others. It overtakes blobs of about 10
+/// times its size, which are not starved either.
 pub const LEASE_PRIORITY: Duration = Duration::from_secs(2);
 /// A replica waits at most this many backup delays before it imports a chunk itself. A write must
 /// not wait for a chain of dead importers.

@@ -244,3 +244,12 @@ fn an_importer_stops_waiting_for_an_upstream_peer_that_has_no_transfer() {
     importer.handle_cancel_stripe(link, payload_id, stripe_index);
     assert_eq!(take_requests(&mut importer, context, view), [(REMOTE, 2)]);
 }
+
+#[test]
+fn a_payload_overtakes_one_of_eight_times_its_size_from_a_second_earlier() {
+    let [small, large] = [24, 192].map(|chunk_count| create_file(1, chunk_count).blob);
+    let [small_deadline, large_deadline] = [(small, 1), (large, 0)].map(|(blob, seconds)| {
+        crate::transfer::state::compute_initial_deadline(&blob, Duration::from_secs(seconds))
+    });
+    assert!(small_deadline < large_deadline);
+}
