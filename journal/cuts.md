@@ -40,6 +40,9 @@ What remains is the links: four times the processor time adds at most 1.3 s to t
 With 8 nodes and 14 writes (seeds 1 and 2), the slowest write took 13.6 and 6.3 s without a fault, 12.7 and 6.4 s with a killed proposer, 13.6 and 11.6 s
 after its power loss, and 14.0 and 10.2 s with a paused one. That includes the replacement of its stripes' owner.
 
+With 600 nodes and 9 writes (seed 1), each cell computed at most 9 sets, a node sent 102 messages, and the median and slowest write took 3.8 and 9.0 s.
+With 1,000 nodes those were 9 sets, 93 messages, and 3.5 and 9.0 s.
+
 A cut can name only a slot's latest ready write. A member that already holds a later one leaves that slot to a later cut, which may cost one more set.
 
 ## Retractions
