@@ -246,8 +246,9 @@ impl Core {
             }
 
             Event::UploadStarted { file, fingerprint, team_id } => {
+                let loads = self.transfers.count_peer_verifications(links);
                 let select_replicas =
-                    |context: &mut Context| select_intended_replicas(context, links);
+                    |context: &mut Context| select_intended_replicas(context, links, &loads);
                 self.transfers.handle_upload_started(
                     context,
                     view,

@@ -82,8 +82,9 @@ impl Core {
     fn offer_upload(&mut self, blob: BlobRef, team_id: u64) {
         if !self.records.get_pools().is_referenced(&blob.get_payload_id()) {
             let view = transfer_view!(self);
+            let loads = self.transfers.count_peer_verifications(view.links);
             let select_replicas =
-                |context: &mut Context| select_intended_replicas(context, view.links);
+                |context: &mut Context| select_intended_replicas(context, view.links, &loads);
             let payload_id = blob.get_payload_id();
             self.transfers.offer_blob(
                 &mut self.context,

@@ -93,6 +93,7 @@ pub(crate) use self::{
     files::{TransferOutput, has_every_chunk},
     holders::SearchAction,
     saturation::SlotBacklog,
+    uploads::PeerLoads,
 };
 use crate::{
     ChunkSet,

@@ -94,6 +94,11 @@ impl Offers {
         self.entries.get(self.protected.get(payload_id)?).map(|entry| &entry.offer)
     }
 
+    /// Iterates over the blobs that are protected, since they have no record yet, and their offers.
+    pub fn iter_protecting_offers(&self) -> impl Iterator<Item = (&PayloadId, &Offer)> {
+        self.protected.iter().filter_map(|(id, key)| Some((id, &self.entries.get(key)?.offer)))
+    }
+
     /// Returns an offer of the blob that has not expired, also after its record has arrived.
     pub fn find_recent_offer(&self, payload_id: &PayloadId) -> Option<&Offer> {
         let entry = self.entries.values().find(|entry| entry.get_payload_id() == *payload_id);

@@ -1,5 +1,7 @@
 //! Routes uploads and their offers to transfers and seedings.
 
+use std::collections::BTreeMap;
+
 use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob, UploadKey};
 use rand::RngExt;
 
@@ -12,8 +14,11 @@ use super::{
 use crate::{
     LinkId, Message,
     context::Context,
+    peers::Links,
     wire::{Offer, OfferState, ReplicaKeys},
 };
+
+pub(crate) type PeerLoads = BTreeMap<LinkId, usize>;
 
 fn create_offer(
     view: TransferView,
@@ -43,6 +48,22 @@ impl Transfers {
     pub fn is_intended_replica(&self, payload_id: &PayloadId, member_key: u64) -> bool {
         let offer = self.offers.get_offer(payload_id);
         offer.is_some_and(|offer| offer.replica_keys.contains(&Some(member_key)))
+    }
+
+    /// Counts the writes in progress whose payload each peer verifies, as an intended replica or as
+    /// an entry node in this region.
+    pub fn count_peer_verifications(&self, links: &Links) -> PeerLoads {
+        let count_verifications = |id: LinkId, member_key: u64| {
+            let is_verifier = |(payload_id, offer): &(&PayloadId, &Offer)| {
+                offer.replica_keys.contains(&Some(member_key))
+                    || self.table.get(payload_id).is_some_and(|it| it.seed_link == Some(id))
+            };
+            self.offers.iter_protecting_offers().filter(is_verifier).count()
+        };
+        links
+            .iter()
+            .map(|(id, link)| (*id, count_verifications(*id, link.get_peer_key())))
+            .collect()
     }
 
     /// Returns the team that has recently offered the blob.

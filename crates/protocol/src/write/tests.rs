@@ -283,7 +283,7 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let mut node = Node::new(&Vec::from_iter(indexes));
         node.blobs.restore_file(create_file(2, 1));
         let links = node.peers.get_links();
-        let intended_keys = select_intended_replicas(context, links);
+        let intended_keys = select_intended_replicas(context, links, &Default::default());
         let view =
             TransferView { peers: &node.peers, links, blobs: &node.blobs, is_caught_up: true };
         node.transfers
@@ -296,6 +296,25 @@ fn a_write_prepares_the_replicas_that_its_offer_names() {
         let expected_count = if remote_count == 0 { 2 } else { 3 };
         assert_eq!((prepared_keys.len(), prepared_keys), (expected_count, expected_keys));
     }
+}
+
+#[test]
+fn overlapping_uploads_have_distinct_replicas() {
+    let indexes = Vec::from_iter((1..9).chain(FIRST_REMOTE_INDEX..FIRST_REMOTE_INDEX + 4));
+    let (context, mut node) = (&mut create_context(), Node::new(&indexes));
+    let mut member_keys = BTreeSet::new();
+    for number in 2..6 {
+        let file = create_file(number, 1);
+        node.blobs.restore_file(file);
+        let links = node.peers.get_links();
+        let loads = node.transfers.count_peer_verifications(links);
+        let intended_keys = select_intended_replicas(context, links, &loads);
+        member_keys.extend(intended_keys.into_iter().flatten());
+        let view =
+            TransferView { peers: &node.peers, links, blobs: &node.blobs, is_caught_up: true };
+        node.transfers.offer_blob(context, view, file.get_payload_id(), 0, |_| intended_keys);
+    }
+    assert_eq!(member_keys.len(), indexes.len());
 }
 
 #[test]

@@ -11,6 +11,7 @@ use crate::{
     bindings::is_bindable,
     context::Context,
     peers::{Link, Links, MemberFilter},
+    transfer::PeerLoads,
     wire::{ReplicaKeys, ReplicaStatus},
     write::{
         WriteView,
@@ -205,7 +206,12 @@ impl Write {
                 .iter()
                 .any(|blob| view.transfers.is_intended_replica(&blob.get_payload_id(), key))
         };
-        select_peer(context, view.links, is_intended, |id, link| {
+        let loads = if uploads.is_empty() {
+            PeerLoads::new()
+        } else {
+            view.transfers.count_peer_verifications(view.links)
+        };
+        select_peer(context, view.links, &loads, is_intended, |id, link| {
             // A node whose link has failed or is silent may be asked over another, or as its clone.
             let is_abandoned = |replica: &Replica| {
                 replica.status == ReplicaStatus::Failed || replica.is_silent(now, view)
@@ -226,27 +232,31 @@ impl Write {
     }
 }
 
-/// Returns the member keys of the peers that a write would select now.
-pub(crate) fn select_intended_replicas(context: &mut Context, links: &Links) -> ReplicaKeys {
-    let first = select_peer(context, links, |_| false, |_, link| link.is_remote_region())
-        .or_else(|| select_peer(context, links, |_| false, |_, _| true));
-    let second = select_peer(context, links, |_| false, |id, _| Some(id) != first);
-    let third = select_peer(
-        context,
-        links,
-        |_| false,
-        |id, link| !link.is_remote_region() && ![first, second].contains(&Some(id)),
-    );
+/// Returns the member keys of the peers that a write of an upload would select now.
+pub(crate) fn select_intended_replicas(
+    context: &mut Context,
+    links: &Links,
+    loads: &PeerLoads,
+) -> ReplicaKeys {
+    let mut select_link = |is_eligible: &dyn Fn(LinkId, &Link) -> bool| {
+        select_peer(context, links, loads, |_| false, is_eligible)
+    };
+    let first =
+        select_link(&|_, link| link.is_remote_region()).or_else(|| select_link(&|_, _| true));
+    let second = select_link(&|id, _| Some(id) != first);
+    let third =
+        select_link(&|id, link| !link.is_remote_region() && ![first, second].contains(&Some(id)));
     // Without a second region, the first two are already in this one.
     let third = third.filter(|_| first.is_some_and(|id| links.is_remote_region(id)));
     [first, second, third].map(|id| Some(links.get_link(id?)?.get_peer_key()))
 }
 
 /// Returns the best eligible peer: in this region before others, then one whose member key
-/// `is_intended`, then one that is not slow, and then the nearest.
+/// `is_intended`, then one that is not slow, then the least loaded, and then the nearest.
 fn select_peer(
     context: &mut Context,
     links: &Links,
+    loads: &PeerLoads,
     is_intended: impl Fn(u64) -> bool,
     is_eligible: impl Fn(LinkId, &Link) -> bool,
 ) -> Option<LinkId> {
@@ -262,6 +272,7 @@ fn select_peer(
             link.is_remote_region(),
             !is_intended(link.get_peer_key()),
             link.is_peer_slow(),
+            loads.get(id).copied().unwrap_or(0),
             distance,
             context.rng.random::<u32>(),
             *id,
@@ -271,5 +282,5 @@ fn select_peer(
             best = Some(rank);
         }
     }
-    best.map(|rank| rank.6)
+    best.map(|rank| rank.7)
 }
