@@ -109,9 +109,17 @@ fn a_write_synchronizes_once_and_an_upload_does_not_wait_for_that() {
         pushed = push_with_delay(&cluster, value, flags, || ());
         assert_eq!(count_refreshes(&cluster) - start_count, 1, "push {flags}");
     }
-    let start_count = count_refreshes(&cluster);
-    cluster.run_json(&format!("retract chat {}", get_text(&pushed["contribution_id"])));
-    assert_eq!(count_refreshes(&cluster) - start_count, 1);
+    cluster.wait_for_contribution_count(2);
+    let version = cluster.get_json(0, "/v1/pools/chat/version");
+    let push = "push chat step.safetensors --checkpoint --slot other --parent";
+    for arguments in [
+        format!("{push} {}", get_text(&version["set_digest"])),
+        format!("retract chat {}", get_text(&pushed["contribution_id"])),
+    ] {
+        let start_count = count_refreshes(&cluster);
+        cluster.run_json(&arguments);
+        assert_eq!(count_refreshes(&cluster) - start_count, 1, "{arguments}");
+    }
 }
 
 #[test]

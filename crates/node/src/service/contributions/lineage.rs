@@ -349,7 +349,14 @@ impl Node {
         parameters: &PushParameters,
     ) -> Result<(), ApiError> {
         let Some(parent) = parameters.parent else { return Ok(()) };
-        if parameters.slot.is_some() || parameters.replaces.is_some() {
+        // The write fails unless the head that it names is current, so that head needs no refresh.
+        let has_named_head = self.read_set(address, &pool_id, |set| {
+            let slot =
+                find_target_slot(set, team, parameters).filter(|_| parameters.slot.is_some());
+            let head = slot.map(|slot| set.create_client_head(set.get_slot_head(&slot)));
+            head.is_some() && head == parameters.head && !parameters.stage
+        })?;
+        if !has_named_head && (parameters.slot.is_some() || parameters.replaces.is_some()) {
             self.refresh_heads().await?;
         }
         let replaced = self.read_set(address, &pool_id, |set| {
