@@ -20,5 +20,5 @@ A node with a full disk cannot store its peers' records, so the commands that fr
 
 ## Cost
 
-Each command that writes or lists waits for one round trip to the node's farthest peer, or for 1.5 s while a linked peer is silent. A
-cut-off node takes up to 3 s to refuse. A side of a partition with 3 nodes still answers from what it knows.
+Each command that writes or lists waits for one round trip to the node's farthest peer, or for 1.5 s while a linked peer is silent; a push
+[uploads meanwhile](write-round-trips.md). A cut-off node takes up to 3 s to refuse. A side of a partition with 3 nodes still answers from what it knows.
