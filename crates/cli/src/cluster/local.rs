@@ -185,6 +185,7 @@ impl NodeSpawner<'_> {
                     b"MERGEMESH_HUB_FILE_LIMIT"
                         | b"MERGEMESH_MAX_BANDWIDTH"
                         | b"MERGEMESH_MERGE_MEMORY"
+                        | b"MERGEMESH_RETENTION_PERCENT"
                         | b"MERGEMESH_VERSION_CACHE_MIB"
                 );
             if bytes.starts_with(b"MERGEMESH_") && !is_inherited {

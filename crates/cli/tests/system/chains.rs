@@ -12,8 +12,7 @@ use crate::{encodings::*, support::*};
 
 const PUSH: &str = "POST /v1/pools/chat/contributions?slot=run";
 /// A replaced payload expires at once, so only a chain keeps it.
-const EXPIRING: [(&str, &str); 2] =
-    [("MERGEMESH_REPLACED_RETENTION", "0"), ("MERGEMESH_CHECKPOINT_INTERVAL", "1")];
+const EXPIRING: [(&str, &str); 1] = [("MERGEMESH_REPLACED_RETENTION", "0")];
 
 /// A cluster with the pool `chat`, and the deltas of a training run.
 struct Run {
@@ -262,7 +261,7 @@ fn a_chain_of_eight_links_is_rebased() {
 
 #[test]
 fn links_beyond_the_retention_size_are_rebased_away() {
-    let run = Run::start(2, &[("MERGEMESH_RETENTION_PERCENT", "0"), EXPIRING[1]]);
+    let run = Run::start(2, &[("MERGEMESH_RETENTION_PERCENT", "0")]);
     run.push_steps(2);
     run.wait_for_files(&[(1, None)]);
 }
