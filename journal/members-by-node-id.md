@@ -40,6 +40,15 @@ At first every superseded entry counted as stopped, and a move was recognized by
 So a crash needs `fleet remove` if a new disk follows it, or a new address on another boot. A snapshot that also takes its original's address looks like a reboot, and still hides it.
 A replaced member still leaves the majorities. Counting it would stop the cold start of a fleet whose disks were replaced one by one, which `d9e2014f` allows.
 
+## Nodes that stop together
+
+A system test stopped all nodes at once and replaced one disk, and waits then never ended. Peers had saved their members before the announcement arrived, and a start discarded every saved
+announcement, since the node may have seen that member start and then crashed. Now a node stays for 0.3 s after its own announcement, or up to 2 s for a peer that it knows to be stopping,
+and saves its members as its last action. A start trusts only that save: once, and not in a copy of the directory. It then knows what a node that was cut off meanwhile would know.
+
+Trusting a saved announcement only once its member is replaced was rejected: a replacement raises the incarnation, which hides a restart in between.
+The last node of a staggered stop has no peer left to tell, so it still needs a removal if its disk is then replaced.
+
 ## Removal
 
 `MemberRemoved` covers a node's incarnations up to one value. A node that runs outranks it as it refutes a mark, so it needs no write to rejoin, and no clock. A removal for good was

@@ -51,6 +51,9 @@ pub struct WaitResult {
     pub lagging: Vec<NodeIdentity>,
     /// Nodes that are marked down and did not answer. Those that have announced their shutdown are listed only if they may have restarted unnoticed.
     pub unreachable: Vec<NodeIdentity>,
+    /// In either scope, the members that another process has replaced, and that have not announced their shutdown. They are `unreachable` until they are removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<NodeIdentity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -9,7 +9,7 @@ use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, 
 use mergemesh_types::{ContributionSet, Hash};
 
 use crate::{
-    member_file::{read_members, record_previous_release},
+    member_file::{MemberWriter, load_members, record_previous_release},
     storage::PendingBindings,
     threads::run_and_wait,
 };
@@ -25,6 +25,7 @@ pub(crate) struct Disk {
     pub reserve: Arc<Reserve>,
     pub blobs: BlobStore,
     pub pending_bindings: PendingBindings,
+    pub member_writer: MemberWriter,
 }
 
 impl Disk {
@@ -86,10 +87,16 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
     let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
-    let members = read_members(&directory)?;
+    let members = load_members(&directory)?;
     let has_seen_previous_release = record_previous_release(&directory, &members);
     let ages = directory.read_checked_file(RETENTION_FILE)?;
-    let disk = Disk { directory, reserve, blobs, pending_bindings: PendingBindings::default() };
+    let disk = Disk {
+        directory,
+        reserve,
+        blobs,
+        pending_bindings: PendingBindings::default(),
+        member_writer: MemberWriter::default(),
+    };
     // The previous release may have stored the finalization, or a process that then crashed.
     disk.update_format(&records)?;
     disk.delete_summaries(files.durable.iter().chain(&files.partial));

@@ -1,7 +1,12 @@
 //! The file `members`: the list that every release has, which of its members have announced their
-//! shutdown, and a [`Trailer`]. A release ignores the parts after those that it knows.
+//! shutdown, a [`Trailer`], and the member counts of the announcements. A release ignores the parts after those that it knows.
 
-use std::{fs, io, os::unix::fs::MetadataExt, sync::Arc, time::SystemTime};
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    sync::{Arc, Mutex},
+    time::SystemTime,
+};
 
 use mergemesh_protocol::{Identity, Member, PROTOCOL_VERSION};
 use mergemesh_store::DataDirectory;
@@ -41,21 +46,31 @@ fn encode_file(members: &[Arc<Member>], history: AddressHistory) -> io::Result<V
         members.iter().map(|it| Member::clone(it)).partition(|it| it.is_superseded);
     // The previous release keeps the last entry of each address.
     others.sort_by_key(|member| member.incarnation);
+    let counts = Vec::from_iter(others.iter().map(|member| member.remembered_count));
     let split_member = |it: Member| {
         ((it.identity, it.incarnation, it.down_at_ms, it.wire_version), it.has_stopped)
     };
     let lists: (Vec<Entry>, Vec<bool>) = others.into_iter().map(split_member).unzip();
-    postcard::to_stdvec(&(lists, Trailer { superseded, history })).map_err(io::Error::other)
+    postcard::to_stdvec(&(lists, Trailer { superseded, history }, counts)).map_err(io::Error::other)
 }
 
 fn decode_file(bytes: &[u8]) -> Option<(Vec<Arc<Member>>, AddressHistory)> {
     let (entries, bytes) = postcard::take_from_bytes::<Vec<Entry>>(bytes).ok()?;
     let (stop_flags, bytes) = postcard::take_from_bytes::<Vec<bool>>(bytes).unwrap_or_default();
-    let Trailer { superseded, history } = postcard::from_bytes(bytes).unwrap_or_default();
-    let mut stop_flags = stop_flags.into_iter();
+    let (Trailer { superseded, history }, bytes) =
+        postcard::take_from_bytes(bytes).unwrap_or_default();
+    let counts: Vec<Option<u32>> = postcard::from_bytes(bytes).unwrap_or_default();
+    let (mut stop_flags, mut counts) = (stop_flags.into_iter(), counts.into_iter());
     let create_member = |(identity, incarnation, down_at_ms, wire_version)| {
         let has_stopped = stop_flags.next().unwrap_or(false);
-        Member { down_at_ms, wire_version, has_stopped, ..Member::new(identity, incarnation) }
+        let remembered_count = counts.next().flatten();
+        Member {
+            down_at_ms,
+            wire_version,
+            has_stopped,
+            remembered_count,
+            ..Member::new(identity, incarnation)
+        }
     };
     let superseded = superseded.into_iter().map(|member| Member { is_superseded: true, ..member });
     Some((
@@ -86,8 +101,23 @@ fn write_file(
     directory.write_checked_file(FILE_NAME, &encode_file(members, history)?)
 }
 
-pub(crate) fn read_members(directory: &DataDirectory) -> io::Result<Vec<Arc<Member>>> {
-    Ok(read_file(directory)?.0)
+/// A start trusts the announcements that have a member count. So only the first start after a clean shutdown
+/// gets the counts, and not that of a copy: a later process may have seen those members start.
+pub(crate) fn load_members(directory: &DataDirectory) -> io::Result<Vec<Arc<Member>>> {
+    let (members, history) = read_file(directory)?;
+    let clear_count =
+        |it: &Arc<Member>| Arc::new(Member { remembered_count: None, ..Member::clone(it) });
+    let cleared = Vec::from_iter(members.iter().map(clear_count));
+    if cleared == members {
+        return Ok(members);
+    }
+    let get_directory_id = |id: &LockId| (id.inode, id.creation_time);
+    let is_original = history.lock_id.as_ref().map(get_directory_id)
+        == read_lock_id(directory)?.as_ref().map(get_directory_id);
+    // A node must also start on a full disk.
+    let is_cleared =
+        directory.write_checked_file(FILE_NAME, &encode_file(&cleared, history)?).is_ok();
+    Ok(if is_original && is_cleared { members } else { cleared })
 }
 
 /// Returns whether the directory has ever listed a node of the previous release. A marker file keeps that
@@ -103,10 +133,27 @@ pub(crate) fn record_previous_release(directory: &DataDirectory, members: &[Arc<
     is_listed
 }
 
-/// The first of `members` must be this node.
-pub(crate) fn write_members(directory: &DataDirectory, members: &[Arc<Member>]) -> io::Result<()> {
-    let addresses = Vec::from_iter(members.first().map(|own| own.identity.address.clone()));
-    write_file(directory, members, addresses)
+/// Keeps a save from overwriting a later one that another thread has finished first.
+#[derive(Default)]
+pub(crate) struct MemberWriter {
+    pending: Mutex<Option<Vec<Arc<Member>>>>,
+    write_lock: Mutex<()>,
+}
+
+impl MemberWriter {
+    /// The first of `members` must be this node.
+    pub fn set_members(&self, members: Vec<Arc<Member>>) {
+        *self.pending.lock().expect("no holder panics") = Some(members);
+    }
+
+    pub fn write_members(&self, directory: &DataDirectory) -> io::Result<()> {
+        let _guard = self.write_lock.lock().expect("no holder panics");
+        let Some(members) = self.pending.lock().expect("no holder panics").take() else {
+            return Ok(());
+        };
+        let addresses = Vec::from_iter(members.first().map(|own| own.identity.address.clone()));
+        write_file(directory, &members, addresses)
+    }
 }
 
 /// Records a start at `address`, and returns the addresses of the earlier holders of the same lock, which
@@ -164,6 +211,21 @@ mod tests {
             record_previous_release(&directory, &[member.into()])
         });
         assert_eq!(results, [false, true, true]);
+    }
+
+    #[test]
+    fn only_the_first_start_of_the_original_directory_gets_the_member_counts() {
+        let root = tempfile::tempdir().unwrap();
+        let [original, copy] =
+            ["original", "copy"].map(|name| DataDirectory::open(&root.path().join(name)).unwrap());
+        let identity =
+            Identity { node_id: Hash([1; 32]), address: "b:1".into(), region: "us".into() };
+        let member = Member { remembered_count: Some(3), ..Member::new(identity, 1) };
+        write_file(&original, &[member.into()], Vec::new()).unwrap();
+        fs::copy(original.get_path(FILE_NAME), copy.get_path(FILE_NAME)).unwrap();
+        let counts =
+            [&original, &original, &copy].map(|it| load_members(it).unwrap()[0].remembered_count);
+        assert_eq!(counts, [Some(3), None, None]);
     }
 
     #[test]

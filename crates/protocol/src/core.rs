@@ -177,6 +177,7 @@ impl Core {
                 self.replication.log_owed_items();
                 self.peers.announce_shutdown(context);
             }
+            Event::ShutdownFinished => self.peers.finish_shutdown(context),
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {
                 let is_awaited_hello =

@@ -205,6 +205,8 @@ pub enum Event {
     HandoverStarted,
     /// The node has stopped answering clients, and its process will exit.
     ShutdownStarted,
+    /// The last event of a clean shutdown.
+    ShutdownFinished,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,6 +14,7 @@ from history_support import *
 
 def run_scenario(cluster, is_control):
     contribution_id = push_file(cluster, 0, 0, "--wait", "fleet")
+    wiped_id = cluster.send_request(4, "GET", "/v1/status").body["node_id"]
     cluster.kill_nodes([3, 4])
     cluster.wipe_node(4)
     if not is_control:
@@ -21,6 +22,9 @@ def run_scenario(cluster, is_control):
     cluster.start_nodes([3, 4])
     cluster.wait_until_ready(cluster.nodes)
     cluster.wait_for_markers(cluster.nodes, [0])
+    # The crashed node would fail the wait by itself, at the same address.
+    is_removed = lambda: cluster.run_client([0], "fleet", "remove", wiped_id).returncode == 0
+    assert wait_until(is_removed, 60, 1), f"fleet remove {wiped_id} fails"
     time.sleep(3)
     cluster.isolate_nodes([4])
     start = get_time()

@@ -1,6 +1,8 @@
 //! What a write does after its acknowledgement: `--wait`.
 
 use std::{
+    convert::Infallible,
+    future::pending,
     io::{Write, stderr},
     time::{Duration, Instant},
 };
@@ -17,6 +19,8 @@ use crate::output::{Output, SavedWrite, format_fields, join_values};
 const MAX_LISTED_NODES: usize = 10;
 /// Longer than it takes to mark a silent node down.
 const NOTICE_DELAY: Duration = Duration::from_secs(20);
+/// Most waits end sooner, and need no second request.
+const REMOVAL_NOTICE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Scope {
@@ -46,6 +50,32 @@ fn format_nodes(nodes: &[NodeIdentity]) -> String {
     join_values(&names, ", ")
 }
 
+fn describe_removal(replaced: &[NodeIdentity]) -> String {
+    let node_ids = Vec::from_iter(replaced.iter().map(|node| node.node_id));
+    format!(
+        "these nodes were replaced without a clean shutdown: {}. If they have stopped, and are not only cut off, an admin ends the wait with: mergemesh fleet remove {}",
+        format_nodes(replaced),
+        join_values(&node_ids, " ")
+    )
+}
+
+/// Prints the command that removes the replaced members, if there are any, and never returns.
+async fn print_removal_notice(
+    client: &Client,
+    pool: &PoolAddress,
+    parameters: WaitParameters,
+) -> Infallible {
+    tokio::time::sleep(REMOVAL_NOTICE_DELAY).await;
+    // A wait for one node lists them too, without a fleet query. The main request reports any error.
+    let parameters = WaitParameters { scope: None, ..parameters };
+    if let Ok(result) = client.wait_for_write(pool, parameters, Duration::ZERO).await
+        && !result.replaced.is_empty()
+    {
+        let _ = writeln!(stderr(), "still waiting: {}", describe_removal(&result.replaced));
+    }
+    pending().await
+}
+
 impl WaitArguments {
     async fn wait_for_write(
         &self,
@@ -55,7 +85,11 @@ impl WaitArguments {
     ) -> Result<WaitResult> {
         let start_time = Instant::now();
         let first_timeout = self.wait_timeout.min(NOTICE_DELAY);
-        let mut result = client.wait_for_write(pool, parameters, first_timeout).await?;
+        let awaits_replaced = parameters.scope == Some(WaitScope::Fleet) && !self.allow_unreachable;
+        let mut result = tokio::select! {
+            result = client.wait_for_write(pool, parameters, first_timeout) => result?,
+            never = print_removal_notice(client, pool, parameters), if awaits_replaced => match never {},
+        };
         if !result.complete && start_time.elapsed() < self.wait_timeout {
             // The user may not want to wait for a machine that has failed.
             if !self.allow_unreachable && !result.unreachable.is_empty() {
@@ -75,7 +109,7 @@ impl WaitArguments {
 
     /// Names the nodes that keep `result` from being complete.
     fn describe_nodes(&self, result: &WaitResult) -> String {
-        let WaitResult { lagging, unreachable, .. } = result;
+        let WaitResult { lagging, unreachable, replaced, .. } = result;
         let mut causes = Vec::new();
         if !lagging.is_empty() {
             causes.push(format!("these nodes do not serve it: {}", format_nodes(lagging)));
@@ -85,6 +119,7 @@ impl WaitArguments {
                 "these nodes are unreachable and may serve an earlier version, which --allow-unreachable accepts: {}",
                 format_nodes(unreachable)
             ));
+            causes.extend((!replaced.is_empty()).then(|| describe_removal(replaced)));
         }
         causes.join("; ")
     }

@@ -1,6 +1,10 @@
 //! `--wait` is never skipped, and `--wait fleet` covers every node that may be running.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -92,6 +96,33 @@ fn a_member_that_has_announced_its_shutdown_is_not_awaited() {
         },
         true,
     );
+}
+
+#[test]
+fn a_wait_prints_the_command_that_removes_a_crashed_and_replaced_member() {
+    let cluster = TestCluster::start_with_pool();
+    let (mut process, address) = start_fourth_node(&cluster);
+    let id = cluster.push_as_team("a", 2.0, "");
+    let directory = cluster.directory.path();
+    process.stop(Signal::KILL);
+    fs::remove_dir_all(directory.join("solo")).unwrap();
+    let seed = get_text(&cluster.description["nodes"][0]["listen"]);
+    let command = NODE_COMMAND.replace("--listen 127.0.0.1:0", &format!("--listen {address}"));
+    let arguments = format!("{command} --cluster-key-file data/cluster.key --seed {seed}");
+    let _process = start_node(directory, &mut build_command(directory, &arguments));
+    let path = format!("/v1/pools/chat/wait?includes={id}");
+    wait_until_equal(
+        || cluster.get_json(0, &path)["replaced"][0]["address"].take(),
+        json!(address),
+    );
+
+    let mut wait = cluster.build_command(&format!("retract chat {id} --wait fleet"));
+    let mut wait = wait.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(wait.stderr.take().unwrap()).lines();
+    let notice = lines.next().unwrap().unwrap();
+    assert!(notice.starts_with("still waiting: these nodes were replaced"), "{notice}");
+    cluster.run_json(notice.split_once("with: mergemesh ").unwrap().1);
+    assert!(wait.wait().unwrap().success());
 }
 
 #[test]

@@ -17,6 +17,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) enum StateCondition {
     CaughtUp,
     HandoverFinished,
+    NoPeerRunning,
+    NoPeerStopping,
     InitialPoolsPublished,
     NoWriteLacksSpace,
     BlobHeld(PayloadId),
@@ -43,6 +45,8 @@ impl StateCondition {
         match self {
             Self::CaughtUp => core.is_caught_up(),
             Self::HandoverFinished => core.is_handover_finished(),
+            Self::NoPeerRunning => !core.has_running_peer(),
+            Self::NoPeerStopping => !core.has_stopping_peer(),
             Self::InitialPoolsPublished => core.has_published_initial_pools(),
             Self::NoWriteLacksSpace => !core.is_write_waiting_for_space(),
             Self::BlobHeld(payload_id) => core.get_file(payload_id).is_some(),

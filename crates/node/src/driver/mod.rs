@@ -352,6 +352,10 @@ impl Driver {
     pub async fn shut_down(&self) {
         let Components { tasks, storage, merger, disk, .. } = &self.components;
         tasks.shut_down().await;
+        // The process may exit before a background save has run.
+        if let Err(error) = disk.member_writer.write_members(&disk.directory) {
+            tracing::warn!(%error, "cannot save the member list");
+        }
         if let Err(error) = disk.directory.preserve_models() {
             tracing::warn!(%error, "cannot keep the model files for the next start");
         }

@@ -9,6 +9,10 @@ use crate::{Node, driver::StateCondition, events::EventSink};
 
 /// With the announcement that follows, it is below `TimeoutStopSec` of the systemd unit.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(26);
+/// The largest difference between the signals of nodes that count as stopped together.
+const SIGNAL_SKEW: Duration = Duration::from_millis(300);
+/// How long a peer that is known to be stopping may take to announce its shutdown.
+const PEER_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
     /// Returns once `drain`, which ends the clients' requests, has finished and the peers have this
@@ -23,7 +27,16 @@ impl Node {
 
     /// Closes all links and event streams. Acknowledged writes are durable already.
     pub async fn shutdown(&self) {
-        self.announce_shutdown().await;
+        tokio::join!(self.announce_shutdown(), self.receive_announcements());
+        self.0.driver.send_event(Event::ShutdownFinished);
         self.0.driver.shut_down().await;
+    }
+
+    /// Waits for the announcements of the peers that stop at the same time, which no other node may save.
+    async fn receive_announcements(&self) {
+        let (driver, start) = (&self.0.driver, Instant::now());
+        driver.wait_with_deadline(StateCondition::NoPeerRunning, start + SIGNAL_SKEW).await;
+        let deadline = start + PEER_ANNOUNCEMENT_TIMEOUT;
+        driver.wait_with_deadline(StateCondition::NoPeerStopping, deadline).await;
     }
 }

@@ -40,7 +40,6 @@ use crate::{
     blob::OpenBlob,
     disk::{Disk, RETENTION_FILE},
     events::EventSink,
-    member_file::write_members,
     space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_wakeup},
 };
@@ -159,8 +158,12 @@ impl Storage {
     }
 
     pub fn save_members(&self, members: Vec<Arc<Member>>) {
-        self.tasks.run_blocking(&self.disk, move |disk| {
-            report_result("save the member list", write_members(&disk.directory, &members));
+        self.disk.member_writer.set_members(members);
+        self.tasks.run_blocking(&self.disk, |disk| {
+            report_result(
+                "save the member list",
+                disk.member_writer.write_members(&disk.directory),
+            );
         });
     }
 

@@ -65,6 +65,16 @@ impl Core {
         self.replication.is_handover_finished()
     }
 
+    /// Returns whether a linked peer has not announced its shutdown.
+    pub fn has_running_peer(&self) -> bool {
+        self.peers.iter_running_peers().next().is_some()
+    }
+
+    /// Returns whether a linked peer has started its handover, and not announced its shutdown yet.
+    pub fn has_stopping_peer(&self) -> bool {
+        self.peers.iter_running_peers().any(|peer| self.replication.is_peer_stopping(&peer.node_id))
+    }
+
     pub fn count_single_region_items(&self) -> SingleRegionCounts {
         self.replication.count_single_region_items(self.context.now, replication_view!(self))
     }

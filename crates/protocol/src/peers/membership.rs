@@ -37,6 +37,8 @@ use crate::{Effect, Identity, LinkId, Member, Now, context::Context, wire::hash_
 pub struct SilentMember {
     pub identity: Identity,
     pub is_live: bool,
+    /// Whether another process has taken its address or its data directory.
+    pub is_superseded: bool,
     /// Whether it has announced its shutdown, and can serve again only through an awaited member.
     pub has_stopped: bool,
 }
@@ -99,13 +101,14 @@ impl Membership {
             next_save: now.elapsed,
         };
         for mut member in restored {
-            // It may have started again since the save. Its peers repeat an announcement that holds.
+            // This node may have seen it start since the save, unless that save was the process's last
+            // action. Only that one has the member counts. Peers repeat an announcement that holds.
             if member.has_stopped
+                && member.remembered_count.is_none()
                 && !member.is_superseded
                 && member.identity.node_id != identity.node_id
             {
-                let member = Arc::make_mut(&mut member);
-                (member.has_stopped, member.remembered_count) = (false, None);
+                Arc::make_mut(&mut member).has_stopped = false;
             }
             let is_live = member.is_up();
             membership.store_member(member, is_live);
@@ -215,6 +218,17 @@ impl Membership {
         }
     }
 
+    /// Saves the announcements for the next start. The process must handle no event afterwards.
+    pub(super) fn finish_shutdown(&self, context: &mut Context) {
+        if self.may_save {
+            context.emit_effect(Effect::SaveMembers(self.iter_saved_members().collect()));
+        }
+    }
+
+    pub fn has_announced_shutdown(&self, identity: &Identity) -> bool {
+        self.directory.get_entry(EntryKey::new(identity)).is_some_and(|it| it.member.has_stopped)
+    }
+
     pub(super) fn handle_tick(&mut self, context: &mut Context, links: &Links) {
         let now = context.now;
         self.check_own_address(context.get_time());
@@ -245,12 +259,21 @@ impl Membership {
         self.may_save = true;
     }
 
-    fn save_members(&mut self, context: &mut Context) {
-        (self.next_save, self.is_saved) = (context.now + MEMBER_SAVE_INTERVAL, true);
+    /// Iterates over all entries, starting with this node's.
+    fn iter_saved_members(&self) -> impl Iterator<Item = Arc<Member>> {
         let others =
             self.directory.iter_entries().filter(|(key, _)| **key != self.directory.own_key);
-        let members =
-            [self.get_own_member()].into_iter().chain(others.map(|it| it.1.member.clone()));
+        [self.get_own_member()].into_iter().chain(others.map(|it| it.1.member.clone()))
+    }
+
+    fn save_members(&mut self, context: &mut Context) {
+        (self.next_save, self.is_saved) = (context.now + MEMBER_SAVE_INTERVAL, true);
+        let members = self.iter_saved_members().map(|mut member| {
+            if member.remembered_count.is_some() {
+                Arc::make_mut(&mut member).remembered_count = None;
+            }
+            member
+        });
         context.emit_effect(Effect::SaveMembers(members.collect()));
     }
 
@@ -347,6 +370,7 @@ impl Membership {
         let convert_entry = |(_, Entry { member, state }): (_, &Entry)| SilentMember {
             identity: member.identity.clone(),
             is_live: *state == State::Live,
+            is_superseded: *state == State::Superseded,
             has_stopped: self.is_stopped(member) && !can_restart(member),
         };
         silent.map(convert_entry).collect()

@@ -143,6 +143,16 @@ impl Peers {
         self.membership.announce_shutdown(context, &self.links);
     }
 
+    pub fn finish_shutdown(&self, context: &mut Context) {
+        self.membership.finish_shutdown(context);
+    }
+
+    /// Iterates over the linked peers that have not announced their shutdown.
+    pub fn iter_running_peers(&self) -> impl Iterator<Item = &Identity> {
+        let peers = self.links.iter().map(|(_, state)| state.get_peer());
+        peers.filter(|peer| !self.membership.has_announced_shutdown(peer))
+    }
+
     /// Returns whether the link is accepted.
     pub fn open_link(
         &mut self,

@@ -101,6 +101,10 @@ impl Handover {
         !self.is_outdated && !self.is_waiting
     }
 
+    pub fn is_peer_stopping(&self, node_id: &Hash) -> bool {
+        self.holders.get(node_id).is_some_and(|holder| holder.status == HolderStatus::Stopping)
+    }
+
     pub fn observe_commit(&mut self) {
         self.is_outdated = true;
     }

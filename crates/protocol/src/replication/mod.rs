@@ -114,6 +114,10 @@ impl Replication {
         self.handover.as_ref().is_some_and(Handover::is_finished)
     }
 
+    pub fn is_peer_stopping(&self, node_id: &mergemesh_types::Hash) -> bool {
+        self.handover.as_ref().is_some_and(|handover| handover.is_peer_stopping(node_id))
+    }
+
     pub fn count_single_region_items(
         &self,
         now: Duration,

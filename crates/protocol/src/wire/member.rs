@@ -29,7 +29,8 @@ pub struct Member {
     /// Nothing else proves its end: a mark or a successor may come from a partition.
     pub has_stopped: bool,
     /// Set by the announcement of a shutdown: the number of node ids of which a restart needs a majority.
-    /// Only [`Message::StoppedMembers`](super::Message::StoppedMembers) encodes it.
+    /// Only [`Message::StoppedMembers`](super::Message::StoppedMembers) encodes it, and only the last save
+    /// of a clean shutdown keeps it.
     #[serde(skip)]
     pub remembered_count: Option<u32>,
     /// Whether another process has taken over this incarnation's data directory, or has replaced its disk.

@@ -252,7 +252,14 @@ impl Node {
             serving_count: is_served.into(),
             lagging: lagging.into_iter().collect(),
             unreachable: Vec::new(),
+            replaced: self.list_replaced_members(),
         })
+    }
+
+    fn list_replaced_members(&self) -> Vec<NodeIdentity> {
+        let members = self.read_state().core.list_silent_members([].into_iter());
+        let replaced = members.into_iter().filter(|it| it.is_superseded && !it.has_stopped);
+        replaced.map(|member| convert_identity(member.identity)).collect()
     }
 
     /// Returns whether this node's version satisfies `condition` by `deadline`.
@@ -303,7 +310,13 @@ impl Node {
             if is_live { &mut lagging } else { &mut unreachable }.push(convert_identity(identity));
         }
         let complete = lagging.is_empty() && (allow_unreachable || unreachable.is_empty());
-        WaitResult { complete, serving_count, lagging, unreachable }
+        WaitResult {
+            complete,
+            serving_count,
+            lagging,
+            unreachable,
+            replaced: self.list_replaced_members(),
+        }
     }
 
     async fn wait_for_fleet(

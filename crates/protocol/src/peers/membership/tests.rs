@@ -267,6 +267,25 @@ fn a_start_trusts_only_its_own_saved_shutdown() {
     );
 }
 
+#[test]
+fn a_start_trusts_a_peers_announcement_only_from_the_last_save_of_a_shutdown() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[1]));
+    peers.start_saving_members();
+    assert_eq!(peers.iter_running_peers().count(), 1);
+    let stopped =
+        Member { has_stopped: true, remembered_count: Some(3), ..create_mark(1, u64::MAX) };
+    merge_members(context, &mut peers, [stopped]);
+    assert_eq!(peers.iter_running_peers().count(), 0);
+    peers.announce_shutdown(context);
+    peers.finish_shutdown(context);
+    let is_trusted = take_effects(context).into_iter().filter_map(|effect| {
+        let Effect::SaveMembers(members) = effect else { return None };
+        let membership = Membership::new(&create_identity(0), members, Now::default());
+        Some(membership.has_announced_shutdown(&create_identity(1)))
+    });
+    assert_eq!(Vec::from_iter(is_trusted), [false, true]);
+}
+
 /// Starts a node for each pair of a node id's index and an address's index, after a crash of nodes 0 to 5.
 /// They exchange single members in a random order. Returns them once their directories are equal.
 fn restart_crashed_fleet(placements: &[(u64, u64)], seed: u64) -> Vec<Membership> {
