@@ -112,7 +112,7 @@ fn a_wait_prints_the_command_that_removes_a_crashed_and_replaced_member() {
     let _process = start_node(directory, &mut build_command(directory, &arguments));
     let path = format!("/v1/pools/chat/wait?includes={id}");
     wait_until_equal(
-        || cluster.get_json(0, &path)["replaced"][0]["address"].take(),
+        || cluster.get_json(0, &path)["replaced"][0]["address"].clone(),
         json!(address),
     );
 
