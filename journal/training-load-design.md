@@ -1,0 +1,50 @@
+# One design for the training load
+
+## Problem
+
+[`train-local`](training-load.md) missed its limits by a factor of 3 to 5. I had read its stages as a shortage of link capacity. A profile showed that the nodes' single
+cores were saturated in every burst too: 62 of 163 CPU seconds went to stripes, mostly of sets that few members asked for, and 51 to verification on every node.
+
+## The parts
+
+| Part | Entry |
+|---|---|
+| A checkpoint is encoded against its predecessor | [The frames](chained-frames.md), [holding chains](holding-chains.md), [the client's cache](client-slot-cache.md) |
+| Only the entry node and the replicas decode a payload | [Two-level verification](two-level-verification.md) |
+| A cell agrees on its next set | [Cuts](cuts.md) |
+| A patch comes with its hash, and is applied between mappings | [Pipelined stripes](pipelined-stripes.md) |
+| Sums change only where a delta does | [Sparse updates](sparse-merge-updates.md) |
+| The payloads of a burst finish one after another | [Payload order](payload-order.md) |
+| A push synchronizes once, beside its upload | [Round trips](write-round-trips.md) |
+
+I did not build a separate step that adds a contribution to the sums before its cut. Once a cell agreed on its sets, an owner's stripes took about 0.4 s of a version, and
+`queue` under 0.3 s. Such a step would add a pass over the sums to save a part of that.
+
+## Measurements
+
+One five-minute run of each commit, with seed 3711532369 and 2,000 earlier records, on idle 32-core AMD EPYC virtual machines with AVX2. The first three ran under `perf`,
+and all with the merger's debug log. The floor is 0.9 / 3.1 s. Each commit adds several parts, so this table does not give their own gains. Their entries have what was measured alone.
+
+| | `64031bfa` | `24aae5dc` | `c2a065e0` | `4b670a58` |
+|---|---|---|---|---|
+| Adds | | Cuts, bindings, sparse updates, mapped patches | Chained pushes, payload order, pipelined stripes | Round trips, replicas by load, small payloads first |
+| Time to fleet, p50 / maximum, s | 23.4 / 49.0 | 9.8 / 30.7 | 4.4 / 18.2 | 4.0 / 13.3 |
+| Retractions, s | 5.4 / 11.2 | 4.4 / 10.7 | 2.4 / 5.4 | 1.8 / 4.2 |
+| Sets published; of those, on every node | 79; 15 | 48; 46 | 53; 50 | 53; 53 |
+| CPU s for a write on the median node | 2.73 | 1.05 | 0.86 | 0.89 |
+| Of that: stripes, verification, patching | 1.04, 0.85, 0.35 | 0.37, 0.18, 0.16 | 0.29, 0.20, 0.18 | Not profiled |
+| CPU s for a checkpoint in the client | 1.81 | 1.27 | 1.18 | 1.16 |
+| Sent by clients; received by a node, in times the entropy | 2.45; 3.43 | 2.53; 3.28 | 1.21; 1.93 | 1.21; 1.93 |
+| A checkpoint's mean `client`, `upload`, `commit`, s | 1.2, 2.9, 8.5 | 1.0, 3.8, 5.4 | 0.8, 1.5, 2.3 | 0.3, 1.5, 2.2 |
+| Its `transfer`, `queue`, `merge`, s | 3.4, 5.8, 5.2 | 1.1, 0.5, 2.5 | 0.1, 0.3, 1.4 | 0.2, 0.3, 1.2 |
+
+Without `perf`, an earlier run of the code of `64031bfa` on that seed took 15.6 / 38.1 s, so the first column overstates the gain.
+
+## What remains
+
+- **`commit` in a burst.** It is 0.5 s for an isolated checkpoint, and 2 to 6.6 s when three or more pushes overlap. Four pushes with 72 MB of entropy need 2.9 s of a link, and the last was acknowledged
+  9.3 s after the first began. Choosing replicas by load did not change its mean. The simulation, which has neither TCP nor a shared core, finishes such bursts 1 to 2 s after a link would.
+  I have not separated the replicas' links from their decodings of 0.75 CPU s each.
+- **Patches** are 0.7 times the payloads' entropy on every link, and a version takes 1.5 to 2.8 s while payloads arrive, against 0.6 s otherwise. That is also the slowest retractions' time.
+- **CPU.** The budget was 0.12 s for stripes, 0.11 for verification, 0.15 for patching and 0.08 for the network. BLAKE3 alone takes 0.07 s of a write, and AES 0.02 s.
+  The base is still copied by `pread` in every decoding.
