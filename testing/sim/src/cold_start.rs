@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use mergemesh_protocol::{Member, REPLICA_COUNT, WriteRequest};
+use mergemesh_protocol::{Core, Member, NotReady, REPLICA_COUNT, WriteRequest};
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
@@ -132,39 +132,61 @@ impl World {
         let is_declared = self.hosts[node].start_count == 1;
         !self.faults.has_ended
             && !is_declared
-            && !self.iter_processes().any(|(_, process)| process.core.is_caught_up())
+            && !self.iter_fleet_cores(node).any(Core::is_caught_up)
             && members.len() > 1
-            && lacks_majority(members, |address| self.find_surviving_node_id(address))
+            && lacks_majority(members, |address| self.find_surviving_node_id(node, address))
     }
 
-    fn find_surviving_node_id(&self, address: &str) -> Option<Hash> {
-        let host = &self.hosts[self.find_node(address)?];
+    fn iter_fleet_cores(&self, node: usize) -> impl Iterator<Item = &Core> {
+        let processes = self.iter_processes();
+        let peers = processes.filter(move |(peer, _)| !self.are_in_separate_fleets(node, *peer));
+        peers.map(|(_, process)| &process.core)
+    }
+
+    /// Returns `None` if the host at `address` is destroyed, or not in the fleet of `node`.
+    fn find_surviving_node_id(&self, node: usize, address: &str) -> Option<Hash> {
+        let peer = self.find_node(address).filter(|it| !self.are_in_separate_fleets(node, *it))?;
+        let host = &self.hosts[peer];
         (!host.is_destroyed).then_some(host.disk.node_id)
     }
 
     /// Acts as the operator whom `/readyz` tells that most of the known nodes are gone for good, or
-    /// the last that remembered the fleet.
+    /// the last that remembered the fleet. Each separate fleet has a cold start of its own.
     pub(crate) fn declare_start_of_shrunken_fleet(&mut self) {
-        let (destroyed, remaining): (Vec<_>, Vec<_>) =
-            self.hosts.iter().partition(|host| host.is_destroyed);
-        let node_ids = BTreeSet::from_iter(remaining.iter().map(|host| host.disk.node_id));
-        let is_new = |process: &crate::driver::Process| {
-            process.core.check_readiness() == Err(mergemesh_protocol::NotReady::NewInStoppedFleet)
-        };
-        let has_only_new_nodes = self.iter_processes().all(|(_, process)| is_new(process));
-        let find_node_id = |address: &str| self.find_surviving_node_id(address);
+        let mut first_nodes = vec![0];
+        for node in self.list_nodes() {
+            if first_nodes.iter().all(|first| self.are_in_separate_fleets(*first, node)) {
+                first_nodes.push(node);
+            }
+        }
+        for node in first_nodes {
+            if self.needs_declared_start(node)
+                && let Some(process) = self.get_process(node)
+            {
+                process.core.declare_whole_fleet_start();
+            }
+        }
+    }
+
+    /// Returns whether only the operator can end the cold start of the fleet of `node`.
+    fn needs_declared_start(&self, node: usize) -> bool {
+        let destroyed_count = self.hosts.iter().filter(|host| host.is_destroyed).count();
+        let remaining = self.list_nodes().filter(|peer| !self.hosts[*peer].is_destroyed);
+        let node_ids =
+            BTreeSet::from_iter(remaining.clone().map(|peer| self.hosts[peer].disk.node_id));
+        let has_only_new_nodes = self
+            .iter_fleet_cores(node)
+            .all(|core| core.check_readiness() == Err(NotReady::NewInStoppedFleet));
+        let find_node_id = |address: &str| self.find_surviving_node_id(node, address);
+        let peers = remaining.filter(|peer| !self.are_in_separate_fleets(node, *peer));
         let mut directories =
-            remaining.iter().map(|host| &*host.disk.members).filter(|it| it.len() > 1).peekable();
+            peers.map(|peer| &*self.hosts[peer].disk.members).filter(|it| it.len() > 1).peekable();
         let has_only_minorities =
             directories.peek().is_some() && directories.all(|it| lacks_majority(it, find_node_id));
-        if (destroyed.len() >= node_ids.len()
+        (destroyed_count >= node_ids.len()
             || has_only_minorities
-            || !destroyed.is_empty() && has_only_new_nodes)
-            && !self.iter_processes().any(|(_, process)| process.core.is_caught_up())
-            && let Some(process) = self.get_process(0)
-        {
-            process.core.declare_whole_fleet_start();
-        }
+            || destroyed_count > 0 && has_only_new_nodes)
+            && !self.iter_fleet_cores(node).any(Core::is_caught_up)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use mergemesh_crdt::FleetFact;
-use mergemesh_protocol::{Core, WriteRequest};
+use mergemesh_protocol::{Core, NotReady, WriteRequest};
 use mergemesh_types::{BlobRef, Hash};
 use rand::RngExt;
 
@@ -304,4 +304,42 @@ fn a_founder_that_lists_a_node_need_not_know_its_clone_behind_a_partition() {
     // Without the original, the copy is the listed node at a new address.
     world.wipe_node(6);
     assert!(world.must_know_node(5, 0));
+}
+
+#[test]
+fn a_stopped_fleet_whose_majority_has_founded_another_is_started_and_united_by_the_operator() {
+    let mut world = World::start_upgraded_fleet(true);
+    world.found_fleet_with_wiped_nodes(4..NODE_COUNT);
+    (0..4).for_each(|node| world.stop_process(node, false));
+    (0..4).for_each(|node| world.start_process(node));
+    world.run_for(PHASE_DURATION).unwrap();
+    let no_majority = NotReady::NoMajority { heard_count: 4, known_count: NODE_COUNT };
+    assert_eq!(world.get_core(0).check_readiness(), Err(no_majority));
+    world.declare_start_of_shrunken_fleet();
+    world.unite_into_one_fleet(2);
+}
+
+#[test]
+fn a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_every_disk() {
+    let mut world = World::start_upgraded_fleet(false);
+    world.partition_groups(8 * PHASE_DURATION);
+    world.run_for(PHASE_DURATION).unwrap();
+    [0, 5].into_iter().for_each(|node| world.create_pool_at(node));
+    for node in world.list_nodes() {
+        world.run_for(PHASE_DURATION / 2).unwrap();
+        world.wipe_node(node);
+        world.start_process(node);
+        if node == 3 {
+            world.run_for(PHASE_DURATION / 2).unwrap();
+            world.create_pool_at(1);
+            world.run_for(PHASE_DURATION / 2).unwrap();
+            assert!(!world.are_in_separate_fleets(0, 5), "node 4 still has its disk");
+        }
+    }
+    world.run_for(PHASE_DURATION / 2).unwrap();
+    assert!(!world.are_in_separate_fleets(0, 5), "no write has followed the last disk loss");
+    world.create_pool_at(6);
+    world.run_for(3 * PHASE_DURATION).unwrap();
+    assert_eq!(world.list_foreign_ids(world.list_nodes()).len(), 2);
+    world.unite_into_one_fleet(4);
 }

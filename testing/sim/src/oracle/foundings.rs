@@ -68,6 +68,43 @@ impl World {
         }
     }
 
+    /// Before the finalization, two sides that each have a first write share only their members. A
+    /// side that has lost every disk of that time has none, even if it lost them one by one.
+    pub(super) fn observe_founding_disks(&mut self, node: usize, records: &[Record]) {
+        let fleet_id = self.get_fleet_id(node);
+        let is_first_record = |id: &Hash| fleet_id.is_none_or(|fleet_id| fleet_id == *id);
+        for record_id in records.iter().map(Record::get_id).copied().filter(is_first_record) {
+            let node_ids = || self.hosts.iter().map(|host| host.disk.node_id).collect();
+            self.oracle.founding_node_ids.entry(record_id).or_insert_with(node_ids);
+        }
+        let Some(fleet_id) = fleet_id else { return };
+        let Some(node_ids) = self.oracle.founding_node_ids.get(&fleet_id) else { return };
+        // A stopped or empty node may belong to any side.
+        let has_founding_disk = self.hosts.iter().any(|host| {
+            let mut cores = host.process.iter().map(|process| &process.core);
+            !host.is_destroyed
+                && node_ids.contains(&host.disk.node_id)
+                && cores.all(|core| core.get_fleet_id().is_none() || core.has_fleet_id(&fleet_id))
+        });
+        if !has_founding_disk {
+            self.oracle.replaced_fleet_ids.insert(fleet_id);
+        }
+    }
+
+    /// Returns whether the fleet of either node has lost all its founding disks, and neither node has
+    /// the fleet id of the other.
+    fn are_separated_by_disk_loss(&self, node: usize, other: usize) -> bool {
+        let [Some(id), Some(other_id)] = [node, other].map(|end| self.get_fleet_id(end)) else {
+            return false;
+        };
+        let has_id = |end: usize, id: &Hash| {
+            self.hosts[end].process.as_ref().is_some_and(|it| it.core.has_fleet_id(id))
+        };
+        [id, other_id].iter().any(|id| self.oracle.replaced_fleet_ids.contains(id))
+            && !has_id(node, &other_id)
+            && !has_id(other, &id)
+    }
+
     /// Lists the founding times of the fleets whose nodes `node` admits.
     fn list_founding_times(&self, node: usize) -> BTreeSet<Duration> {
         let Some(process) = &self.hosts[node].process else { return BTreeSet::new() };
@@ -84,9 +121,9 @@ impl World {
         let accepts_wire_5 = self.get_link_release([node, other]) == Release::get_previous()
             && !is_finalized(node)
             && !is_finalized(other);
-        !times.is_empty()
-            && !other_times.is_empty()
-            && times.is_disjoint(&other_times)
+        let are_both_founded = !times.is_empty() && !other_times.is_empty();
+        times.is_disjoint(&other_times)
+            && (are_both_founded || self.are_separated_by_disk_loss(node, other))
             && !accepts_wire_5
     }
 

@@ -145,6 +145,10 @@ pub(crate) struct Oracle {
     pub versions: Versions,
     /// By fleet id, when its fleet was founded out of reach of every other.
     founding_times: BTreeMap<Hash, Duration>,
+    /// By the id of a fleet's first record, the node ids of all disks at the time of its commit.
+    founding_node_ids: BTreeMap<Hash, BTreeSet<Hash>>,
+    /// The ids of the fleets that have committed a write after the loss of all their founding disks.
+    replaced_fleet_ids: BTreeSet<Hash>,
     /// While fuzzing, every message sent. Forged messages void every check but `NoStall`.
     pub captured_messages: Option<Vec<Message>>,
 }
@@ -340,6 +344,7 @@ impl World {
         }
         if let Message::Commit { records, .. } = message {
             self.observe_founding(node, records);
+            self.observe_founding_disks(node, records);
         }
         if let Message::Records(records) | Message::Commit { records, .. } = message {
             self.observe_records(node, records);
