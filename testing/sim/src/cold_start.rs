@@ -179,15 +179,29 @@ impl World {
             .all(|core| core.check_readiness() == Err(NotReady::NewInStoppedFleet));
         let find_node_id = |address: &str| self.find_surviving_node_id(node, address);
         let peers = remaining.filter(|peer| !self.are_in_separate_fleets(node, *peer));
-        let mut directories =
-            peers.map(|peer| &*self.hosts[peer].disk.members).filter(|it| it.len() > 1).peekable();
-        let has_only_minorities =
-            directories.peek().is_some() && directories.all(|it| lacks_majority(it, find_node_id));
+        let directories = peers.map(|peer| &*self.hosts[peer].disk.members);
+        let directories = Vec::from_iter(directories.filter(|it| it.len() > 1));
+        let has_only_minorities = !directories.is_empty()
+            && directories.iter().all(|it| lacks_majority(it, find_node_id));
+        // A node needs a majority of the members that its peers list, too.
+        let is_joint_minority = lacks_majority(&merge_directories(&directories), find_node_id)
+            && self
+                .iter_fleet_cores(node)
+                .any(|core| matches!(core.check_readiness(), Err(NotReady::NoMajority { .. })));
         (destroyed_count >= node_ids.len()
             || has_only_minorities
+            || is_joint_minority
             || destroyed_count > 0 && has_only_new_nodes)
             && !self.iter_fleet_cores(node).any(Core::is_caught_up)
     }
+}
+
+/// Lists the entries of all `directories`, without the members that any of them lists as superseded.
+fn merge_directories(directories: &[&[Arc<Member>]]) -> Vec<Arc<Member>> {
+    let (superseded, mut members): (Vec<_>, Vec<_>) =
+        directories.concat().into_iter().partition(|member| member.is_superseded);
+    members.retain(|member| superseded.iter().all(|it| it.identity != member.identity));
+    members
 }
 
 /// A directory may list only some hosts, as in a fleet's first seconds, and clones count as one node.
@@ -240,6 +254,27 @@ mod tests {
         world.hosts[0].disk.node_id = Hash([8; 32]);
         world.hosts[3..].iter_mut().for_each(|host| host.is_destroyed = true);
         assert!(world.is_waiting_for_operator(0));
+    }
+
+    #[test]
+    fn the_operator_counts_the_members_that_only_other_disks_list() {
+        for (running_count, expected) in [(3, true), (4, false)] {
+            let mut world = World::new(Scenario::create_scale_test(0, 6), None);
+            world.store_members(6);
+            // Node 2 has a majority of its own list, until it learns of node 5 from its peers.
+            world.hosts[2].disk.members = world.hosts[2].disk.members[..5].into();
+            world.hosts.iter_mut().for_each(|host| host.start_count = 1);
+            // A clone has the node id of node 0, and so adds nothing to a majority.
+            for node in running_count..6 {
+                world.hosts[node].disk = world.hosts[0].disk.clone();
+            }
+            assert!(!world.needs_declared_start(0), "no node reports NoMajority");
+            world.list_nodes().for_each(|node| world.start_process(node));
+            world.run_for(Duration::from_secs(15)).unwrap();
+            assert_eq!(world.needs_declared_start(0), expected, "{running_count} node ids");
+            world.declare_start_of_shrunken_fleet();
+            assert!(world.wait_for_catch_ups(0).unwrap().is_some());
+        }
     }
 
     #[test]
