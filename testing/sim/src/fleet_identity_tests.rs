@@ -343,3 +343,31 @@ fn a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_every_
     assert_eq!(world.list_foreign_ids(world.list_nodes()).len(), 2);
     world.unite_into_one_fleet(4);
 }
+
+/// An expected failure of promise 37. See journal/bug-simulated-operator-overlooks-fleets.md.
+#[test]
+#[should_panic(expected = "the sides did not converge")]
+fn sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_nodes() {
+    const ORIGINAL_COUNT: usize = 6;
+    let mut world = World::new(Scenario::create_scale_test(0, 30), None);
+    world.install_previous_release();
+    world.hosts.iter_mut().for_each(|host| host.seed_nodes = 0..2);
+    (0..ORIGINAL_COUNT).for_each(|node| world.start_process(node));
+    world.run_for(PHASE_DURATION).unwrap();
+    let sides = world.list_nodes().map(|node| Some(node % 2));
+    world.partition_nodes(sides.collect(), false, 6 * PHASE_DURATION);
+    world.run_for(PHASE_DURATION).unwrap();
+    [0, 1].into_iter().for_each(|node| world.create_pool_at(node));
+    world.run_for(PHASE_DURATION).unwrap();
+    world.list_nodes().skip(ORIGINAL_COUNT).for_each(|node| world.start_process(node));
+    for _ in world.list_nodes() {
+        world.run_for(Duration::from_secs(3)).unwrap();
+        world.replace_release(false);
+    }
+    world.run_for(PHASE_DURATION).unwrap();
+    assert!(!world.are_in_separate_fleets(0, 1));
+    let result = world.wait_until(Check::Convergence, TIMEOUT, |world| world.check_convergence());
+    let alarm_count = world.list_foreign_ids(world.list_nodes()).len();
+    assert!(result.is_ok() || alarm_count == 2, "expected 2 alarms, found {alarm_count}");
+    result.expect("the sides did not converge");
+}
