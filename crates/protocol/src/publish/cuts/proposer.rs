@@ -120,7 +120,11 @@ impl Proposer {
 
     /// Returns the oldest writes that nearly all members have ready. Once a write's record has had time
     /// to spread, a member that omits it is down, merges locally, or has published it.
+    ///
+    /// A write that only stragglers have ready waits while they receive other payloads, up to their cut
+    /// timeout. Otherwise owners would compute a set for each payload of a member that catches up.
     fn select_writes(&self, now: Duration, member_count: usize) -> Vec<WriteKey> {
+        let max_straggler_count = member_count / STRAGGLER_DIVISOR;
         let mut writes = Vec::from_iter(self.report_times.iter().filter(|(key, time)| {
             let ready_count = self.count_reports(|report| report.ready_keys.contains(key));
             let lacking_count = if now < **time + RECORD_SPREAD_TIME {
@@ -128,7 +132,13 @@ impl Proposer {
             } else {
                 self.count_reports(|report| report.pending_keys.contains(key))
             };
-            ready_count > 0 && lacking_count <= member_count / STRAGGLER_DIVISOR
+            let fetching_count = self.count_reports(|report| {
+                report.ready_keys.contains(key)
+                    && report.is_receiving
+                    && !report.pending_keys.is_empty()
+            });
+            let is_catch_up = ready_count <= max_straggler_count && fetching_count == ready_count;
+            ready_count > 0 && lacking_count <= max_straggler_count && !is_catch_up
         }));
         writes.sort_by_key(|(_, time)| **time);
         writes.truncate(MIN_CUT_WRITE_LIMIT.max(writes.len() / 2));

@@ -68,6 +68,24 @@ fn silent_members_delay_a_cut_only_while_the_record_spreads() {
 }
 
 #[test]
+fn a_member_that_catches_up_gets_one_cut_after_its_last_payload() {
+    let fetching = CutReport { is_receiving: true, ..create_report(&[1], &[2]) };
+    let stalled = create_report(&[1], &[2]);
+    let complete = CutReport { is_receiving: true, ..create_report(&[1, 2], &[]) };
+    for (member_count, report, expected) in [
+        (2, &fetching, &[][..]),
+        (3, &fetching, &[1]),
+        (1, &stalled, &[1]),
+        (1, &complete, &[1, 2]),
+    ] {
+        let mut proposer = Proposer::default();
+        assert_eq!(proposer.run_round(START, &[(member_count, fetching.clone())]), []);
+        let keys = proposer.run_round(START + RECORD_SPREAD_TIME, &[(member_count, report.clone())]);
+        assert_eq!(keys, list_keys(expected), "{member_count} members report {report:?}");
+    }
+}
+
+#[test]
 fn a_cut_waits_for_the_previous_one_but_not_for_slow_or_dead_members() {
     for (busy_count, is_dead, delay) in
         [(2, false, Duration::ZERO), (8, false, STRAGGLER_TIMEOUT), (9, true, REPORT_LIFETIME)]
