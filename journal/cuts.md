@@ -65,3 +65,5 @@ its end, promise 32 forbids every version. Without the exclusion, 1 of 150 seeds
   So did a write that arrived during the first shared job after a local one (seed 4126). Both now count from the start of that job.
 - After two retractions had cancelled two jobs in `train-local`, a node computed 37 stripes for the third. The probable cause is that the cancelled jobs had used up
   its wait for peers. A job now keeps half of the time of a local merge.
+- A proposer that resumed after a pause was its only reporter, and cut each missed payload as it arrived. Owners computed 6 sets for it alone, and 16 or 17 for
+  14 writes. A write that only stragglers have ready now waits while they receive other payloads, up to the cut timeout. That gave 13 sets instead of 16.

@@ -4,6 +4,9 @@
 //! A node may show a slot's earlier value while it fetches the head's payload, so the oracle does not
 //! predict a set. It infers from a set which values each slot can have, and fails if there is none.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_crdt::SlotKey;
@@ -21,6 +24,8 @@ use crate::{Check, driver::Process, world::World};
 pub(super) struct SlotHistory {
     /// The lowest order that explains the last version.
     order: Order,
+    /// The highest such order, of the writes that the node had stored then.
+    max_order: Order,
     /// The lowest order that explains the last version in which the slot was certainly empty.
     emptied_order: Order,
     /// The contributions that it has certainly had since it last may have been empty.
@@ -468,7 +473,7 @@ impl<'a> JobCheck<'a> {
         }
         for (slot, values) in self.infer_values()? {
             let is_new_rollback = |value: &SlotValue| {
-                value.write.is_some_and(Write::is_rollback)
+                value.write.is_some_and(|it| it.is_rollback() && !self.may_have_published_batch(it))
                     && self.values[slot]
                         .iter()
                         .rfind(|it| {
@@ -486,10 +491,19 @@ impl<'a> JobCheck<'a> {
         Ok(histories)
     }
 
+    /// Returns whether the last version may have every write of the batch of `write`. Its set does not
+    /// show the deselection of a contribution that it has through another slot.
+    fn may_have_published_batch(&self, write: &Write) -> bool {
+        self.slots.iter_batch(&write.batch_id).all(|write| {
+            let history = self.histories.get(&write.content.slot);
+            history.is_some_and(|history| history.max_order >= write.get_order())
+        })
+    }
+
     /// Returns the slot's history if the job is published, given the values that explain its set.
     fn extend_history(&self, slot: &SlotKey, possible: &[SlotValue]) -> Option<SlotHistory> {
         let mut history = self.histories.get(slot).cloned().unwrap_or_default();
-        history.order = possible.first()?.order;
+        (history.order, history.max_order) = (possible.first()?.order, possible.last()?.order);
         history.emptied_order = history.emptied_order.min(history.order);
         match possible
             .iter()

@@ -80,7 +80,8 @@ fn a_member_that_catches_up_gets_one_cut_after_its_last_payload() {
     ] {
         let mut proposer = Proposer::default();
         assert_eq!(proposer.run_round(START, &[(member_count, fetching.clone())]), []);
-        let keys = proposer.run_round(START + RECORD_SPREAD_TIME, &[(member_count, report.clone())]);
+        let keys =
+            proposer.run_round(START + RECORD_SPREAD_TIME, &[(member_count, report.clone())]);
         assert_eq!(keys, list_keys(expected), "{member_count} members report {report:?}");
     }
 }

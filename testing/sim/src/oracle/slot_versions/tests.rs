@@ -1,0 +1,100 @@
+use std::time::Duration;
+
+use mergemesh_protocol::{MergeJob, SlotGuard, SlotPush, SlotTarget, WriteRequest};
+use mergemesh_types::{
+    BlobRef, Contribution, ContributionSet, Hash, Weight, derive_contribution_id,
+};
+
+use crate::{
+    Check, Scenario,
+    workload::{create_requester, describe_payload},
+    world::World,
+};
+
+fn create_set(numbers: &[u8]) -> ContributionSet {
+    let hashes = numbers.iter().map(|number| Hash([*number; 32]));
+    let entries = hashes.map(|payload_hash| Contribution {
+        contribution_id: derive_contribution_id(&payload_hash, 0),
+        payload_hash,
+        weight: Weight::ONE,
+    });
+    entries.collect()
+}
+
+impl World {
+    fn run_write(&mut self, request: WriteRequest) {
+        let ack_count = self.workload.acks.len();
+        self.send_request(0, request, 0);
+        self.run_for(Duration::from_secs(5)).unwrap();
+        assert_eq!(self.workload.acks.len(), ack_count + 1);
+    }
+
+    fn push_to_team_slot(&mut self, pool_id: Hash, team: u32, number: u8) {
+        let payload = BlobRef { hash: Hash([number; 32]), size: 1000 };
+        self.run_write(WriteRequest::SlotPush(SlotPush {
+            pool_id,
+            payload,
+            revision: Some(0),
+            weight: None,
+            label: None,
+            details: describe_payload(payload),
+            requester: create_requester(team),
+            target: SlotTarget::Named("run".into()),
+            is_staged: false,
+            guard: SlotGuard::default(),
+        }));
+    }
+}
+
+/// Teams 1 and 2 have payloads 1 and 2. A rollback empties their slots and returns payload 1 to team 0,
+/// which then pushes payload 3. Returns the check that a partial job with `numbers` fails.
+fn find_failed_check(is_rollback_published: bool, numbers: &[u8]) -> Option<Check> {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
+    let (mut world, long_merge_time) = (World::new(scenario, None), Duration::from_secs(60));
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    world.push_to_team_slot(pool_id, 0, 1);
+    let slots = world.get_process(0).unwrap().get_latest(&pool_id).unwrap().slots.clone();
+    world.push_to_team_slot(pool_id, 0, 4);
+    world.push_to_team_slot(pool_id, 1, 1);
+    world.push_to_team_slot(pool_id, 2, 2);
+
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let (definition, set) = (pool.get_definition().unwrap().clone(), &pool.contributions);
+    let (contributions, request_id) = (create_set(&[1]), Hash([9; 32]));
+    let assignment = set.assign_slots(&contributions, &slots).unwrap();
+    let writes = set.plan_rollback(&contributions, &assignment);
+    assert_eq!(writes.len(), 3);
+    let heads = set.list_rollback_heads(&writes).into_iter().collect();
+    if !is_rollback_published {
+        world.scenario.merge_time = long_merge_time;
+    }
+    world.run_write(WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id });
+    world.scenario.merge_time = long_merge_time;
+    world.push_to_team_slot(pool_id, 0, 3);
+
+    let job = MergeJob {
+        pool_id,
+        number: 0,
+        definition,
+        contributions: create_set(numbers),
+        slots: Default::default(),
+        published_slots: None,
+        must_rebuild: false,
+        has_removal: false,
+        is_partial: true,
+        is_deferring: false,
+        discarded_time: Duration::ZERO,
+    };
+    world.check_slots(0, &job).err().map(|(check, _)| check)
+}
+
+#[test]
+fn a_partial_job_may_replace_a_contribution_that_a_published_rollback_left_in_one_slot() {
+    assert_eq!(find_failed_check(true, &[3]), None);
+}
+
+#[test]
+fn a_partial_job_must_not_apply_one_deselection_of_an_unpublished_rollback() {
+    assert_eq!(find_failed_check(false, &[2, 3]), Some(Check::AtomicRollback));
+}
