@@ -20,5 +20,9 @@ that enforces the share, so the same holds protect the same blobs. A backfill an
 - Evicting whenever free space is low: a neighbor's temporary file would destroy an idle node's deleted pools, and a refused upload would evict, against promise 54.
 - Deleting patches and the spare model first, as a full disk does. The first draft did so. At the limit every write has a shortfall, so every version would lose its patch.
 
+**Downloads.** The first version counted a replaced model under a stalled download as used, and ended no download. In `full-disk-downloads`, slow readers
+thus made every node evict all six retained payloads. Such models now count as free. The scenario's disk had room for its payloads and 20 MiB, which is less than the headroom,
+so it now has room for both, and 14 pushes keep the downloads' excess at five models.
+
 **Limits.** The factor 4 is an estimate. A burst beyond the headroom, or many nodes on one file system, still reaches the eviction for a failed allocation, which therefore stays.
 The false "payload file is corrupt" has [its own entry](bug-false-full-disk-and-corruption.md).

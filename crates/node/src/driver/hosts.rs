@@ -136,7 +136,12 @@ impl SpaceHost for DriverHandle {
     }
 
     fn read_disk_usage(&self) -> Option<DiskUsage> {
-        self.call_driver(|driver| driver.components.disk.read_usage().ok())
+        self.call_driver(|driver| {
+            // Read first: a download that ends meanwhile must not count as neither free nor temporary.
+            let replaced_size = driver.components.merger.compute_replaced_model_size();
+            let usage = driver.components.disk.read_usage().ok()?;
+            Some(DiskUsage { temporary_size: usage.temporary_size + replaced_size, ..usage })
+        })
     }
 
     fn compute_headroom(&self) -> u64 {

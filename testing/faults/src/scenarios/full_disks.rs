@@ -348,12 +348,16 @@ pub async fn refuse_without_eviction(context: &Context) -> Result<()> {
 
 /// Stalled downloads of each version fill the disks. They end before any payload is evicted.
 pub async fn stall_downloads_of_each_version(context: &Context) -> Result<()> {
-    const PUSH_COUNT: u64 = 6;
+    /// Four times the base and the live payload.
+    const MAX_HEADROOM_MODEL_COUNT: u64 = 8;
+    /// The payloads fit beside the headroom. The downloads exceed the remaining space by 5 models.
+    const PUSH_COUNT: u64 = 6 + MAX_HEADROOM_MODEL_COUNT;
+    const FREE_MODEL_COUNT: u64 = PUSH_COUNT + 1 + MAX_HEADROOM_MODEL_COUNT;
     let (nodes, fleet) = (context.list_nodes(), &context.get_client().fleet);
     create_large_pool(context, 0, encode_small_tensor).await?;
     let first_digest = push_checkpoint(context, 1).await?;
     for &node in &nodes {
-        limit_disk(context, node, ((PUSH_COUNT + 1) * MODEL_MIB + 4) * MIB).await?;
+        limit_disk(context, node, (FREE_MODEL_COUNT * MODEL_MIB + 4) * MIB).await?;
     }
     let mut downloads = Vec::new();
     for value in 2..2 + PUSH_COUNT as usize {
