@@ -91,9 +91,13 @@ mod tests {
             let policy = Policy { max_rate, freeze: true, ..Policy::default() };
             let action =
                 GovernedAction::SetPolicy { observed: Policy::default(), policy: policy.clone() };
-            let content = PoolContent { policy, contribution_ids: vec![], model_hash: Hash([7; 32]) };
+            let content =
+                PoolContent { policy, contribution_ids: vec![], model_hash: Hash([7; 32]) };
             let expected = (action, content);
-            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&expected).unwrap()), Ok(expected));
+            assert_eq!(
+                postcard::from_bytes(&postcard::to_stdvec(&expected).unwrap()),
+                Ok(expected)
+            );
         }
     }
 }
