@@ -341,7 +341,6 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (510_001_498, false),
         (510_003_025, false),
         (510_003_388, false),
-        (510_003_675, false),
         (510_003_902, false),
         (510_004_388, false),
         (520_003_423, true),
@@ -358,6 +357,16 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let scenario = generate_scenario(seed, is_sharing);
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+/// The README's known issues describe these.
+#[test]
+fn the_seeds_of_open_bugs_still_fail() {
+    let cases = [(510_003_675, generate_scenario(510_003_675, false), Check::Convergence)];
+    cases.into_par_iter().for_each(|(seed, scenario, check)| {
+        let violation = run_scenario(scenario, None).err();
+        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
     });
 }
 

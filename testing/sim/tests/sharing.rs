@@ -1,6 +1,6 @@
 //! Shared merges under the faults that concern them, and evidence that their checks can fail.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use mergemesh_sim::{
     Check, Defect, Fault, GroupReport, ProposerFault, Scenario, SharedFleetSettings, Sharing,
@@ -30,19 +30,26 @@ fn create_scenario(seed: u64, faults: &[Fault]) -> Scenario {
 
 /// Returns the sum of a count over several runs, all of which keep every promise.
 fn run_seeds(faults: &[Fault]) -> impl Fn(&dyn Fn(&SharingReport) -> u64) -> u64 + use<> {
+    run_seed_range(0..6, faults)
+}
+
+fn run_seed_range(
+    seeds: Range<u64>,
+    faults: &[Fault],
+) -> impl Fn(&dyn Fn(&SharingReport) -> u64) -> u64 + use<> {
     let run_seed = |seed| {
         let result = run_scenario(create_scenario(seed, faults), None);
         result.unwrap_or_else(|violation| panic!("{faults:?}, seed {seed}: {violation}")).sharing
     };
-    let reports: Vec<_> = (0..6).into_par_iter().map(run_seed).collect();
+    let reports: Vec<_> = seeds.into_par_iter().map(run_seed).collect();
     move |select| reports.iter().map(select).sum()
 }
 
 #[test]
 fn retractions_cancel_shared_merges() {
-    let sum = run_seeds(&[]);
-    assert!(sum(&|report| report.merge_count) > 500);
-    assert!(sum(&|report| report.cancellation_count) > 10);
+    let sum = run_seed_range(0..18, &[]);
+    assert!(sum(&|report| report.merge_count) > 1500);
+    assert!(sum(&|report| report.cancellation_count) > 30);
 }
 
 /// A job that retractions keep cancelling is finished first, while its peers delete their payloads.
