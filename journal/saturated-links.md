@@ -31,3 +31,8 @@ dropping them, hears its neighbors' announcements, and selects the payload of wh
 - In one model run of real nodes at 4 Mbit/s, a slow node served push 0 until push 30, and was then 5 to 9 behind. A slow region of 3 among 9 nodes without
   latency served push 8 after 60 pushes, which is no better than before. The likely cause, not confirmed, is that writes select its nodes as replicas, since no
   region is nearer. In the simulation the slow region is not the nearest.
+
+## A payload that waited for itself
+
+Two writes of a slot may name one payload, so the slot's backlog listed it twice. A saturated node selected the first entry and deferred the second, which was the same transfer.
+It never completed, so the node stayed saturated. Simulation seed 720000934 found it. The selected payload is now never among the deferred ones.

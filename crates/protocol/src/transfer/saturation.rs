@@ -70,7 +70,9 @@ fn select_deferred(
         let is_much_shorter = 2 * count_missing_chunks(transfer) < count_missing_chunks(selected);
         *index > selected_index || *index < selected_index && !is_much_shorter
     });
-    deferred.map(|(_, transfer)| transfer.get_payload_id()).collect()
+    // Several writes of a slot may name one payload, which must not wait for itself.
+    let deferred_ids = deferred.map(|(_, transfer)| transfer.get_payload_id());
+    deferred_ids.filter(|id| *id != selected.get_payload_id()).collect()
 }
 
 impl Transfers {
