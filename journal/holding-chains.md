@@ -44,6 +44,7 @@ All numbers are simulated.
   payloads expired half fetched. The node still lags by 90 to 100 pushes, since it needs a whole chain where it needed one payload.
 - **A late lease kept a retracted link for good.** Rebases are reviewed only after a change. A reordered `Prepare` held the link at its retraction, and its expiry caused no review. Random seeds found it.
 - **The transfer of a link leaked** if its dependent was deleted within 400 ms, before the periodic pass had scheduled its check. The check is now scheduled with the fetch.
+- **A rebased file got its final name before its decoding.** A start then held it unverified, and deleted the old file. Seed 722000170 with `--chains` found it. The decoding now precedes the fsync, and the read-back follows it.
 - **Forms from two peers can make a cycle**, if one has A chained to B and the other B to A. A node does not select the form that closes it, and every walk over transfers is bounded.
 
 ## Cost

@@ -122,6 +122,14 @@ fn chained_pushes_keep_every_promise_under_each_seeds_faults() {
     assert!(reports.iter().map(|report| report.rebase_count).sum::<u64>() > 20);
 }
 
+/// In this seed a node stops during a rebase. As with the seeds of other fixed bugs, any change of the
+/// protocol may alter that schedule.
+#[test]
+fn a_start_holds_no_rebased_file_that_was_not_decoded() {
+    let scenario = Scenario::generate_from_seed(722_000_170).with_chains();
+    run_scenario(scenario, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 #[test]
 fn the_oracle_reports_a_rebase_that_is_not_durable_or_never_succeeds() {
     for (defect, check) in
@@ -344,6 +352,7 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (510_003_902, false),
         (510_004_388, false),
         (520_003_423, true),
+        (720_000_934, false),
         (771_000_122, false),
         (771_002_084, false),
         (771_002_086, false),

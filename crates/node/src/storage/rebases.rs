@@ -136,8 +136,7 @@ impl Storage {
                 self.stage_copy(payload, &*content.into_source(), Demand::Write(payload.size))?
             }
         };
-        let staged = self.sync_staged_blob(staged)?;
-        self.disk.blobs.open_reader(staged.file)?.verify()?;
+        // The sync gives the file its final name, which a start takes as proof of this decoding.
         let new =
             self.open_payload(staged.file, BlobStore::open_reader).map_err(io::Error::other)?;
         if let PayloadContent::Encoded(decoder) = new.content {
@@ -146,6 +145,8 @@ impl Storage {
             let verified = run_in_background(cause, verify)?;
             self.accept_verified_payload(staged.file, verified).map_err(io::Error::other)?;
         }
+        let staged = self.sync_staged_blob(staged)?;
+        self.disk.blobs.open_reader(staged.file)?.verify()?;
         Ok(staged)
     }
 

@@ -1,7 +1,7 @@
 //! Writes a held payload again without a dependency.
 
 use mergemesh_protocol::{Event, RebaseCause};
-use mergemesh_types::{BlobFile, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, PayloadId, StoredBlob, count_chunks};
 use rand::RngExt;
 
 use super::encodings::describe_rebased_blob;
@@ -23,9 +23,14 @@ impl World {
             let new_file = is_success.then_some(file);
             world.deliver_event(node, Event::FileRebased { payload_id, cause, new_file });
         };
-        let verify = move |world: &mut Self, is_durable: bool| match is_durable {
-            true => world.verify_encoding(node, file, move |it, id| finish(it, id.is_none())),
-            false => finish(world, false),
+        let read_back = move |world: &mut Self, is_durable: bool| {
+            let is_success = is_durable && world.find_unreadable_payload(node, file).is_none();
+            finish(world, is_success);
+        };
+        let sync = move |world: &mut Self, unreadable_id: Option<PayloadId>| match unreadable_id {
+            Some(_) => finish(world, false),
+            None if world.scenario.defect == Some(Defect::SkipRebaseSync) => read_back(world, true),
+            None => world.sync_file(node, file, read_back),
         };
         // A thread at idle priority may get little of its core.
         let delay = self.draw_duration(if cause.is_urgent() { 0.01..1.0 } else { 0.01..5.0 });
@@ -37,8 +42,7 @@ impl World {
                 && defect != Some(Defect::FailRebases)
                 && world.write_rebased_file(node, file, cause)
             {
-                true if defect == Some(Defect::SkipRebaseSync) => verify(world, true),
-                true => world.sync_file(node, file, verify),
+                true => world.verify_encoding(node, file, sync),
                 false => finish(world, false),
             }
         });
