@@ -136,7 +136,8 @@ fn the_oracle_reports_a_rebase_that_is_not_durable_or_never_succeeds() {
         [(Defect::SkipRebaseSync, Check::NoLostWrite), (Defect::FailRebases, Check::NoLeak)]
     {
         let is_reported = |seed| {
-            let scenario = create_slot_scenario(seed, Vec::new()).with_chains();
+            let scenario =
+                Scenario { faults: Vec::new(), ..Scenario::generate_from_seed(seed) }.with_chains();
             run_scenario(Scenario { defect: Some(defect), ..scenario }, None)
                 .is_err_and(|violation| violation.check == check)
         };
