@@ -373,9 +373,16 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
 /// The README's known issues describe these.
 #[test]
 fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [(510_003_675, generate_scenario(510_003_675, false), Check::Convergence)];
-    cases.into_par_iter().for_each(|(seed, scenario, check)| {
-        let violation = run_scenario(scenario, None).err();
+    let cases = [
+        (510_003_675, false, Check::Convergence),
+        (730_000_439, false, Check::Convergence),
+        (730_000_577, false, Check::NoLeak),
+        (730_000_911, false, Check::ChannelResolves),
+        (731_000_290, true, Check::Convergence),
+        (731_000_417, true, Check::Convergence),
+    ];
+    cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
+        let violation = run_scenario(generate_scenario(seed, is_sharing), None).err();
         assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
     });
 }
