@@ -38,13 +38,21 @@ def find_faults(is_control):
         node_id, expected = cluster.get_node_id(NODE), []
         for index in range(2, 40, 3):
             subprocess.run(["sync", "-f", data_directory], check=True)
+            entry_node = index % NODE
             push = cluster.send_write(
-                0, "POST", f"/v1/pools/sum/contributions?slot=slot-{index}", encode_tensors(create_delta(index))
+                entry_node,
+                "POST",
+                f"/v1/pools/sum/contributions?slot=slot-{index}",
+                encode_tensors(create_delta(index)),
             )
             expected.append(index)
             cluster.wait_for_markers([NODE], expected)
             if node_id not in push["replicas"]:
                 break
+            # An entry node keeps its nearest peers as replicas until it has new links.
+            cluster.kill_nodes([entry_node])
+            cluster.start_nodes([entry_node])
+            cluster.wait_until_ready([entry_node])
         time.sleep(0.1)  # The history is written after the publication.
         cluster.signal_nodes([NODE], signal.SIGSTOP)
         if is_control:
