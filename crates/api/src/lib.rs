@@ -56,9 +56,10 @@ pub use member_removal::{
     DownMember, DownMemberList, DownMemberParameters, RemoveMembersRequest, RemoveMembersResponse,
 };
 pub use name::{
-    MAX_LABEL_LENGTH, MAX_NAME_LENGTH, PoolAddress, parse_hash, quote_text, validate_channel_name,
-    validate_label, validate_pin_name, validate_pool_name, validate_region_name,
-    validate_slot_name, validate_team_name,
+    MAX_LABEL_LENGTH, MAX_NAME_LENGTH, MAX_SUBJECT_LENGTH, MAX_WRITE_MESSAGE_LENGTH, PoolAddress,
+    parse_hash, quote_text, validate_channel_name, validate_label, validate_pin_name,
+    validate_pool_name, validate_region_name, validate_slot_name, validate_subject,
+    validate_team_name, validate_write_message,
 };
 pub use pin::{
     PinCreated, PinDeleted, PinEntry, PinList, PinParameters, PinState, RollbackState,

@@ -12,6 +12,12 @@ pub const MAX_NAME_LENGTH: usize = 64;
 /// The longest label, in bytes of UTF-8.
 pub const MAX_LABEL_LENGTH: usize = 1024;
 
+/// The longest message of a write, in bytes of UTF-8.
+pub const MAX_WRITE_MESSAGE_LENGTH: usize = 1024;
+
+/// The longest subject of a token, in bytes of UTF-8. Any e-mail address fits.
+pub const MAX_SUBJECT_LENGTH: usize = 256;
+
 /// Returns at most 100 characters of `text`, quoted and escaped, for an error message.
 pub fn quote_text(text: &str) -> String {
     match text.char_indices().nth(100) {
@@ -73,25 +79,40 @@ pub fn validate_region_name(name: &str) -> Result<(), ApiError> {
 
 /// Accepts one line of any text: no control characters, line separators or bidirectional
 /// overrides, which would alter the surrounding text in a log or a terminal.
-pub fn validate_label(label: &str) -> Result<(), ApiError> {
-    if label.len() > MAX_LABEL_LENGTH {
+pub(crate) fn validate_line(kind: &str, text: &str, max_length: usize) -> Result<(), ApiError> {
+    if text.len() > max_length {
         return Err(create_parameter_error(format!(
-            "label must be at most {MAX_LABEL_LENGTH} bytes, got {}",
-            label.len()
+            "{kind} must be at most {max_length} bytes, got {}",
+            text.len()
         )));
     }
     let is_control = |character: &char| {
         character.is_control()
             || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
     };
-    match label.chars().find(is_control) {
+    match text.chars().find(is_control) {
         Some(character) => Err(create_parameter_error(format!(
-            "label must not contain control characters, got U+{:04X} in {}",
+            "{kind} must not contain control characters, got U+{:04X} in {}",
             u32::from(character),
-            quote_text(label)
+            quote_text(text)
         ))),
         None => Ok(()),
     }
+}
+
+pub fn validate_label(label: &str) -> Result<(), ApiError> {
+    validate_line("label", label, MAX_LABEL_LENGTH)
+}
+
+pub fn validate_write_message(message: &str) -> Result<(), ApiError> {
+    validate_line("message", message, MAX_WRITE_MESSAGE_LENGTH)
+}
+
+pub fn validate_subject(subject: &str) -> Result<(), ApiError> {
+    if subject.is_empty() {
+        return Err(create_parameter_error("subject is empty; give it a value, or omit it".into()));
+    }
+    validate_line("subject", subject, MAX_SUBJECT_LENGTH)
 }
 
 /// Parses the id, digest or hash in the request parameter `parameter_name`.

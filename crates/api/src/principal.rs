@@ -18,6 +18,8 @@ pub enum Role {
 pub struct Principal {
     pub team: String,
     pub role: Role,
+    /// The person or the program that holds the token. It grants no right.
+    pub subject: Option<String>,
 }
 
 impl Principal {
@@ -25,7 +27,7 @@ impl Principal {
         if self.role >= required_role {
             return Ok(());
         }
-        let Self { team, role } = self;
+        let Self { team, role, .. } = self;
         Err(ApiError::new(
             ErrorCode::Forbidden,
             format!("this request requires role {required_role}, but team {team} has role {role}"),

@@ -3,7 +3,7 @@ use std::time::Duration;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use mergemesh_api::{
     ApiError, ErrorCode, FOREIGN_TOKEN_MESSAGE, Principal, Role, TokenClaims, format_time,
-    get_unix_time_ms, validate_team_name,
+    get_unix_time_ms, validate_subject, validate_team_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ struct Claims {
     #[serde(rename = "sub")]
     team: String,
     role: Role,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    subject: Option<String>,
     #[serde(rename = "jti")]
     token_id: String,
     /// In seconds with a fraction, so that a token created just after a revocation is valid.
@@ -24,9 +26,9 @@ struct Claims {
 }
 
 impl From<Claims> for TokenClaims {
-    fn from(Claims { team, role, token_id, issued_at, expires_at }: Claims) -> Self {
+    fn from(Claims { team, role, subject, token_id, issued_at, expires_at }: Claims) -> Self {
         Self {
-            principal: Principal { team, role },
+            principal: Principal { team, role, subject },
             token_id,
             issued_at_ms: (issued_at * 1000.0).round() as u64,
             expires_at_ms: expires_at.saturating_mul(1000),
@@ -89,9 +91,11 @@ impl TokenAuthority {
         issued_at_ms: u64,
     ) -> Result<String, ApiError> {
         validate_team_name(&principal.team)?;
+        principal.subject.as_deref().map(validate_subject).transpose()?;
         let claims = Claims {
             team: principal.team.clone(),
             role: principal.role,
+            subject: principal.subject.clone(),
             token_id: format!("{:032x}", rand::random::<u128>()),
             issued_at: issued_at_ms as f64 / 1000.0,
             expires_at: (issued_at_ms.div_ceil(1000))
@@ -119,7 +123,21 @@ mod tests {
     use super::*;
 
     fn create_principal(role: Role) -> Principal {
-        Principal { team: "vision".to_owned(), role }
+        Principal { team: "vision".to_owned(), role, subject: None }
+    }
+
+    #[test]
+    fn signs_a_subject_of_one_line() {
+        let authority = TokenAuthority::new(&ClusterKey::generate());
+        let create_token = |subject: &str| {
+            let subject = Some(subject.to_owned());
+            authority.create_token(&Principal { subject, ..create_principal(Role::Write) }, None)
+        };
+        let claims = authority.verify_token(&create_token("CI <é>").unwrap()).unwrap();
+        assert_eq!(claims.principal.subject.as_deref(), Some("CI <é>"));
+        for subject in ["", "a\nb", &"x".repeat(257)] {
+            assert!(create_token(subject).unwrap_err().message.starts_with("subject"));
+        }
     }
 
     #[test]

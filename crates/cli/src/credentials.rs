@@ -36,6 +36,9 @@ pub enum TokenCommand {
         team: String,
         #[arg(long, value_parser = create_role_parser())]
         role: Role,
+        /// The person or the program that holds the token, which `audit` shows with its writes
+        #[arg(long, value_name = "TEXT")]
+        subject: Option<String>,
         /// The token's lifetime, such as 12h or 2y [default: 90d]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
@@ -80,9 +83,9 @@ pub async fn run_token_command(
     output: Output,
 ) -> Result<()> {
     match command {
-        TokenCommand::Create { cluster_key_file, team, role, expires_in } => {
+        TokenCommand::Create { cluster_key_file, team, role, subject, expires_in } => {
             let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
-            let token = authority.create_token(&Principal { team, role }, expires_in)?;
+            let token = authority.create_token(&Principal { team, role, subject }, expires_in)?;
             let (mut value, _) = describe_token(&token)?;
             value["token"] = token.as_str().into();
             output.print_result(&value, vec![vec![token]])
@@ -97,17 +100,22 @@ pub async fn run_token_command(
 }
 
 fn describe_token(token: &str) -> Result<(serde_json::Value, Vec<Vec<String>>)> {
-    let TokenClaims { principal: Principal { team, role }, token_id, issued_at_ms, expires_at_ms } =
-        read_unverified_claims(token)?;
+    let TokenClaims {
+        principal: Principal { team, role, subject },
+        token_id,
+        issued_at_ms,
+        expires_at_ms,
+    } = read_unverified_claims(token)?;
     let [issued_at, expires_at] = [issued_at_ms, expires_at_ms].map(format_time);
     let value = json!({
-        "token_id": token_id, "team": team, "role": role,
+        "token_id": token_id, "team": team, "role": role, "subject": subject,
         "issued_at": issued_at, "expires_at": expires_at,
     });
     let rows = format_fields!(
         "token id" => token_id,
         "team" => team,
         "role" => role,
+        "subject" => subject.as_deref().unwrap_or("-"),
         "issued at" => issued_at,
         "expires at" => expires_at,
     );

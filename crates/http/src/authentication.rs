@@ -75,6 +75,7 @@ pub(crate) async fn authenticate_request(
             method = request.method().as_str(),
             path = request.uri().path(),
             team = claims.principal.team,
+            subject = claims.principal.subject,
             token_id = claims.token_id,
             "started a write",
         );

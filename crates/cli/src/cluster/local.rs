@@ -93,7 +93,9 @@ impl LocalCluster {
     }
 
     pub fn create_token(&self, team: &str, role: Role) -> Result<String> {
-        Ok(self.authority.create_token(&Principal { team: team.to_owned(), role }, None)?)
+        Ok(self
+            .authority
+            .create_token(&Principal { team: team.to_owned(), role, subject: None }, None)?)
     }
 
     /// Returns a client that calls only the node at `node_index`.

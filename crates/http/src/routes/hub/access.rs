@@ -13,7 +13,7 @@ use crate::{error::HttpError, state::RequestState};
     responses((status = 200, description = "The team, as a user", body = Object)),
 )]
 pub async fn get_hub_user(
-    Extension(Principal { team, role }): Extension<Principal>,
+    Extension(Principal { team, role, .. }): Extension<Principal>,
 ) -> Json<Value> {
     // The Hub has no role above `write`.
     let token = json!({"displayName": team, "role": role.min(Role::Write).to_string()});
