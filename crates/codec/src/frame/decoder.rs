@@ -108,7 +108,7 @@ impl FrameDecoder {
                 return Err(describe_malformed("it is a difference, but no base tensor matches"));
             }
         }
-        if !frame.compute_checksum(output).starts_with(checksum) {
+        if !frame.compute_checksum(context.version, output).starts_with(checksum) {
             return Err(describe_malformed("its checksum does not match the decoded elements"));
         }
         slot.key = key.or(slot.key.take());

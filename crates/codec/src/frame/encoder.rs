@@ -101,7 +101,7 @@ impl FrameEncoder {
         if version == Version::V3 && is_zero {
             return Ok(Dependency::None);
         }
-        let checksum = frame.compute_checksum(bytes);
+        let checksum = frame.compute_checksum(version, bytes);
         write_frame(version, checksum, Body::Raw(&[]), output);
         let (body_start, mut body_size) = (output.len(), None);
         let mut replace_body = |body: Body<'_>| {

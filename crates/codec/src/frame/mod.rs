@@ -15,7 +15,7 @@ pub(crate) use self::{
     encoder::FrameEncoder,
     fields::{Dependency, FRAME_HEADER_SIZE, find_dependency},
 };
-use crate::{base::BaseTensor, planes::ElementFormat};
+use crate::{base::BaseTensor, container::Version, planes::ElementFormat};
 
 /// The most elements in a frame. It divides the merge's usual tiles, and a decoded frame stays in
 /// the L2 cache. A Huffman table for fewer elements would cost more than decoding them.
@@ -63,8 +63,10 @@ impl Frame<'_> {
     }
 
     /// The position enters the checksum, so that a frame is valid only where it was written.
-    fn compute_checksum(&self, bytes: &[u8]) -> [u8; 8] {
-        let position = (self.tensor_index as u64) << 40 | self.elements.start;
+    fn compute_checksum(&self, version: Version, bytes: &[u8]) -> [u8; 8] {
+        // Container 3 stores the low 32 bits, in which an odd factor keeps all indexes distinct.
+        let factor = if version == Version::V3 { 0x9e37_79b1 } else { 1 << 40 };
+        let position = (self.tensor_index as u64).wrapping_mul(factor) ^ self.elements.start;
         (XxHash3_64::oneshot(bytes) ^ position).to_le_bytes()
     }
 }

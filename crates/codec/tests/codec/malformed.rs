@@ -373,3 +373,30 @@ fn a_checkpoint_that_its_deltas_do_not_give_is_refused() {
     encoded[start + offset] = 0xfd;
     assert_refused(&encoded, &base, "its checkpoint is not the one that its deltas give");
 }
+
+#[test]
+fn a_frame_is_refused_at_the_same_offset_of_another_tensor() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let values = sample_values(rng, COUNT, 1e-3);
+    // Equal values in another order give frames of equal sizes.
+    let reversed = Vec::from_iter(values.iter().rev().copied());
+    let delta = TestPayload::new(&[
+        create_tensor("a", BF16, &SHAPE, &values),
+        create_tensor("b", BF16, &SHAPE, &reversed),
+    ]);
+    let base = delta.open_as_base();
+    for is_fleet_finalized in [false, true] {
+        let options = EncodeOptions { is_fleet_finalized, ..Default::default() };
+        let mut encoded = delta.encode_with(&options);
+        let trailer = &encoded[encoded.len() - TRAILER_SIZE..];
+        let index_size = u64::from_le_bytes(trailer[32..40].try_into().unwrap()) as usize;
+        let start = Header::parse_size(&encoded).unwrap().unwrap();
+        let end = encoded.len() - TRAILER_SIZE - index_size;
+        let (first, second) = encoded[start..end].split_at_mut((end - start) / 2);
+        first.swap_with_slice(second);
+        let decoder = open_decoder(&encoded, &base).unwrap();
+        let result = CanonicalSource(&decoder).read_unverified(0, &mut delta.bytes.clone());
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("checksum does not match"), "{error}");
+    }
+}
