@@ -445,6 +445,15 @@ impl<'a> JobCheck<'a> {
         let added = job.contributions.iter().filter(|entry| !kept.contains(entry));
         let changed_ids = added.chain(removed.iter().copied()).map(|entry| entry.contribution_id);
         let changed_ids = BTreeSet::from_iter(changed_ids);
+        if job.is_deferring {
+            let tied_ids = self.list_ids_tied_to_removals(&removed);
+            if tied_ids.is_empty() || !changed_ids.is_subset(&tied_ids) {
+                let message = "with deferred writes, but not only for the slots of retractions";
+                return Err((Check::SlotOrder, message.to_owned()));
+            }
+        } else if self.world.scenario.sharing.is_none() {
+            return Err((Check::SlotOrder, "with a cut, but no merge is shared".to_owned()));
+        }
         for slot in slots.iter_heads().map(|head| &head.content.slot) {
             let mut ids = slots.list_values(slot).into_iter().filter_map(|value| value.selected_id);
             if ids.any(|id| changed_ids.contains(&id)) {
@@ -489,6 +498,33 @@ impl<'a> JobCheck<'a> {
             histories.extend(self.extend_history(slot, &values).map(|it| (slot.clone(), it)));
         }
         Ok(histories)
+    }
+
+    /// Lists the `removed` contributions that are retracted or lost, and those that share a slot or a
+    /// batch with a listed one. It omits the values before the last version.
+    fn list_ids_tied_to_removals(&self, removed: &[&Contribution]) -> BTreeSet<Hash> {
+        let removed_ids = removed.iter().map(|entry| entry.contribution_id);
+        let mut ids = BTreeSet::from_iter(removed_ids.filter(|id| !self.is_held(*id)));
+        let mut batch_ids = BTreeSet::new();
+        let mut untied_slots = Vec::from_iter(self.slots.iter_heads().map(|head| {
+            let slot = &head.content.slot;
+            let min_order = self.histories.get(slot).map(|it| it.order).unwrap_or_default();
+            (self.slots.list_values(slot), min_order)
+        }));
+        while let Some(index) = untied_slots.iter().position(|(values, min_order)| {
+            values.iter().any(|value| {
+                value.selected_id.is_some_and(|id| ids.contains(&id))
+                    || value.order >= *min_order
+                        && value.write.is_some_and(|write| batch_ids.contains(&write.batch_id))
+            })
+        }) {
+            let (values, min_order) = untied_slots.swap_remove(index);
+            for value in values.iter().filter(|value| value.order >= min_order) {
+                ids.extend(value.selected_id);
+                batch_ids.extend(value.write.map(|write| write.batch_id));
+            }
+        }
+        ids
     }
 
     /// Returns whether the last version may have every write of the batch of `write`. Its set does not

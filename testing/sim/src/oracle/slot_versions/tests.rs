@@ -6,7 +6,7 @@ use mergemesh_types::{
 };
 
 use crate::{
-    Check, Scenario,
+    Check, Scenario, Sharing,
     workload::{create_requester, describe_payload},
     world::World,
 };
@@ -86,6 +86,7 @@ fn find_failed_check(is_rollback_published: bool, numbers: &[u8]) -> Option<Chec
         is_deferring: false,
         discarded_time: Duration::ZERO,
     };
+    world.scenario.sharing = Some(Sharing::generate_from_seed(0, long_merge_time));
     world.check_slots(0, &job).err().map(|(check, _)| check)
 }
 
