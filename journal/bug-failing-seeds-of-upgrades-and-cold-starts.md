@@ -23,7 +23,7 @@ One node of an unfinalized fleet kept its disk. The other 34 founded a new fleet
 But a union needed that finalization, so the survivor's acknowledged writes were stranded. The many removals in the request were a wrong lead.
 
 Adding two nodes to the survivor only to finalize it works, but needs spare machines. The refusal protects the nodes of the previous release, so a hello now says that the sender's live members
-are all upgraded and fewer than 3. If every report of a fleet says so, the finalized fleet may unite with it. As with `finalize --remove`, the admin's command asserts that the others are gone.
+are all upgraded and fewer than 3. If every report of a fleet says so, the finalized fleet may unite with it. [A review](review-of-replaced-checks.md) added that no member that is down may last have run the previous release.
 The simulated operator no longer sends a finalization to fewer than 3 nodes.
 
 Tests: `a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize` and `the_sole_survivor_of_an_unfinalized_fleet_is_united_with_a_later_fleet`.

@@ -94,10 +94,12 @@ fn is_upgraded_below_quorum(peers: &Peers) -> bool {
     let membership = peers.get_membership();
     let mut live_members = membership.iter_live_entries().map(|(_, member)| member);
     let mut node_ids = BTreeSet::new();
-    live_members.all(|member| {
+    let is_below_quorum = live_members.all(|member| {
         node_ids.insert(member.identity.node_id);
-        member.wire_version >= PROTOCOL_VERSION && node_ids.len() < REPLICA_COUNT
-    })
+        node_ids.len() < REPLICA_COUNT
+    });
+    // A member that is down may run behind a partition.
+    is_below_quorum && membership.iter_entries().all(|it| it.wire_version >= PROTOCOL_VERSION)
 }
 
 fn iter_sorted_node_ids(peers: &Peers) -> impl Iterator<Item = Hash> {

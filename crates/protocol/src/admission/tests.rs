@@ -286,11 +286,13 @@ fn two_sides_without_a_common_record_link_if_one_knows_the_peer_and_most_of_its_
 fn a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize() {
     let previous_member = Member { wire_version: 5, ..Member::new(create_identity(2), 1) };
     let down_member = Member { down_at_ms: Some(0), ..Member::new(create_identity(3), 1) };
+    let cut_off_member = Member { wire_version: 5, ..down_member.clone() };
     let fleet_id = *create_record(2).get_id();
     for (members, expected) in [
         ([create_members(&[1, 2]), vec![down_member]].concat(), Ok(fleet_id)),
         (create_members(&[1, 2, 3]), Err(UnionError::NotFinalized(fleet_id))),
         (vec![previous_member], Err(UnionError::NotFinalized(fleet_id))),
+        (vec![cut_off_member], Err(UnionError::NotFinalized(fleet_id))),
     ] {
         let mut network = Network::default();
         network.add_node(&[], create_fleet_records(1));

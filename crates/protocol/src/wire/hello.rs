@@ -20,6 +20,6 @@ pub struct FleetHello {
     pub member_ids: Vec<Hash>,
     /// The fleet has run the previous release, so its first write must not finalize it.
     pub has_seen_previous_release: bool,
-    /// The sender's live members all run this release, but are too few to store a finalization.
+    /// The sender's members have all been upgraded, but too few are live to store a finalization.
     pub is_upgraded_below_quorum: bool,
 }
