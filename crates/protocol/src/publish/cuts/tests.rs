@@ -253,3 +253,15 @@ fn a_silent_proposer_is_replaced_until_it_answers() {
     assert_eq!(follower.send_report(now), "a");
     assert_eq!(follower.send_report(now + START), "");
 }
+
+/// The README's known issues describe this.
+#[test]
+#[should_panic(expected = "waits for the transfer")]
+fn a_ready_write_of_a_cut_waits_for_no_other_payload() {
+    let mut follower = Follower::create_idle(Duration::ZERO);
+    follower.set_pushes(START, &[1], &[2]);
+    follower.send_report(START);
+    follower.handle_cut(START, &"a".into(), &list_keys(&[1, 2]));
+    let deferred = follower.list_deferred(START, true);
+    assert_eq!(deferred, Some(vec![]), "push 1 waits for the transfer of push 2");
+}
