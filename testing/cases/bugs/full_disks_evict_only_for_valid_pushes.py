@@ -31,21 +31,18 @@ def fill_disks(cluster, is_control):
         cluster.fill_disk(node, MIB)
 
 
-def push_to_slot(cluster, seed):
+def push_to_slot(cluster, seed, other_ids=()):
     push = cluster.send_write(0, "POST", PUSH_PATH + "?slot=run", create_file(seed))
-    is_served = wait_until(
-        lambda: all(push["contribution_id"] in cluster.get_served_set(node, "lab") for node in cluster.nodes), 40
-    )
-    assert is_served, f"a node does not serve the push of seed {seed}"
+    cluster.wait_for_set(cluster.nodes, {push["contribution_id"], *other_ids}, "lab")
     return push["payload_hash"]
 
 
-def refill_disks(cluster, first_seed, is_control):
+def refill_disks(cluster, first_seed, other_ids, is_control):
     """A saved write evicts for the headroom, so each push needs disks with 10 new retained payloads."""
     for node in cluster.nodes:
         (cluster.get_data_directory(node) / "filler").unlink(missing_ok=True)
     for seed in range(first_seed, first_seed + 10):
-        push_to_slot(cluster, seed)
+        push_to_slot(cluster, seed, other_ids)
     fill_disks(cluster, is_control)
 
 
@@ -73,12 +70,14 @@ def find_faults(file_system, is_control):
         if push.status != 201:
             yield f"a valid push gives {push.body}"
             return
-        refill_disks(cluster, 100, is_control)
+        other_ids = {push.body["contribution_id"]}
+        refill_disks(cluster, 100, other_ids, is_control)
         body = create_file(22, is_large=True)
         attempts = [cluster.send_request(1, "POST", PUSH_PATH, body) for _ in range(2)]
         if all(attempt.status != 201 for attempt in attempts):
             yield f"both attempts of a large push fail: {[(attempt.code, attempt.body) for attempt in attempts]}"
-        refill_disks(cluster, 200, is_control)
+        other_ids |= {attempt.body["contribution_id"] for attempt in attempts if attempt.status in (200, 201)}
+        refill_disks(cluster, 200, other_ids, is_control)
         (path := cluster.directory / "delta.safetensors").write_bytes(create_file(23, is_large=True))
         code, result = cluster.run_command([2], "push", "lab", path, "--force")
         if code:

@@ -316,6 +316,21 @@ fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
 }
 
 #[test]
+fn a_node_of_a_large_cell_waits_for_stalled_owners_no_longer_than_a_local_merge_takes() {
+    for stalled_count in [1, 3] {
+        let mut behaviors = [Behavior::Correct; 16];
+        behaviors[3..3 + stalled_count].fill(Behavior::Stalled);
+        let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::ZERO);
+        let outcome = run.outcome.unwrap();
+        assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
+        assert!(outcome.received_size > MODEL_SIZE / 2, "{outcome:?}");
+        assert_eq!(outcome.fallback_size > 0, stalled_count == 3, "{outcome:?}");
+        assert_eq!(outcome.late.len(), stalled_count, "{outcome:?}");
+        assert!(stalled_count > 1 || outcome.suspects.contains("host3:1"), "{outcome:?}");
+    }
+}
+
+#[test]
 fn discarded_jobs_count_against_the_wait_for_peers() {
     let fleet = create_fleet(&[16]);
     let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
