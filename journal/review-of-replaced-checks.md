@@ -1,0 +1,50 @@
+# Review of replaced checks
+
+A check may be replaced only by one as strict, and a promise may not become weaker. This model-run review read each such change since `64031bfa`, without having written any.
+
+## Weaker, and restored
+
+| Change | What would have passed | Now |
+|---|---|---|
+| `3a1b97f3`, the oracle's partial jobs | A retraction's job that also merges unrelated writes, and a partial job without a retraction or a shared merge | `SlotOrder` reports both. A planted job with one unrelated group fails seeds 2, 5, 8 and 34 |
+| `c24ce203`, the guard of `fleet unite` | The guard ignored members that are down. One upgraded node, cut off from a whole fleet of the previous release, was united and so finalized. It would then refuse that fleet, and no command had named a member | A member that last ran the previous release blocks the union. The operator adds nodes and runs `finalize --remove`. The simulated operator can't add nodes, so a rare seed may fail `Convergence` in this state |
+| Promise 25 | It allowed a wait "for its cut", which is up to 8 s, and includes waits for other payloads: `MAX_CUT_PAYLOAD_WAIT`, and `is_catch_up` in the proposer | The promise has the design's rule again, and those waits count as a bug: `a_ready_write_of_a_cut_waits_for_no_other_payload` |
+| `367463f1`, a script | A version with both the old and the new contribution of a slot | The script compares whole sets again |
+| `c2a065e0`, tests of stalled owners | They moved to a cell of 7, so a cell of 16 could have waited for longer than a local merge | A test with 1 and 3 stalled owners of 16 |
+| The checksums of container 3 | Keeping the low 32 bits dropped `tensor_index << 40`, so a frame was valid at the same offset of every tensor. Two swapped frames decoded without an error | The index enters the low bits: `a_frame_is_refused_at_the_same_offset_of_another_tensor` failed before |
+
+## Weaker, and still so
+
+| Change | What passes |
+|---|---|
+| `2ebeedd9`, seed 510003675 | It moved from the regressions to the expected failures. Its first bug keeps a test of its own, and the new one is a known issue |
+| `73aef984` | The limit of 10 s at the onset of an overload, which `ea1216ba` had added, became an expected failure and a known issue |
+| `791afd2e`, `PreviousRelease` | The exception for a fleet that empty nodes have founded is needed. But it covers any node that stores that fleet's id, so it misses an unfinalized node that admits the new fleet without a union. Only the tests of the admission catch that. No node goes back once such a fleet exists |
+
+## As strict
+
+| Change | Reason |
+|---|---|
+| `4ffc0be9` | It needs both a started deletion and a damaged replacement. Its test shows that the deletion alone is reported |
+| `791afd2e`, clones and superseded members | The model was wrong, and each correction has a test |
+| `03f85eba` | The operator acts only in the case that promise 37 already named |
+| `46e39925` | It needs a minority on the disks and a node's `NoMajority`. A wrong member that is stored on one disk is now excused, but gossip would have stored it on all |
+| `4b8d6af4` | Promise 32 forces that removal, so it is no evidence of a rollback. Any other removal still is |
+| `7ffb51f2` | It excuses a rollback only if the last version may have all of it. Its test shows that a split is reported |
+| `bf066d23` | The downloads still exceed the free space by 5 models. A disk with less than the headroom now retains no replaced payload, which promise 54 allows |
+| `2ebeedd9`, cancellations | The seeds include the old ones, with the same counts for each. The counts only show that the test is not vacuous |
+| `674e8fed` | The same defects must fail the same checks |
+| `c7e53012`, `b97f88ab` | Only the set-up changed, and the precondition is still asserted |
+| `3a1b97f3`, unit tests | They accepted one more push in a retraction's version, but later commits restored them |
+| `ea1216ba` | The lag is now checked from the first push. The times that omit slow nodes belong to new tests |
+| `6241323e`, `774c2e2e` | Each count of planes is equal or lower. A burst of 2 to 4 deltas lost its copy of the sums, which costs a retraction at most 4 subtractions, and no test asserted it |
+| Promises 23 and 35 | The design requires both changes, and 35 gains a rule |
+| The exclusion in `NoStarvation` | It dates from `68ad6e05`, and is unchanged. It takes out only the duration of a job that a retraction has invalidated, which promise 32 forbids to publish |
+
+## Can a shorter hash publish a wrong byte?
+
+**XXH3 in shared merges: no, short of a collision of 64 bits.** Two members each compute BLAKE3 and XXH3 of every chunk, and the stripe's hash covers both. The requester computes
+XXH3 of the bytes that it has written. So the model's hash always comes from two nodes, and a wrong patch, reference or decoder passes with a probability of 2^-64. A download then still refuses the chunk by BLAKE3.
+
+**Frame checksums of 32 bits: yes, once in 2^32 damaged frames.** A merge reads frames and the base without BLAKE3, so damage between two scrubs meets only this checksum. It was 2^-64.
+A shared merge outvotes such a node, but a local one publishes the bytes until the divergence is found. A thousand damaged frames a day would give one case in 12,000 years, so the size stays.
