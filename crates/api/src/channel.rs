@@ -26,6 +26,8 @@ pub struct PromoteParameters {
     pub request_id: Option<String>,
     /// The pin or the channel from which the digest in `version` was read, so that its slots are kept.
     pub slots_from: Option<String>,
+    /// What the version's annotations must meet, separated by `;`, such as `loss<=3.4;review`.
+    pub require: Option<String>,
 }
 
 /// What the request has promoted. After a duplicate, the channel may have moved on.

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -40,6 +42,8 @@ pub struct VersionEntry {
     pub contribution_count: u64,
     pub added_count: u64,
     pub removed_count: u64,
+    #[serde(default)]
+    pub annotations: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub details: Option<VersionDetails>,
 }

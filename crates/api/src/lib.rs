@@ -1,5 +1,6 @@
 //! Requests, responses and errors of the HTTP API, shared by the node, the server and the client.
 
+mod annotation;
 mod base;
 mod channel;
 mod contribution;
@@ -26,6 +27,10 @@ mod token;
 mod version;
 mod wait;
 
+pub use annotation::{
+    AnnotateParameters, AnnotateResponse, AnnotationParameters, VersionAnnotations,
+    format_requirements, parse_requirements, validate_annotations,
+};
 pub use base::{
     BaseSample, DIFFUSERS_FILE_NAME, FileEntry, FileList, FileListParameters, FilesStored,
     MAX_ARCHIVE_SIZE, MAX_FILE_COUNT, MODEL_FILE_NAME, TensorSample, is_valid_directory,

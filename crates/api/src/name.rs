@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, is_control_character};
 
 use crate::{ApiError, ErrorCode};
 
@@ -86,11 +86,7 @@ pub(crate) fn validate_line(kind: &str, text: &str, max_length: usize) -> Result
             text.len()
         )));
     }
-    let is_control = |character: &char| {
-        character.is_control()
-            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-    };
-    match text.chars().find(is_control) {
+    match text.chars().find(|character| is_control_character(*character)) {
         Some(character) => Err(create_parameter_error(format!(
             "{kind} must not contain control characters, got U+{:04X} in {}",
             u32::from(character),

@@ -4,7 +4,7 @@ use mergemesh_types::{Hash, Policy};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ErrorCode, validate_team_name};
+use crate::{ApiError, ErrorCode, annotation::check_requirement_count, validate_team_name};
 
 /// The write limits the length of `block`, since that depends on the current policy.
 pub fn validate_policy(policy: &Policy) -> Result<(), ApiError> {
@@ -21,7 +21,7 @@ pub fn validate_policy(policy: &Policy) -> Result<(), ApiError> {
         }
         teams.iter().try_for_each(|team| validate_team_name(team))?;
     }
-    Ok(())
+    check_requirement_count(policy.require.len())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -39,7 +39,7 @@ pub struct PolicyParameters {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PolicyEntry {
     /// `{writers, promoters, block, max_weight, max_live, max_norm, require_stage, freeze}`, and
-    /// `max_rate` in bytes per second if that is set.
+    /// `max_rate` in bytes per second and the list `require` if those are set.
     #[schema(value_type = Object)]
     pub policy: Policy,
     /// What the next write names. It is all zeros if the pool has never had a policy.

@@ -2,9 +2,9 @@
 
 use mergemesh_api::{
     ApiError, ChannelEntry, ChannelList, ErrorCode, PoolAddress, PromoteParameters,
-    PromoteResponse, validate_channel_name,
+    PromoteResponse, format_requirements, validate_channel_name,
 };
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, Requirement};
 use reqwest::Method;
 
 use crate::{Client, ClientError, failover::Operation, slots::generate_request_id};
@@ -13,6 +13,15 @@ use crate::{Client, ClientError, failover::Operation, slots::generate_request_id
 pub(crate) fn is_slots_from_unknown(error: &ClientError) -> bool {
     error.get_code() == Some(ErrorCode::InvalidParameter)
         && error.to_string().contains("slots_from")
+}
+
+/// What must hold for a promotion to take effect.
+#[derive(Clone, Debug, Default)]
+pub struct PromotionConditions {
+    /// The channel's current version.
+    pub expect: Option<Hash>,
+    /// For the annotations of the promoted version.
+    pub requirements: Vec<Requirement>,
 }
 
 impl Client {
@@ -42,7 +51,7 @@ impl Client {
         observed: Option<&ChannelEntry>,
         set_digest: Option<Hash>,
         slots_from: Option<String>,
-        expect: Option<Hash>,
+        PromotionConditions { expect, requirements }: PromotionConditions,
     ) -> Result<PromoteResponse, ClientError> {
         validate_channel_name(name)?;
         let reversed = observed.filter(|channel| channel.reversed);
@@ -67,6 +76,7 @@ impl Client {
             head: Some(observed.map(|channel| channel.head).unwrap_or_default()),
             request_id: generate_request_id(),
             slots_from,
+            require: format_requirements(&requirements),
         };
         let segments = ["pools", &pool.to_string(), "channels", name];
         loop {

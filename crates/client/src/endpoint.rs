@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use mergemesh_api::{ErrorResponse, NodeStatus, quote_text};
+use mergemesh_api::{ErrorResponse, NodeStatus, quote_text, validate_write_message};
 use parking_lot::Mutex;
 use reqwest::{
     Body, Certificate, Method, RequestBuilder, Response, StatusCode,
@@ -48,6 +48,7 @@ pub(crate) struct Endpoint {
     pub url: Url,
     http_client: reqwest::Client,
     authorization: HeaderValue,
+    write_message: Option<Arc<str>>,
     idle_timeout: Duration,
     progress_callback: Option<ProgressCallback>,
     probe: HealthProbe,
@@ -110,6 +111,7 @@ impl Endpoint {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| ClientError::Configuration("the token has control characters".into()))?;
         authorization.set_sensitive(true);
+        config.write_message.as_deref().map(validate_write_message).transpose()?;
 
         let uses_tls = urls.iter().any(|url| url.scheme() == "https");
         let build = |uses_proxy| {
@@ -126,6 +128,7 @@ impl Endpoint {
                 probe: HealthProbe::new(build_url(&url, &["healthz"]), http_client.clone()),
                 url,
                 authorization: authorization.clone(),
+                write_message: config.write_message.as_deref().map(Arc::from),
                 idle_timeout: config.idle_timeout,
                 progress_callback: config.progress_callback.clone(),
                 alternatives: Arc::default(),
@@ -148,7 +151,10 @@ impl Endpoint {
 
     /// Starts a request for `/v1/` followed by `segments`, each of which is percent-encoded.
     pub fn build_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
-        let url = build_url(&self.url, &[&["v1"], segments].concat());
+        let mut url = build_url(&self.url, &[&["v1"], segments].concat());
+        if let Some(message) = self.write_message.as_ref().filter(|_| !method.is_safe()) {
+            url.query_pairs_mut().append_pair("message", message);
+        }
         self.http_client.request(method, url).header(AUTHORIZATION, self.authorization.clone())
     }
 

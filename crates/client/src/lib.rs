@@ -3,6 +3,7 @@
 //! Every call fails over between the configured nodes and retries while a retry is safe. Uploads
 //! and downloads are streamed. A download resumes, and is verified before it replaces the output file.
 
+mod annotations;
 mod base;
 mod channels;
 mod directory;
@@ -39,6 +40,7 @@ use std::{
 };
 
 pub use base::BaseReference;
+pub use channels::PromotionConditions;
 pub use directory::{FileChange, LockedDirectory};
 pub use download::{DownloadedModel, ModelRequest, SelectedVersion, StagedModel};
 use endpoint::Endpoint;
@@ -61,6 +63,8 @@ pub struct ClientConfig {
     /// Base URLs of nodes, in order of preference.
     pub urls: Vec<String>,
     pub token: String,
+    /// What the audit shows with each write of this client.
+    pub write_message: Option<String>,
     /// PEM certificates to trust instead of the system's roots.
     pub ca_certificates: Option<Vec<u8>>,
     /// How long to keep retrying after the first failure. Every URL is tried at least once.
@@ -77,6 +81,7 @@ impl ClientConfig {
         Self {
             urls,
             token,
+            write_message: None,
             ca_certificates: None,
             retry_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(30),

@@ -4,6 +4,8 @@
 //! [`Pools`] folds records into pools and their contributions. Every update in that fold is a
 //! minimum, a maximum or a union, so neither order nor repetition affects the result.
 
+mod annotations;
+mod attribution;
 mod channels;
 mod files;
 mod fleet;
@@ -20,6 +22,8 @@ mod retention;
 mod revocations;
 mod slots;
 
+pub use annotations::{Annotation, AnnotationSet};
+pub use attribution::{Attribution, Author, MAX_ATTRIBUTION_SIZE, rank_in_write};
 pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
 pub use fleet::{FleetFact, FleetFacts};
@@ -30,11 +34,11 @@ pub use or_set::{
     TeamSummary, clear_deactivation_digest, is_same_head,
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
-pub use policy::{PolicyDetails, PolicyRegister, PolicyWrite, RateRule};
+pub use policy::{ExtendedRules, PolicyDetails, PolicyRegister, PolicyWrite};
 pub use pools::{Change, Pool, Pools};
 pub use record::{
-    ADMIN_SEQUENCE, Add, AddDetails, MAX_RECORD_SIZE, Operation, PoolDefinition, Record,
-    RetractionDetails,
+    ADMIN_SEQUENCE, Add, AddDetails, MAX_ATTRIBUTED_RECORD_SIZE, MAX_RECORD_SIZE, Operation,
+    PoolDefinition, Record, RetractionDetails,
 };
 pub use record_set::{RecordRoot, RecordSet};
 pub use retention::BlobUse;

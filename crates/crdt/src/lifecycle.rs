@@ -89,7 +89,11 @@ impl Lifecycle {
         let candidate = (purge.deletion.revision, purge.sequence, record.clone());
         let candidates = self.last_purge.take().into_iter().chain([candidate]);
         self.last_purge = candidates.max_by_key(|(revision, sequence, record)| {
-            (*revision, *sequence, Reverse((record.as_bytes().len(), record.get_sort_key())))
+            (
+                *revision,
+                *sequence,
+                Reverse((record.get_operation_bytes().len(), record.get_sort_key())),
+            )
         });
     }
 
@@ -155,7 +159,8 @@ impl Lifecycle {
     /// Returns the smallest record from which another node can derive whether the pool is deleted.
     pub fn get_deciding_record(&self) -> Option<&Record> {
         let restore = self.restore.as_ref().map(|(_, record)| record);
-        let deletion = self.get_deletions().iter().min_by_key(|record| record.as_bytes().len());
+        let deletion =
+            self.get_deletions().iter().min_by_key(|record| record.get_operation_bytes().len());
         let purge = self.purge.as_ref().or(self.get_last_purge().map(|(.., record)| record));
         purge.or(deletion).or(restore)
     }

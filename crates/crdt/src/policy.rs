@@ -9,7 +9,7 @@ use std::{
     num::NonZeroU64,
 };
 
-use mergemesh_types::{Hash, Norm, Policy, Weight};
+use mergemesh_types::{Hash, Norm, Policy, Requirement, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::{Operation, Record};
@@ -49,13 +49,16 @@ struct StoredPolicy {
     freeze: bool,
     #[serde(skip)]
     max_rate: Option<NonZeroU64>,
+    #[serde(skip)]
+    require: BTreeSet<Requirement>,
 }
 
-/// The rule that a `SetPolicyWithRate` adds. A `SetPolicy` leaves it to the other writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RateRule {
+/// The rules that a `SetExtendedPolicy` adds. A `SetPolicy` leaves them to the other writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtendedRules {
     pub max_rate: Option<NonZeroU64>,
-    pub origin: u64,
+    pub require: BTreeSet<Requirement>,
+    pub origins: [u64; Policy::RULE_COUNT - Policy::BASIC_RULE_COUNT],
 }
 
 /// Follows a `SetPolicy` in the same record, and names writes by their id prefixes. A write of an
@@ -63,7 +66,7 @@ pub struct RateRule {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyDetails {
     /// In the order of [`Policy::split_rules`].
-    pub origins: [u64; Policy::RATE_INDEX],
+    pub origins: [u64; Policy::BASIC_RULE_COUNT],
     pub observed_prefixes: BTreeSet<u64>,
     /// Distinguishes equal changes of different requests from the attempts of one.
     pub request_id: Option<Hash>,
@@ -133,13 +136,13 @@ impl PolicyRegister {
             self.whole_head = self.whole_head.max(Some((order.0, id)));
             let observed_prefixes = [INITIAL_ORIGIN, observed_head.get_prefix()].into();
             PolicyDetails {
-                origins: [prefix; Policy::RATE_INDEX],
+                origins: [prefix; Policy::BASIC_RULE_COUNT],
                 observed_prefixes,
                 request_id: None,
             }
         });
-        let rate_origin = record.decode_rate_rule().map_or(OMITTED_ORIGIN, |rule| rule.origin);
-        let origins = details.origins.into_iter().chain([rate_origin, prefix]);
+        let extended = record.decode_extended_rules().map_or([OMITTED_ORIGIN; _], |it| it.origins);
+        let origins = details.origins.into_iter().chain(extended).chain([prefix]);
         for (register, origin) in self.rules.iter_mut().chain([&mut self.tips]).zip(origins) {
             if origin != OMITTED_ORIGIN {
                 register.apply_write(origin, id, &details.observed_prefixes);
@@ -238,19 +241,23 @@ impl PolicyRegister {
         })
     }
 
-    /// Returns a `SetPolicy`, which every release reads, unless the pool has or has had a rate.
+    /// Returns a `SetPolicy`, which every release reads, unless the pool has or has had an extended rule.
     pub fn create_operation(&self, write: PolicyWrite, request_id: Option<Hash>) -> Operation {
-        let max_rate = write.policy.max_rate;
-        if max_rate.is_none() && self.rules[Policy::RATE_INDEX].current.is_empty() {
+        if !write.policy.has_extended_rule()
+            && self.rules[Policy::BASIC_RULE_COUNT].current.is_empty()
+        {
             return Operation::SetPolicy(write);
         }
-        let origin = self.list_new_origins(&write, request_id)[Policy::RATE_INDEX];
-        Operation::SetPolicyWithRate(write, RateRule { max_rate, origin })
+        let origins = self.list_new_origins(&write, request_id);
+        let origins = *origins.last_chunk().expect("the extended rules are the last");
+        let (max_rate, require) = (write.policy.max_rate, write.policy.require.clone());
+        Operation::SetExtendedPolicy(write, ExtendedRules { max_rate, require, origins })
     }
 
     /// Returns the details of a result of [`Self::create_write`].
     pub fn create_details(&self, write: &PolicyWrite, request_id: Option<Hash>) -> PolicyDetails {
-        let [origins @ .., _] = self.list_new_origins(write, request_id);
+        let origins = self.list_new_origins(write, request_id);
+        let origins = *origins.first_chunk().expect("the basic rules are the first");
         // The earlier writes are for a node that lacks one of the records between them and this one.
         let mut earlier: Vec<_> =
             self.writes.iter().map(|(id, (_, write))| (write.sequence, id.get_prefix())).collect();

@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
-    ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
+    AnnotationSet, ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
     PolicyRegister, PoolDefinition, PoolFiles, Record, Stage,
 };
 
@@ -31,6 +31,7 @@ pub struct Pool {
     pub pins: PinSet,
     pub channels: ChannelSet,
     pub policy: PolicyRegister,
+    pub annotations: AnnotationSet,
     pub(crate) recent_pushes: crate::push_rate::RecentPushes,
 }
 
@@ -143,8 +144,11 @@ impl Pool {
                     self.contributions.apply_activation_restriction(record, payload_hash, sequence);
                 return Some(Change::Contributions(pool_id, change));
             }
-            Operation::Revoke(_) | Operation::Fleet { .. } => {}
-            Operation::SetPolicy(write) | Operation::SetPolicyWithRate(write, _) => {
+            Operation::Revoke(_) | Operation::Fleet { .. } | Operation::Attributed { .. } => {}
+            Operation::Annotate(annotation) => {
+                self.annotations.apply_annotation(record, annotation)
+            }
+            Operation::SetPolicy(write) | Operation::SetExtendedPolicy(write, _) => {
                 self.policy.apply_write(record, write)
             }
             Operation::Promote(promotion) => {

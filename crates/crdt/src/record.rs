@@ -5,12 +5,19 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
 use crate::{
-    BatchPrefix, Deletion, FleetFact, Keep, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion,
-    Purge, RateRule, RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
+    Annotation, Attribution, BatchPrefix, Deletion, ExtendedRules, FleetFact, Keep,
+    MAX_ATTRIBUTION_SIZE, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
+    RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
 };
 
-/// The largest encoded record that the wire and disk formats carry.
+/// The largest encoded record without attribution.
 pub const MAX_RECORD_SIZE: usize = 64 * 1024;
+
+/// The largest encoded record that the wire and disk formats carry.
+pub const MAX_ATTRIBUTED_RECORD_SIZE: usize = MAX_RECORD_SIZE + MAX_ATTRIBUTION_SIZE;
+
+/// The index of [`Operation::Attributed`].
+const ATTRIBUTED_KIND: u32 = 21;
 
 /// The result of [`Record::decode_observed_sequence`] for an admin's write, which nothing cancels.
 pub const ADMIN_SEQUENCE: u32 = u32::MAX;
@@ -84,8 +91,16 @@ pub enum Operation {
     /// A `WriteSlots` whose writer may not hold the payloads that it deselects. It needs wire version 6.
     /// [`Record::decode_operation`] returns it as that kind, and [`Record::is_unleased`] distinguishes it.
     WriteUnleasedSlots(SlotBatchPart),
-    /// A `SetPolicy` with `max_rate`, as which [`Record::decode_operation`] returns it. It needs wire version 6.
-    SetPolicyWithRate(PolicyWrite, RateRule),
+    /// A `SetPolicy` with further rules, as which [`Record::decode_operation`] returns it. It needs wire version 6.
+    SetExtendedPolicy(PolicyWrite, ExtendedRules),
+    /// Precedes another operation and its details, which every decoder returns instead. It needs wire
+    /// version 6. `attribution` is `None` if another record of the write has it.
+    Attributed {
+        pool_id: Hash,
+        attribution: Option<Attribution>,
+    },
+    /// It needs wire version 6.
+    Annotate(Annotation),
 }
 
 impl Operation {
@@ -100,7 +115,7 @@ impl Operation {
     pub fn get_pool_id(&self) -> Option<Hash> {
         match self {
             Self::CreatePool(definition) => Some(definition.compute_pool_id()),
-            Self::Revoke(_) | Self::Fleet { .. } => None,
+            Self::Revoke(_) | Self::Fleet { .. } | Self::Attributed { .. } => None,
             Self::PurgePool { pool_id }
             | Self::Add(Add { pool_id, .. })
             | Self::Stage(Stage { add: Add { pool_id, .. }, .. })
@@ -109,7 +124,8 @@ impl Operation {
             | Self::Keep(Keep { pool_id, .. })
             | Self::Promote(Promotion { pool_id, .. })
             | Self::SetPolicy(PolicyWrite { pool_id, .. })
-            | Self::SetPolicyWithRate(PolicyWrite { pool_id, .. }, _)
+            | Self::SetExtendedPolicy(PolicyWrite { pool_id, .. }, _)
+            | Self::Annotate(Annotation { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::Pin(Pin { pool_id, .. })
@@ -203,6 +219,14 @@ impl Record {
         Self::from_bytes(&bytes.expect("every operation is serializable"))
     }
 
+    /// Returns the record with the same time and meaning, and with `attribution` instead of any other.
+    pub fn with_attribution(&self, attribution: Option<Attribution>) -> Self {
+        let pool_id = self.decode_operation().and_then(|it| it.get_pool_id()).unwrap_or_default();
+        let header = (self.get_timestamp_ms(), Operation::Attributed { pool_id, attribution });
+        let header = postcard::to_stdvec(&header).expect("every operation is serializable");
+        Self::from_bytes(&[&header, self.get_operation_bytes()].concat())
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(ThinArc::from_header_and_slice(Hash::hash_bytes(bytes), bytes))
     }
@@ -230,17 +254,37 @@ impl Record {
         (self.get_timestamp_ms(), *self.get_id())
     }
 
+    /// Returns the bytes of the operation and its details, which follow the time and any attribution.
+    pub(crate) fn get_operation_bytes(&self) -> &[u8] {
+        // It borrows the texts of an `Attribution`, since every decoder comes through here.
+        type Header<'a> = (u32, Hash, Option<(u32, &'a [u8], bool, [Option<&'a [u8]>; 2])>);
+        let Ok((_, bytes)) = postcard::take_from_bytes::<u64>(self.as_bytes()) else { return &[] };
+        if postcard::from_bytes(bytes) != Ok(ATTRIBUTED_KIND) {
+            return bytes;
+        }
+        postcard::take_from_bytes::<Header>(bytes).map_or(&[], |(_, bytes)| bytes)
+    }
+
+    /// Returns `None` for a record without attribution, and `Some(None)` if another record of its write has it.
+    pub fn decode_attribution(&self) -> Option<Option<Attribution>> {
+        match postcard::from_bytes::<(u64, Operation)>(self.as_bytes()) {
+            Ok((_, Operation::Attributed { attribution, .. })) => Some(attribution),
+            _ => None,
+        }
+    }
+
     /// Returns the operation, and the bytes that follow it.
     fn split_operation(&self) -> Option<(Operation, &[u8])> {
-        Some(match postcard::take_from_bytes::<(u64, _)>(self.as_bytes()).ok()? {
-            ((_, Operation::WriteUnleasedSlots(part)), details) => {
+        Some(match postcard::take_from_bytes(self.get_operation_bytes()).ok()? {
+            (Operation::WriteUnleasedSlots(part), details) => {
                 (Operation::WriteSlots(part), details)
             }
-            ((_, Operation::SetPolicyWithRate(mut write, rule)), details) => {
-                write.policy.max_rate = rule.max_rate;
+            (Operation::SetExtendedPolicy(mut write, rules), details) => {
+                (write.policy.max_rate, write.policy.require) = (rules.max_rate, rules.require);
                 (Operation::SetPolicy(write), details)
             }
-            ((_, operation), details) => (operation, details),
+            (Operation::Attributed { .. }, _) => return None,
+            decoded => decoded,
         })
     }
 
@@ -250,8 +294,8 @@ impl Record {
 
     /// Returns whether the record's kind is [`Operation::WriteUnleasedSlots`].
     pub fn is_unleased(&self) -> bool {
-        let decoded = postcard::from_bytes::<(u64, Operation)>(self.as_bytes());
-        matches!(decoded, Ok((_, Operation::WriteUnleasedSlots(_))))
+        let decoded = postcard::from_bytes::<Operation>(self.get_operation_bytes());
+        matches!(decoded, Ok(Operation::WriteUnleasedSlots(_)))
     }
 
     /// Returns whether any bytes follow the operation.
@@ -260,14 +304,15 @@ impl Record {
     }
 
     pub fn decode_details(&self) -> AddDetails {
-        let decoded = postcard::from_bytes::<(u64, Operation, AddDetails)>(self.as_bytes());
+        let decoded = postcard::from_bytes::<(Operation, AddDetails)>(self.get_operation_bytes());
         decoded.map_or_else(|_| AddDetails::default(), |(.., details)| details)
     }
 
     /// Returns the write id's prefix, if this `Keep` is the deactivation of a contribution that was
     /// not live.
     pub fn decode_deactivation_id(&self) -> Option<u64> {
-        let decoded = postcard::from_bytes::<(u64, Operation, AddDetails, u64)>(self.as_bytes());
+        let decoded =
+            postcard::from_bytes::<(Operation, AddDetails, u64)>(self.get_operation_bytes());
         decoded.ok().map(|(.., deactivation_id)| deactivation_id)
     }
 
@@ -291,8 +336,8 @@ impl Record {
 
     /// Lists the restriction that this `RestrictActivation` sets, or those that it lifts.
     pub fn decode_restriction_ids(&self) -> Vec<RestrictionId> {
-        let Ok(((_, Operation::RestrictActivation { sequence, .. }), details)) =
-            postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes())
+        let Ok((Operation::RestrictActivation { sequence, .. }, details)) =
+            postcard::take_from_bytes::<Operation>(self.get_operation_bytes())
         else {
             return Vec::new();
         };
@@ -305,40 +350,44 @@ impl Record {
     }
 
     pub fn decode_retraction_details(&self) -> Option<RetractionDetails> {
-        let decoded = postcard::from_bytes::<(u64, Operation, RetractionDetails)>(self.as_bytes());
+        let decoded =
+            postcard::from_bytes::<(Operation, RetractionDetails)>(self.get_operation_bytes());
         decoded.ok().map(|(.., details)| details)
     }
 
     pub fn decode_policy_details(&self) -> Option<PolicyDetails> {
-        let decoded = postcard::from_bytes::<(u64, Operation, PolicyDetails)>(self.as_bytes());
+        let decoded =
+            postcard::from_bytes::<(Operation, PolicyDetails)>(self.get_operation_bytes());
         decoded.ok().map(|(.., details)| details)
     }
 
-    pub(crate) fn decode_rate_rule(&self) -> Option<RateRule> {
-        match postcard::from_bytes::<(u64, Operation)>(self.as_bytes()) {
-            Ok((_, Operation::SetPolicyWithRate(_, rule))) => Some(rule),
+    pub(crate) fn decode_extended_rules(&self) -> Option<ExtendedRules> {
+        match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
+            Ok(Operation::SetExtendedPolicy(_, rules)) => Some(rules),
             _ => None,
         }
     }
 
     pub fn decode_unpinned_teams(&self) -> Option<Vec<String>> {
-        let decoded = postcard::from_bytes::<(u64, Operation, Vec<String>)>(self.as_bytes());
+        let decoded = postcard::from_bytes::<(Operation, Vec<String>)>(self.get_operation_bytes());
         decoded.ok().map(|(.., teams)| teams)
     }
 
     /// Lists the teams whose pins this `Unpin` removes only up to an earlier revision, with that one.
     pub fn decode_earlier_unpinned_teams(&self) -> Vec<(String, u32)> {
-        let decoded = postcard::from_bytes::<(u64, Operation, Vec<String>, _)>(self.as_bytes());
+        let decoded =
+            postcard::from_bytes::<(Operation, Vec<String>, _)>(self.get_operation_bytes());
         decoded.map_or_else(|_| Vec::new(), |(.., teams)| teams)
     }
 
     /// Lists the batches without which this record would give a set that its writer never had.
     pub fn decode_prerequisites(&self) -> Vec<BatchPrefix> {
-        let prerequisites = match postcard::take_from_bytes::<(u64, Operation)>(self.as_bytes()) {
-            Ok(((_, Operation::CreatePool(_) | Operation::RestrictActivation { .. }), details)) => {
+        let prerequisites = match postcard::take_from_bytes::<Operation>(self.get_operation_bytes())
+        {
+            Ok((Operation::CreatePool(_) | Operation::RestrictActivation { .. }, details)) => {
                 postcard::from_bytes(details)
             }
-            Ok(((_, Operation::Retract { .. }), details)) => {
+            Ok((Operation::Retract { .. }, details)) => {
                 postcard::from_bytes(details).map(|it: RetractionDetails| it.prerequisites)
             }
             _ => return Vec::new(),
@@ -398,8 +447,11 @@ impl Serialize for Record {
 impl<'de> Deserialize<'de> for Record {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
-        if bytes.len() > MAX_RECORD_SIZE {
-            return Err(de::Error::invalid_length(bytes.len(), &"at most MAX_RECORD_SIZE bytes"));
+        if bytes.len() > MAX_ATTRIBUTED_RECORD_SIZE {
+            return Err(de::Error::invalid_length(
+                bytes.len(),
+                &"at most MAX_ATTRIBUTED_RECORD_SIZE bytes",
+            ));
         }
         Ok(Self::from_bytes(bytes))
     }

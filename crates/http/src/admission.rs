@@ -17,6 +17,7 @@ use mergemesh_quota::Account;
 use crate::{
     activity::Activity,
     error::HttpResult,
+    extract::take_write_message,
     state::{RequestState, SharedState},
     write_counting::PayloadForm,
 };
@@ -43,7 +44,9 @@ pub(crate) async fn admit_request(
     // Before the limit, so that a refused request's connection counts as its team's.
     let active_request = activity.start_request(account.clone());
     let guards = (active_request, server.request_limit.acquire_permit(&account)?);
-    let state = RequestState::new(server, account, claims, PayloadForm::from_request(&request));
+    let message = take_write_message(&mut request)?;
+    let state =
+        RequestState::new(server, account, claims, message, PayloadForm::from_request(&request));
     request.extensions_mut().insert(state);
     let hold_guards = move |error| {
         let _guards = &guards;

@@ -1,10 +1,10 @@
 //! Extractors whose rejections are in the API's error format.
 
 use axum::{
-    extract::{FromRequestParts, Path},
+    extract::{FromRequestParts, Path, Request},
     http::request::Parts,
 };
-use mergemesh_api::{ErrorCode, PoolAddress, parse_hash, quote_text};
+use mergemesh_api::{ErrorCode, PoolAddress, parse_hash, quote_text, validate_write_message};
 use mergemesh_types::Hash;
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::IntoParams;
@@ -67,7 +67,7 @@ impl<S: Send + Sync> FromRequestParts<S> for ContributionPath {
 
 /// For these, an empty value means the same as none. For any other parameter it is probably an
 /// unset shell variable, so the default must not apply.
-const PARAMETERS_THAT_MAY_BE_EMPTY: [&str; 3] = ["cursor", "label", "prefix"];
+const PARAMETERS_THAT_MAY_BE_EMPTY: [&str; 4] = ["cursor", "label", "message", "prefix"];
 
 /// The query parameters.
 pub(crate) struct QueryParameters<T>(pub T);
@@ -85,6 +85,29 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameters<T> {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         parse_query(parts.uri.query().unwrap_or_default()).map(Self)
     }
+}
+
+/// The parameter that every write takes.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct MessageParameter {
+    /// One line of up to 1,024 bytes, which the audit shows with the write.
+    message: Option<String>,
+}
+
+/// Removes the [`MessageParameter`] from a write's query, and returns its value.
+pub(crate) fn take_write_message(request: &mut Request) -> HttpResult<Option<String>> {
+    let query = request.uri().query().filter(|_| !request.method().is_safe()).unwrap_or_default();
+    let (own_pairs, other_pairs): (Vec<_>, Vec<_>) =
+        query.split('&').partition(|pair| pair.starts_with("message="));
+    if own_pairs.is_empty() {
+        return Ok(None);
+    }
+    let MessageParameter { message } = parse_query(&own_pairs.join("&"))?;
+    message.as_deref().map(validate_write_message).transpose()?;
+    let uri = format!("{}?{}", request.uri().path(), other_pairs.join("&"));
+    *request.uri_mut() = uri.parse().map_err(create_parameter_error)?;
+    Ok(message)
 }
 
 fn parse_query<T: DeserializeOwned>(query: &str) -> HttpResult<T> {

@@ -2,13 +2,15 @@
 
 use mergemesh_api::ErrorResponse;
 use utoipa::{
-    OpenApi, ToSchema,
+    IntoParams, OpenApi, ToSchema,
     openapi::{
         self, Content, Ref, RefOr, Response, ResponseBuilder,
         path::Operation,
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
+
+use crate::extract::MessageParameter;
 
 /// A safetensors file.
 #[derive(ToSchema)]
@@ -23,7 +25,7 @@ pub(crate) struct SafetensorsFile(());
 )]
 struct SharedDefinitions;
 
-/// Adds the security scheme and the error response to the routes' own `paths`.
+/// Adds the security scheme, the writes' `message` and the error response to the routes' own `paths`.
 pub(crate) fn complete_document(paths: openapi::OpenApi) -> openapi::OpenApi {
     let mut document = SharedDefinitions::openapi().merge_from(paths);
     document.info.license = None;
@@ -37,6 +39,12 @@ pub(crate) fn complete_document(paths: openapi::OpenApi) -> openapi::OpenApi {
         .build();
     for item in document.paths.paths.values_mut() {
         item.head = item.get.as_ref().and_then(derive_head_operation);
+        for write in [&mut item.put, &mut item.post, &mut item.delete].into_iter().flatten() {
+            write
+                .parameters
+                .get_or_insert_default()
+                .extend(MessageParameter::into_params(|| None).into_iter().map(RefOr::T));
+        }
         let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), error_response.clone().into());

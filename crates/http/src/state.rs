@@ -115,10 +115,11 @@ impl RequestState {
         server: Arc<ServerState>,
         account: Account,
         claims: TokenClaims,
+        message: Option<String>,
         payload_form: PayloadForm,
     ) -> Self {
         Self {
-            node: server.node.clone_for_account(account).with_token(claims),
+            node: server.node.clone_for_account(account).with_token(claims, message),
             server,
             payload_form,
         }

@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use mergemesh_crdt::{MAX_RECORD_SIZE, Record};
+use mergemesh_crdt::{MAX_ATTRIBUTED_RECORD_SIZE, Record};
 
 use crate::{
     Purpose, Reserve,
@@ -50,7 +50,8 @@ fn encode_frames<'a>(records: impl IntoIterator<Item = &'a Record>) -> (Vec<u8>,
 fn decode_frame(bytes: &[u8]) -> Option<Record> {
     let (size, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
-    let size = Some(u32::from_le_bytes(*size) as usize).filter(|size| *size <= MAX_RECORD_SIZE)?;
+    let size = Some(u32::from_le_bytes(*size) as usize)
+        .filter(|size| *size <= MAX_ATTRIBUTED_RECORD_SIZE)?;
     let record = Record::from_bytes(rest.get(..size)?);
     (record.get_id().get_prefix() == u64::from_le_bytes(*checksum)).then_some(record)
 }

@@ -1,5 +1,6 @@
 //! Identifiers and values that the replicated set (layer 1) and the merge (layer 2) share.
 
+mod annotation;
 mod blob;
 mod contribution;
 mod contribution_set;
@@ -8,7 +9,12 @@ mod hash;
 mod payload;
 mod policy;
 mod version_slots;
+mod write_action;
 
+pub use annotation::{
+    AnnotationSyntaxError, MAX_ANNOTATION_KEY_LENGTH, Requirement, is_control_character,
+    parse_score, validate_annotation_key,
+};
 pub use blob::{
     BlobFile, BlobName, CHUNK_SIZE, MAX_BLOB_SIZE, StoredBlob, StoredForm, count_chunks,
     get_chunk_range,
@@ -19,3 +25,4 @@ pub use hash::{Hash, ParseHashError};
 pub use payload::{BlobRef, PayloadId, UploadKey};
 pub use policy::{Norm, NormError, Policy};
 pub use version_slots::{SlotAssignment, SlotPrefix, VersionSlots};
+pub use write_action::WriteAction;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, num::NonZeroU64, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Weight;
+use crate::{Requirement, Weight};
 
 /// The L2 norm of a delta: a finite f32 that is not negative.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -77,6 +77,9 @@ pub struct Policy {
     /// clients refuse the field, and the id of a write without it must not change.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_rate: Option<NonZeroU64>,
+    /// What a version's annotations must meet for a promotion. It is omitted if empty, like `max_rate`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub require: BTreeSet<Requirement>,
 }
 
 /// Returns the only one of two limits, or their combination.
@@ -85,9 +88,9 @@ fn combine_limits<T>(first: Option<T>, second: Option<T>, combine: fn(T, T) -> T
 }
 
 impl Policy {
-    pub const RULE_COUNT: usize = 9;
-    /// The index of `max_rate` in [`Self::split_rules`]. A `SetPolicy` record has the rules before it.
-    pub const RATE_INDEX: usize = 8;
+    pub const RULE_COUNT: usize = 10;
+    /// A `SetPolicy` record has this many of the first rules of [`Self::split_rules`].
+    pub const BASIC_RULE_COUNT: usize = 8;
     /// Three lists of this many teams fit in one record.
     pub const MAX_TEAM_COUNT: usize = 300;
     const PROMOTERS_INDEX: usize = 1;
@@ -106,6 +109,7 @@ impl Policy {
             require_stage,
             freeze,
             max_rate,
+            require,
         } = self.clone();
         [
             Self { writers, ..Self::default() },
@@ -117,6 +121,7 @@ impl Policy {
             Self { require_stage, ..Self::default() },
             Self { freeze, ..Self::default() },
             Self { max_rate, ..Self::default() },
+            Self { require, ..Self::default() },
         ]
     }
 
@@ -134,6 +139,7 @@ impl Policy {
             require_stage: self.require_stage || other.require_stage,
             freeze: self.freeze || other.freeze,
             max_rate: combine_limits(self.max_rate, other.max_rate, Ord::min),
+            require: &self.require | &other.require,
         }
     }
 
@@ -149,6 +155,11 @@ impl Policy {
             teams.clear();
         }
         combined
+    }
+
+    /// Returns whether a rule is set that a `SetPolicy` record cannot hold.
+    pub fn has_extended_rule(&self) -> bool {
+        self.max_rate.is_some() || !self.require.is_empty()
     }
 
     pub fn is_promoter(&self, team: &str) -> bool {

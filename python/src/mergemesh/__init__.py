@@ -16,6 +16,7 @@ from mergemesh._errors import (
 )
 from mergemesh._results import (
     Activation,
+    Annotations,
     Channel,
     ChannelWarning,
     ConflictingFiles,
@@ -46,6 +47,7 @@ from mergemesh._results import (
 
 __all__ = [
     "Activation",
+    "Annotations",
     "AuthenticationError",
     "Channel",
     "ChannelWarning",

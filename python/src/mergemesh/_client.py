@@ -7,10 +7,11 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
 from mergemesh._command import format_arguments, stream_command
-from mergemesh._errors import ClientError, UnavailableError
+from mergemesh._errors import ClientError, InvalidInputError, UnavailableError
 from mergemesh._push_target import PushTarget
 from mergemesh._results import (
     Activation,
+    Annotations,
     Channel,
     Contribution,
     FleetStatus,
@@ -46,6 +47,7 @@ PolicyRule: TypeAlias = Literal[
     "max_live",
     "max_norm",
     "max_rate",
+    "require",
     "require_stage",
     "freeze",
 ]
@@ -61,6 +63,10 @@ def _format_boolean(value: bool | None) -> str | None:
 
 def _join_ids(ids: str | Sequence[str]) -> str | None:
     return ids if isinstance(ids, str) else ",".join(ids) or None
+
+
+def _list_requirements(require: str | Sequence[str]) -> list[str]:
+    return [require] if isinstance(require, str) else list(require)
 
 
 def _format_seconds(seconds: float | None) -> str | None:
@@ -80,7 +86,8 @@ class Client:
     """A client of a fleet. Every call fails over between `url`'s nodes. It is thread-safe.
 
     An argument that is `None` comes from its environment variable: `MERGEMESH_URL`,
-    `MERGEMESH_TOKEN`, `MERGEMESH_CA_FILE` or `MERGEMESH_RETRY_TIMEOUT`.
+    `MERGEMESH_TOKEN`, `MERGEMESH_CA_FILE` or `MERGEMESH_RETRY_TIMEOUT`. Every write takes a
+    `message`, which `list_writes` shows.
     """
 
     def __init__(
@@ -117,6 +124,7 @@ class Client:
         normalize: bool | None = None,
         mask: Literal["auto", "redraw", "rotate"] | None = None,
         rounding: Literal["stochastic", "nearest"] | None = None,
+        message: str | None = None,
     ) -> Pool:
         """Create `pool` from a file, a model directory or a state dict. Needs the admin role."""
         options = {
@@ -128,7 +136,9 @@ class Client:
             "rounding": rounding,
         }
         with provide_path(base) as path:
-            return Pool.from_json(self._run_command("pool create", pool, base=path, **options))
+            return Pool.from_json(
+                self._run_command("pool create", pool, base=path, message=message, **options)
+            )
 
     def fork_pool(
         self,
@@ -145,6 +155,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> Fork:
         """Create `new_pool` with the contributions of `version` (default latest). Needs admin.
 
@@ -164,6 +175,7 @@ class Client:
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
+            message=message,
             **{"lambda": lambda_},
         )
         return Fork.from_json(result)
@@ -182,13 +194,17 @@ class Client:
         max_live: int | None = None,
         max_norm: float | None = None,
         max_rate: int | str | None = None,
+        require: str | Sequence[str] | None = None,
         require_stage: bool | None = None,
         freeze: bool | None = None,
         unset: Sequence[PolicyRule] = (),
+        message: str | None = None,
     ) -> Policy:
         """Replace the given rules, remove those in `unset`, and keep the others. Needs admin."""
         switches = {"require_stage": require_stage, "freeze": freeze}
         removed = [*unset, *(rule for rule, value in switches.items() if value is False)]
+        if require is not None and not require:
+            removed.append("require")
         result = self._run_command(
             "pool policy",
             pool,
@@ -199,7 +215,9 @@ class Client:
             max_live=max_live,
             max_norm=max_norm,
             max_rate=max_rate,
+            require=_list_requirements(require or ()),
             unset=",".join(removed).replace("_", "-") or None,
+            message=message,
             **switches,
         )
         return Policy.from_json(result)
@@ -212,16 +230,20 @@ class Client:
         entries = self._run_command("pool list", deleted=deleted)["pools"]
         return [PoolInfo.from_json(entry) for entry in entries]
 
-    def delete_pool(self, pool: str, *, purge: bool = False) -> None:
+    def delete_pool(self, pool: str, *, purge: bool = False, message: str | None = None) -> None:
         """Delete `pool` until `restore_pool` or, with `purge`, for good. Needs the admin role."""
-        self._run_command("pool delete", pool, purge=purge)
+        self._run_command("pool delete", pool, purge=purge, message=message)
 
-    def restore_pool(self, pool: str, *, allow_missing: bool = False) -> RestoredPool:
+    def restore_pool(
+        self, pool: str, *, allow_missing: bool = False, message: str | None = None
+    ) -> RestoredPool:
         """Bring back a deleted pool. Needs the admin role.
 
         If some of its bytes are gone, it raises `VersionGoneError` unless `allow_missing` is true.
         """
-        result = self._run_command("pool restore", pool, allow_missing=allow_missing)
+        result = self._run_command(
+            "pool restore", pool, allow_missing=allow_missing, message=message
+        )
         return RestoredPool.from_json(result)
 
     def push(
@@ -242,6 +264,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> PushResult:
         """Add a delta or a LoRA adapter or, with `checkpoint`, a fine-tuned model minus the base.
 
@@ -271,14 +294,15 @@ class Client:
                 wait=wait,
                 wait_timeout=_format_seconds(wait_timeout_seconds),
                 allow_unreachable=allow_unreachable,
+                message=message,
             )
         pushed = PushResult.from_json(result)
         for difference in pushed.file_differences:
-            message = f"the pool does not adopt {difference.file}: {difference.description}"
-            warnings.warn(message, stacklevel=2)
+            warning = f"the pool does not adopt {difference.file}: {difference.description}"
+            warnings.warn(warning, stacklevel=2)
         if names := pushed.missing_tensors:
-            message = f"the input lacks {len(names)} tensors, whose delta is zero: {names[:8]}"
-            warnings.warn(message, stacklevel=2)
+            warning = f"the input lacks {len(names)} tensors, whose delta is zero: {names[:8]}"
+            warnings.warn(warning, stacklevel=2)
         return pushed
 
     def retract(
@@ -290,6 +314,7 @@ class Client:
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
         conflict_id: str | None = None,
+        message: str | None = None,
     ) -> Retraction:
         """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
         result = self._run_command(
@@ -300,6 +325,7 @@ class Client:
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
             conflict_id=conflict_id,
+            message=message,
         )
         return Retraction.from_json(result)
 
@@ -311,6 +337,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> TeamResult:
         """Retract in one write every contribution that only `team` has pushed."""
         result = self._run_command(
@@ -320,6 +347,7 @@ class Client:
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
+            message=message,
         )
         return TeamResult.from_json(result)
 
@@ -331,6 +359,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> TeamResult:
         """Deactivate in one write every live contribution that only `team` has pushed."""
         result = self._run_command(
@@ -340,6 +369,7 @@ class Client:
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
+            message=message,
         )
         return TeamResult.from_json(result)
 
@@ -353,6 +383,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> Activation:
         """Make an inactive or replaced contribution live, or change a live one's `weight`.
 
@@ -367,6 +398,7 @@ class Client:
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
+            message=message,
         )
         return Activation.from_json(result)
 
@@ -378,6 +410,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> Activation:
         """Take a contribution out of the model, and keep it until it is retracted."""
         result = self._run_command(
@@ -387,6 +420,7 @@ class Client:
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
+            message=message,
         )
         return Activation.from_json(result)
 
@@ -398,6 +432,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        message: str | None = None,
     ) -> Rollback:
         """Make the live set that of `version`: a digest, pin or channel. Needs the admin role."""
         return Rollback.from_json(
@@ -408,6 +443,7 @@ class Client:
                 wait=wait,
                 wait_timeout=_format_seconds(wait_timeout_seconds),
                 allow_unreachable=allow_unreachable,
+                message=message,
             )
         )
 
@@ -475,13 +511,25 @@ class Client:
         # A follower exits with status 0 on SIGINT or SIGTERM, which the caller may not have seen.
         raise ClientError("client_error", f"a signal has stopped the follower of pool {pool!r}")
 
-    def pin(self, pool: str, name: str, *, version: str | None = None, repin: bool = False) -> Pin:
+    def pin(
+        self,
+        pool: str,
+        name: str,
+        *,
+        version: str | None = None,
+        repin: bool = False,
+        message: str | None = None,
+    ) -> Pin:
         """Keep the bytes of `version` (default latest) under `name`, despite later retractions."""
-        return Pin.from_json(self._run_command("pin", pool, name, version=version, repin=repin))
+        return Pin.from_json(
+            self._run_command("pin", pool, name, version=version, repin=repin, message=message)
+        )
 
-    def unpin(self, pool: str, name: str, *, version: str | None = None) -> None:
+    def unpin(
+        self, pool: str, name: str, *, version: str | None = None, message: str | None = None
+    ) -> None:
         """Remove a pin. Needs the admin role, and `version` if several were pinned as `name`."""
-        self._run_command("unpin", pool, name, version=version)
+        self._run_command("unpin", pool, name, version=version, message=message)
 
     def list_pins(self, pool: str) -> list[PinInfo]:
         return [PinInfo.from_json(entry) for entry in self._run_command("pins", pool)["pins"]]
@@ -494,16 +542,49 @@ class Client:
         version: str | None = None,
         previous: bool = False,
         expect: str | None = None,
+        require: str | Sequence[str] = (),
+        message: str | None = None,
     ) -> Promotion:
         """Move the channel `name` to `version` (default latest), or back to its `previous` one.
 
         It raises `ConflictError` if `expect` is given and the channel has another version, and for
-        `previous` without `expect` if the last move already went back.
+        `previous` without `expect` if the last move already went back. It also does unless the
+        version's annotations meet `require`, such as `"loss<=3.4"`.
         """
         result = self._run_command(
-            "promote", pool, name, version=version, previous=previous, expect=expect
+            "promote",
+            pool,
+            name,
+            version=version,
+            previous=previous,
+            expect=expect,
+            require=_list_requirements(require),
+            message=message,
         )
         return Promotion.from_json(result)
+
+    def annotate(
+        self,
+        pool: str,
+        version: str,
+        values: Mapping[str, float | str],
+        *,
+        message: str | None = None,
+    ) -> Annotations:
+        """Attach `values` to `version`, whose other keys stay. Give the evaluated set digest."""
+        for key in values:
+            if "=" in key:
+                raise InvalidInputError("invalid_parameter", f"a key must not have '=': {key!r}")
+        # A tensor of one element is a number to `float`, but not to `str`.
+        pairs = [
+            f"{key}={value if isinstance(value, str | int) else float(value)}"
+            for key, value in values.items()
+        ]
+        result = self._run_command("annotate", pool, version, *pairs, message=message)
+        return Annotations.from_json(result)
+
+    def get_annotations(self, pool: str, version: str = "latest") -> Annotations:
+        return Annotations.from_json(self._run_command("annotate", pool, version))
 
     def list_channels(self, pool: str) -> list[Channel]:
         entries = self._run_command("channels", pool)["channels"]
@@ -548,18 +629,20 @@ class Client:
     def get_fleet_status(self) -> FleetStatus:
         return FleetStatus.from_json(self._run_command("status", fleet=True))
 
-    def remove_members(self, *node_ids: str) -> None:
+    def remove_members(self, *node_ids: str, message: str | None = None) -> None:
         """State that nodes have stopped, so that waits and starts omit them. Needs admin."""
-        self._run_command("fleet remove", *node_ids)
+        self._run_command("fleet remove", *node_ids, message=message)
 
-    def revoke_token(self, token_id: str) -> None:
+    def revoke_token(self, token_id: str, *, message: str | None = None) -> None:
         """Revoke one token permanently, on every node. Needs the admin role."""
-        self._run_command("token revoke", token_id)
+        self._run_command("token revoke", token_id, message=message)
 
-    def revoke_team_tokens(self, team: str, *, issued_before: datetime | None = None) -> None:
+    def revoke_team_tokens(
+        self, team: str, *, issued_before: datetime | None = None, message: str | None = None
+    ) -> None:
         """Revoke the tokens that `team` got before `issued_before` (default now). Needs admin."""
         time = issued_before and issued_before.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-        self._run_command("token revoke", team=team, issued_before=time)
+        self._run_command("token revoke", team=team, issued_before=time, message=message)
 
     def list_revocations(self) -> list[Revocation]:
         entries = self._run_command("token revocations")["revocations"]

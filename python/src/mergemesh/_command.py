@@ -55,11 +55,16 @@ def find_binary() -> str:
 def format_arguments(
     command: str, operands: Sequence[object], options: Mapping[str, object]
 ) -> list[str]:
-    """Return a command line in which no operand or option value can be read as a flag."""
+    """Return a command line in which no operand or option value can be read as a flag.
+
+    An option whose value is a list is repeated for each item.
+    """
     flags = []
     for name, value in options.items():
         flag = "--" + name.removesuffix("_").replace("_", "-")
-        if value is not None and value is not False:
+        if isinstance(value, list):
+            flags += [f"{flag}={item}" for item in value]
+        elif value is not None and value is not False:
             flags.append(flag if value is True else f"{flag}={value}")
     return [*command.split(), "--json", *flags, "--", *map(str, operands)]
 

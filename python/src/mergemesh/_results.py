@@ -1,5 +1,7 @@
+import math
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from contextlib import suppress
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias
 
@@ -11,7 +13,7 @@ RollbackState: TypeAlias = Literal["possible", "payloads_missing", "retracted", 
 class _Result:
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
-        return cls(**{field.name: values[field.name] for field in fields(cls)})
+        return cls(**{entry.name: values[entry.name] for entry in fields(cls)})
 
 
 @dataclass(frozen=True)
@@ -105,10 +107,12 @@ class Policy(_Result):
     """Whether this policy combines concurrent changes."""
     max_rate: int | None = None
     """The bytes of deltas that each team may push per second."""
+    require: list[str] = field(default_factory=list)
+    """What a version's annotations must meet before a team promotes it."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
-        return super().from_json({"max_rate": None, **values, **values["policy"]})
+        return super().from_json({"max_rate": None, "require": [], **values, **values["policy"]})
 
 
 @dataclass(frozen=True)
@@ -310,6 +314,24 @@ class Channel(_Result):
 
 
 @dataclass(frozen=True)
+class Annotations(_Result):
+    set_digest: str
+    annotations: dict[str, str]
+    """The latest value of each key, as it was written."""
+
+    @property
+    def scores(self) -> dict[str, float]:
+        """The annotations whose values are finite numbers."""
+        scores = {}
+        for key, value in self.annotations.items():
+            # Unlike a node, `float` reads digit separators and the digits of other scripts.
+            with suppress(ValueError):
+                if value.isascii() and "_" not in value and math.isfinite(float(value)):
+                    scores[key] = float(value)
+        return scores
+
+
+@dataclass(frozen=True)
 class LogEntry(_Result):
     sequence: int
     published_at_ms: int
@@ -318,6 +340,7 @@ class LogEntry(_Result):
     contribution_count: int
     added_count: int
     removed_count: int
+    annotations: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

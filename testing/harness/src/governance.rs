@@ -20,6 +20,7 @@ mod policy_as_json {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a history has few of them")]
 pub enum GovernedAction {
     /// A push without a slot, by a team that is no admin.
     Push {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use mergemesh_crdt::Author;
 use mergemesh_protocol::{
     ChannelError, Event, MAX_QUERY_TIMEOUT, PromoteRequest, QueryRequest, QueryScope, RequestId,
-    SlotError, SlotPush, WriteAck, WriteError, WriteRequest,
+    SlotError, SlotPush, WriteAck, WriteError, WriteRequest, WriteToken,
 };
 use mergemesh_types::BlobRef;
 
@@ -122,7 +123,22 @@ impl World {
         if let Some(error) = false_error {
             return self.finish_write(request_id, Err(error));
         }
-        self.deliver_event(node, Event::Write { request_id, request, upload_time, token: None });
+        let token = self.create_token(node, request_id).map(Box::new);
+        self.deliver_event(node, Event::Write { request_id, request, upload_time, token });
+    }
+
+    /// Each attempt has another author. Some have none, like the writes of an earlier release.
+    fn create_token(&self, node: usize, request_id: RequestId) -> Option<WriteToken> {
+        let is_finalized =
+            self.hosts[node].process.as_ref().is_some_and(|it| it.core.is_finalized());
+        let author = Author {
+            team: "clients".to_owned(),
+            is_admin: false,
+            subject: Some(format!("client {request_id}")),
+            message: is_finalized.then(|| "m".repeat(request_id as usize % 200)),
+        };
+        let token = WriteToken { token_id: "valid".to_owned(), issued_at_ms: 0, author };
+        (!request_id.is_multiple_of(5)).then_some(token)
     }
 
     pub fn finish_write(&mut self, request_id: RequestId, result: Result<WriteAck, WriteError>) {

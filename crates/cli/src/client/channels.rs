@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::Args;
 use mergemesh_api::{ChannelEntry, ErrorCode};
-use mergemesh_client::Client;
-use mergemesh_types::Hash;
+use mergemesh_client::{Client, PromotionConditions};
+use mergemesh_types::{Hash, Requirement};
 use serde_json::json;
 
 use super::{
@@ -27,6 +27,9 @@ pub struct PromoteArguments {
     /// Fail unless the channel has this version
     #[arg(long, value_name = "VERSION")]
     expect: Option<String>,
+    /// Fail unless the version's annotations meet this, such as 'loss<=3.4'. It may be repeated
+    #[arg(long, value_name = "KEY>=VALUE")]
+    require: Vec<Requirement>,
 }
 
 pub async fn promote_version(
@@ -34,7 +37,7 @@ pub async fn promote_version(
     arguments: PromoteArguments,
     output: Output,
 ) -> Result<()> {
-    let PromoteArguments { pool, name, version, previous, expect } = arguments;
+    let PromoteArguments { pool, name, version, previous, expect, require } = arguments;
     let pool = resolve_generation(client, &pool).await?;
     let observed = client.find_channel(&pool, &name).await?;
     let (mut set_digest, mut slots_from, mut expected_digest) = (None, None, None);
@@ -49,8 +52,9 @@ pub async fn promote_version(
     if expect.is_some() {
         expected_digest = Some(resolve_digest(client, &pool, expect).await?);
     }
+    let conditions = PromotionConditions { expect: expected_digest, requirements: require };
     let result = client
-        .promote_version(&pool, &name, observed.as_ref(), set_digest, slots_from, expected_digest)
+        .promote_version(&pool, &name, observed.as_ref(), set_digest, slots_from, conditions)
         .await;
     let previous_digest = observed.as_ref().and_then(|channel| channel.previous.first());
     let promoted = match (result, previous_digest.filter(|_| previous)) {

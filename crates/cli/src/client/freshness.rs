@@ -14,6 +14,7 @@ pub fn select_freshness(command: &ClientCommand) -> Freshness {
         | Version(VersionCommand::Pins { .. })
         | Channels { .. }
         | List { .. } => Freshness::Preferred,
+        Annotate(arguments) if arguments.pairs.is_empty() => Freshness::Preferred,
         Retract { .. }
         | Pool(PoolCommand::Delete { .. })
         | Version(VersionCommand::Unpin { .. }) => Freshness::RequiredUnlessDiskFull,

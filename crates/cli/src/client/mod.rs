@@ -1,6 +1,7 @@
 //! The commands that call a node's HTTP API.
 
 mod adapted_model;
+mod annotations;
 mod base_checksum;
 mod base_copy;
 mod channels;
@@ -53,6 +54,9 @@ pub struct ClientOptions {
     #[arg(long, env = "MERGEMESH_RETRY_TIMEOUT", global = true, value_name = "DURATION")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
+    /// Why the command writes, as one line that `audit` shows
+    #[arg(long, short, global = true, value_name = "TEXT", allow_hyphen_values = true)]
+    message: Option<String>,
 }
 
 #[derive(Subcommand)]
@@ -89,6 +93,8 @@ pub enum ClientCommand {
     },
     /// Create a channel, or move it to another version in one step
     Promote(channels::PromoteArguments),
+    /// Attach results to a version, or show them
+    Annotate(annotations::AnnotateArguments),
     /// List a pool's channels
     Channels { pool: String },
     /// List a pool's contributions
@@ -144,6 +150,9 @@ pub async fn run_command(
         ClientCommand::Promote(arguments) => {
             channels::promote_version(client, arguments, output).await
         }
+        ClientCommand::Annotate(arguments) => {
+            annotations::annotate_version(client, arguments, output).await
+        }
         ClientCommand::Channels { pool } => channels::list_channels(client, &pool, output).await,
         ClientCommand::List { pool, sort } => {
             contributions::list_contributions(client, &pool, sort, output).await
@@ -165,6 +174,7 @@ pub fn create_client(options: ClientOptions) -> Result<Client> {
     Ok(Client::new(&ClientConfig {
         ca_certificates: options.ca_file.map(read_file).transpose()?,
         retry_timeout: options.retry_timeout,
+        write_message: options.message.filter(|message| !message.is_empty()),
         progress_callback: progress::create_progress_callback(),
         report_throttling: crate::output::print_warning,
         ..ClientConfig::new(urls, token)

@@ -12,6 +12,7 @@ use mergemesh_client::{Client, Freshness};
 use mergemesh_types::Hash;
 
 use super::{
+    annotations::format_annotations,
     contributions::{CONTRIBUTION_HEADER, format_contribution_row},
     prefix::{resolve_generation, resolve_pool, resolve_version},
 };
@@ -111,9 +112,10 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
                     version.contribution_count.to_string(),
                     format!("+{} -{}", version.added_count, version.removed_count),
                     version.set_digest.to_string(),
+                    format_annotations(&version.annotations),
                 ]
             });
-            let header = ["SEQUENCE", "PUBLISHED", "COUNT", "CHANGE", "SET DIGEST"];
+            let header = ["SEQUENCE", "PUBLISHED", "COUNT", "CHANGE", "SET DIGEST", "ANNOTATIONS"];
             output.print_result(&page, create_table(&header, rows))
         }
         VersionCommand::Diff { pool, from, to } => {

@@ -102,8 +102,9 @@ impl OrSet {
 
     /// Returns none for a fork, and for a rollback of an earlier release.
     pub fn list_rollback_prerequisites(&self, batch: BatchKey) -> Vec<RollbackPrerequisite> {
-        let last_part = self.iter_batch_records(batch).last().map_or(&[][..], Record::as_bytes);
-        let decoded = postcard::from_bytes::<(u64, Operation, _)>(last_part);
+        let last_part =
+            self.iter_batch_records(batch).last().map_or(&[][..], Record::get_operation_bytes);
+        let decoded = postcard::from_bytes::<(Operation, _)>(last_part);
         decoded.map_or_else(|_| Vec::new(), |(.., prerequisites)| prerequisites)
     }
 

@@ -26,8 +26,8 @@ pub struct Staging {
 
 /// Returns the team, the target and the write hash of a `Stage` record that has a target.
 fn decode_staging(record: &Record) -> Option<(String, (Staging, u64))> {
-    let decoded = postcard::from_bytes(record.as_bytes()).ok()?;
-    let (_, operation, _, details): (u64, _, AddDetails, StagingDetails) = decoded;
+    let decoded = postcard::from_bytes(record.get_operation_bytes()).ok()?;
+    let (operation, _, details): (_, AddDetails, StagingDetails) = decoded;
     let Operation::Stage(stage) = operation else { return None };
     let slot = SlotKey { team: stage.add.team.clone(), name: stage.slot };
     let staging = Staging { slot, replaced_id: details.replaced_id };

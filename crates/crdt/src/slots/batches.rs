@@ -53,9 +53,10 @@ pub(crate) struct Batches {
 
 /// Returns the batch and the part index of a `WriteSlots` record, without decoding its writes.
 pub(super) fn decode_position(record: &Record) -> (BatchKey, u32) {
-    type Header = (u64, u32, Hash, Hash, Hash, u32, u32);
-    let (_timestamp_ms, _kind, _pool_id, write_id, batch_id, part_index, part_count): Header =
-        postcard::from_bytes(record.as_bytes()).expect("the whole record has been decoded before");
+    type Header = (u32, Hash, Hash, Hash, u32, u32);
+    let (_kind, _pool_id, write_id, batch_id, part_index, part_count): Header =
+        postcard::from_bytes(record.get_operation_bytes())
+            .expect("the whole record has been decoded before");
     (BatchKey { write_id, batch_id, part_count }, part_index)
 }
 

@@ -1,6 +1,7 @@
 //! The routes. Each handler's `utoipa::path` attribute defines both its route and its OpenAPI
 //! operation. A handler without a role check requires `read`, which every token has.
 
+mod annotations;
 mod base;
 mod channels;
 mod contributions;
@@ -89,6 +90,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(history::get_availability))
         .routes(routes!(history::diff_versions))
         .routes(routes!(history::wait_for_write))
+        .routes(routes!(annotations::get_annotations, annotations::annotate_version))
         .routes(routes!(pins::list_pins))
         .routes(routes!(pins::create_pin, pins::delete_pin))
         .routes(routes!(channels::list_channels))

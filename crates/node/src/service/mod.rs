@@ -1,5 +1,6 @@
 //! The operations that clients can ask of a node, with one module for each resource of the API.
 
+mod annotations;
 mod blobs;
 mod bulk_reads;
 mod channels;
@@ -22,7 +23,9 @@ use std::ops::Deref;
 pub use channels::reads::ChannelSubscription;
 pub use fleet::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{ChannelError, Core, PinError, PoolError, SlotError, WriteError};
+use mergemesh_protocol::{
+    AnnotationError, ChannelError, Core, PinError, PoolError, SlotError, WriteError,
+};
 use mergemesh_types::Hash;
 pub use node::Node;
 pub use pools::base::OpenPoolFile;
@@ -74,7 +77,10 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::Pin(PinError::NotObserved { .. }) => ErrorCode::VersionNotFound,
         WriteError::Channel(ChannelError::Forbidden { .. }) => ErrorCode::Forbidden,
         WriteError::Channel(ChannelError::Retracted { .. }) => ErrorCode::Retracted,
-        WriteError::Pin(_) | WriteError::Channel(_) => ErrorCode::Conflict,
+        WriteError::Annotation(AnnotationError::TooManyKeys { .. }) => ErrorCode::TooLarge,
+        WriteError::Pin(_) | WriteError::Channel(_) | WriteError::Annotation(_) => {
+            ErrorCode::Conflict
+        }
     };
     ApiError::new(code, error)
 }

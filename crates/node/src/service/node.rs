@@ -40,6 +40,8 @@ pub struct Node(pub(super) Arc<NodeContext>, Account, pub(super) Option<Arc<Clie
 
 pub(super) struct ClientRequest {
     pub claims: TokenClaims,
+    /// What the client states about its write.
+    pub message: Option<String>,
     pub start_time: Instant,
 }
 
@@ -125,8 +127,12 @@ impl Node {
     }
 
     /// Returns the handle for one request, which starts now.
-    pub fn with_token(self, claims: TokenClaims) -> Self {
-        Self(self.0, self.1, Some(ClientRequest { claims, start_time: Instant::now() }.into()))
+    pub fn with_token(self, claims: TokenClaims, message: Option<String>) -> Self {
+        Self(
+            self.0,
+            self.1,
+            Some(ClientRequest { claims, message, start_time: Instant::now() }.into()),
+        )
     }
 
     pub fn get_account(&self) -> &Account {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use mergemesh_api::{ApiError, ErrorCode, Principal, Role};
+use mergemesh_crdt::Author;
 use mergemesh_protocol::{
     DependencyProblem, ReferenceProblem, Requester, WriteAck, WriteError, WriteRequest, WriteToken,
 };
@@ -39,10 +40,15 @@ pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiErr
 
 impl Node {
     pub(super) fn prepare_write(&self) -> WriteGuard<'_> {
-        let token = self.2.as_deref().map(|ClientRequest { claims, .. }| WriteToken {
+        let token = self.2.as_deref().map(|ClientRequest { claims, message, .. }| WriteToken {
             token_id: claims.token_id.clone(),
-            team: claims.principal.team.clone(),
             issued_at_ms: claims.issued_at_ms,
+            author: Author {
+                team: claims.principal.team.clone(),
+                is_admin: claims.principal.role == Role::Admin,
+                subject: claims.principal.subject.clone(),
+                message: message.clone(),
+            },
         });
         self.0.driver.prepare_write(token, self.get_request_age())
     }

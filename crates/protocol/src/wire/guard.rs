@@ -25,6 +25,8 @@ pub enum Topic {
     Removals(Hash),
     /// The records that make the slots of this team live, which `max-live` counts.
     LiveSlots(String),
+    /// The annotations of this set digest. It needs a finalized fleet.
+    Annotations(Hash),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,10 +5,10 @@ use std::fmt;
 use mergemesh_crdt::{AssignmentError, PinOwner};
 use mergemesh_types::{Hash, PayloadId, Weight};
 
-use super::policy::PolicyError;
+use super::policy::{PolicyError, UnmetRequirement};
 use super::tuning::{
-    MAX_CHANNELS_PER_POOL, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL, RESERVED_CHANNELS_PER_TEAM,
-    UNRESERVED_CHANNEL_COUNT,
+    MAX_CHANNELS_PER_POOL, MAX_KEYS_PER_VERSION, MAX_NAMED_OWNERS, MAX_PINS_PER_POOL,
+    RESERVED_CHANNELS_PER_TEAM, UNRESERVED_CHANNEL_COUNT,
 };
 use crate::REPLICA_COUNT;
 
@@ -92,6 +92,8 @@ pub enum WriteError {
     Pin(#[from] PinError),
     #[error(transparent)]
     Channel(#[from] ChannelError),
+    #[error(transparent)]
+    Annotation(#[from] AnnotationError),
 }
 
 impl WriteError {
@@ -122,6 +124,9 @@ impl WriteError {
                 | Self::NotObserved { .. }
                 | Self::Forbidden { .. }
                 | Self::Policy(_)
+                | Self::Annotation(
+                    AnnotationError::SequenceNotObserved { .. } | AnnotationError::Unmet(_)
+                )
                 | Self::ResubmissionForbidden { .. }
                 | Self::Pool(
                     PoolError::RevisionMismatch { .. }
@@ -183,15 +188,29 @@ pub enum PoolError {
     #[error("the write needs {subject} of {size} bytes, and the limit is {limit}")]
     RecordsTooLarge { subject: &'static str, size: usize, limit: usize },
     #[error(
-        "the previous release cannot read max-rate; end the upgrade with `mergemesh fleet finalize`"
+        "the previous release cannot read {feature}; end the upgrade with `mergemesh fleet finalize`"
     )]
-    RateBeforeFinalization,
+    RequiresFinalization { feature: &'static str },
     #[error("the pool is not deleted")]
     NotDeleted,
     #[error("the pool was purged, so it cannot be restored")]
     Purged,
     #[error("the write needs {blob_count} payloads, and the limit is {limit}")]
     TooManyBlobs { blob_count: usize, limit: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AnnotationError {
+    #[error(
+        "a write after sequence {observed_sequence} has set key {key:?} to {value:?}; this attempt has changed nothing"
+    )]
+    KeyChanged { key: String, value: String, observed_sequence: u64 },
+    #[error("sequence is {observed_sequence}, but the version's is only {current_sequence}")]
+    SequenceNotObserved { observed_sequence: u64, current_sequence: u64 },
+    #[error("the version would have {key_count} keys, and the limit is {MAX_KEYS_PER_VERSION}")]
+    TooManyKeys { key_count: usize },
+    #[error("the promotion requires {0}")]
+    Unmet(UnmetRequirement),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -38,6 +38,9 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
     match topic {
         Topic::PoolName(_) => Vec::new(),
         Topic::Policy => pool.policy.list_deciding_records(),
+        Topic::Annotations(set_digest) => {
+            pool.annotations.iter_writes(set_digest).map(|(record, _)| record).collect()
+        }
         Topic::Files => Vec::from_iter(pool.get_files().map(|(record, _)| record)),
         Topic::VersionName(name) => {
             let pins = pool.pins.iter_named(name).flat_map(|element| {
@@ -77,6 +80,7 @@ fn list_changed_topics(record: &Record, operation: Operation) -> Vec<Topic> {
     };
     match operation {
         Operation::SetPolicy(_) => vec![Topic::Policy],
+        Operation::Annotate(annotation) => vec![Topic::Annotations(annotation.set_digest)],
         Operation::SetFiles(_) => vec![Topic::Files],
         Operation::Pin(pin) => vec![Topic::VersionName(pin.name)],
         Operation::Unpin { name, .. } => vec![Topic::VersionName(name)],

@@ -9,6 +9,7 @@
 //! The node that the client called coordinates, and is also the first replica.
 //! [`Coordinator`] and [`Leases`] are those two roles, and share no state.
 
+mod attribution;
 mod coordinator;
 mod error;
 mod guard;
@@ -28,12 +29,15 @@ pub(crate) use self::{
     replica::{CommitOutcome, LeaseKey, Leases},
 };
 pub use self::{
-    error::{BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError, WriteError},
+    error::{
+        AnnotationError, BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError,
+        WriteError,
+    },
     plan::compute_rollback_write_id,
-    policy::{Action, ActionKind, PolicyError},
+    policy::{Action, ActionKind, PolicyError, check_requirements},
     request::{
-        ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush, SlotTarget,
-        TeamRequest, WriteAck, WriteRequest, WriteToken,
+        AnnotateRequest, ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush,
+        SlotTarget, TeamRequest, WriteAck, WriteRequest, WriteToken,
     },
     tuning::GONE_TIMEOUT,
 };

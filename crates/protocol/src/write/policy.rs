@@ -1,11 +1,14 @@
 //! What a pool's policy permits. Only the entry node checks it, so every stored record stays valid.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt};
 
 use mergemesh_crdt::{OrSet, Pool, SlotKey};
-use mergemesh_types::{Hash, Norm, Policy, Weight};
+use mergemesh_types::{Hash, Norm, Policy, Requirement, Weight};
 
-use super::request::Requester;
+use super::{
+    error::{AnnotationError, WriteError},
+    request::Requester,
+};
 
 /// Names the rule, its limit and the request's value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +31,66 @@ pub enum PolicyError {
         "max-live is {limit}, and team {team:?} would have {live_count} live contributions; replace one with --slot or --replaces, or deactivate one"
     )]
     LiveCountExceeded { limit: u32, team: String, live_count: usize },
+    #[error("require has {0}")]
+    Unmet(UnmetRequirement),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnmetRequirement {
+    pub set_digest: Hash,
+    pub requirement: Requirement,
+    pub value: Option<String>,
+}
+
+impl fmt::Display for UnmetRequirement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { set_digest, requirement, value } = self;
+        write!(formatter, "{requirement}, and version {set_digest} has ")?;
+        match value {
+            Some(value) => write!(formatter, "{}={value}", requirement.get_key()),
+            None => write!(formatter, "no annotation {:?}", requirement.get_key()),
+        }
+    }
+}
+
+impl UnmetRequirement {
+    fn check_version<'a>(
+        pool: &Pool,
+        set_digest: Hash,
+        requirements: impl IntoIterator<Item = &'a Requirement>,
+    ) -> Result<(), Self> {
+        let values = pool.annotations.get_values(&set_digest);
+        requirements.into_iter().try_for_each(|requirement| {
+            match values.get(requirement.get_key()) {
+                value if requirement.is_met_by(value.map(String::as_str)) => Ok(()),
+                value => Err(Self {
+                    set_digest,
+                    requirement: requirement.clone(),
+                    value: value.cloned(),
+                }),
+            }
+        })
+    }
+}
+
+/// Fails unless the annotations of `set_digest` meet `requirements` and the policy's. The policy permits
+/// the versions that the channel `name` keeps, so that a new rule never prevents a move back.
+pub fn check_requirements(
+    pool: &Pool,
+    name: &str,
+    set_digest: Hash,
+    requirements: &[Requirement],
+    requester: &Requester,
+) -> Result<(), WriteError> {
+    UnmetRequirement::check_version(pool, set_digest, requirements)
+        .map_err(AnnotationError::Unmet)?;
+    let is_kept = pool.channels.get_channel(name).is_some_and(|channel| {
+        channel.get_head().1.iter_versions().any(|kept| kept.version.set_digest == set_digest)
+    });
+    let policy = pool.policy.get_policy().filter(|_| !requester.is_admin && !is_kept);
+    let requirements = policy.into_iter().flat_map(|policy| &policy.require);
+    Ok(UnmetRequirement::check_version(pool, set_digest, requirements)
+        .map_err(PolicyError::Unmet)?)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +101,7 @@ pub enum ActionKind {
     Deactivation,
     Pin,
     Promotion,
+    Annotation,
 }
 
 /// What a policy considers of a write. A value that is not known yet passes.
@@ -107,7 +171,7 @@ impl Action {
             ActionKind::Promotion if policy.promoters.is_some() => {
                 check_listed("promoters", &policy.promoters, team)?
             }
-            ActionKind::Pin if policy.is_promoter(team) => {}
+            ActionKind::Pin | ActionKind::Annotation if policy.is_promoter(team) => {}
             _ => check_listed("writers", &policy.writers, team)?,
         }
         if policy.require_stage && self.kind == ActionKind::Selection {

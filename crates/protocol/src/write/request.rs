@@ -1,9 +1,11 @@
 //! What a client asks for, and its acknowledgement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{AddDetails, Membership, Pin, PinnedVersion, PoolDefinition, PoolFiles};
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, VersionSlots, Weight};
+use mergemesh_crdt::{
+    AddDetails, Author, Membership, Pin, PinnedVersion, PoolDefinition, PoolFiles,
+};
+use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, Requirement, VersionSlots, Weight};
 use serde::Serialize;
 
 use crate::REPLICA_COUNT;
@@ -14,12 +16,12 @@ pub struct Requester {
     pub is_admin: bool,
 }
 
-/// What a revocation can name of the token that started a write.
+/// What a revocation can name of the token that started a write, and to whom the write is attributed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteToken {
     pub token_id: String,
-    pub team: String,
     pub issued_at_ms: u64,
+    pub author: Author,
 }
 
 /// What a client fixes before its first attempt, so that no attempt undoes a later write.
@@ -160,6 +162,7 @@ pub enum WriteRequest {
         contributions: ContributionSet,
     },
     Promote(Box<PromoteRequest>),
+    Annotate(AnnotateRequest),
     RetractTeam(TeamRequest),
     DeactivateTeam(TeamRequest),
     Fork(ForkRequest),
@@ -179,6 +182,17 @@ pub enum WriteRequest {
         set_digest: Option<Hash>,
         revision: Option<u32>,
     },
+}
+
+#[derive(Clone, Debug)]
+pub struct AnnotateRequest {
+    pub pool_id: Hash,
+    pub set_digest: Hash,
+    /// The version's sequence that the client has read, so that no attempt undoes a later write.
+    /// `None` selects the current one.
+    pub observed_sequence: Option<u64>,
+    pub values: BTreeMap<String, String>,
+    pub requester: Requester,
 }
 
 /// One write to the contributions of a team. It leaves out those that another team also owns.
@@ -214,6 +228,8 @@ pub struct PromoteRequest {
     /// The set of `version`.
     pub contributions: ContributionSet,
     pub expected_digest: Option<Hash>,
+    /// What the version's annotations must meet, besides the policy's requirements.
+    pub requirements: Vec<Requirement>,
     /// The files of previous versions that no node supplies.
     pub skipped_blobs: BTreeSet<Hash>,
     pub requester: Requester,
@@ -254,6 +270,7 @@ impl WriteRequest {
             | Self::DeactivateTeam(TeamRequest { pool_id, .. })
             | Self::Fork(ForkRequest { source_id: pool_id, .. })
             | Self::SetPolicy { pool_id, .. }
+            | Self::Annotate(AnnotateRequest { pool_id, .. })
             | Self::Unpin { pool_id, .. } => Some(*pool_id),
         }
     }
@@ -286,6 +303,7 @@ impl WriteRequest {
             | Self::Deactivate { .. }
             | Self::Rollback { .. }
             | Self::SetPolicy { .. }
+            | Self::Annotate(_)
             | Self::RetractTeam(_)
             | Self::DeactivateTeam(_)
             | Self::Fork(_)

@@ -102,3 +102,5 @@ pub const MAX_RECALLED_BLOBS: usize = 100_000;
 pub const MAX_PREPARE_SIZE: usize = crate::MAX_MESSAGE_SIZE - 256;
 /// Keeps the error for a large pool readable.
 pub const MAX_NAMED_OWNERS: usize = 20;
+/// Bounds the records that decide one version's annotations, which every annotation of it decodes.
+pub const MAX_KEYS_PER_VERSION: usize = 1024;

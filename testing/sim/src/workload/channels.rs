@@ -45,6 +45,7 @@ impl World {
             is_uploaded: pool.iter_pinned().all(|(.., pinned)| pinned != version),
             contributions: recent.contributions.iter().copied().collect(),
             expected_digest: current_digest.filter(|_| (1..4).contains(&guard_kind)),
+            requirements: Vec::new(),
             skipped_blobs: BTreeSet::new(),
             requester: create_requester(team),
             guard: if guard_kind < 2 { SlotGuard::default() } else { guard },

@@ -48,6 +48,7 @@ impl World {
             require_stage: self.draw_bool(0.15),
             freeze: self.draw_bool(0.1),
             max_rate: None,
+            require: Default::default(),
         }
     }
 

@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
-use mergemesh_api::PolicyEntry;
+use mergemesh_api::{PolicyEntry, format_requirements};
 use mergemesh_client::Client;
-use mergemesh_types::{Norm, Policy, Weight};
+use mergemesh_types::{Norm, Policy, Requirement, Weight};
 
 use crate::{
     client::{prefix::resolve_generation, versions::format_time},
@@ -22,6 +22,7 @@ enum Rule {
     MaxLive,
     MaxNorm,
     MaxRate,
+    Require,
     RequireStage,
     Freeze,
 }
@@ -50,6 +51,9 @@ pub struct PolicyChanges {
     /// The bytes of deltas that each team may push per second, such as 20MB
     #[arg(long, value_name = "SIZE", value_parser = crate::byte_rate::parse_byte_rate)]
     max_rate: Option<NonZeroU64>,
+    /// What a version's annotations must meet before a team promotes it, such as 'loss<=3.4'. It may be repeated
+    #[arg(long, value_name = "KEY>=VALUE")]
+    require: Option<Vec<Requirement>>,
     /// Teams must push with --stage, and only admins activate
     #[arg(long)]
     require_stage: bool,
@@ -72,6 +76,7 @@ impl PolicyChanges {
                 Rule::MaxLive => policy.max_live = None,
                 Rule::MaxNorm => policy.max_norm = None,
                 Rule::MaxRate => policy.max_rate = None,
+                Rule::Require => policy.require.clear(),
                 Rule::RequireStage => policy.require_stage = false,
                 Rule::Freeze => policy.freeze = false,
             }
@@ -87,6 +92,7 @@ impl PolicyChanges {
             max_live: self.max_live.or(policy.max_live),
             max_norm: self.max_norm.or(policy.max_norm),
             max_rate: self.max_rate.or(policy.max_rate),
+            require: self.require.map_or(policy.require, BTreeSet::from_iter),
             require_stage: self.require_stage || policy.require_stage,
             freeze: self.freeze || policy.freeze,
         }
@@ -112,6 +118,7 @@ fn format_entry(
         "max live" => format_limit(policy.max_live),
         "max norm" => format_limit(policy.max_norm),
         "max rate" => format_limit(policy.max_rate.map(|rate| format!("{rate} B/s"))),
+        "require" => format_limit(format_requirements(&Vec::from_iter(policy.require.iter().cloned()))),
         "require stage" => policy.require_stage,
         "freeze" => policy.freeze,
     );

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use mergemesh_api::{
     ApiError, ErrorCode, PoolAddress, Principal, PromoteParameters, PromoteResponse,
-    VersionParameters, VersionSelector, validate_channel_name,
+    VersionParameters, VersionSelector, parse_requirements, validate_channel_name,
 };
 use mergemesh_crdt::{Channel, PinnedVersion, Promotion, Record};
 use mergemesh_protocol::{
@@ -163,8 +163,16 @@ impl Node {
         principal: &Principal,
         parameters: PromoteParameters,
     ) -> Result<PromoteResponse, ApiError> {
-        let PromoteParameters { mut version, previous, expect, head, request_id, mut slots_from } =
-            parameters;
+        let PromoteParameters {
+            mut version,
+            previous,
+            expect,
+            head,
+            request_id,
+            mut slots_from,
+            require,
+        } = parameters;
+        let requirements = parse_requirements(require.as_deref())?;
         let mut guard = create_guard(head, request_id.as_deref());
         // An earlier attempt, or the head that `previous` refers to, may be on other nodes only.
         self.refresh_heads().await?;
@@ -183,6 +191,10 @@ impl Node {
         // A request id tells that this is no retry, so a refusal need not wait for the model.
         if repeated.is_none() && guard.request_id.is_some() {
             self.check_policy(pool_id, principal, |_| Action::new(ActionKind::Promotion)).await?;
+            if let VersionSelector::Digest(set_digest) = VersionSelector::parse(version.as_deref())?
+            {
+                self.check_requirements(&pool_id, name, set_digest, &requirements, principal)?;
+            }
         }
         let mut skipped_blobs = BTreeSet::new();
         let (ack, requested) = loop {
@@ -194,6 +206,7 @@ impl Node {
                     is_uploaded,
                     contributions,
                     expected_digest: expect,
+                    requirements: requirements.clone(),
                     skipped_blobs: skipped_blobs.clone(),
                     requester: create_requester(principal),
                     guard,

@@ -28,6 +28,7 @@ fn convert_entry(entry: LogEntry, rebuild_time_ms: Option<u64>) -> VersionEntry 
         contribution_count,
         added_count,
         removed_count,
+        annotations: Default::default(),
         details: None,
     }
 }
@@ -89,6 +90,9 @@ impl Node {
         };
         let mut versions: Vec<_> =
             entries.into_iter().map(|entry| convert_entry(entry, rebuild_time_ms)).collect();
+        for version in &mut versions {
+            version.annotations = self.read_annotations(&pool_id, version.set_digest).annotations;
+        }
         if has_details {
             self.add_details(pool_id, &mut versions).await?;
         }

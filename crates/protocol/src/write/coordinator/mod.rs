@@ -153,7 +153,9 @@ impl Write {
     fn is_revoked(&self, view: WriteView) -> bool {
         let revocations = view.records.get_received_revocations();
         let token = self.token.as_ref().filter(|_| self.phase != Phase::Committing);
-        token.is_some_and(|it| revocations.is_revoked(&it.token_id, &it.team, it.issued_at_ms))
+        token.is_some_and(|it| {
+            revocations.is_revoked(&it.token_id, &it.author.team, it.issued_at_ms)
+        })
     }
 
     /// Returns the time for the canonical size of the write's blobs at `bytes_per_second`.

@@ -15,9 +15,10 @@ use crate::{
     wire::Guard,
     write::{
         WriteView,
+        attribution::attribute_records,
         error::{SlotError, WriteError},
         plan::{Plan, Planner},
-        request::WriteRequest,
+        request::{WriteRequest, WriteToken},
         tuning::{QUORUM_TIMEOUT, UNOBSERVED_RECORD_TIMEOUT},
     },
 };
@@ -116,8 +117,12 @@ impl Write {
         }
         // The facts come first, so that a log that is cut off after the write's own records has them.
         let facts = list_founding_facts(context, view.peers, view.records).into_iter();
-        plan.records
-            .splice(..0, facts.map(|it| Record::new(context.unix_ms, &it.into_operation())));
+        let facts =
+            Vec::from_iter(facts.map(|it| Record::new(context.unix_ms, &it.into_operation())));
+        if let Some(WriteToken { author, .. }) = &self.token {
+            attribute_records(&mut plan.records, &facts, view.records, &self.request, author)?;
+        }
+        plan.records.splice(..0, facts);
         plan.records.splice(..0, plan_identity_records(view.peers, view.records, &plan.records));
         self.plan = plan;
         self.plan.guard = Guard::default();

@@ -6,6 +6,7 @@ use mergemesh_types::{Contribution, Hash};
 use super::{Plan, Planner};
 use crate::write::{
     error::{BlobOwner, ChannelError, WriteError},
+    policy::check_requirements,
     request::{PromoteRequest, Requester},
     tuning::{MAX_CHANNELS_PER_POOL, RESERVED_CHANNELS_PER_TEAM, UNRESERVED_CHANNEL_COUNT},
 };
@@ -112,6 +113,13 @@ impl Planner<'_> {
             // An unguarded request matches any team's promotion.
             if !request.is_guarded() {
                 check_owner(pool, channel, request)?;
+                check_requirements(
+                    pool,
+                    name,
+                    version.set_digest,
+                    &request.requirements,
+                    requester,
+                )?;
             }
             let (head_record, head) = channel.get_head();
             plan.records.push(head_record.clone());
@@ -123,6 +131,7 @@ impl Planner<'_> {
                 |channel| check_move(pool, channel, request),
             )?;
             self.check_retractions(pool, request)?;
+            check_requirements(pool, name, version.set_digest, &request.requirements, requester)?;
             self.lease_pinned_payloads(&mut plan, pool_id, version, &request.contributions)?;
             let write_id = request.compute_write_id().unwrap_or_default();
             let promotion =

@@ -2,6 +2,7 @@
 //!
 //! A plan is a pure function of the request, the records and the clock.
 
+mod annotations;
 mod channels;
 mod contributions;
 mod files;
@@ -24,6 +25,7 @@ use std::collections::BTreeSet;
 use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
 use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
+pub(super) use self::sizes::compute_message_size;
 pub use self::slots::compute_rollback_write_id;
 use self::{contributions::check_weight, slots::SlotPlanner};
 use super::{
@@ -162,6 +164,7 @@ impl<'a> Planner<'a> {
                 plan
             }
             WriteRequest::Promote(request) => self.plan_promotion(request)?,
+            WriteRequest::Annotate(request) => self.plan_annotation(request)?,
             WriteRequest::RetractTeam(request) => {
                 self.plan_slots(request.pool_id, |planner| planner.plan_team_retraction(request))?
             }

@@ -48,6 +48,9 @@ pub(super) fn classify_request(request: &WriteRequest) -> Option<(Hash, &Request
         WriteRequest::Promote(request) => {
             (&request.pool_id, &request.requester, ActionKind::Promotion)
         }
+        WriteRequest::Annotate(request) => {
+            (&request.pool_id, &request.requester, ActionKind::Annotation)
+        }
         WriteRequest::Pin { pin, requester, .. } => (&pin.pool_id, requester, ActionKind::Pin),
         _ => return None,
     };
@@ -98,8 +101,10 @@ impl Planner<'_> {
             }
             None => {
                 check_blocked_count(policy, register.get_policy())?;
-                if policy.max_rate.is_some() && !self.records.get_fleet_facts().is_finalized(6) {
-                    return Err(PoolError::RateBeforeFinalization.into());
+                if policy.has_extended_rule() && !self.records.get_fleet_facts().is_finalized(6) {
+                    return Err(
+                        PoolError::RequiresFinalization { feature: "max-rate or require" }.into()
+                    );
                 }
                 let mut details = register.create_details(&write, request_id);
                 if is_block_list_omitted {

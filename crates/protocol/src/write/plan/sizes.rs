@@ -8,11 +8,21 @@ use crate::write::{error::PoolError, tuning::MAX_PREPARE_SIZE};
 /// The encoded size of a record of up to [`MAX_RECORD_SIZE`] bytes.
 const MAX_LENGTH_SIZE: usize = 3;
 
+/// Returns an upper bound of the bytes that `records` take in a message.
+pub(in crate::write) fn compute_message_size(records: &[Record]) -> usize {
+    records.iter().map(|record| record.as_bytes().len() + MAX_LENGTH_SIZE).sum()
+}
+
 pub(super) fn check_record_sizes(records: &[Record]) -> Result<(), PoolError> {
-    let sizes = records.iter().map(|record| record.as_bytes().len());
+    // A record with attribution is stored already, and a new one leaves room for it.
+    let unattributed = records.iter().filter(|record| record.decode_attribution().is_none());
     let limits = [
-        ("a record", sizes.clone().max().unwrap_or(0), MAX_RECORD_SIZE),
-        ("records", sizes.map(|size| size + MAX_LENGTH_SIZE).sum(), MAX_PREPARE_SIZE),
+        (
+            "a record",
+            unattributed.map(|it| it.as_bytes().len()).max().unwrap_or(0),
+            MAX_RECORD_SIZE,
+        ),
+        ("records", compute_message_size(records), MAX_PREPARE_SIZE),
     ];
     let excess = limits.into_iter().find(|(_, size, limit)| size > limit);
     excess.map_or(Ok(()), |(subject, size, limit)| {
@@ -28,9 +38,11 @@ mod tests {
     #[test]
     fn accepts_only_what_a_peer_decodes() {
         let create_records = |size, count| vec![Record::from_bytes(&vec![1; size]); count];
-        for (size, count) in
-            [(MAX_RECORD_SIZE, 63), (MAX_RECORD_SIZE, 64), (MAX_RECORD_SIZE + 1, 1)]
-        {
+        for (size, count) in [
+            (MAX_RECORD_SIZE, 63),
+            (MAX_RECORD_SIZE, 64),
+            (mergemesh_crdt::MAX_ATTRIBUTED_RECORD_SIZE + 1, 1),
+        ] {
             let (records, mut bytes) = (create_records(size, count), Vec::new());
             let is_accepted = check_record_sizes(&records).is_ok();
             Message::Records(records).encode(&mut bytes);

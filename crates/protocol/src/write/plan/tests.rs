@@ -216,6 +216,7 @@ fn create_promotion(node: &Node, pool_id: Hash, digest: u8, team: &str) -> Promo
         is_uploaded: true,
         contributions: Default::default(),
         expected_digest: None,
+        requirements: Vec::new(),
         skipped_blobs: BTreeSet::new(),
         requester: create_requester(team),
         guard: SlotGuard { head, request_id: Some(blob.hash) },

@@ -25,8 +25,14 @@ fn list_contribution_topics(set: &OrSet, id: &Hash) -> Vec<Topic> {
     slots.chain(own).chain(get_removal_topic(set, id)).collect()
 }
 
-/// A retraction does not depend on other retractions, so it waits for none.
-fn list_request_topics(set: &OrSet, request: &WriteRequest, subject_id: &Hash) -> Vec<Topic> {
+/// A retraction does not depend on other retractions, so it waits for none. `is_gated` is whether a
+/// promotion may depend on annotations.
+fn list_request_topics(
+    set: &OrSet,
+    request: &WriteRequest,
+    subject_id: &Hash,
+    is_gated: bool,
+) -> Vec<Topic> {
     let list_push_topics = |payload_hash| {
         [list_contribution_topics(set, subject_id), vec![Topic::Removals(payload_hash)]].concat()
     };
@@ -72,8 +78,10 @@ fn list_request_topics(set: &OrSet, request: &WriteRequest, subject_id: &Hash) -
         }
         WriteRequest::Promote(request) => {
             let removals = request.contributions.iter().map(|it| Topic::Removals(it.payload_hash));
-            removals.chain([Topic::VersionName(request.name.clone())]).collect()
+            let annotations = is_gated.then_some(Topic::Annotations(request.version.set_digest));
+            removals.chain([Topic::VersionName(request.name.clone())]).chain(annotations).collect()
         }
+        WriteRequest::Annotate(request) => vec![Topic::Annotations(request.set_digest)],
         WriteRequest::Pin { pin, .. } => vec![Topic::VersionName(pin.name.clone())],
         WriteRequest::Unpin { name, .. } => vec![Topic::VersionName(name.clone())],
         WriteRequest::SetFiles(_) => vec![Topic::Files],
@@ -108,7 +116,10 @@ impl Planner<'_> {
         let pool_id = request.get_pool_id().unwrap_or(plan.subject_id);
         let (pool, empty_set) = (self.pools.get_pool(&pool_id), OrSet::default());
         let set = pool.map_or(&empty_set, |pool| &pool.contributions);
-        let mut topics = BTreeSet::from_iter(list_request_topics(set, request, &plan.subject_id));
+        // The previous release cannot decode that topic, and its fleet has no annotations.
+        let is_gated = self.records.get_fleet_facts().is_finalized(6);
+        let mut topics =
+            BTreeSet::from_iter(list_request_topics(set, request, &plan.subject_id, is_gated));
         topics.extend(self.list_written_topics(&pool_id, set, plan));
         let creation = pool.and_then(|pool| pool.get_any_creation());
         topics.extend(creation.map(|(_, definition)| Topic::PoolName(definition.name.clone())));

@@ -28,6 +28,7 @@ fn create_promotion(pool_id: Hash, number: u8) -> WriteRequest {
         is_uploaded: true,
         contributions: Default::default(),
         expected_digest: None,
+        requirements: Vec::new(),
         skipped_blobs: BTreeSet::new(),
         requester: create_requester(),
         guard: SlotGuard { head: Some(ChannelSet::INITIAL_HEAD), request_id: None },
@@ -269,8 +270,11 @@ fn a_revocation_stops_its_token_s_write_only_in_phase_one() {
     for (token_id, is_committing) in [("leaked", false), ("leaked", true), ("other", false)] {
         let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
         let coordinator = &mut node.start_push(context);
-        let token =
-            crate::WriteToken { token_id: token_id.into(), team: "t".into(), issued_at_ms: 0 };
+        let token = crate::WriteToken {
+            token_id: token_id.into(),
+            issued_at_ms: 0,
+            author: mergemesh_crdt::Author { team: "t".into(), ..Default::default() },
+        };
         coordinator.set_token(WRITE_ID, Some(token));
         if is_committing {
             node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);

@@ -188,7 +188,7 @@ impl Ledger {
             Some(Operation::Revoke(revocation)) => {
                 self.revocations.insert(hash_tokens(&revocation.tokens));
             }
-            Some(Operation::SetPolicy(write) | Operation::SetPolicyWithRate(write, _)) => {
+            Some(Operation::SetPolicy(write) | Operation::SetExtendedPolicy(write, _)) => {
                 let policies = &mut self.pools.entry(write.pool_id).or_default().policies;
                 // Only the fuzzer, which ignores the oracle's verdict, sends records without details.
                 policies.apply_write(write, record.decode_policy_details().unwrap_or_default());
@@ -202,6 +202,7 @@ impl Ledger {
                     self.pins.apply_unpin(tag, vec![team]);
                 }
             }
+            Some(Operation::Annotate(_) | Operation::Attributed { .. }) => {}
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.
                 if let Ok((_, _, pool_id)) =

@@ -278,5 +278,8 @@ fn a_rate_is_refused_before_the_finalization() {
     let node = create_node(&[&creation]);
     let policy = Policy { max_rate: 100.try_into().ok(), ..Policy::default() };
     let result = node.plan_write(&create_policy_change(&node, pool_id, policy));
-    assert_eq!(result.err(), Some(PoolError::RateBeforeFinalization.into()));
+    assert_eq!(
+        result.err(),
+        Some(PoolError::RequiresFinalization { feature: "max-rate or require" }.into())
+    );
 }

@@ -1,0 +1,89 @@
+//! Attributes the new records of a plan, once it is final. No plan depends on the result, so a retry
+//! with another message or token is a duplicate like any other.
+
+use mergemesh_crdt::{Attribution, Author, Operation, Record, rank_in_write};
+use mergemesh_types::WriteAction;
+
+use super::{
+    error::{PoolError, WriteError},
+    plan::compute_message_size,
+    request::WriteRequest,
+    tuning::MAX_PREPARE_SIZE,
+};
+use crate::{records::Records, upgrade::is_finalization};
+
+impl WriteRequest {
+    fn get_action(&self) -> WriteAction {
+        match self {
+            Self::CreatePool { .. } => WriteAction::Create,
+            Self::Fork(_) => WriteAction::Fork,
+            Self::SetFiles(_) => WriteAction::SetFiles,
+            Self::SetPolicy { .. } => WriteAction::SetPolicy,
+            Self::SoftDeletePool { .. } => WriteAction::Delete,
+            Self::PurgePool { .. } => WriteAction::Purge,
+            Self::RestorePool { .. } => WriteAction::Restore,
+            Self::SlotPush(push) if push.is_staged => WriteAction::Stage,
+            Self::Push { .. } | Self::SlotPush(_) => WriteAction::Push,
+            Self::Activate { .. } => WriteAction::Activate,
+            Self::Deactivate { .. } | Self::DeactivateTeam(_) => WriteAction::Deactivate,
+            Self::Rollback { .. } => WriteAction::Rollback,
+            Self::Retract { .. } | Self::RetractTeam(_) => WriteAction::Retract,
+            Self::Pin { .. } => WriteAction::Pin,
+            Self::Unpin { .. } => WriteAction::Unpin,
+            Self::Promote(_) => WriteAction::Promote,
+            Self::Annotate(_) => WriteAction::Annotate,
+            Self::Revoke(_) => WriteAction::Revoke,
+            Self::AddFleetFacts(_) => WriteAction::ChangeFleet,
+        }
+    }
+}
+
+/// Attributes those of `planned` that are new. `founding` are the records that a new fleet adds to them.
+///
+/// The records that describe the write best get `author`, and the others a mark, so that the write is
+/// listed once. Attribution never refuses a write for its size: if one message cannot hold all, the
+/// last records lack the write's message.
+pub(super) fn attribute_records(
+    planned: &mut [Record],
+    founding: &[Record],
+    records: &Records,
+    request: &WriteRequest,
+    author: &Author,
+) -> Result<(), WriteError> {
+    let is_new = |record: &Record| records.get_stored().get_record(record.get_id()).is_none();
+    let new_records = planned.iter().enumerate().filter(|(_, record)| is_new(record));
+    let new_operations =
+        new_records.filter_map(|(index, it)| Some((index, it.decode_operation()?)));
+    let new_operations: Vec<(usize, Operation)> = new_operations.collect();
+    let Some(max_rank) = new_operations.iter().map(|(_, it)| rank_in_write(it)).max() else {
+        return Ok(());
+    };
+    if !records.get_fleet_facts().is_finalized(6)
+        && !founding.iter().chain(&*planned).any(is_finalization)
+    {
+        let error = PoolError::RequiresFinalization { feature: "a write's message" };
+        return author.message.as_ref().map_or(Ok(()), |_| Err(error.into()));
+    }
+    let size = compute_message_size(planned) + compute_message_size(founding);
+    let mut free_size = MAX_PREPARE_SIZE.saturating_sub(size);
+    let without_message =
+        author.message.as_ref().map(|_| Author { message: None, ..author.clone() });
+    for author in without_message.iter().chain([author]) {
+        let attribution = Attribution { action: request.get_action(), author: author.clone() };
+        for (index, operation) in &new_operations {
+            let rank = rank_in_write(operation);
+            // A record of the lowest rank is listed only if it is attributed, so it needs no mark.
+            if rank == 0 && max_rank > 0 {
+                continue;
+            }
+            let record = &mut planned[*index];
+            let attributed =
+                record.with_attribution((rank == max_rank).then(|| attribution.clone()));
+            let added_size = attributed.as_bytes().len() - record.as_bytes().len();
+            if let Some(remaining_size) = free_size.checked_sub(added_size) {
+                (*record, free_size) = (attributed, remaining_size);
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! The plan of an annotation.
+
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::{Annotation, AnnotationSet, Operation};
+
+use super::{Plan, Planner, pools::limit_record_size};
+use crate::write::{
+    error::{AnnotationError, PoolError, WriteError},
+    request::AnnotateRequest,
+    tuning::MAX_KEYS_PER_VERSION,
+};
+
+/// Fails if one of the request's keys has got another value since `observed_sequence`, or if the
+/// version would have too many keys. Writes of other keys are no conflict.
+fn check_keys(
+    annotations: &AnnotationSet,
+    request: &AnnotateRequest,
+    observed_sequence: u64,
+) -> Result<(), AnnotationError> {
+    let mut keys = BTreeSet::new();
+    for (_, write) in annotations.iter_writes(&request.set_digest) {
+        for (key, value) in write.values.into_iter().filter(|(key, _)| keys.insert(key.clone())) {
+            let is_different = request.values.get(&key).is_some_and(|own| *own != value);
+            if is_different && write.sequence > observed_sequence {
+                return Err(AnnotationError::KeyChanged { key, value, observed_sequence });
+            }
+        }
+    }
+    // Concurrent writes can exceed the limit together, so only a set of keys that grows is limited.
+    let limit = keys.len().max(MAX_KEYS_PER_VERSION);
+    keys.extend(request.values.keys().cloned());
+    (keys.len() <= limit)
+        .then_some(())
+        .ok_or(AnnotationError::TooManyKeys { key_count: keys.len() })
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_annotation(&self, request: &AnnotateRequest) -> Result<Plan, WriteError> {
+        let AnnotateRequest { pool_id, set_digest, .. } = *request;
+        let (mut plan, _) = self.plan_pool_copy(&pool_id)?;
+        plan.omit_base();
+        if !self.records.get_fleet_facts().is_finalized(6) {
+            return Err(PoolError::RequiresFinalization { feature: "an annotation" }.into());
+        }
+        let annotations =
+            &self.pools.get_pool(&pool_id).ok_or(WriteError::PoolNotFound)?.annotations;
+        let current_sequence = annotations.get_sequence(&set_digest);
+        let observed_sequence = request.observed_sequence.unwrap_or(current_sequence);
+        if observed_sequence > current_sequence {
+            let error =
+                AnnotationError::SequenceNotObserved { observed_sequence, current_sequence };
+            return Err(error.into());
+        }
+        let annotation = Annotation {
+            pool_id,
+            set_digest,
+            sequence: observed_sequence.saturating_add(1),
+            team: request.requester.team.clone(),
+            values: request.values.clone(),
+        };
+        let attempt = annotations.iter_writes(&set_digest).find(|(_, write)| *write == annotation);
+        plan.is_duplicate = attempt.is_some();
+        // The later writes come along, so that a sole survivor does not go back to this one.
+        let later = (annotations.iter_writes(&set_digest))
+            .take_while(|(_, write)| write.sequence > observed_sequence && *write != annotation);
+        plan.records.extend(limit_record_size(later.map(|(record, _)| record.clone())));
+        plan.records.push(match attempt {
+            Some((record, _)) => record.clone(),
+            None => {
+                check_keys(annotations, request, observed_sequence)?;
+                self.create_record(&Operation::Annotate(annotation))
+            }
+        });
+        Ok(Plan { subject_id: pool_id, ..plan })
+    }
+}
