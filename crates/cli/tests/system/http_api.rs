@@ -230,7 +230,8 @@ fn describes_itself_in_metrics_and_openapi() {
             "duplicate_of",
             "parent",
             "norm",
-            "upload_id"
+            "upload_id",
+            "message"
         ]
     );
     for suffix in document.to_string().split(r##""$ref":"#"##).skip(1) {
