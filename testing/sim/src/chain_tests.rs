@@ -291,6 +291,27 @@ fn a_node_whose_retracted_link_is_damaged_gets_the_rebased_file_of_a_peer() {
     fleet.assert_stored_steps([2]);
 }
 
+/// No node can rebase, since every copy of the payload or of its retracted link is damaged.
+#[test]
+fn a_wiped_node_raises_the_alarm_for_a_lost_payload_whose_link_is_retracted() {
+    for damaged_step in 0..2 {
+        let mut fleet = Fleet::start_with_chain(0, 2);
+        fleet.run_for(10);
+        fleet.world.observe_disturbance();
+        (0..NODE_COUNT).for_each(|node| fleet.damage_step(node, damaged_step));
+        fleet.world.observe_destruction(fleet.pushes[damaged_step].payload.hash);
+        fleet.retract_step(0);
+        fleet.wipe_node(5);
+        fleet.run_for(90);
+        let payload_id = fleet.pushes[1].payload.get_payload_id();
+        let core = &fleet.world.get_process(5).unwrap().core;
+        let problems = core.list_pool_problems(&fleet.pool_id);
+        let lost_ids = Vec::from_iter(problems.iter().filter_map(|it| it.get_unavailable_id()));
+        assert_eq!((lost_ids, core.check_readiness()), (vec![payload_id], Ok(())));
+        fleet.wait_for_cleanup();
+    }
+}
+
 #[test]
 fn a_write_that_lacks_space_has_the_links_rebased_away() {
     let mut fleet = Fleet::start_with_chain(0, 4);

@@ -70,8 +70,13 @@ impl Transfers {
                     && self.is_stalled(transfer, context.now, STALL_TIMEOUT)
             })
         });
-        for payload in Vec::from_iter(abandoned.map(|transfer| transfer.blob.get_payload())) {
-            self.select_form(context, StoredBlob::for_payload(payload), None);
+        for blob in Vec::from_iter(abandoned.map(|transfer| transfer.blob)) {
+            self.select_form(context, StoredBlob::for_payload(blob.get_payload()), None);
+            if let Some(transfer) = self.table.get_mut(&blob.get_payload_id())
+                && !transfer.abandoned_hashes.contains(&blob.hash)
+            {
+                transfer.abandoned_hashes.push(blob.hash);
+            }
         }
     }
 
@@ -99,7 +104,9 @@ impl Transfers {
         }
         let is_preferred = self.is_unobtainable(view.blobs, &transfer.blob)
             && !matches!(transfer.phase, Phase::Uploading | Phase::Verifying);
+        // Fetching the same partial copy again would count as progress, and so prevent the alarm.
         let is_due = transfer.is_sealed()
+            && (is_complete || !transfer.abandoned_hashes.contains(&blob.hash))
             && blob.size <= MAX_BLOB_SIZE
             && !blob.is_growing()
             && !self.is_unobtainable(view.blobs, &blob)
@@ -131,6 +138,7 @@ impl Transfers {
             (previous.compute_deadline(&blob), previous.priority);
         // A change is no progress, or two holders that supply nothing would prevent the alarm.
         transfer.supply = previous.supply;
+        transfer.abandoned_hashes.clone_from(&previous.abandoned_hashes);
         transfer.supply.failed_since.take_if(|_| !previous.has_holder());
         transfer.supply.reset_retries(context.now);
         let copy = self.alternate_copies.take_file(blob);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_types::{BlobFile, BlobName, PayloadId, StoredBlob, count_chunks};
+use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId, StoredBlob, count_chunks};
 
 use super::{
     decoding::Verification,
@@ -59,6 +59,8 @@ pub(super) struct Transfer {
     /// Since when most neighbors in this region have been ahead, and since when most of those in others.
     pub neighbor_end_times: [Option<Duration>; 2],
     pub supply: Supply,
+    /// The stored hashes of the forms that were given up as unobtainable.
+    pub abandoned_hashes: Vec<Hash>,
     pub suspension: Suspension,
 }
 
@@ -150,6 +152,7 @@ impl Transfer {
         Self {
             blob,
             selected_at: now,
+            abandoned_hashes: Vec::new(),
             is_decoded: false,
             verification: None,
             naming: Naming::Sealed,
