@@ -27,6 +27,8 @@ struct PoolChannels {
     served: BTreeMap<String, ChannelVersion>,
     /// By name, the lowest sequence number that the node may still serve.
     min_sequences: BTreeMap<String, u64>,
+    /// By name, the sequence number of the current version.
+    current_sequences: BTreeMap<String, u64>,
     /// The files that the records pin.
     pinned_ids: BTreeSet<PayloadId>,
 }
@@ -56,6 +58,7 @@ impl PoolChannels {
         is_held: &impl Fn(&PayloadId) -> bool,
     ) {
         for (name, channel) in pool.channels.iter_channels() {
+            self.current_sequences.insert(name.to_owned(), channel.get_head().1.current.sequence);
             let served = self.served.get(name);
             let min_sequence = self.min_sequences.get(name).copied();
             let selected = select_version(channel, min_sequence, is_held);
@@ -112,10 +115,11 @@ impl ServedChannels {
         (blobs, before.difference(&channels.pinned_ids).copied().collect())
     }
 
-    /// Keeps the minimum sequence numbers, so that a restore moves no channel back.
+    /// Keeps the sequence numbers that readers got last, so that a restore moves no channel back.
     pub fn remove_pool(&mut self, pool_id: &Hash) {
         let Some(channels) = self.pools.get_mut(pool_id) else { return };
         channels.pinned_ids.clear();
+        channels.min_sequences.append(&mut channels.current_sequences);
         for (name, served) in std::mem::take(&mut channels.served) {
             channels.min_sequences.insert(name, served.sequence);
         }
@@ -266,6 +270,16 @@ mod tests {
         fixture.held.remove(&PayloadId(Hash([2; 32])));
         fixture.update_pool();
         assert_eq!((fixture.get_served(), fixture.hold_version(2)), (None, Some(2)));
+    }
+
+    #[test]
+    fn serves_the_version_that_was_current_at_the_deletion_after_a_restore_and_a_move() {
+        let mut fixture = Fixture::new();
+        fixture.promote_version(1);
+        fixture.channels.remove_pool(&POOL_ID);
+        assert_eq!(fixture.hold_version(1), None);
+        fixture.promote_version(2);
+        assert_eq!((fixture.get_served(), fixture.hold_version(2)), (Some(1), Some(2)));
     }
 
     #[test]
