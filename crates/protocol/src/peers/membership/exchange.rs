@@ -14,6 +14,7 @@ use crate::{
             REPEATED_REPAIR_INTERVAL,
         },
     },
+    wire::hash_address,
 };
 
 fn clear_unencoded_fields(member: &Arc<Member>) -> Arc<Member> {
@@ -114,6 +115,13 @@ impl Membership {
         send_members(context, links, link, members.into_iter().map(|it| it.1.clone()).collect());
     }
 
+    /// Returns whether an entry at the address of `member` has a higher precedence.
+    fn is_outranked(&self, member: &Member) -> bool {
+        let mut entries =
+            self.directory.iter_address_entries(hash_address(&member.identity.address));
+        entries.any(|entry| entry.member.get_precedence() > member.get_precedence())
+    }
+
     pub(super) fn flush_member_updates(&mut self, context: &mut Context, links: &Links) {
         self.next_flush = context.now + MEMBER_FLUSH_INTERVAL;
         let updates = std::mem::take(&mut self.updates);
@@ -121,7 +129,11 @@ impl Membership {
         let mut link_ids = links.get_ids();
         link_ids.sort_by_key(|link| !links.open[link].is_dialer);
         for link in link_ids.into_iter().take(MAX_FLOOD_LINKS) {
-            let unknown = updates.values().filter(|(_, sources)| !sources.contains(&link));
+            let is_previous_wire = context.previous_wire_links.contains_link(link);
+            // Wire 5 would turn an outranked, superseded member into one that is down, and counts.
+            let unknown = updates.values().filter(|(member, sources)| {
+                !(sources.contains(&link) || is_previous_wire && self.is_outranked(member))
+            });
             send_members(context, links, link, unknown.map(|(member, _)| member.clone()).collect());
         }
     }

@@ -233,6 +233,27 @@ fn a_link_of_wire_5_compares_one_unexpired_member_for_each_address() {
 }
 
 #[test]
+fn a_flood_on_a_link_of_wire_5_omits_a_member_that_another_outranks_at_its_address() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[1, 2]));
+    context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);
+    let (replaced, successor) = (create_mark(3, 8).into_superseded(0), create_member(4, 3, 9));
+    let members = [replaced.clone(), successor.clone()].map(Arc::new).to_vec();
+    peers.merge_members(context, LinkId(3), members);
+    run_tick(context, &mut peers);
+    let mut flooded = Vec::new();
+    for (link, message) in take_messages(context) {
+        if let Message::Members(members) | Message::SupersededMembers(members) = message {
+            flooded.extend(members.iter().map(|member| (link, member.identity.clone())));
+        }
+    }
+    flooded.retain(|(_, identity)| identity.address == successor.identity.address);
+    flooded.sort_by_key(|(link, _)| *link);
+    let expected =
+        [(1, successor.identity.clone()), (2, replaced.identity), (2, successor.identity)];
+    assert_eq!(flooded, expected);
+}
+
+#[test]
 fn an_announced_shutdown_outranks_a_mark_until_the_node_restarts() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[1]));
     peers.announce_shutdown(context);
