@@ -27,6 +27,7 @@ Test: `a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_ev
 
 On `46e39925` the same seed takes another course. Each side keeps at least two disks, but most of its members are new, so [neither knows a majority of the other's list](bug-failing-seeds-of-upgrades-and-cold-starts.md).
 That breaks promise 37, and the oracle still reports it. The expected failure is `sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_nodes`.
+The seed itself has since taken a third course, and passes.
 
 An untried fix: a hello also lists the members that were marked down before the sender's oldest record. An empty node that adopts a fleet meets its peers only later.
 It relies on the wall clocks, and a wrong admission cannot be undone. A stored list of the members at the first record would not.

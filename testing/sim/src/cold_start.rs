@@ -168,6 +168,21 @@ impl World {
         }
     }
 
+    /// Returns whether at most half of the node ids run in the directory that results from `members`
+    /// and the surviving hosts. A new node replaces the entries at its address, but no clone of those.
+    fn lacks_running_majority(&self, node: usize, members: &[Arc<Member>]) -> bool {
+        let find_node_id = |address: &str| self.find_surviving_node_id(node, address);
+        let running_ids =
+            BTreeSet::from_iter(self.hosts.iter().filter_map(|host| find_node_id(&host.address)));
+        let is_replaced = |address: &str| {
+            find_node_id(address).is_some()
+                && self.find_node(address).is_some_and(|it| self.hosts[it].disk.members.len() <= 1)
+        };
+        let remaining = members.iter().filter(|member| !is_replaced(&member.identity.address));
+        let known_ids = remaining.map(|it| it.identity.node_id).chain(running_ids.iter().copied());
+        2 * running_ids.len() <= BTreeSet::from_iter(known_ids).len()
+    }
+
     /// Returns whether only the operator can end the cold start of the fleet of `node`.
     fn needs_declared_start(&self, node: usize) -> bool {
         let destroyed_count = self.hosts.iter().filter(|host| host.is_destroyed).count();
@@ -184,7 +199,9 @@ impl World {
         let has_only_minorities = !directories.is_empty()
             && directories.iter().all(|it| lacks_majority(it, find_node_id));
         // A node needs a majority of the members that its peers list, too.
-        let is_joint_minority = lacks_majority(&merge_directories(&directories), find_node_id)
+        let members = merge_directories(&directories);
+        let is_joint_minority = (lacks_majority(&members, find_node_id)
+            || self.lacks_running_majority(node, &members))
             && self
                 .iter_fleet_cores(node)
                 .any(|core| matches!(core.check_readiness(), Err(NotReady::NoMajority { .. })));
@@ -223,6 +240,7 @@ mod tests {
     use mergemesh_protocol::Identity;
 
     use super::*;
+    use crate::disk::Disk;
 
     #[test]
     fn only_a_cold_start_without_a_majority_waits_for_the_operator() {
@@ -272,6 +290,23 @@ mod tests {
             world.list_nodes().for_each(|node| world.start_process(node));
             world.run_for(Duration::from_secs(15)).unwrap();
             assert_eq!(world.needs_declared_start(0), expected, "{running_count} node ids");
+            world.declare_start_of_shrunken_fleet();
+            assert!(world.wait_for_catch_ups(0).unwrap().is_some());
+        }
+    }
+
+    #[test]
+    fn a_new_node_stands_for_no_member_that_is_down_at_another_address() {
+        for (has_clone, expected) in [(true, true), (false, false)] {
+            let mut world = World::new(Scenario::create_scale_test(0, 6), None);
+            world.hosts[5].disk.node_id = world.hosts[usize::from(!has_clone)].disk.node_id;
+            world.store_members(6);
+            world.hosts.iter_mut().for_each(|host| host.start_count = 1);
+            world.hosts[0].disk = Disk::new(Hash([9; 32]));
+            (3..6).for_each(|node| world.hosts[node].disk = world.hosts[1].disk.clone());
+            world.list_nodes().for_each(|node| world.start_process(node));
+            world.run_for(Duration::from_secs(3)).unwrap();
+            assert_eq!(world.needs_declared_start(0), expected, "has_clone: {has_clone}");
             world.declare_start_of_shrunken_fleet();
             assert!(world.wait_for_catch_ups(0).unwrap().is_some());
         }

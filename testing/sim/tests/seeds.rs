@@ -350,10 +350,16 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (510_001_498, false),
         (510_003_025, false),
         (510_003_388, false),
+        (510_003_675, false),
         (510_003_902, false),
         (510_004_388, false),
         (520_003_423, true),
         (720_000_934, false),
+        (730_000_439, false),
+        (730_000_577, false),
+        (730_000_911, false),
+        (731_000_290, true),
+        (731_000_417, true),
         (771_000_122, false),
         (771_002_084, false),
         (771_002_086, false),
@@ -367,23 +373,6 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
     cases.into_par_iter().for_each(|(seed, is_sharing)| {
         let scenario = generate_scenario(seed, is_sharing);
         run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    });
-}
-
-/// The README's known issues describe these.
-#[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [
-        (510_003_675, false, Check::Convergence),
-        (730_000_439, false, Check::Convergence),
-        (730_000_577, false, Check::NoLeak),
-        (730_000_911, false, Check::ChannelResolves),
-        (731_000_290, true, Check::Convergence),
-        (731_000_417, true, Check::Convergence),
-    ];
-    cases.into_par_iter().for_each(|(seed, is_sharing, check)| {
-        let violation = run_scenario(generate_scenario(seed, is_sharing), None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
     });
 }
 
