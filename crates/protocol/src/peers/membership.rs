@@ -397,8 +397,11 @@ impl Membership {
         regions.any(|(name, other)| **name != *region && !other.live_keys.is_empty())
     }
 
+    /// Omits the members that have stopped, whose member counts a sample cannot carry.
     pub(super) fn sample_members(&self, rng: &mut impl Rng) -> Vec<Arc<Member>> {
-        self.get_dial_table().sample_members(MEMBER_SAMPLE_SIZE, rng)
+        let mut members = self.get_dial_table().sample_members(MEMBER_SAMPLE_SIZE, rng);
+        members.retain(|member| !member.has_stopped);
+        members
     }
 
     /// Returns a number that changes whenever [`Self::iter_members`] does.

@@ -192,11 +192,7 @@ impl Peers {
             return false;
         }
         self.links.insert_link(link, peer, is_dialer, is_remote_region, context.now);
-        self.links.send_message(
-            context,
-            link,
-            Message::Members(vec![self.membership.get_own_member()]),
-        );
+        self.membership.send_own_member(context, &self.links, link);
         self.links.send_probe(context, link);
         true
     }

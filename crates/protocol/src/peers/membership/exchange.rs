@@ -66,6 +66,15 @@ impl Membership {
         self.directory.iter_entries().map(|(key, entry)| (key.address_key, &entry.member))
     }
 
+    pub(in crate::peers) fn send_own_member(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        link: LinkId,
+    ) {
+        send_members(context, links, link, vec![self.get_own_member()]);
+    }
+
     fn compute_bucket_hashes(&self, context: &Context, link: LinkId) -> BucketHashes {
         match context.previous_wire_links.contains_link(link) {
             true => self.compute_previous_bucket_hashes(context.unix_ms),

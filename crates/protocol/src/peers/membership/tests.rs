@@ -254,6 +254,16 @@ fn a_flood_on_a_link_of_wire_5_omits_a_member_that_another_outranks_at_its_addre
 }
 
 #[test]
+fn a_link_that_opens_after_the_announcement_gets_the_count_of_remembered_members() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    peers.announce_shutdown(context);
+    assert!(peers.open_link(context, LinkId(1), create_identity(1), None));
+    let messages = take_messages(context);
+    let (1, Message::StoppedMembers(announced)) = &messages[0] else { panic!("{messages:?}") };
+    assert_eq!((&announced[0].0.identity, announced[0].1), (peers.get_identity(), 1));
+}
+
+#[test]
 fn an_announced_shutdown_outranks_a_mark_until_the_node_restarts() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[1]));
     peers.announce_shutdown(context);
