@@ -48,3 +48,11 @@ The operator modelled only the majority of the remembered members, in which a ne
 [the catch-up](../docs/gossip.md#catch-up) requires, from the disks alone.
 
 Test: `a_new_node_stands_for_no_member_that_is_down_at_another_address`, which also checks that no start is declared without the clone.
+
+## SIGTERM in random seeds: an announcement without its member count
+
+No random seed had run a handover, a shutdown or a measurement of the disk. With the fault `termination`, 17 of the first 40 seeds failed `ValidMessage`.
+A link that opened after the announcement got the node's entry in `Members`, which cannot encode the count of remembered members. A wait for the fleet needs that count to tell whether the stopped nodes can restart.
+The entry now takes the same path as every other, and a sample omits stopped members.
+
+Test: `a_link_that_opens_after_the_announcement_gets_the_count_of_remembered_members`.

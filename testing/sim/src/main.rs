@@ -136,10 +136,13 @@ fn print_summary(reports: &[Report]) {
     println!("faults of an owner during a version: {owner_fault_count}");
     println!("decodings: {}", sum(|report| report.decoding_count));
     println!("bindings: {}", sum(|report| report.binding_count));
+    println!("bindings of chained files: {}", sum(|report| report.chained_binding_count));
     println!("chained uploads: {}", sum(|report| report.chained_upload_count));
     println!("rebases: {}", sum(|report| report.rebase_count));
     println!("finalizations: {}", sum(|report| report.finalization_count));
     println!("evictions: {}", sum(|report| report.eviction_count));
+    println!("shortages of headroom: {}", sum(|report| report.headroom_shortage_count));
+    println!("shutdowns: {}", sum(|report| report.shutdown_count));
     println!("faults: {} {fault_counts:?}", fault_counts.values().sum::<u64>());
     println!("most links of a node: {}", get_maximum(|report| report.max_link_count as u64));
     println!("most idle B/s per node: {}", get_maximum(|report| report.idle_bytes_per_second));

@@ -49,7 +49,13 @@ pub struct Report {
     pub wrong_summary_count: u64,
     /// Files that a node held by a binding, before or without its own decoding.
     pub binding_count: u64,
+    /// Those of `binding_count` whose file is chained.
+    pub chained_binding_count: u64,
     pub chained_upload_count: u64,
+    /// The exits after SIGTERM.
+    pub shutdown_count: u64,
+    /// The measurements of a disk that lacked its headroom.
+    pub headroom_shortage_count: u64,
     pub rebase_count: u64,
     pub finalization_count: u64,
     pub dial_count: u64,

@@ -228,6 +228,14 @@ pub enum Defect {
     KeepClosedSessions,
 }
 
+/// A mix has both kinds of stop by a signal, or neither.
+fn draw_faults(rng: &mut Xoshiro256PlusPlus, probability: f64) -> Vec<Fault> {
+    let candidates = Fault::list_all().filter(|fault| *fault != Fault::Termination);
+    let mut faults = Vec::from_iter(candidates.filter(|_| rng.random_bool(probability)));
+    faults.extend(faults.contains(&Fault::Kill).then_some(Fault::Termination));
+    faults
+}
+
 impl Scenario {
     /// Generates a cluster, a workload and a fault mix. Most mixes are a small subset of the faults,
     /// since a fault that is always present hides the bugs that need its absence.
@@ -273,7 +281,7 @@ impl Scenario {
             governance_request_share: [0.0, 0.05, 0.2][(seed % 3) as usize],
             max_payload_size: choose_option(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
             odd_upload_probability: choose_option(rng, &[0.0, 0.03, 0.2]),
-            faults: Fault::list_all().filter(|_| rng.random_bool(fault_probability)).collect(),
+            faults: draw_faults(rng, fault_probability),
             mean_fault_gap: Duration::from_millis(choose_option(rng, &[1000, 4000, 4000, 15_000])),
             retention: RetentionConfig {
                 deleted_pool_period,
@@ -290,10 +298,12 @@ impl Scenario {
     }
 
     /// Chains most pushes, with payloads that are large enough for that, and many replacements.
+    /// In half of the seeds, they are also large enough for a binding.
     pub fn with_chains(self) -> Self {
+        let size = self.max_payload_size;
         Self {
             chained_upload_share: 0.95,
-            max_payload_size: self.max_payload_size.clamp(600_000, 3_000_000),
+            max_payload_size: if size < 600_000 { 20_000_000 } else { size },
             slot_request_share: self.slot_request_share.max(0.5),
             mean_write_gap: self.mean_write_gap.min(Duration::from_millis(1200)),
             ..self

@@ -31,6 +31,8 @@ impl World {
     pub(super) fn save_binding(&mut self, node: usize, file: BlobFile, stored: StoredBinding) {
         self.check_binding(node, &stored);
         self.report.binding_count += u64::from(!stored.is_decoded);
+        self.report.chained_binding_count +=
+            u64::from(!stored.is_decoded && file.blob.get_reference_id().is_some());
         let is_written = !self.draw_io_error(node);
         if let Some(state) = self.hosts[node].disk.files.get_mut(&file.file_id) {
             state.binding = is_written.then_some(stored);

@@ -9,6 +9,7 @@ mod merger;
 mod rebases;
 mod retraction_defects;
 mod sharing;
+mod shutdown;
 mod slot_defects;
 mod storage;
 mod transport;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{ChunkSet, Event, EvictionScope, Member, RetentionAge};
+use mergemesh_protocol::{ChunkSet, DiskUsage, Event, EvictionScope, Member, RetentionAge};
 use mergemesh_types::{BlobFile, PayloadId};
 use rand::RngExt;
 
@@ -19,6 +19,7 @@ const ACCESS_TIME: Duration = Duration::from_micros(100);
 /// Copying through the page cache and hashing.
 const CACHE_BYTES_PER_SECOND: f64 = 2e9;
 const DEVICE_BYTES_PER_SECOND: f64 = 500e6;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 impl World {
     fn draw_disk_time(&mut self, node: usize, typical: Duration) -> Duration {
@@ -191,6 +192,22 @@ impl World {
     pub fn compute_shortfall(&self, node: usize, file: BlobFile) -> u64 {
         let disk = &self.hosts[node].disk;
         (disk.get_used_size() + get_initial_size(&file.blob)).saturating_sub(disk.capacity)
+    }
+
+    /// Reports the disk's usage at intervals while its capacity is limited, and once afterwards.
+    pub fn measure_disk(&mut self, node: usize) {
+        self.schedule_work(node, Duration::ZERO, move |world| {
+            let host = &world.hosts[node];
+            let total_size = host.disk.capacity;
+            let free_size = total_size.saturating_sub(host.disk.get_used_size());
+            let usage = DiskUsage { total_size, free_size, temporary_size: 0 };
+            let lacks_headroom = host.process.iter().any(|it| it.core.lacks_headroom(usage));
+            world.report.headroom_shortage_count += u64::from(lacks_headroom);
+            world.deliver_event(node, Event::DiskMeasured(usage));
+        });
+        if self.hosts[node].disk.capacity != u64::MAX {
+            self.schedule_task(MEASUREMENT_INTERVAL, move |world| world.measure_disk(node));
+        }
     }
 
     /// Returns false if the disk is full. The process may then have crashed.

@@ -46,7 +46,11 @@ impl World {
             Fault::FullDisk => {
                 let free_size = self.rng.random_range(0..self.scenario.max_payload_size / 4);
                 let disk = &mut self.hosts[node].disk;
+                let was_unlimited = disk.capacity == u64::MAX;
                 disk.capacity = disk.get_used_size() + free_size;
+                if was_unlimited {
+                    self.measure_disk(node);
+                }
                 self.read_replaced_payloads(node);
                 self.schedule_step(duration, move |world| {
                     world.hosts[node].disk.capacity = u64::MAX;

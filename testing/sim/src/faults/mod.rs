@@ -78,6 +78,8 @@ pub enum Fault {
     PowerLossAfterAck,
     /// Two replicas, or all nodes but one replica, lose their disks right after an acknowledgement.
     DiskLossAfterAck,
+    /// One node, some or all get SIGTERM, hand their data over and announce their shutdown.
+    Termination,
 }
 
 impl Fault {
@@ -179,6 +181,9 @@ impl World {
         for node in self.list_nodes() {
             self.hosts[node].disk.capacity = u64::MAX;
             self.get_process(node).map(|process| process.crash_point.take());
+            if self.get_process(node).is_some_and(|process| process.core.is_stopping()) {
+                self.stop_process(node, false);
+            }
             self.resume_process(node);
             self.start_process(node);
         }
@@ -278,6 +283,15 @@ impl World {
                 for node in self.list_nodes() {
                     let downtime = duration.mul_f64(self.rng.random_range(0.0..0.3));
                     self.crash_process(node, Crash { downtime, ..crash });
+                }
+            }
+            Fault::Termination => {
+                let probability = [0.0, 0.0, 0.5, 1.0][self.rng.random_range(0..4)];
+                for other in self.list_nodes() {
+                    if other == node || self.draw_bool(probability) {
+                        let downtime = duration.mul_f64(self.rng.random_range(0.0..0.3));
+                        self.terminate_process(other, downtime);
+                    }
                 }
             }
             Fault::PermanentLoss => self.destroy_host(node),

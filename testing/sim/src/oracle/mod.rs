@@ -301,6 +301,10 @@ impl World {
             Event::SpaceNeeded { is_for_manifest, .. } => {
                 observation.space_request = Some((now, *is_for_manifest))
             }
+            // The headroom is at most a quarter of the disk.
+            Event::DiskMeasured(usage) if usage.free_size < usage.total_size / 4 => {
+                observation.space_request = Some((now, false))
+            }
             Event::Message { message: Message::Prepare { blobs, .. }, .. } => {
                 observation.leased_blobs.extend(blobs.iter().map(|leased| leased.blob.hash))
             }
