@@ -6,9 +6,11 @@
 
 mod annotations;
 mod attribution;
+mod archive;
 mod channels;
 mod files;
 mod fleet;
+mod lazy_map;
 mod lifecycle;
 mod or_set;
 mod pins;
@@ -21,9 +23,11 @@ mod record_set;
 mod retention;
 mod revocations;
 mod slots;
+mod sorted_set;
 
 pub use annotations::{Annotation, AnnotationSet};
 pub use attribution::{Attribution, Author, MAX_ATTRIBUTION_SIZE, rank_in_write};
+pub use archive::{MemoryArchive, RecordArchive, SharedArchive};
 pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
 pub use fleet::{FleetFact, FleetFacts};
@@ -40,7 +44,7 @@ pub use record::{
     ADMIN_SEQUENCE, Add, AddDetails, MAX_ATTRIBUTED_RECORD_SIZE, MAX_RECORD_SIZE, Operation,
     PoolDefinition, Record, RetractionDetails,
 };
-pub use record_set::{RecordRoot, RecordSet};
+pub use record_set::{RecordRoot, RecordSet, SortKey};
 pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};
 pub use slots::{

@@ -5,6 +5,7 @@ mod defects;
 mod differences;
 mod index;
 mod planning;
+mod replay;
 mod restrictions;
 mod rollback_prerequisites;
 mod selection;
@@ -14,7 +15,6 @@ mod weight_conflicts;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    ops::Bound,
     sync::Arc,
 };
 
@@ -36,7 +36,10 @@ use self::{
 };
 use crate::{
     Add, AddDetails, AppliedWrite, Record, Selection, SlotAction, SlotBatchPart, SlotKey, SlotName,
-    SlotOrder, SlotWrite, slots::Slots,
+    SlotOrder, SlotWrite,
+    lazy_map::LazyMap,
+    slots::Slots,
+    sorted_set::{ShortId, get_short_id},
 };
 
 /// Bounds the work for a record with an arbitrary revision.
@@ -46,9 +49,9 @@ const SUPERSEDED_REVISION_COUNT: u32 = 64;
 /// A contribution that is not retracted is **saved**, and one that a slot also selects is **live**.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct OrSet {
-    tags: BTreeMap<Hash, Tag>,
+    tags: LazyMap<Tag>,
     /// By payload hash. Most payloads have only an unretracted revision 0, and so need no entry.
-    elements: HashMap<Hash, Element>,
+    elements: LazyMap<Element>,
     /// For each payload, the restriction of resubmission with the highest revision.
     restrictions: HashMap<Hash, Option<(u32, Record)>>,
     /// By payload hash.
@@ -113,6 +116,14 @@ impl LiveContribution {
 }
 
 impl Tag {
+    fn new(payload_hash: Hash, revision: u32) -> Self {
+        Self { payload_hash, revision, add_records: Box::default() }
+    }
+
+    fn apply_add(&mut self, record: &Record) {
+        insert_sorted_record(&mut self.add_records, record);
+    }
+
     /// Iterates over the adds of this tag, the prevailing one first.
     pub fn decode_adds(&self) -> impl Iterator<Item = (&Record, Add)> {
         self.add_records
@@ -136,7 +147,27 @@ impl Tag {
     }
 }
 
+fn insert_sorted_record(records: &mut Box<[Record]>, record: &Record) {
+    if !records.contains(record) {
+        *records = records.iter().chain([record]).cloned().collect();
+        records.sort_by_key(Record::get_sort_key);
+    }
+}
+
 impl Element {
+    fn apply_resubmission(&mut self, revision: u32) {
+        self.resubmitted_revision = self.resubmitted_revision.max(revision);
+    }
+
+    fn apply_retraction(&mut self, record: &Record, revision: u32) {
+        if record.decode_retraction_details().is_some() {
+            insert_sorted_record(&mut self.observing_retractions, record);
+        } else {
+            self.unsparing_revision = self.unsparing_revision.max(Some(revision));
+        }
+        record.replace_if_prevailing(revision, &mut self.retraction);
+    }
+
     fn is_removed(&self, revision: u32) -> bool {
         // A higher revision is only added after its writer observed the retraction of this one.
         self.resubmitted_revision > revision
@@ -146,17 +177,15 @@ impl Element {
 
 impl OrSet {
     pub(crate) fn apply_add(&mut self, record: &Record, add: &Add) -> ContributionChange {
-        let mut change = self.update_payload(add.payload.hash, add.revision, |set| {
+        let mut change = self.update_payload(add.payload.hash, add.revision, |set, id| {
             defects::drop_earlier_retraction(set, record, add.payload.hash);
-            let tag = set.insert_tag(add.payload.hash, add.revision);
-            if !tag.add_records.contains(record) {
-                tag.add_records = tag.add_records.iter().chain([record]).cloned().collect();
-                tag.add_records.sort_by_key(Record::get_sort_key);
-            }
-            set.index.insert_add(record, derive_contribution_id(&add.payload.hash, add.revision));
+            let create_tag = || Tag::new(add.payload.hash, add.revision);
+            set.tags.get_or_insert(id, record, create_tag).apply_add(record);
+            set.index.insert_add(record, id);
             if add.revision > 0 {
-                let element = set.elements.entry(add.payload.hash).or_default();
-                element.resubmitted_revision = element.resubmitted_revision.max(add.revision);
+                let element =
+                    set.elements.get_or_insert(add.payload.hash, record, Element::default);
+                element.apply_resubmission(add.revision);
             }
         });
         for revision in add.revision.saturating_sub(SUPERSEDED_REVISION_COUNT)..add.revision {
@@ -177,11 +206,11 @@ impl OrSet {
         if defects::is_retraction_ignored(self, record, payload_hash, revision) {
             return ContributionChange::default();
         }
-        self.update_payload(payload_hash, revision, |set| {
-            set.insert_tag(payload_hash, revision);
-            set.insert_retraction_details(record, payload_hash, revision);
-            let element = set.elements.entry(payload_hash).or_default();
-            record.replace_if_prevailing(revision, &mut element.retraction);
+        self.update_payload(payload_hash, revision, |set, id| {
+            set.tags.get_or_insert(id, record, || Tag::new(payload_hash, revision));
+            set.index.insert_retraction(record, id);
+            let element = set.elements.get_or_insert(payload_hash, record, Element::default);
+            element.apply_retraction(record, revision);
         })
     }
 
@@ -247,22 +276,24 @@ impl OrSet {
         record.replace_if_prevailing(revision, self.restrictions.entry(payload_hash).or_default());
     }
 
-    fn insert_tag(&mut self, payload_hash: Hash, revision: u32) -> &mut Tag {
-        let contribution_id = derive_contribution_id(&payload_hash, revision);
-        let create_tag = || Tag { payload_hash, revision, add_records: Box::default() };
-        self.tags.entry(contribution_id).or_insert_with(create_tag)
-    }
-
     /// Of a payload's tags, only the highest added one can be saved, so no other changes its status.
+    /// `update` gets the contribution id of `revision`.
     fn update_payload(
         &mut self,
         payload_hash: Hash,
         revision: u32,
-        update: impl FnOnce(&mut Self),
+        update: impl FnOnce(&mut Self, Hash),
     ) -> ContributionChange {
-        let ids =
-            [self.derive_last_id(&payload_hash), derive_contribution_id(&payload_hash, revision)];
-        let change = self.update_contributions(ids.into(), update);
+        let id = derive_contribution_id(&payload_hash, revision);
+        let ids = [self.derive_last_id(&payload_hash), id];
+        let change = self.update_contributions(ids.into(), |set| update(set, id));
+        for id in &change.contribution_ids {
+            let tag =
+                self.tags.get(id).filter(|tag| self.is_removed(&tag.payload_hash, tag.revision));
+            if let Some(tag) = tag {
+                self.index.insert_retracted_id(id, tag.decode_adds().map(|(_, add)| add.team));
+            }
+        }
         self.update_spared_payload(payload_hash);
         change
     }
@@ -301,9 +332,37 @@ impl OrSet {
         self.tags.get(contribution_id)
     }
 
-    /// Iterates in contribution id order over the tags whose id is greater than `cursor`.
+    /// Iterates in contribution id order over the tags whose id is greater than `cursor`. It
+    /// derives each from the archive, so a request takes a bounded count of them for each lock hold.
     pub fn iter_tags(&self, cursor: Option<Hash>) -> impl Iterator<Item = (&Hash, &Tag)> {
-        self.tags.range((cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+        self.tags.iter_from(cursor.unwrap_or_default()).filter(move |(id, _)| Some(**id) > cursor)
+    }
+
+    /// Like [`Self::iter_tags`], for the retracted ones. With `team`, only those that it has pushed.
+    pub fn iter_retracted_tags(
+        &self,
+        team: Option<&str>,
+        cursor: Option<Hash>,
+    ) -> impl Iterator<Item = (&Hash, &Tag)> {
+        let short_ids = match team {
+            Some(team) => self.index.team_retracted_ids.get(team),
+            None => Some(&self.index.retracted_ids),
+        };
+        let start: ShortId = cursor.as_ref().map_or(0, get_short_id);
+        let short_ids = short_ids.into_iter().flat_map(move |ids| ids.iter_from(start));
+        short_ids.flat_map(|short_id| self.tags.iter_group(short_id)).filter(move |(id, tag)| {
+            Some(**id) > cursor
+                && self.is_removed(&tag.payload_hash, tag.revision)
+                && team.is_none_or(|team| tag.decode_adds().any(|(_, add)| add.team == team))
+        })
+    }
+
+    /// Iterates in id order over the live and the inactive contributions after `cursor`.
+    pub fn iter_required_ids(&self, cursor: Option<Hash>) -> impl Iterator<Item = &Hash> {
+        self.index
+            .required_ids
+            .range(cursor.unwrap_or_default()..)
+            .filter(move |id| Some(**id) > cursor)
     }
 
     pub fn is_removed(&self, payload_hash: &Hash, revision: u32) -> bool {
@@ -418,7 +477,7 @@ impl OrSet {
     }
 
     pub fn count_tags(&self) -> usize {
-        self.tags.len()
+        self.tags.count_keys()
     }
 
     pub fn get_live_count(&self) -> usize {

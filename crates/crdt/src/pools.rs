@@ -1,10 +1,13 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use mergemesh_types::{BlobRef, Hash};
 
 use crate::{
     AnnotationSet, ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
-    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage,
+    PolicyRegister, PoolDefinition, PoolFiles, Record, SharedArchive, Stage,
 };
 
 /// The state that a set of records describes.
@@ -13,6 +16,27 @@ pub struct Pools {
     pools: BTreeMap<Hash, Pool>,
     /// The highest generation of each name and recipe hash, and its pool id.
     newest_generations: BTreeMap<(String, Hash), (u32, Hash)>,
+    eviction: Eviction,
+}
+
+/// Does not affect the state that the records describe.
+#[derive(Clone, Default)]
+struct Eviction {
+    archive: Option<SharedArchive>,
+    /// The records that were applied since the cache's size was checked.
+    record_count: usize,
+}
+
+impl PartialEq for Eviction {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for Eviction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Eviction").finish_non_exhaustive()
+    }
 }
 
 /// The records of one pool id, which may arrive before the pool's definition.
@@ -190,7 +214,29 @@ impl Pool {
 }
 
 impl Pools {
+    /// Returns pools that keep the old contributions out of memory. They must get the records that
+    /// [`RecordSet::insert`](crate::RecordSet::insert) returns for a set with `archive`.
+    pub fn new(archive: SharedArchive) -> Self {
+        Self { eviction: Eviction { archive: Some(archive), record_count: 0 }, ..Self::default() }
+    }
+
+    /// Drops what was derived for replaced and retracted contributions, if that exceeds the archive's
+    /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
+    pub fn limit_cache(&mut self) {
+        let Some(archive) = &self.eviction.archive else { return };
+        self.eviction.record_count = 0;
+        let counts = self.pools.values_mut().map(|pool| pool.contributions.count_cached_entries());
+        if counts.sum::<usize>() > archive.get_cache_capacity() {
+            self.pools.values_mut().for_each(|pool| pool.contributions.evict_entries());
+        }
+    }
+
     pub fn apply(&mut self, record: &Record) -> Vec<Change> {
+        // A check visits every pool.
+        self.eviction.record_count += 1;
+        if self.eviction.record_count >= self.pools.len() {
+            self.limit_cache();
+        }
         let Some(operation) = record.decode_operation() else {
             return record.decode_envelope().map_or_else(Vec::new, |id| self.require_upgrade(id));
         };
@@ -234,7 +280,14 @@ impl Pools {
         pool_id: Hash,
         update: impl FnOnce(&mut Pool) -> Option<Change>,
     ) -> Vec<Change> {
-        let pool = self.pools.entry(pool_id).or_default();
+        let pool = self.pools.entry(pool_id).or_insert_with(|| {
+            let mut pool = Pool::default();
+            self.eviction
+                .archive
+                .iter()
+                .for_each(|archive| pool.contributions.set_archive(archive));
+            pool
+        });
         let (existed, was_purged) = (pool.get_definition().is_some(), pool.lifecycle.is_purged());
         let was_deleted = pool.is_deleted();
         let purge_record_count = pool.lifecycle.get_purges().len();

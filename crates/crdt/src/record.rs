@@ -200,10 +200,8 @@ pub struct RetractionDetails {
 ///
 /// Any bytes are a record. One that does not decode is stored and replicated, and stops at most the
 /// pool that it names, so neither a newer release nor a defective record can stall replication.
-///
-/// A node keeps every record for good, so the id and the bytes share one allocation.
 #[derive(Clone)]
-pub struct Record(ThinArc<Hash, u8>);
+pub struct Record(ThinArc<(Hash, Option<u32>), u8>);
 
 impl Record {
     pub fn new(timestamp_ms: u64, operation: &Operation) -> Self {
@@ -228,11 +226,21 @@ impl Record {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(ThinArc::from_header_and_slice(Hash::hash_bytes(bytes), bytes))
+        Self(ThinArc::from_header_and_slice((Hash::hash_bytes(bytes), None), bytes))
+    }
+
+    pub fn with_index(&self, index: u32) -> Self {
+        Self(ThinArc::from_header_and_slice((*self.get_id(), Some(index)), self.as_bytes()))
+    }
+
+    /// Returns the record's index in this process's [`RecordArchive`](crate::RecordArchive), if it
+    /// comes from there.
+    pub fn get_index(&self) -> Option<u32> {
+        self.0.header.header.1
     }
 
     pub fn get_id(&self) -> &Hash {
-        &self.0.header.header
+        &self.0.header.header.0
     }
 
     /// Returns the bytes by which a removal names the records that it has observed.

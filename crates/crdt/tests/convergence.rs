@@ -8,7 +8,7 @@ use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Replica {
     records: RecordSet,
     pools: Pools,
@@ -25,7 +25,7 @@ impl Replica {
     }
 
     fn join(&self, other: &Self) -> Self {
-        self.clone().receive(other.records.iter())
+        Self::default().receive(&Vec::from_iter(self.records.iter().chain(other.records.iter())))
     }
 
     fn list_live(&self) -> Vec<Contribution> {

@@ -36,7 +36,9 @@ use crate::{
     peers::Peers,
     publish::{Publishers, ServedChannels},
     query::Queries,
-    records::{AntiEntropy, CatchUp, NewPools, Records, RefreshPurpose, Refreshes},
+    records::{
+        AntiEntropy, CatchUp, NewPools, Records, RefreshPurpose, Refreshes, ReplayedRecords,
+    },
     replication::Replication,
     transfer::Transfers,
     upgrade::RefusedPeers,
@@ -77,6 +79,16 @@ pub struct Core {
 
 impl Core {
     pub fn new(config: Config, restored: RestoredState, now: Now) -> Self {
+        Self::with_records(config, ReplayedRecords::default(), restored, now)
+    }
+
+    /// The disk held `records`, and then those of `restored`.
+    pub fn with_records(
+        config: Config,
+        records: ReplayedRecords,
+        restored: RestoredState,
+        now: Now,
+    ) -> Self {
         let admission = Admission::new(&config.seeds);
         let peers = Peers::new(&config.identity, config.seeds, restored.members, now);
         let mut core = Self {
@@ -85,7 +97,7 @@ impl Core {
             next_blob_maintenance: Duration::ZERO,
             refused_peers: RefusedPeers::default(),
             queries: Queries::default(),
-            records: Records::default(),
+            records: records.0,
             anti_entropy: AntiEntropy::default(),
             catch_up: CatchUp::new(&peers),
             new_pools: NewPools::default(),
@@ -348,7 +360,7 @@ impl Core {
             Message::SyncResponse { step, answer, records } => {
                 if self.anti_entropy.handle_sync_response(
                     context,
-                    &mut self.records,
+                    &self.records,
                     link,
                     step,
                     &answer,

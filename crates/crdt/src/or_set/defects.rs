@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mergemesh_types::{Hash, defects::Defect, derive_contribution_id};
 
-use super::OrSet;
+use super::{Element, OrSet};
 use crate::Record;
 
 /// Longer than gossip takes, and shorter than the outage in the scenario `old-disk`.
@@ -12,7 +12,9 @@ const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(3);
 
 pub fn drop_earlier_retraction(set: &mut OrSet, add_record: &Record, payload_hash: Hash) {
     if Defect::RandomTags.is_active() {
-        let element = set.elements.entry(payload_hash).or_default();
+        // A record without an index prevents the eviction, after which the retraction would return.
+        let record = Record::from_bytes(add_record.as_bytes());
+        let element = set.elements.get_or_insert(payload_hash, &record, Element::default);
         element.retraction.take_if(|other| other.1.get_sort_key() < add_record.get_sort_key());
     }
 }

@@ -4,7 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::Hash;
 
-use crate::{Add, Record, SlotKey, Status};
+use super::rollback_prerequisites::MAX_NAMED_WRITE_COUNT;
+use crate::{
+    Add, Record, SlotKey, Status,
+    sorted_set::{ShortId, SortedSet, get_short_id},
+};
 
 /// The count of the latest adds that a pool remembers.
 const RECENT_ADD_COUNT: usize = 32;
@@ -38,6 +42,11 @@ pub(super) struct Index {
     pub team_live_ids: BTreeMap<String, BTreeSet<Hash>>,
     /// The contribution ids of the latest adds, by the sort keys of their records.
     pub recent_adds: BTreeMap<(u64, Hash), Hash>,
+    pub retracted_ids: SortedSet<ShortId>,
+    /// By each team that has pushed them.
+    pub team_retracted_ids: BTreeMap<String, SortedSet<ShortId>>,
+    /// The timestamps and the contribution ids of the latest retractions, which a rollback names.
+    pub recent_retractions: BTreeSet<(u64, Hash)>,
 }
 
 /// What the index knows of one contribution.
@@ -96,6 +105,20 @@ impl Index {
         team.live_size -= u128::from(status == Status::Live) * u128::from(add.payload.size);
         if *team == TeamSummary::default() {
             self.teams.remove(&add.team);
+        }
+    }
+
+    pub fn insert_retracted_id(&mut self, id: &Hash, teams: impl Iterator<Item = String>) {
+        self.retracted_ids.insert(get_short_id(id));
+        teams.for_each(|team| {
+            self.team_retracted_ids.entry(team).or_default().insert(get_short_id(id))
+        });
+    }
+
+    pub fn insert_retraction(&mut self, record: &Record, contribution_id: Hash) {
+        self.recent_retractions.insert((record.get_timestamp_ms(), contribution_id));
+        if self.recent_retractions.len() > MAX_NAMED_WRITE_COUNT {
+            self.recent_retractions.pop_first();
         }
     }
 

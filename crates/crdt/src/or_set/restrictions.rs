@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, derive_contribution_id};
 use serde::{Deserialize, Serialize};
 
-use super::{ContributionChange, OrSet};
+use super::{ContributionChange, OrSet, SUPERSEDED_REVISION_COUNT};
 use crate::Record;
 
 /// The encoding is positional.
@@ -92,6 +92,16 @@ impl OrSet {
     ) -> impl Iterator<Item = &Record> + use<'_> {
         let restrictions = self.activation_restrictions.get(payload_hash).into_iter();
         restrictions.flat_map(|it| it.records.iter().rev().map(|(_, record)| record))
+    }
+
+    /// Lists the ids of the latest revisions of each payload that has a `RestrictActivation` record.
+    pub fn list_restricted_ids(&self) -> BTreeSet<Hash> {
+        let ids = self.activation_restrictions.keys().flat_map(|payload_hash| {
+            let last = self.get_open_revision(payload_hash);
+            (last.saturating_sub(SUPERSEDED_REVISION_COUNT)..=last)
+                .map(|revision| derive_contribution_id(payload_hash, revision))
+        });
+        ids.filter(|id| self.get_tag(id).is_some()).collect()
     }
 
     /// Lists the payload's restrictions that are not lifted.

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::OrSet;
 use crate::{
     BatchKey, BatchPrefix, Operation, Record, SlotBatchPart, SlotKey, SlotWrite,
-    slots::split_batch_with_details,
+    slots::split_batch_with_details, sorted_set::get_short_id,
 };
 
-const MAX_NAMED_WRITE_COUNT: usize = 1024;
+pub(super) const MAX_NAMED_WRITE_COUNT: usize = 1024;
 /// Each named write takes at most 14 bytes. The list's length and the counts take at most 33.
 const MAX_DETAILS_SIZE: usize = 14 * MAX_NAMED_WRITE_COUNT + 33;
 
@@ -69,13 +69,21 @@ impl OrSet {
             let prefix = BatchPrefix::from_write_id(&batch.write_id);
             (self.iter_batch_records(batch).next(), RollbackPrerequisite::Batch(prefix))
         });
-        let tags = self.tags.iter().filter_map(|(id, tag)| {
+        let has_older_retractions = self.index.counts.retracted > MAX_NAMED_WRITE_COUNT;
+        let mut ids = self.index.live_ids.clone();
+        if has_older_retractions {
+            ids.extend(self.index.recent_retractions.iter().map(|(_, id)| id));
+        } else {
+            ids.extend(self.iter_retracted_tags(None, None).map(|(id, _)| id));
+        }
+        let tags = ids.iter().filter_map(|id| {
+            let tag = self.get_tag(id)?;
             let (prefix, add) = (get_id_prefix(id), tag.add_records.first());
             if self.is_retracted(id) {
                 let retraction = self.get_retraction(&tag.payload_hash, tag.revision);
                 Some((retraction.or(add), RollbackPrerequisite::Retraction(prefix)))
             } else {
-                self.index.live_ids.contains(id).then_some((add, RollbackPrerequisite::Add(prefix)))
+                Some((add, RollbackPrerequisite::Add(prefix)))
             }
         });
         let restrictions = self.activation_restrictions.keys().filter_map(|payload_hash| {
@@ -91,12 +99,13 @@ impl OrSet {
         });
         let mut writes = Vec::from_iter(batches.chain(tags).chain(restrictions));
         writes.sort_by_cached_key(|(record, _)| Reverse(record.map(Record::get_timestamp_ms)));
-        let counts =
-            (writes.len() > MAX_NAMED_WRITE_COUNT).then(|| RollbackPrerequisite::MinCounts {
+        let counts = (has_older_retractions || writes.len() > MAX_NAMED_WRITE_COUNT).then(|| {
+            RollbackPrerequisite::MinCounts {
                 request_count: self.slots.batches.count_requests(),
-                tag_count: self.tags.len(),
+                tag_count: self.count_tags(),
                 retracted_count: self.index.counts.retracted,
-            });
+            }
+        });
         writes.into_iter().take(MAX_NAMED_WRITE_COUNT).map(|write| write.1).chain(counts).collect()
     }
 
@@ -111,7 +120,7 @@ impl OrSet {
     pub fn has_rollback_prerequisite(&self, prerequisite: RollbackPrerequisite) -> bool {
         let iter_ids = |prefix: IdPrefix| {
             let start = Hash(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(0)));
-            let tagged_ids = self.tags.range(start..).map(|(id, _)| id).take(1);
+            let tagged_ids = self.tags.iter_group(get_short_id(&start)).map(|(id, _)| id);
             let ids = tagged_ids.chain(self.superseded_ids.range(start..).take(1));
             ids.filter(move |id| get_id_prefix(id) == prefix)
         };
@@ -126,7 +135,7 @@ impl OrSet {
             }),
             RollbackPrerequisite::MinCounts { request_count, tag_count, retracted_count } => {
                 self.slots.batches.count_requests() >= request_count
-                    && self.tags.len() >= tag_count
+                    && self.count_tags() >= tag_count
                     && self.index.counts.retracted >= retracted_count
             }
         }

@@ -2,6 +2,7 @@
 
 use std::{
     cell::LazyCell,
+    cmp::Reverse,
     collections::{BTreeSet, HashMap},
     sync::Arc,
 };
@@ -11,7 +12,7 @@ use mergemesh_types::{Hash, Weight, defects::Defect};
 use super::OrSet;
 use crate::{
     AppliedWrite, BatchKey, BatchPrefix, Operation, Record, Selection, SlotAction, SlotKey,
-    SlotName, SlotOrder,
+    SlotName, SlotOrder, slots::get_rank, sorted_set::ShortId,
 };
 
 /// The variants are in ascending precedence: a contribution has the highest of its slots' statuses.
@@ -292,14 +293,47 @@ impl OrSet {
         self.slots.list_recent_writes(slot)
     }
 
-    /// Iterates over the last selection of each known contribution that a write outside
-    /// [`Self::list_recent_writes`] has selected, with the batch of that selection.
+    /// Returns whether a write outside [`Self::list_recent_writes`] has selected a contribution.
+    pub fn has_older_selections(&self, slot: &SlotKey) -> bool {
+        self.slots.get_older_selections(slot).is_some()
+    }
+
+    fn iter_last_selections(
+        &self,
+        short_id: ShortId,
+        slot: &SlotKey,
+    ) -> impl Iterator<Item = (Selection, BatchKey)> {
+        self.tags.iter_group(short_id).filter_map(move |(id, _)| self.get_last_selection(*id, slot))
+    }
+
+    /// Iterates in descending order, from `max_order` on, over the last selections of known contributions
+    /// that are outside [`Self::list_recent_writes`], each with its batch. It derives each from the archive.
     pub fn iter_older_selections(
         &self,
         slot: &SlotKey,
+        max_order: SlotOrder,
     ) -> impl Iterator<Item = (Selection, BatchKey)> {
-        let tags = self.slots.iter_older_id_ranges(slot).flat_map(|range| self.tags.range(range));
-        tags.filter_map(move |(id, _)| self.get_last_selection(*id, slot))
+        let older = self.slots.get_older_selections(slot).into_iter();
+        let ranks = older.flat_map(move |older| older.iter_ranks(get_rank(max_order.major)));
+        ranks.flat_map(move |(rank, short_ids)| {
+            let mut selections = Vec::from_iter(
+                short_ids.into_iter().flat_map(|id| self.iter_last_selections(id, slot)),
+            );
+            selections.retain(|(it, _)| get_rank(it.order.major) == rank && it.order <= max_order);
+            selections.sort_by_key(|(selection, _)| Reverse(selection.order));
+            selections
+        })
+    }
+
+    /// Iterates over those of [`Self::iter_older_selections`] that a rollback wrote, in no useful order.
+    pub fn iter_older_rollbacks(
+        &self,
+        slot: &SlotKey,
+    ) -> impl Iterator<Item = (Selection, BatchKey)> {
+        let older = self.slots.get_older_selections(slot).into_iter();
+        (older.flat_map(|older| older.iter_rollback_ids()))
+            .flat_map(move |short_id| self.iter_last_selections(short_id, slot))
+            .filter(|(_, batch)| self.is_rollback(*batch))
     }
 
     /// Returns the last write of `slot` to the contribution and its batch, if that is a selection.

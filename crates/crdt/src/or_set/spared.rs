@@ -42,22 +42,6 @@ impl OrSet {
         records
     }
 
-    pub(super) fn insert_retraction_details(
-        &mut self,
-        record: &Record,
-        payload_hash: Hash,
-        revision: u32,
-    ) {
-        let element = self.elements.entry(payload_hash).or_default();
-        let records = &mut element.observing_retractions;
-        if record.decode_retraction_details().is_none() {
-            element.unsparing_revision = element.unsparing_revision.max(Some(revision));
-        } else if !records.contains(record) {
-            *records = records.iter().chain([record]).cloned().collect();
-            records.sort_by_key(Record::get_sort_key);
-        }
-    }
-
     fn find_spared_pushes(&self, payload_hash: &Hash) -> Vec<(&Record, Add)> {
         let Some(element) = self.elements.get(payload_hash) else { return Vec::new() };
         let details = element.observing_retractions.iter().map(Record::decode_retraction_details);

@@ -1,10 +1,7 @@
 //! The records of slot writes, grouped into the batches that take effect together.
-//!
-//! Every replacement leaves a batch for good, so this index holds only its records, and reads their
-//! keys from them on demand.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashSet},
     sync::Arc,
 };
 
@@ -12,7 +9,10 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::AppliedWrite;
-use crate::{Operation, Record, SlotAction, SlotBatchPart};
+use crate::{
+    Operation, Record, SlotAction, SlotBatchPart,
+    lazy_map::{Cache, DerivedValue, Group, LazyMap},
+};
 
 /// Identifies the writes that take effect together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,12 +43,43 @@ pub fn derive_rollback_id(mut request_hash: Hash) -> Hash {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Batches {
-    /// The records by the prefix of their write id, ordered by batch, part index and sort key.
-    records: HashMap<u64, Box<[Record]>>,
+    /// By [`create_request_key`].
+    requests: LazyMap<Request>,
     /// The write ids of the rollbacks from releases without [`ROLLBACK_TAG`].
     untagged_rollback_ids: HashSet<Hash>,
     /// The batches that a record names as its prerequisites, and that are not complete.
     missing_prerequisites: BTreeSet<BatchPrefix>,
+}
+
+/// The records whose write ids share a prefix, ordered by batch, part index and sort key.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Request(Box<[Record]>);
+
+/// Pads the [`Hash::get_prefix`] of a write id with zeros.
+fn create_request_key(prefix: u64) -> Hash {
+    let mut key = Hash::default();
+    key.0[..size_of::<u64>()].copy_from_slice(&prefix.to_le_bytes());
+    key
+}
+
+impl Request {
+    /// Returns whether the record is new.
+    fn insert_record(&mut self, record: &Record) -> bool {
+        let get_order = |record: &Record| (decode_position(record), record.get_sort_key());
+        let Err(index) = self.0.binary_search_by_key(&get_order(record), get_order) else {
+            return false;
+        };
+        let (before, after) = self.0.split_at(index);
+        self.0 = before.iter().chain([record]).chain(after).cloned().collect();
+        true
+    }
+}
+
+impl DerivedValue for Request {
+    fn replay_record(record: &Record, group: &mut Group<Self>) {
+        let key = create_request_key(decode_position(record).0.write_id.get_prefix());
+        group.get_or_insert(key, Self::default).map(|request| request.insert_record(record));
+    }
 }
 
 /// Returns the batch and the part index of a `WriteSlots` record, without decoding its writes.
@@ -89,13 +120,11 @@ impl Batches {
             self.untagged_rollback_ids.insert(key.write_id);
         }
         let was_complete = self.is_complete(key);
-        let records = self.records.entry(key.write_id.get_prefix()).or_default();
-        let get_order = |record: &Record| (decode_position(record), record.get_sort_key());
-        let Err(index) = records.binary_search_by_key(&get_order(record), get_order) else {
+        let request_key = create_request_key(key.write_id.get_prefix());
+        if !self.requests.get_or_insert(request_key, record, Request::default).insert_record(record)
+        {
             return Vec::new();
-        };
-        let (before, after) = records.split_at(index);
-        *records = before.iter().chain([record]).chain(after).cloned().collect();
+        }
         let is_complete = was_complete || self.is_complete(key);
         if is_complete {
             self.missing_prerequisites.remove(&BatchPrefix::from_write_id(&key.write_id));
@@ -116,13 +145,18 @@ impl Batches {
     }
 
     pub fn find_batch_by_prefix(&self, prefix: u64) -> Option<BatchKey> {
-        let mut keys = self.records.get(&prefix)?.iter().map(|record| decode_position(record).0);
+        let mut keys =
+            self.get_request_records(prefix).iter().map(|record| decode_position(record).0);
         keys.find(|key| self.is_complete(*key))
+    }
+
+    pub fn get_cache(&mut self) -> &mut dyn Cache {
+        &mut self.requests
     }
 
     /// Counts the requests of which a record has arrived.
     pub fn count_requests(&self) -> usize {
-        self.records.len()
+        self.requests.count_keys()
     }
 
     pub fn insert_prerequisite(&mut self, prefix: BatchPrefix) {
@@ -139,13 +173,13 @@ impl Batches {
         key.write_id.0.ends_with(ROLLBACK_TAG) || self.untagged_rollback_ids.contains(&key.write_id)
     }
 
-    fn get_request_records(&self, write_id: Hash) -> &[Record] {
-        self.records.get(&write_id.get_prefix()).map_or(&[], |records| records)
+    fn get_request_records(&self, prefix: u64) -> &[Record] {
+        self.requests.get(&create_request_key(prefix)).map_or(&[], |request| &request.0)
     }
 
     /// Returns the batch's records. A part has several if the request had several attempts.
     fn get_attempts(&self, key: BatchKey) -> &[Record] {
-        let records = self.get_request_records(key.write_id);
+        let records = self.get_request_records(key.write_id.get_prefix());
         let start = records.partition_point(|record| decode_position(record).0 < key);
         &records[start..records.partition_point(|record| decode_position(record).0 <= key)]
     }
@@ -163,8 +197,10 @@ impl Batches {
     /// Returns the first complete batch of a request. Only the attempts of a rollback or of a
     /// team-wide write may differ.
     pub fn find_batch(&self, write_id: Hash) -> Option<BatchKey> {
-        let mut keys =
-            self.get_request_records(write_id).iter().map(|record| decode_position(record).0);
+        let mut keys = self
+            .get_request_records(write_id.get_prefix())
+            .iter()
+            .map(|record| decode_position(record).0);
         keys.find(|key| key.write_id == write_id && self.is_complete(*key))
     }
 

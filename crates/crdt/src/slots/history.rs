@@ -1,7 +1,4 @@
 //! What the slot records say about one contribution.
-//!
-//! Every replacement leaves a history for good, so its lists have no spare capacity, and it shares
-//! the keys of its slots with other histories.
 
 use std::{cmp::Ordering, sync::Arc};
 
@@ -11,7 +8,10 @@ use super::{
     AppliedWrite, BatchKey, SlotAction, SlotKey, SlotOrder, batches::decode_position,
     derive_rollback_id,
 };
-use crate::{Operation, Record};
+use crate::{
+    Operation, Record,
+    lazy_map::{DerivedValue, Group},
+};
 
 /// Bounds the records of a write, however often clients have repeated a deactivation or a staging.
 const RECENT_KEEP_COUNT: usize = 64;
@@ -83,6 +83,32 @@ fn get_or_insert<T>(
         index
     });
     &mut list[index]
+}
+
+impl DerivedValue for History {
+    fn replay_record(record: &Record, group: &mut Group<Self>) {
+        let writes = match record.decode_operation() {
+            Some(Operation::WriteSlots(part)) => part.writes,
+            Some(Operation::Keep(keep)) => {
+                let history = group.get_or_insert(keep.contribution_id, Self::default);
+                return history.into_iter().for_each(|history| history.apply_keep(record));
+            }
+            _ => return,
+        };
+        let (batch, _) = decode_position(record);
+        for write in writes {
+            let previous = write.previous_id.and_then(|id| group.get_or_insert(id, Self::default));
+            if let Some(history) = previous {
+                let slot = Arc::new(write.slot.clone());
+                history.apply_replacement(&slot, write.observed_head, record.get_timestamp_ms());
+            }
+            if let Some(history) = group.get_or_insert(write.contribution_id, Self::default) {
+                let (slot, order) =
+                    (Arc::new(write.slot.clone()), write.compute_order(&batch.write_id));
+                history.apply_write(&slot, &AppliedWrite { order, batch, write }, record);
+            }
+        }
+    }
 }
 
 impl History {

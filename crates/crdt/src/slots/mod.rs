@@ -5,13 +5,10 @@
 
 mod batches;
 mod history;
+mod older;
 mod write;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    ops::RangeInclusive,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_types::{Hash, Weight};
 pub use write::{
@@ -19,15 +16,16 @@ pub use write::{
 };
 
 pub use self::batches::{BatchKey, BatchPrefix, derive_rollback_id};
-pub(crate) use self::write::split_batch_with_details;
-use self::{batches::Batches, history::History};
-use crate::Record;
+use self::{batches::Batches, history::History, older::OlderSelections};
+pub(crate) use self::{older::get_rank, write::split_batch_with_details};
+use crate::{
+    Record,
+    lazy_map::{Cache, LazyMap},
+};
 
 /// How many of a slot's highest-ordered writes are indexed. A node that lacks the head's payload
 /// looks among them first for one that it holds.
 const RECENT_WRITE_COUNT: usize = 64;
-
-type IdPrefix = [u8; 8];
 
 /// A write whose batch is complete.
 #[derive(Debug, PartialEq, Eq)]
@@ -50,12 +48,9 @@ pub(crate) struct Slots {
     /// In descending order: each slot's [`RECENT_WRITE_COUNT`] highest writes, of which the first is
     /// the head, and the highest one that emptied the slot.
     recent_writes: BTreeMap<Arc<SlotKey>, Vec<Arc<AppliedWrite>>>,
-    /// The contributions that each slot's other writes have selected. Every replacement adds one for
-    /// good, so only the prefixes of their ids are stored.
-    older_id_prefixes: BTreeMap<Arc<SlotKey>, BTreeSet<IdPrefix>>,
+    older_selections: BTreeMap<Arc<SlotKey>, OlderSelections>,
     /// By contribution id. A contribution that only a plain push has selected has no entry.
-    /// A history is boxed, since up to half of the table is empty.
-    histories: HashMap<Hash, Box<History>>,
+    histories: LazyMap<History>,
     pub batches: Batches,
 }
 
@@ -95,22 +90,23 @@ impl Slots {
             .map_or_else(|| Arc::new(write.slot.clone()), |(slot, _)| slot.clone());
         let older =
             insert_recent_write(self.recent_writes.entry(slot.clone()).or_default(), applied);
-        if let Some(selection) = older.and_then(|older| older.get_selection()) {
-            let prefix = *selection.contribution_id.0.first_chunk().expect("a hash has 32 bytes");
-            self.older_id_prefixes.entry(slot.clone()).or_default().insert(prefix);
+        if let Some(older) = older.filter(|older| older.get_selection().is_some()) {
+            self.older_selections.entry(slot.clone()).or_default().insert_selection(&older);
         }
-        self.histories
-            .entry(write.contribution_id)
-            .or_default()
-            .apply_write(&slot, applied, record);
+        let history = self.histories.get_or_insert(write.contribution_id, record, History::default);
+        history.apply_write(&slot, applied, record);
         if let Some(previous_id) = write.previous_id {
-            let history = self.histories.entry(previous_id).or_default();
+            let history = self.histories.get_or_insert(previous_id, record, History::default);
             history.apply_replacement(&slot, write.observed_head, record.get_timestamp_ms());
         }
     }
 
     pub fn apply_keep(&mut self, record: &Record, contribution_id: Hash) {
-        self.histories.entry(contribution_id).or_default().apply_keep(record);
+        self.histories.get_or_insert(contribution_id, record, History::default).apply_keep(record);
+    }
+
+    pub fn list_caches(&mut self) -> [&mut dyn Cache; 2] {
+        [&mut self.histories, self.batches.get_cache()]
     }
 
     pub fn get_head(&self, slot: &SlotKey) -> Option<&Arc<AppliedWrite>> {
@@ -121,16 +117,8 @@ impl Slots {
         self.recent_writes.get(slot).map_or(&[], Vec::as_slice)
     }
 
-    /// Iterates over ranges that contain the ids which the slot's older writes have selected.
-    pub fn iter_older_id_ranges(
-        &self,
-        slot: &SlotKey,
-    ) -> impl Iterator<Item = RangeInclusive<Hash>> {
-        let extend_prefix = |prefix: &IdPrefix, byte| {
-            Hash(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(byte)))
-        };
-        let prefixes = self.older_id_prefixes.get(slot).into_iter().flatten();
-        prefixes.map(move |prefix| extend_prefix(prefix, 0)..=extend_prefix(prefix, u8::MAX))
+    pub fn get_older_selections(&self, slot: &SlotKey) -> Option<&OlderSelections> {
+        self.older_selections.get(slot)
     }
 
     pub fn iter_heads(&self) -> impl Iterator<Item = &Arc<AppliedWrite>> {
@@ -138,6 +126,6 @@ impl Slots {
     }
 
     pub fn get_history(&self, contribution_id: &Hash) -> Option<&History> {
-        self.histories.get(contribution_id).map(Box::as_ref)
+        self.histories.get(contribution_id)
     }
 }

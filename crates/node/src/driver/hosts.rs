@@ -229,7 +229,7 @@ impl StorageHost for DriverHandle {
     }
 
     fn list_records(&self) -> Option<Vec<Record>> {
-        self.read_core(|core| Some(core.get_records().iter().cloned().collect()))
+        self.read_core(|core| Some(core.get_records().iter().collect()))
     }
 
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {

@@ -77,7 +77,8 @@ impl Collector {
     /// Repeats the backfill if this node lacks a blob that may still be retained at `unix_ms`.
     pub fn restart_backfill(&mut self, view: &CollectorView<impl BlobUsers>, unix_ms: u64) {
         let is_missing = |id: &PayloadId| !view.blobs.is_held(id);
-        if !list_candidates(view.pools, &self.config, unix_ms, is_missing).is_empty() {
+        if !list_candidates(view.pools, view.records, &self.config, unix_ms, is_missing).is_empty()
+        {
             (self.backfill, self.backfill_search, self.may_save_ages) = Default::default();
         }
     }
@@ -171,8 +172,13 @@ impl Collector {
             let is_unlisted = |id: &PayloadId| {
                 has_unasked_members && !entries.contains_key(id) && !view.blobs.is_held(id)
             };
-            let candidates =
-                list_candidates(view.pools, &self.config, context.unix_ms, is_unlisted);
+            let candidates = list_candidates(
+                view.pools,
+                view.records,
+                &self.config,
+                context.unix_ms,
+                is_unlisted,
+            );
             self.backfill_search =
                 BackfillSearch::Running { candidates, query_id: None, retry_time: now };
         }

@@ -4,10 +4,13 @@
 //! Only a node that has saved no retention ages searches, so that restarting a fleet floods nothing.
 //! The records' timestamps select what to search for, and give each copy its age.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use mergemesh_crdt::{BlobUse, Pool, Pools, Status};
-use mergemesh_types::{BlobRef, PayloadId, StoredBlob};
+use mergemesh_crdt::{BlobUse, Operation, Pool, Pools, RecordSet, Status};
+use mergemesh_types::{BlobRef, Hash, PayloadId, StoredBlob};
 use rand::RngExt;
 use roaring::RoaringBitmap;
 
@@ -31,15 +34,30 @@ pub(super) enum BackfillSearch {
     Complete,
 }
 
-/// Iterates over the blobs that the pool may have removed, each with the time of its removal.
-fn iter_removed_blobs(pool: &Pool) -> impl Iterator<Item = (BlobRef, u64)> {
+/// Lists the contributions that a write since `start_ms` has replaced.
+fn list_replaced_ids(records: &RecordSet, pool_id: &Hash, start_ms: u64) -> BTreeSet<Hash> {
+    let records = records.iter_pool_records(pool_id, (start_ms, Hash::default())..);
+    let writes = records.flat_map(|record| match record.decode_operation() {
+        Some(Operation::WriteSlots(part)) => part.writes,
+        _ => Vec::new(),
+    });
+    writes.filter_map(|write| write.previous_id).collect()
+}
+
+/// Iterates over the blobs that the pool may have removed, each with the time of its removal. Of the
+/// replaced contributions it has only `replaced_ids`.
+fn iter_removed_blobs(
+    pool: &Pool,
+    replaced_ids: BTreeSet<Hash>,
+) -> impl Iterator<Item = (BlobRef, u64)> {
     let (set, deletion_time_ms) = (&pool.contributions, pool.lifecycle.get_deletion_time_ms());
-    let replaced = set.iter_tags(None).filter_map(move |(id, tag)| {
+    let replaced = replaced_ids.into_iter().filter_map(move |id| {
+        let tag = set.get_tag(&id)?;
         let Status::Replaced { replaced_at_ms } = set.get_payload_status(&tag.payload_hash)? else {
             return None;
         };
         let time_ms = replaced_at_ms.max(deletion_time_ms.unwrap_or(0));
-        Some((set.get_saved_by_id(id)?.get_payload(), time_ms))
+        Some((set.get_saved_by_id(&id)?.get_payload(), time_ms))
     });
     let deleted =
         deletion_time_ms.map(|time_ms| pool.iter_blobs().map(move |blob| (blob, time_ms)));
@@ -49,17 +67,26 @@ fn iter_removed_blobs(pool: &Pool) -> impl Iterator<Item = (BlobRef, u64)> {
 /// Lists the retained blobs that satisfy `is_unlisted`, and whose period may still last at `unix_ms`.
 pub(super) fn list_candidates(
     pools: &Pools,
+    records: &RecordSet,
     config: &RetentionConfig,
     unix_ms: u64,
     is_unlisted: impl Fn(&PayloadId) -> bool,
 ) -> Vec<Entry> {
     let mut candidates = BTreeMap::new();
-    for (.., pool) in pools.iter_created() {
+    for (pool_id, _, pool) in pools.iter_created() {
         let deleted_pool_period = config.deleted_pool_period * u32::from(pool.is_deleted());
-        for (blob, time_ms) in iter_removed_blobs(pool) {
+        let period = config.replaced_period.max(deleted_pool_period);
+        let mut start_ms =
+            unix_ms.saturating_sub(period.as_millis().try_into().unwrap_or(u64::MAX));
+        // A deletion restarts the period of every replaced payload.
+        if pool.lifecycle.get_deletion_time_ms().is_some_and(|time_ms| time_ms >= start_ms) {
+            start_ms = 0;
+        }
+        let replaced_ids = list_replaced_ids(records, pool_id, start_ms);
+        for (blob, time_ms) in iter_removed_blobs(pool, replaced_ids) {
             let payload_id = blob.get_payload_id();
             let age = Duration::from_millis(unix_ms.saturating_sub(time_ms));
-            if age < config.replaced_period.max(deleted_pool_period)
+            if age < period
                 && is_unlisted(&payload_id)
                 && let BlobUse::Retained { removal_id, .. } = pools.get_blob_use(&payload_id)
             {

@@ -78,6 +78,7 @@ macro_rules! create_view {
             now: $fixture.context.now,
             blobs: &$fixture.blobs,
             pools: $fixture.records.get_pools(),
+            records: $fixture.records.get_stored(),
             users: &$fixture.users,
         }
     };

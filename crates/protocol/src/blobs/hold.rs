@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergemesh_crdt::{BlobUse, Membership, Pool, Pools};
+use mergemesh_crdt::{BlobUse, Membership, Pool, Pools, RecordSet};
 use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use strum::IntoEnumIterator;
 
@@ -103,6 +103,7 @@ pub(crate) struct CollectorView<'a, U> {
     pub now: Duration,
     pub blobs: &'a Blobs,
     pub pools: &'a Pools,
+    pub records: &'a RecordSet,
     pub users: U,
 }
 

@@ -122,7 +122,7 @@ impl Core {
     }
 
     fn advance_session(&mut self, link: LinkId) {
-        let (context, records) = (&mut self.context, &mut self.records);
+        let (context, records) = (&mut self.context, &self.records);
         let status =
             self.anti_entropy.advance_session(context, self.peers.get_links(), records, link);
         let backlog = records.get_backlog();
@@ -190,6 +190,7 @@ impl Core {
 
     pub(super) fn tick_anti_entropy(&mut self) {
         let now = self.context.now;
+        self.records.limit_cache();
         self.anti_entropy.abort_late_sessions(now);
         self.advance_anti_entropy();
         for _ in 0..self.refreshes.take_dial_count(now, self.peers.get_links(), &self.anti_entropy)

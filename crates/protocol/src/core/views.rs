@@ -68,6 +68,7 @@ macro_rules! collector_view {
             now: $core.context.now,
             blobs: &$core.blobs,
             pools: $core.records.get_pools(),
+            records: $core.records.get_stored(),
             users: $crate::core::views::Users {
                 now: $core.context.now,
                 pools: $core.records.get_pools(),

@@ -4,8 +4,6 @@
 //!
 //! The responder keeps no session state, and the initiator has one request in flight per session, which
 //! bounds memory on both sides. Sessions usually run one at a time, so a record is fetched once.
-//!
-//! A reconciliation borrows [`Records`] mutably only because the set sorts its keys on demand.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,16 +12,15 @@ use std::{
 
 use mergemesh_crdt::{Record, RecordRoot};
 use mergemesh_types::Hash;
-use negentropy::Negentropy;
 
 use super::{
     Records,
+    reconciliation::{create_first_query, read_answer},
     response::Response,
-    sort_keys::SortKeys,
     tuning::{
-        BULK_RESPONSE_SIZE, BULK_SLOT_TIMEOUT, COMPARISON_DELAY, FRAME_SIZE_LIMIT,
-        MAX_BULK_READERS, MAX_RECORDS_PER_STEP, MAX_SESSIONS, REMOTE_SESSION_PENALTY,
-        SESSION_HEDGE_DELAY, STEP_TIMEOUT,
+        BULK_RESPONSE_SIZE, BULK_SLOT_TIMEOUT, COMPARISON_DELAY, MAX_BULK_READERS,
+        MAX_RECORDS_PER_STEP, MAX_SESSIONS, REMOTE_SESSION_PENALTY, SESSION_HEDGE_DELAY,
+        STEP_TIMEOUT,
     },
 };
 use crate::{LinkId, Message, REPLICA_COUNT, Summary, context::Context, peers::Links};
@@ -250,7 +247,7 @@ impl AntiEntropy {
         &mut self,
         context: &mut Context,
         links: &Links,
-        records: &mut Records,
+        records: &Records,
         link: LinkId,
     ) -> SessionStatus {
         let Some(peer) = self.peers.get_mut(&link) else { return SessionStatus::Ended };
@@ -263,7 +260,7 @@ impl AntiEntropy {
         let is_stalled = records.slow_stores.is_stalled();
         let is_at_stalled_disk = |id: &Hash| is_stalled && records.gossip.is_storing(id);
         let is_unstored = |id: &Hash| {
-            records.stored.get_record(id).is_none()
+            !records.stored.has_record(id)
                 && !records.backlog.contains(id)
                 && !is_at_stalled_disk(id)
         };
@@ -276,9 +273,9 @@ impl AntiEntropy {
         }
         session.missing_ids.retain(is_unstored);
         if let Search::Tail { previous_root } = session.search {
-            let (root, keys) = (records.stored.get_root(), records.stored.get_sort_keys());
+            let root = records.stored.get_root();
             if previous_root != Some(root) {
-                let newest_key = keys.last().copied();
+                let newest_key = records.stored.get_max_sort_key();
                 session.search = Search::Tail { previous_root: Some(root) };
                 self.send_step(context, links, link, |step| Message::TailRequest {
                     step,
@@ -287,13 +284,7 @@ impl AntiEntropy {
                 });
                 return SessionStatus::Running;
             }
-            let query = Negentropy::borrowed(&SortKeys(keys), FRAME_SIZE_LIMIT)
-                .and_then(|mut state| state.initiate());
-            let Ok(query) = query else {
-                self.abort_session(link, context.now);
-                return SessionStatus::Ended;
-            };
-            (session.search, session.query) = (Search::Query, query);
+            (session.search, session.query) = (Search::Query, create_first_query(&records.stored));
         }
         if session.query.is_empty() && session.missing_ids.is_empty() {
             if !records.backlog.is_empty() || is_stalled {
@@ -393,7 +384,7 @@ impl AntiEntropy {
     pub fn handle_sync_response(
         &mut self,
         context: &Context,
-        records: &mut Records,
+        records: &Records,
         link: LinkId,
         step: u64,
         answer: &[u8],
@@ -401,20 +392,12 @@ impl AntiEntropy {
     ) -> bool {
         let Some(session) = self.finish_step(link, step, received) else { return false };
         if !answer.is_empty() {
-            let storage = SortKeys(records.stored.get_sort_keys());
-            let mut needed_ids = Vec::new();
-            let query = Negentropy::borrowed(&storage, FRAME_SIZE_LIMIT).and_then(|mut state| {
-                state.set_initiator();
-                state.reconcile_with_ids(answer, &mut Vec::new(), &mut needed_ids)
-            });
-            let Ok(query) = query else {
+            let Some((query, missing_ids)) = read_answer(&records.stored, answer) else {
                 self.abort_session(link, context.now);
                 return false;
             };
-            session.query = query.unwrap_or_default();
-            // The library returns them in the order of a hash set.
-            needed_ids.sort_unstable();
-            session.missing_ids.extend(needed_ids.into_iter().map(|id| Hash(id.to_bytes())));
+            session.query = query;
+            session.missing_ids.extend(missing_ids);
         } else if received.is_empty() {
             self.abort_session(link, context.now);
             return false;

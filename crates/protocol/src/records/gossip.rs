@@ -4,7 +4,7 @@
 //! affects the node's state only after it is stored. If storing fails, it joins the
 //! [backlog](super::backlog).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::Hash;
@@ -18,9 +18,6 @@ pub(crate) struct Gossip {
     unstored: HashMap<Hash, Record>,
     /// By record id, what those of them remove. See [`decode_removal`].
     unstored_retractions: HashMap<Hash, (Hash, Hash, u32)>,
-    /// Records that this process has fsynced for a replica. One that was read at the start may be
-    /// in the page cache only, left by a failed fsync, so a replica writes it again.
-    synced_ids: HashSet<u128>,
 }
 
 impl Gossip {
@@ -39,10 +36,6 @@ impl Gossip {
         retractions.map(|&(_, payload_hash, revision)| (payload_hash, revision))
     }
 
-    pub fn is_synced(&self, id: &Hash) -> bool {
-        self.synced_ids.contains(&shorten_id(id))
-    }
-
     pub(super) fn is_full(&self) -> bool {
         self.unstored.len() >= MAX_UNSTORED_RECORDS
     }
@@ -56,12 +49,9 @@ impl Gossip {
         }
     }
 
-    pub(super) fn finish_storing(&mut self, id: &Hash, is_synced: bool) {
+    pub(super) fn finish_storing(&mut self, id: &Hash) {
         self.unstored.remove(id);
         self.unstored_retractions.remove(id);
-        if is_synced {
-            self.synced_ids.insert(shorten_id(id));
-        }
     }
 }
 
@@ -76,8 +66,4 @@ pub(crate) fn decode_removal(record: &Record) -> Option<(Hash, Hash, u32)> {
             Some((add.pool_id, add.payload.hash, add.revision.checked_sub(1)?))
         }
     }
-}
-
-fn shorten_id(id: &Hash) -> u128 {
-    u128::from_le_bytes(id.0.as_chunks().0[0])
 }

@@ -10,18 +10,22 @@ mod cold_start;
 mod fleet_identity;
 mod gossip;
 mod new_pools;
+mod reconciliation;
 mod refresh;
 mod response;
 mod slow_stores;
-mod sort_keys;
 #[cfg(test)]
 mod tests;
 mod tuning;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use mergemesh_crdt::{Change, FleetFacts, Pools, Record, RecordRoot, RecordSet, Revocations};
+use mergemesh_crdt::{
+    Change, FleetFacts, MemoryArchive, Pools, Record, RecordRoot, RecordSet, Revocations,
+    SharedArchive,
+};
 use mergemesh_types::Hash;
+use roaring::RoaringBitmap;
 
 pub use self::refresh::RefreshOutcome;
 pub(crate) use self::{
@@ -36,11 +40,11 @@ pub(crate) use self::{
 use self::{backlog::Backlog, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT};
 use crate::{LinkId, Message, context::Context, peers::Links};
 
-#[derive(Default)]
 pub(crate) struct Records {
     stored: RecordSet,
-    /// The same records, in the order in which this process has restored or stored them.
-    ordered: Vec<Record>,
+    /// The records that this process has fsynced for a replica. One that was read at the start may be
+    /// in the page cache only, left by a failed fsync, so a replica writes it again.
+    synced_indexes: RoaringBitmap,
     pools: Pools,
     fleet_facts: FleetFacts,
     fleet_identity: FleetIdentity,
@@ -54,6 +58,32 @@ pub(crate) struct Records {
     slow_stores: SlowStores,
 }
 
+impl Default for Records {
+    fn default() -> Self {
+        Self::new(Arc::new(MemoryArchive::default()))
+    }
+}
+
+/// The records that a driver has read from its disk so far. It takes them in parts, so that they need
+/// not be in memory together.
+#[derive(Default)]
+pub struct ReplayedRecords(pub(crate) Records);
+
+impl ReplayedRecords {
+    /// `archive` must be empty.
+    pub fn new(archive: SharedArchive) -> Self {
+        Self(Records::new(archive))
+    }
+
+    pub fn apply_records(&mut self, records: &[Record]) {
+        self.0.replay_records(records);
+    }
+
+    pub fn get_fleet_facts(&self) -> &FleetFacts {
+        &self.0.fleet_facts
+    }
+}
+
 /// What other components may read.
 impl Records {
     pub fn get_stored(&self) -> &RecordSet {
@@ -62,14 +92,14 @@ impl Records {
 
     /// Returns the id of the record that this process has stored after `index` others.
     pub fn get_id_by_index(&self, index: u32) -> Option<Hash> {
-        self.ordered.get(index as usize).map(|record| *record.get_id())
+        self.stored.get_id_by_index(index)
     }
 
     /// Returns how many records were stored when their root was `root`, if that was recently.
     pub fn find_count_at_root(&self, root: RecordRoot) -> Option<usize> {
         let later_count =
             self.recent_roots.iter().position(|prefix| *prefix == root.get_prefix())?;
-        Some(self.ordered.len() - later_count)
+        Some(self.stored.get_count() - later_count)
     }
 
     pub fn get_pools(&self) -> &Pools {
@@ -117,17 +147,36 @@ impl Records {
 }
 
 impl Records {
-    /// Applies records that the disk held at the start.
-    pub fn restore_records(&mut self, records: &[Record]) {
+    fn new(archive: SharedArchive) -> Self {
+        Self {
+            stored: RecordSet::new(archive.clone()),
+            synced_indexes: RoaringBitmap::new(),
+            pools: Pools::new(archive),
+            fleet_facts: FleetFacts::default(),
+            fleet_identity: FleetIdentity::default(),
+            revocations: Revocations::default(),
+            received_revocations: Revocations::default(),
+            recent_roots: VecDeque::new(),
+            gossip: Gossip::default(),
+            backlog: Backlog::default(),
+            slow_stores: SlowStores::default(),
+        }
+    }
+
+    fn replay_records(&mut self, records: &[Record]) {
         for record in records {
-            if self.stored.insert(record) {
-                self.ordered.push(record.clone());
+            if let Some(record) = &self.stored.insert(record) {
                 self.pools.apply(record);
                 self.revocations.apply(record);
                 self.fleet_facts.apply(record);
                 self.fleet_identity.apply(record);
             }
         }
+    }
+
+    /// Applies the last of the records that the disk held at the start.
+    pub fn restore_records(&mut self, records: &[Record]) {
+        self.replay_records(records);
         self.received_revocations = self.revocations.clone();
         self.record_own_root();
     }
@@ -142,9 +191,7 @@ impl Records {
     }
 
     fn has_received_record(&self, id: &Hash) -> bool {
-        self.stored.get_record(id).is_some()
-            || self.gossip.is_storing(id)
-            || self.backlog.contains(id)
+        self.stored.has_record(id) || self.gossip.is_storing(id) || self.backlog.contains(id)
     }
 
     /// Forwards the new records of a broadcast, and returns them for storing.
@@ -182,9 +229,17 @@ impl Records {
         records
     }
 
+    fn find_index(&self, id: &Hash) -> Option<u32> {
+        self.stored.get_record(id)?.get_index()
+    }
+
+    pub fn is_synced(&self, id: &Hash) -> bool {
+        self.find_index(id).is_some_and(|index| self.synced_indexes.contains(index))
+    }
+
     /// Returns those of `records` that this process must fsync before it confirms them as a replica.
     pub fn list_unsynced(&self, records: &[Record]) -> Vec<Record> {
-        records.iter().filter(|record| !self.gossip.is_synced(record.get_id())).cloned().collect()
+        records.iter().filter(|record| !self.is_synced(record.get_id())).cloned().collect()
     }
 
     /// Makes an empty node a member of the fleet with `identity`, whose records precede all others.
@@ -203,11 +258,12 @@ impl Records {
 
     /// Applies a record that the disk has stored, and returns what it changes.
     pub fn apply_record(&mut self, record: &Record, is_caught_up: bool) -> Vec<Change> {
-        self.gossip.finish_storing(record.get_id(), is_caught_up);
-        if !self.stored.insert(record) {
-            return Vec::new();
+        self.gossip.finish_storing(record.get_id());
+        let inserted = self.stored.insert(record);
+        if is_caught_up {
+            self.synced_indexes.extend(self.find_index(record.get_id()));
         }
-        self.ordered.push(record.clone());
+        let Some(record) = &inserted else { return Vec::new() };
         self.record_own_root();
         self.revocations.apply(record);
         self.fleet_facts.apply(record);
@@ -216,15 +272,18 @@ impl Records {
 
     /// Keeps records that the disk has refused.
     pub fn add_to_backlog(&mut self, records: &[Record], is_disk_full: bool) {
-        let unstored =
-            records.iter().filter(|record| self.stored.get_record(record.get_id()).is_none());
+        let unstored = records.iter().filter(|record| !self.stored.has_record(record.get_id()));
         self.backlog.insert_records(unstored, is_disk_full);
-        records.iter().for_each(|record| self.gossip.finish_storing(record.get_id(), false));
+        records.iter().for_each(|record| self.gossip.finish_storing(record.get_id()));
     }
 
     /// Returns whether the backlog had any of `records`, so that the disk works again.
     pub fn remove_from_backlog(&mut self, records: &[Record]) -> bool {
         self.backlog.remove_records(records)
+    }
+
+    pub fn limit_cache(&mut self) {
+        self.pools.limit_cache();
     }
 
     pub fn check_slow_stores(&mut self, now: Duration) {

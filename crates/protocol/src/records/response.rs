@@ -2,12 +2,11 @@
 
 use mergemesh_crdt::{Record, RecordRoot};
 use mergemesh_types::Hash;
-use negentropy::Negentropy;
 
 use super::{
     Records,
-    sort_keys::SortKeys,
-    tuning::{FRAME_SIZE_LIMIT, MAX_RECORD_BYTES_PER_STEP, MAX_RECORDS_PER_STEP},
+    reconciliation::answer_query,
+    tuning::{MAX_RECORD_BYTES_PER_STEP, MAX_RECORDS_PER_STEP},
 };
 use crate::Message;
 
@@ -19,13 +18,13 @@ pub(crate) struct Response {
 }
 
 /// Returns as many of the first `records` as one response may carry.
-fn collect_step_records<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Record> {
+fn collect_step_records(records: impl Iterator<Item = Record>) -> Vec<Record> {
     let mut byte_count = 0;
     let records = records.take(MAX_RECORDS_PER_STEP).take_while(|record| {
         byte_count += record.as_bytes().len() + 1;
         byte_count <= MAX_RECORD_BYTES_PER_STEP
     });
-    records.cloned().collect()
+    records.collect()
 }
 
 fn count_record_bytes(records: &[Record]) -> usize {
@@ -34,7 +33,7 @@ fn count_record_bytes(records: &[Record]) -> usize {
 
 impl Records {
     pub fn answer_tail_request(
-        &mut self,
+        &self,
         step: u64,
         newest_key: Option<(u64, Hash)>,
         root: RecordRoot,
@@ -48,19 +47,17 @@ impl Records {
 
     /// Returns `None` if `query` is malformed.
     pub fn answer_sync_request(
-        &mut self,
+        &self,
         step: u64,
         query: &[u8],
         record_ids: &[Hash],
     ) -> Option<Response> {
-        let mut answer = Vec::new();
-        if !query.is_empty() {
-            let storage = SortKeys(self.stored.get_sort_keys());
-            answer = Negentropy::borrowed(&storage, FRAME_SIZE_LIMIT)
-                .and_then(|mut state| state.reconcile(query))
-                .inspect_err(|error| tracing::warn!(%error, "ignoring a malformed sync query"))
-                .ok()?;
-        }
+        let answer =
+            if query.is_empty() { Some(Vec::new()) } else { answer_query(&self.stored, query) };
+        let Some(answer) = answer else {
+            tracing::warn!("ignoring a malformed sync query");
+            return None;
+        };
         let records =
             collect_step_records(record_ids.iter().filter_map(|id| self.stored.get_record(id)));
         let size = answer.len() + count_record_bytes(&records);

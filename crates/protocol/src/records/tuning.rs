@@ -20,7 +20,7 @@ pub const STALLED_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 // Anti-entropy
 
 /// Bounds a negentropy message, so that a reconciliation does not delay the link's other messages.
-pub const FRAME_SIZE_LIMIT: u64 = 64 * 1024;
+pub const FRAME_SIZE_LIMIT: usize = 64 * 1024;
 /// A step is stored and applied at once, so this bounds the time of one event.
 pub const MAX_RECORDS_PER_STEP: usize = 1024;
 /// Keeps a response with large records well below the message size limit.

@@ -140,8 +140,7 @@ impl Replication {
         let (HoldingRequest { purpose, records, payload_ids }, links) =
             (request, view.peers.get_links());
         let is_handover = *purpose != HoldingPurpose::SecondRegion;
-        let stored =
-            records.iter().filter(|(_, id)| view.records.get_stored().get_record(id).is_some());
+        let stored = records.iter().filter(|(_, id)| view.records.get_stored().has_record(id));
         // A blob whose record has not arrived may still be deleted.
         let is_kept = |id: &PayloadId| {
             let is_replica = || view.is_needed(id) && view.blobs.get_undecoded_file(id).is_none();

@@ -94,7 +94,7 @@ impl Lease {
 fn get_commit_status(records: &Records, committed: &[Record]) -> ReplicaStatus {
     let gossip = records.get_gossip();
     let mut unsynced =
-        committed.iter().map(Record::get_id).filter(|id| !gossip.is_synced(id)).peekable();
+        committed.iter().map(Record::get_id).filter(|id| !records.is_synced(id)).peekable();
     if unsynced.peek().is_none() {
         ReplicaStatus::Committed
     } else if !unsynced.all(|id| gossip.is_storing(id)) {

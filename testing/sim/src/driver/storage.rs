@@ -143,7 +143,7 @@ impl World {
         let Some(process) = &mut host.process else { return false };
         process.has_log_failed = !is_rewritten;
         if is_rewritten {
-            let records: Vec<_> = process.core.get_records().iter().cloned().collect();
+            let records: Vec<_> = process.core.get_records().iter().collect();
             host.disk.log.replace_records(&records);
         }
         is_rewritten

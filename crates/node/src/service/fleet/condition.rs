@@ -69,7 +69,7 @@ fn get_unretracted_status(set: &OrSet, id: Hash) -> Result<Status, ApiError> {
 fn is_superseded(set: &OrSet, applied: &AppliedWrite) -> bool {
     let (write, writes) = (&applied.write, set.list_recent_writes(&applied.write.slot));
     let (later, earlier) = writes.split_at(writes.partition_point(|it| it.order > applied.order));
-    if earlier.len() <= 1 && set.iter_older_selections(&write.slot).next().is_some() {
+    if earlier.len() <= 1 && set.has_older_selections(&write.slot) {
         // Its successor has left the index, so only the contribution's status can show a conflict.
         let status = Status::Inactive { is_conflict: true };
         let memberships = set.list_memberships(&write.contribution_id);

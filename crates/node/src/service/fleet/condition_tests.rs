@@ -57,8 +57,8 @@ impl Replica {
     }
 
     fn receive_records(&mut self, other: &Self) {
-        for record in other.records.iter().filter(|record| self.records.insert(record)) {
-            self.pools.apply(record);
+        for record in other.records.iter().filter(|record| self.records.insert(record).is_some()) {
+            self.pools.apply(&record);
         }
         self.time_ms = self.time_ms.max(other.time_ms);
     }

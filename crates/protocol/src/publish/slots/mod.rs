@@ -143,7 +143,10 @@ impl Slots {
                 slot.published.selection.is_none()
                     || value.order < slot.published.order && !value.get_id().is_some_and(is_held)
             };
-            let values = view.list_all_values(key, slot.iter_known_values());
+            let values = view.list_values(key, slot.iter_known_values(), || {
+                let older = view.iter_older_values(key, slot.published.order);
+                older.filter(|(value, _)| may_have_been_empty(value)).take(1).collect()
+            });
             let value = values.into_iter().map(|(value, _)| value).find(may_have_been_empty)?;
             Some((key.clone(), Value { selection: None, ..value }))
         }));
@@ -178,7 +181,9 @@ impl Slots {
             return;
         }
         let values = view
-            .list_all_values(&key, slot.iter_known_values())
+            .list_values(&key, slot.iter_known_values(), || {
+                Vec::from_iter(view.find_last_value(&key, contribution_id))
+            })
             .into_iter()
             .map(|(value, _)| value);
         let selecting = values.filter(|value| value.get_id() == Some(contribution_id));

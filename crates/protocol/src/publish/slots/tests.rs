@@ -219,6 +219,11 @@ impl Payloads for &States {
         self[&payload_id.0.0[0]]
     }
 
+    fn iter_held_payloads(self) -> impl Iterator<Item = PayloadId> {
+        let held = self.iter().filter(|(_, state)| **state == ContributionState::Held);
+        held.map(|(number, _)| create_payload(*number).get_payload_id())
+    }
+
     fn is_arriving(self, _: &BlobRef) -> bool {
         true
     }

@@ -19,8 +19,10 @@ impl Slots {
             let is_applied = |order| slot.published.order < order && order <= slot.next.order;
             let ids = slot.published.get_id().into_iter().chain(slot.next.get_id());
             let writes = view.set.list_recent_writes(key).iter().filter(|it| is_applied(it.order));
-            let has_rollback = (view.list_all_values(key, slot.iter_known_values()).iter())
-                .any(|(value, is_rollback)| *is_rollback && is_applied(value.order));
+            let has_rollback = (view
+                .list_values(key, slot.iter_known_values(), || view.list_older_rollbacks(key))
+                .iter())
+            .any(|(value, is_rollback)| *is_rollback && is_applied(value.order));
             let items = (ids.map(Item::Contribution))
                 .chain(writes.map(|write| Item::Batch(write.batch)))
                 .chain(has_rollback.then_some(Item::Rollback));

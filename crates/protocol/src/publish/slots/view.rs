@@ -13,6 +13,7 @@ use crate::{
 /// What a node knows about payloads. Tests implement it without transfers.
 pub(in crate::publish) trait Payloads: Copy {
     fn get_state(self, now: Duration, payload_id: &PayloadId) -> ContributionState;
+    fn iter_held_payloads(self) -> impl Iterator<Item = PayloadId>;
     /// Returns whether a peer offers the missing payload, or has sent a part of it.
     fn is_arriving(self, payload: &BlobRef) -> bool;
     /// Returns whether the payload's transfer is deferred, if the node is saturated and has one.
@@ -75,6 +76,10 @@ impl Payloads for PublishView<'_> {
         } else {
             ContributionState::Pending
         }
+    }
+
+    fn iter_held_payloads(self) -> impl Iterator<Item = PayloadId> {
+        self.blobs.iter_payload_ids()
     }
 
     fn is_arriving(self, payload: &BlobRef) -> bool {
@@ -186,15 +191,22 @@ impl<P: Payloads> PoolView<'_, P> {
         })
     }
 
-    /// Lists all the slot's values that can matter. It may read the slot's whole history.
-    pub(super) fn list_all_values(
+    /// Iterates over the values of [`OrSet::iter_older_selections`].
+    pub(super) fn iter_older_values(
         &self,
         key: &SlotKey,
-        known_values: impl Iterator<Item = Value>,
-    ) -> Vec<(Value, bool)> {
-        self.list_values(key, known_values, || {
-            self.set.iter_older_selections(key).map(|write| self.create_value(write)).collect()
-        })
+        max_order: SlotOrder,
+    ) -> impl Iterator<Item = (Value, bool)> {
+        self.set.iter_older_selections(key, max_order).map(|write| self.create_value(write))
+    }
+
+    pub(super) fn list_older_rollbacks(&self, key: &SlotKey) -> Vec<(Value, bool)> {
+        self.set.iter_older_rollbacks(key).map(|write| self.create_value(write)).collect()
+    }
+
+    /// Returns the value of the slot's last write to the contribution, if that is a selection.
+    pub(super) fn find_last_value(&self, key: &SlotKey, id: Hash) -> Option<(Value, bool)> {
+        self.set.get_last_selection(id, key).map(|write| self.create_value(write))
     }
 
     /// Lists the slot's values from the winner down, each with whether a rollback wrote it.
@@ -217,7 +229,7 @@ impl<P: Payloads> PoolView<'_, P> {
         // An implicit slot without writes has lost its push if another slot has absorbed it.
         let older = known_values.filter(|_| has_writes).chain([initial]);
         values.extend(older.filter(|value| value.selection.is_some()).map(|value| (value, false)));
-        if !is_bounded && self.set.iter_older_selections(key).next().is_some() {
+        if !is_bounded && self.set.has_older_selections(key) {
             values.extend(list_older_values());
         }
         values.sort_by_key(|(value, _)| Reverse(value.order));

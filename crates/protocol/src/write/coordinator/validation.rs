@@ -66,7 +66,7 @@ impl Write {
     /// Lists the ids of the records that may change the plan, and that the planner cannot read yet.
     fn list_awaited_ids(&self, view: WriteView, commits: &PendingCommits) -> Vec<Hash> {
         let (records, guard) = (view.records, &self.plan.guard);
-        let is_unread = |id: &Hash| records.get_stored().get_record(id).is_none();
+        let is_unread = |id: &Hash| !records.get_stored().has_record(id);
         let own = (records.iter_unstored().chain(&commits.records))
             .filter(|record| is_unread(record.get_id()))
             .filter(|record| guard.is_affected_by(records.get_pools(), record));

@@ -134,7 +134,7 @@ impl Planner<'_> {
     ) -> Result<(), PolicyError> {
         let Some((pool_id, requester, kind)) = classify_request(request) else { return Ok(()) };
         let Some(pool) = self.pools.get_pool(&pool_id) else { return Ok(()) };
-        let is_stored = |it: &Record| self.records.get_stored().get_record(it.get_id()).is_some();
+        let is_stored = |it: &Record| self.records.get_stored().has_record(it.get_id());
         if requester.is_admin
             || pool.policy.get_policy().is_none()
             || plan.records.iter().all(is_stored)

@@ -99,7 +99,7 @@ impl Planner<'_> {
     /// Lists the slots of pool `pool_id` that `plan` writes, and what would make a write invalid.
     fn list_written_topics(&self, pool_id: &Hash, set: &OrSet, plan: &Plan) -> Vec<Topic> {
         let (stored, mut topics) = (self.records.get_stored(), Vec::new());
-        for record in plan.records.iter().filter(|it| stored.get_record(it.get_id()).is_none()) {
+        for record in plan.records.iter().filter(|it| !stored.has_record(it.get_id())) {
             let Some(Operation::WriteSlots(part)) = record.decode_operation() else { continue };
             for write in part.writes.into_iter().filter(|_| part.pool_id == *pool_id) {
                 let is_selection = write.action == SlotAction::Select;

@@ -23,11 +23,7 @@ impl SlotPlanner<'_> {
     /// Confirms the retractions of the contributions that `team` has pushed.
     pub(super) fn confirm_team_retractions(&mut self, team: &str) {
         let set = self.set;
-        let tags = set.iter_tags(None).map(|(_, tag)| tag).filter(|tag| {
-            set.is_removed(&tag.payload_hash, tag.revision)
-                && tag.decode_adds().any(|(_, add)| add.team == team)
-        });
-        let groups = tags.map(|tag| {
+        let groups = set.iter_retracted_tags(Some(team), None).map(|(_, tag)| {
             let restriction = set.get_restriction(&tag.payload_hash, tag.revision);
             restriction.into_iter().chain(set.list_retractions(tag)).collect()
         });

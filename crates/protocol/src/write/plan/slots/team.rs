@@ -118,12 +118,12 @@ impl SlotPlanner<'_> {
         });
         self.confirm_heads(|head| head.write.slot.team == *team && head.get_selection().is_none());
         if is_duplicate {
-            let team_tags = self.set.iter_tags(None).filter(|(id, _)| {
+            let team_ids = self.set.list_restricted_ids().into_iter().filter(|id| {
                 self.set.get_restriction_sequence(id) > 0
                     && self.set.list_slots(id).iter().any(|slot| slot.team == *team)
             });
-            let restrictions =
-                team_tags.flat_map(|(_, tag)| self.list_restriction_records(&tag.payload_hash));
+            let restrictions = (team_ids.filter_map(|id| self.set.get_tag(&id)))
+                .flat_map(|tag| self.list_restriction_records(&tag.payload_hash));
             let records = limit_record_size(self.plan.records.iter().cloned().chain(restrictions));
             let confirmed = Vec::from_iter(records.skip(self.plan.records.len()));
             self.plan.records.extend(confirmed);

@@ -1,0 +1,176 @@
+//! Records in the order of their sort keys, without their ids in memory.
+
+use std::{
+    cmp::Ordering,
+    ops::{Bound, Range},
+};
+
+use mergemesh_types::Hash;
+
+use super::{RecordRoot, SortKey};
+use crate::{
+    Record, SharedArchive,
+    sorted_set::{ShortId, get_short_id},
+};
+
+/// The length of a block that appends have filled. Late records may double it before it is split.
+/// A digest reads the records of the two blocks that its range covers in part.
+const BLOCK_LENGTH: usize = 64;
+
+/// By record index, enough of each sort key to decide almost every comparison.
+pub(super) struct KeyTable {
+    pub timestamps_ms: Vec<u64>,
+    pub short_ids: Vec<ShortId>,
+    pub archive: SharedArchive,
+}
+
+impl KeyTable {
+    pub fn append_record(&mut self, record: &Record) {
+        self.timestamps_ms.push(record.get_timestamp_ms());
+        self.short_ids.push(get_short_id(record.get_id()));
+        self.archive.append_record(record);
+    }
+
+    pub fn read_id(&self, index: u32) -> Hash {
+        *self.archive.read_record(index).get_id()
+    }
+
+    fn compare_key(&self, index: u32, (timestamp_ms, id): &SortKey) -> Ordering {
+        (self.timestamps_ms[index as usize].cmp(timestamp_ms))
+            .then_with(|| self.short_ids[index as usize].cmp(&get_short_id(id)))
+            .then_with(|| self.read_id(index).cmp(id))
+    }
+}
+
+/// Summarizes a set of record ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct IdDigest {
+    pub root: RecordRoot,
+    /// The sum of the ids as little-endian integers, modulo 2^256.
+    pub sum: Hash,
+}
+
+impl IdDigest {
+    fn from_id(id: Hash) -> Self {
+        Self { root: id, sum: id }
+    }
+
+    fn add_digest(self, other: Self) -> Self {
+        let split_halves =
+            |hash: Hash| [0, 1].map(|it| u128::from_le_bytes(hash.0.as_chunks().0[it]));
+        let (left, right) = (split_halves(self.sum), split_halves(other.sum));
+        let (low, has_carry) = left[0].overflowing_add(right[0]);
+        let high = left[1].wrapping_add(right[1]).wrapping_add(has_carry.into());
+        let sum = [low.to_le_bytes(), high.to_le_bytes()].as_flattened().try_into();
+        Self {
+            root: toggle_id(self.root, other.root),
+            sum: Hash(sum.expect("a hash has 32 bytes")),
+        }
+    }
+
+    fn from_records(keys: &KeyTable, indexes: &[u32]) -> Self {
+        let digests = indexes.iter().map(|index| Self::from_id(keys.read_id(*index)));
+        digests.fold(Self::default(), Self::add_digest)
+    }
+}
+
+pub(super) fn toggle_id(root: RecordRoot, id: Hash) -> RecordRoot {
+    Hash(std::array::from_fn(|index| root.0[index] ^ id.0[index]))
+}
+
+struct Block {
+    /// The position of its first record.
+    start: usize,
+    /// Never empty.
+    indexes: Vec<u32>,
+    digest: IdDigest,
+}
+
+/// A record's **position** is the count of those with a lower sort key.
+#[derive(Default)]
+pub(super) struct Timeline {
+    blocks: Vec<Block>,
+    root: RecordRoot,
+}
+
+impl Timeline {
+    pub fn get_count(&self) -> usize {
+        self.blocks.last().map_or(0, |block| block.start + block.indexes.len())
+    }
+
+    pub fn get_root(&self) -> RecordRoot {
+        self.root
+    }
+
+    /// Returns the index of the block that has `position`, or else of the last one.
+    fn find_block_index(&self, position: usize) -> usize {
+        self.blocks.partition_point(|block| block.start <= position).saturating_sub(1)
+    }
+
+    /// Returns the position of the first record that is within the lower bound `start`.
+    pub fn find_position(&self, keys: &KeyTable, start: Bound<&SortKey>) -> usize {
+        let is_before = |index: &u32| match start {
+            Bound::Included(key) => keys.compare_key(*index, key).is_lt(),
+            Bound::Excluded(key) => keys.compare_key(*index, key).is_le(),
+            Bound::Unbounded => false,
+        };
+        // Most records are the newest.
+        if self.blocks.last().and_then(|block| block.indexes.last()).is_none_or(is_before) {
+            return self.get_count();
+        }
+        let block_count = self.blocks.partition_point(|block| is_before(&block.indexes[0]));
+        let block = self.blocks[..block_count].last();
+        block.map_or(0, |block| block.start + block.indexes.partition_point(is_before))
+    }
+
+    /// `keys` must have the record, and this timeline must not.
+    pub fn insert_record(&mut self, keys: &KeyTable, key: &SortKey, index: u32) {
+        let position = self.find_position(keys, Bound::Included(key));
+        self.root = toggle_id(self.root, key.1);
+        if position == self.get_count()
+            && self.blocks.last().is_none_or(|block| block.indexes.len() >= BLOCK_LENGTH)
+        {
+            let digest = IdDigest::from_id(key.1);
+            return self.blocks.push(Block { start: position, indexes: vec![index], digest });
+        }
+        let block_index = self.find_block_index(position);
+        self.blocks[block_index + 1..].iter_mut().for_each(|block| block.start += 1);
+        let block = &mut self.blocks[block_index];
+        block.indexes.insert(position - block.start, index);
+        block.digest = block.digest.add_digest(IdDigest::from_id(key.1));
+        if block.indexes.len() >= 2 * BLOCK_LENGTH {
+            let indexes = block.indexes.split_off(BLOCK_LENGTH);
+            block.indexes.shrink_to_fit();
+            block.digest = IdDigest::from_records(keys, &block.indexes);
+            let (start, digest) =
+                (block.start + BLOCK_LENGTH, IdDigest::from_records(keys, &indexes));
+            self.blocks.insert(block_index + 1, Block { start, indexes, digest });
+        }
+    }
+
+    pub fn get_record_index(&self, position: usize) -> u32 {
+        let block = &self.blocks[self.find_block_index(position)];
+        block.indexes[position - block.start]
+    }
+
+    pub fn compute_digest(&self, keys: &KeyTable, positions: Range<usize>) -> IdDigest {
+        let blocks = self.blocks[self.find_block_index(positions.start)..].iter();
+        let digests = blocks.take_while(|block| block.start < positions.end).map(|block| {
+            let start = positions.start.saturating_sub(block.start);
+            let end = block.indexes.len().min(positions.end - block.start);
+            match &block.indexes[start..end] {
+                indexes if indexes.len() == block.indexes.len() => block.digest,
+                indexes => IdDigest::from_records(keys, indexes),
+            }
+        });
+        digests.fold(IdDigest::default(), IdDigest::add_digest)
+    }
+
+    /// Returns the root of the records before `position`. It visits the shorter side.
+    pub fn compute_root_before(&self, keys: &KeyTable, position: usize) -> RecordRoot {
+        match self.get_count() {
+            count if position < count / 2 => self.compute_digest(keys, 0..position).root,
+            count => toggle_id(self.root, self.compute_digest(keys, position..count).root),
+        }
+    }
+}

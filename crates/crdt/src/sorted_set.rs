@@ -1,0 +1,110 @@
+//! Sets of integers that take little more memory than their values. A `BTreeSet` takes twice as much.
+
+use mergemesh_types::Hash;
+
+const MAX_CHUNK_LENGTH: usize = 256;
+/// Bounds a chunk's spare capacity.
+const GROWTH_LENGTH: usize = 32;
+
+/// A grow-only set in sorted chunks.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SortedSet<T> {
+    /// The lowest value of each chunk but the first.
+    separators: Vec<T>,
+    chunks: Vec<Vec<T>>,
+}
+
+impl<T: Copy + Ord> SortedSet<T> {
+    fn find_chunk_index(&self, value: T) -> usize {
+        self.separators.partition_point(|separator| *separator <= value)
+    }
+
+    pub fn insert(&mut self, value: T) {
+        if self.chunks.is_empty() {
+            self.chunks.push(vec![value]);
+        }
+        let chunk_index = self.find_chunk_index(value);
+        let chunk = &mut self.chunks[chunk_index];
+        let Err(index) = chunk.binary_search(&value) else { return };
+        if chunk.len() == chunk.capacity() {
+            chunk.reserve_exact(GROWTH_LENGTH.min(chunk.len()));
+        }
+        chunk.insert(index, value);
+        if chunk.len() >= MAX_CHUNK_LENGTH {
+            let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
+            chunk.shrink_to_fit();
+            self.separators.insert(chunk_index, upper_half[0]);
+            self.chunks.insert(chunk_index + 1, upper_half);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        self.chunks.iter().flatten().copied()
+    }
+
+    /// Iterates in ascending order over the values that are not below `start`.
+    pub fn iter_from(&self, start: T) -> impl Iterator<Item = T> {
+        let mut chunks = self.chunks[self.find_chunk_index(start)..].iter();
+        let first = chunks.next().map(|it| &it[it.partition_point(|value| *value < start)..]);
+        first.unwrap_or_default().iter().chain(chunks.flatten()).copied()
+    }
+}
+
+impl<T: Copy + Ord> PartialEq for SortedSet<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+/// The first 4 bytes of a hash, which sort as the hash does. Hashes may share one.
+pub(crate) type ShortId = u32;
+
+pub(crate) fn get_short_id(hash: &Hash) -> ShortId {
+    ShortId::from_be_bytes(hash.0.as_chunks().0[0])
+}
+
+/// Maps short ids to record indexes, in 8 bytes for each pair.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Postings(SortedSet<u64>);
+
+impl Postings {
+    pub fn insert(&mut self, short_id: ShortId, record_index: u32) {
+        self.0.insert(u64::from(short_id) << 32 | u64::from(record_index));
+    }
+
+    fn iter_from(&self, start: ShortId) -> impl Iterator<Item = (ShortId, u32)> {
+        self.0.iter_from(u64::from(start) << 32).map(|pair| ((pair >> 32) as ShortId, pair as u32))
+    }
+
+    pub fn iter_record_indexes(&self, short_id: ShortId) -> impl Iterator<Item = u32> {
+        self.iter_from(short_id).map_while(move |(id, index)| (id == short_id).then_some(index))
+    }
+
+    /// Iterates in ascending order over the distinct short ids that are not below `start`.
+    pub fn iter_short_ids(&self, start: ShortId) -> impl Iterator<Item = ShortId> {
+        let mut previous = None;
+        self.iter_from(start).map(|(id, _)| id).filter(move |id| previous.replace(*id) != Some(*id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn has_the_values_of_a_btree_set() {
+        let (mut set, mut expected) = (SortedSet::default(), BTreeSet::new());
+        assert_eq!(set.iter_from(0).next(), None);
+        for number in 0..5000_u32 {
+            let value = get_short_id(&Hash::hash_bytes(&number.to_le_bytes())) % 4000;
+            set.insert(value);
+            expected.insert(value);
+        }
+        assert!(set.chunks.len() > 10 && set.iter().eq(expected.iter().copied()));
+        for start in 0..4001 {
+            assert!(set.iter_from(start).take(3).eq(expected.range(start..).take(3).copied()));
+        }
+    }
+}
