@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{DiskUsage, RestoredState, is_finalization};
+use mergemesh_protocol::{DiskUsage, ReplayedRecords, RestoredState, is_finalization};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
@@ -83,10 +83,16 @@ fn read_last_versions(directory: &DataDirectory) -> BTreeMap<Hash, ContributionS
     entries.into_iter().flatten().flatten().filter_map(read_version).collect()
 }
 
-pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, RestoredState)> {
+pub(crate) fn open_disk(
+    directory: DataDirectory,
+) -> Result<(Disk, RecordLog, ReplayedRecords, RestoredState)> {
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
-    let (record_log, records) = RecordLog::open(&directory.get_path("records.log"))?;
+    let (record_log, records) = RecordLog::replay(
+        &directory.get_path("records.log"),
+        ReplayedRecords::new,
+        ReplayedRecords::apply_records,
+    )?;
     let members = load_members(&directory)?;
     let has_seen_previous_release = record_previous_release(&directory, &members);
     let ages = directory.read_checked_file(RETENTION_FILE)?;
@@ -98,10 +104,12 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
         member_writer: MemberWriter::default(),
     };
     // The previous release may have stored the finalization, or a process that then crashed.
-    disk.update_format(&records)?;
+    if records.is_finalized() {
+        disk.directory.finalize_format()?;
+    }
     disk.delete_summaries(files.durable.iter().chain(&files.partial));
     let restored = RestoredState {
-        records,
+        records: Vec::new(),
         members,
         has_seen_previous_release,
         former_addresses: Vec::new(),
@@ -114,7 +122,7 @@ pub(crate) fn open_disk(directory: DataDirectory) -> Result<(Disk, RecordLog, Re
         partial_files: files.partial,
         last_versions: read_last_versions(&disk.directory),
     };
-    Ok((disk, record_log, restored))
+    Ok((disk, record_log, records, restored))
 }
 
 #[cfg(test)]
@@ -128,7 +136,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let start_disk = || open_disk(DataDirectory::open(root.path()).unwrap()).unwrap();
         let read_format = || fs::read_to_string(root.path().join("format")).unwrap();
-        let (disk, mut log, _) = start_disk();
+        let (disk, mut log, ..) = start_disk();
         let record = Record::new(1, &FleetFact::Finalized { wire_version: 6 }.into_operation());
         log.append(&[record], &disk.reserve).unwrap();
         drop((disk, log));

@@ -1,29 +1,37 @@
 //! The append-only file of records.
 //!
-//! Each frame carries its own checksum and starts with a marker, so a flipped bit or a torn write
-//! loses only the frames that it touches. The file grows in steps of written zeros: an append then
-//! changes no metadata, and its `fdatasync` does not wait for the file system's journal.
+//! The file grows in steps of written zeros: an append then changes no metadata, and its `fdatasync`
+//! does not wait for the file system's journal.
+
+mod archive;
+mod frames;
 
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     fs::File,
-    io,
+    io::{self, BufWriter, Write},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::{Arc, mpsc},
 };
 
-use mergemesh_crdt::{MAX_ATTRIBUTED_RECORD_SIZE, Record};
+use mergemesh_crdt::{Record, RecordArchive, SharedArchive};
 
+use self::{
+    archive::{LogArchive, create_location, exit_after_loss},
+    frames::{Frame, PART_SIZE, Scan, get_frame_size, write_frame},
+};
 use crate::{
     Purpose, Reserve,
-    directory::{discard_cached_pages, is_file_at_path, replace_file, sync_directory},
-    read_errors::{is_resource_shortage, read_intact_blocks},
+    directory::{
+        discard_cached_pages, is_file_at_path, replace_file, replace_file_with, sync_directory,
+    },
+    read_errors::is_resource_shortage,
 };
 
-/// Invalid UTF-8, so no text inside a record can imitate a frame.
-const MARKER: [u8; 4] = [0xff, b'R', b'E', b'C'];
-const HEADER_SIZE: usize = 16;
 const GROWTH_STEP: u64 = 256 * 1024;
+/// The parts that a start has read and hashed, and not applied yet.
+const READ_AHEAD_PART_COUNT: usize = 4;
 
 pub struct RecordLog {
     path: PathBuf,
@@ -33,72 +41,79 @@ pub struct RecordLog {
     file_size: u64,
     frame_count: usize,
     is_damaged: bool,
+    verification: Scan,
+    /// The records that the state machine has, each of which it got right after it was read or appended.
+    archive: Arc<LogArchive>,
 }
 
-fn encode_frames<'a>(records: impl IntoIterator<Item = &'a Record>) -> (Vec<u8>, usize) {
-    let (mut bytes, mut frame_count) = (Vec::new(), 0);
-    for record in records {
-        bytes.extend(MARKER);
-        bytes.extend((record.as_bytes().len() as u32).to_le_bytes());
-        bytes.extend(record.get_id().get_prefix().to_le_bytes());
-        bytes.extend(record.as_bytes());
-        frame_count += 1;
-    }
-    (bytes, frame_count)
-}
-
-fn decode_frame(bytes: &[u8]) -> Option<Record> {
-    let (size, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let size = Some(u32::from_le_bytes(*size) as usize)
-        .filter(|size| *size <= MAX_ATTRIBUTED_RECORD_SIZE)?;
-    let record = Record::from_bytes(rest.get(..size)?);
-    (record.get_id().get_prefix() == u64::from_le_bytes(*checksum)).then_some(record)
-}
-
-/// Visits the valid frames. Returns the end of the last one, and whether other nonzero bytes exist.
-fn decode_frames(bytes: &[u8], mut visit: impl FnMut(Record)) -> (usize, bool) {
-    let (mut offset, mut end, mut is_damaged) = (0, 0, false);
-    while offset < bytes.len() {
-        if let Some(record) = decode_frame(&bytes[offset..]) {
-            offset += HEADER_SIZE + record.as_bytes().len();
-            end = offset;
-            visit(record);
-        } else {
-            is_damaged |= bytes[offset] != 0;
-            offset += 1;
+/// Opens the file so that reads see the device. It creates a missing one.
+fn open_uncached_file(path: &Path) -> io::Result<File> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            replace_file(path, &[]).and_then(|()| File::open(path))
         }
-    }
-    (end, is_damaged)
+        result => result,
+    };
+    file.inspect(discard_cached_pages)
+}
+
+/// Calls `visit` for the valid frames of each part, while another thread reads the next parts.
+fn scan_file(file: &File, visit: impl FnMut(Vec<Frame>)) -> io::Result<Scan> {
+    let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_PART_COUNT);
+    let read_parts = move || {
+        let mut scan = Scan::default();
+        while let Some(frames) = scan.read_part(file)? {
+            sender.send(frames).map_err(io::Error::other)?;
+        }
+        Ok(scan)
+    };
+    std::thread::scope(|scope| {
+        let reader = std::thread::Builder::new().spawn_scoped(scope, read_parts)?;
+        receiver.into_iter().for_each(visit);
+        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 impl RecordLog {
-    /// Returns the log and its valid records, some of which may be repeated.
+    /// Returns the log and its valid records, some of which may be repeated. It is for tools that append.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<Record>)> {
-        File::open(path).iter().for_each(discard_cached_pages);
-        let (bytes, has_bad_block) = match read_intact_blocks(path)? {
-            Some(content) => content,
-            None => replace_file(path, &[]).map(|()| Default::default())?,
+        Self::replay(path, |_| Vec::new(), |all, records| all.extend(records))
+    }
+
+    /// Gives the valid records in parts to the state that `create_state` returns. That state adds each
+    /// new record to the archive, also after an append.
+    pub fn replay<T>(
+        path: &Path,
+        create_state: impl FnOnce(SharedArchive) -> T,
+        mut apply_records: impl FnMut(&mut T, Vec<Record>),
+    ) -> io::Result<(Self, T)> {
+        let read_log = || {
+            let archive = Arc::new(LogArchive::new(open_uncached_file(path)?));
+            let mut state = create_state(archive.clone());
+            let scan = scan_file(&archive.get_file(), |frames| {
+                archive.set_pending_frames(&frames);
+                apply_records(&mut state, frames.into_iter().map(|(_, record)| record).collect());
+            })?;
+            Ok((Self::continue_scan(path, scan, archive)?, state))
         };
-        let mut records = Vec::new();
-        let (end, is_damaged) = decode_frames(&bytes, |record| records.push(record));
-        let is_damaged = is_damaged || has_bad_block;
+        read_log().map_err(|error: io::Error| {
+            io::Error::new(error.kind(), format!("cannot read {path:?}: {error}"))
+        })
+    }
+
+    /// Returns the log that appends after the frames of a complete `scan`.
+    fn continue_scan(path: &Path, scan: Scan, archive: Arc<LogArchive>) -> io::Result<Self> {
+        let Scan { offset: file_size, end, frame_count, is_damaged } = scan;
         if is_damaged {
             tracing::warn!(
                 "the record log has damaged frames; anti-entropy will restore their records"
             );
         }
         // The previous process may have been killed before its last fsync.
-        let file = File::options().write(true).open(path)?;
-        let log = Self {
-            path: path.to_owned(),
-            file: file.sync_data().is_ok().then_some(file),
-            end: end as u64,
-            file_size: bytes.len() as u64,
-            frame_count: records.len(),
-            is_damaged,
-        };
-        Ok((log, records))
+        let file =
+            Some(File::options().write(true).open(path)?).filter(|it| it.sync_data().is_ok());
+        let (path, verification) = (path.to_owned(), Scan::default());
+        Ok(Self { path, file, end, file_size, frame_count, is_damaged, verification, archive })
     }
 
     /// Returns whether [`Self::append`] fails until [`Self::rewrite`] has succeeded.
@@ -134,7 +149,11 @@ impl RecordLog {
             .as_ref()
             .filter(|_| !self.has_failed())
             .ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
-        let (bytes, frame_count) = encode_frames(records);
+        let (mut bytes, mut frames) = (Vec::new(), Vec::new());
+        for record in records {
+            frames.push((self.end + bytes.len() as u64, record.clone()));
+            write_frame(&mut bytes, record)?;
+        }
         let end = self.end + bytes.len() as u64;
         if end > self.file_size {
             let zeros = vec![0; (end.next_multiple_of(GROWTH_STEP) - self.file_size) as usize];
@@ -153,23 +172,31 @@ impl RecordLog {
             return Err(error);
         }
         self.end = end;
-        self.frame_count += frame_count;
+        self.frame_count += frames.len();
+        self.archive.set_pending_frames(&frames);
         Ok(())
     }
 
-    /// Reads the file back, and returns whether every frame is valid.
-    pub fn verify(&mut self) -> bool {
-        let mut frame_count = 0;
-        if let Ok(file) = File::open(&self.path) {
-            crate::evict_stale_pages(&file, 0..u64::MAX);
+    /// Reads the next part of the file back, so that appends need not wait for all of it. After the last
+    /// part it returns whether every frame is valid, and the next call starts again.
+    pub fn verify_next_part(&mut self) -> Option<bool> {
+        let scan = &mut self.verification;
+        let result = File::open(&self.path).and_then(|file| {
+            let start = scan.offset - scan.offset % PART_SIZE;
+            crate::evict_stale_pages(&file, start..start + 2 * PART_SIZE);
+            let has_part = scan.read_part(&file)?.is_some();
+            // An append before the next part would write where the scan has seen zeros.
+            while scan.offset >= self.end && scan.read_part(&file)?.is_some() {}
+            Ok(has_part && scan.offset < self.end)
+        });
+        if matches!(result, Ok(true)) {
+            return None;
         }
-        let bytes = match std::fs::read(&self.path) {
-            Err(error) if is_resource_shortage(&error) => return !self.is_damaged,
-            result => result.unwrap_or_default(),
-        };
-        let (_, is_damaged) = decode_frames(&bytes, |_| frame_count += 1);
-        self.is_damaged = is_damaged || frame_count != self.frame_count;
-        !self.is_damaged
+        let scan = std::mem::take(scan);
+        if !result.as_ref().is_err_and(is_resource_shortage) {
+            self.is_damaged = scan.is_damaged || scan.frame_count != self.frame_count;
+        }
+        Some(!self.is_damaged)
     }
 
     /// Returns whether the last read found damage.
@@ -177,31 +204,69 @@ impl RecordLog {
         self.is_damaged
     }
 
-    /// Replaces the file with a new one that holds `records`. On a full disk it repairs a failed one.
-    pub fn rewrite(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
-        let (bytes, frame_count) = encode_frames(records);
-        // Until it succeeds, a failed log stores no removal either.
-        let replace_log = || replace_file(&self.path, &bytes);
-        let result = reserve.allocate_space(Purpose::Removal, bytes.len() as u64, replace_log);
-        self.close_replaced_file(&result);
-        if self.has_failed() && result.as_ref().is_err_and(crate::is_disk_full) {
-            return self.repair_in_place(records, reserve);
-        }
-        result?;
-        self.file = Some(File::options().write(true).open(&self.path)?);
-        (self.end, self.file_size) = (bytes.len() as u64, bytes.len() as u64);
-        (self.frame_count, self.is_damaged) = (frame_count, false);
+    /// Replaces the file with a new one that holds the archive's records. On a full disk it repairs a
+    /// failed one. If an old record is lost, it ends the process after it has saved the others.
+    pub fn rewrite(&mut self, reserve: &Reserve) -> io::Result<()> {
+        self.write_archive(reserve)?.inspect(|loss| exit_after_loss(loss));
         Ok(())
     }
 
-    /// Reads the device as a start does, and appends those of `records` that it lacks.
-    fn repair_in_place(&mut self, records: &[Record], reserve: &Reserve) -> io::Result<()> {
-        let (mut log, stored) = Self::open(&self.path)?;
+    /// Returns the error for a lost record, after which the archive's locations are invalid.
+    fn write_archive(&mut self, reserve: &Reserve) -> io::Result<Option<io::Error>> {
+        let (archive, mut locations, mut loss) = (self.archive.clone(), Vec::new(), None);
+        let size = archive.get_total_size();
+        // Until it succeeds, a failed log stores no removal either.
+        let replace_log = || {
+            replace_file_with(&self.path, |file| {
+                let (mut output, mut offset) = (BufWriter::new(file), 0);
+                locations.clear();
+                for index in 0..archive.get_count() {
+                    let record = archive.try_read_record(index).map_err(|error| loss = Some(error));
+                    let Ok(record) = record else { continue };
+                    write_frame(&mut output, &record)?;
+                    locations.push(create_location(offset, record.get_id()));
+                    offset += get_frame_size(&record);
+                }
+                output.flush()
+            })
+        };
+        let result = reserve.allocate_space(Purpose::Removal, size, replace_log);
+        self.close_replaced_file(&result);
+        if loss.is_some() {
+            return Ok(loss);
+        } else if self.has_failed() && result.as_ref().is_err_and(crate::is_disk_full) {
+            return self.repair_in_place(reserve).map(|()| None);
+        }
+        result?;
+        let file = File::options().read(true).write(true).open(&self.path)?;
+        (self.frame_count, self.is_damaged) = (locations.len(), false);
+        archive.replace_file(file.try_clone()?, locations);
+        (self.file, self.end, self.file_size) = (Some(file), size, size);
+        self.verification = Scan::default();
+        Ok(None)
+    }
+
+    /// Reads the device as a start does, and appends those of the archive's records that it lacks.
+    fn repair_in_place(&mut self, reserve: &Reserve) -> io::Result<()> {
+        let (file, mut offsets) = (open_uncached_file(&self.path)?, HashMap::new());
+        let scan = scan_file(&file, |frames| {
+            offsets.extend(frames.iter().map(|(offset, record)| (*record.get_id(), *offset)));
+        })?;
+        let mut log = Self::continue_scan(&self.path, scan, self.archive.clone())?;
         // The failure may have followed the rename of an earlier rewrite.
         sync_directory(self.path.parent().unwrap_or(Path::new(".")))?;
-        let stored: HashSet<_> = stored.into_iter().collect();
-        let missing = Vec::from_iter(records.iter().filter(|it| !stored.contains(*it)).cloned());
+        let (mut end, mut missing, mut locations) = (log.end, Vec::new(), Vec::new());
+        for index in 0..self.archive.get_count() {
+            let record = self.archive.read_record(index);
+            let offset = offsets.get(record.get_id()).copied();
+            locations.push(create_location(offset.unwrap_or(end), record.get_id()));
+            if offset.is_none() {
+                end += get_frame_size(&record);
+                missing.push(record);
+            }
+        }
         log.append_removals(&missing, reserve)?;
+        self.archive.replace_file(file, locations);
         *self = log;
         Ok(())
     }
@@ -219,15 +284,82 @@ impl RecordLog {
 mod tests {
     use std::fs;
 
-    use super::*;
+    use super::{frames::HEADER_SIZE, *};
 
     fn create_log(directory: &Path, record_count: u8) -> (RecordLog, Vec<Record>, Reserve) {
         let reserve = Reserve::open(&directory.join("reserve")).unwrap();
         let (mut log, _) = RecordLog::open(&directory.join("log")).unwrap();
         let records: Vec<_> =
             (0..record_count).map(|index| Record::from_bytes(&[index + 1; 20])).collect();
-        records.chunks(2).for_each(|batch| log.append(batch, &reserve).unwrap());
+        records.chunks(2).for_each(|batch| store_records(&mut log, batch, &reserve));
         (log, records, reserve)
+    }
+
+    /// Does what the log's thread and the state machine do.
+    fn store_records(log: &mut RecordLog, records: &[Record], reserve: &Reserve) {
+        log.append(records, reserve).unwrap();
+        records.iter().for_each(|record| log.archive.append_record(record));
+    }
+
+    fn verify_log(log: &mut RecordLog) -> bool {
+        std::iter::repeat_with(|| log.verify_next_part()).flatten().next().unwrap()
+    }
+
+    /// Returns a log of several parts, of whose records only the last 2 are in memory.
+    fn create_long_log(directory: &Path) -> (RecordLog, Vec<Record>, Reserve) {
+        let (mut log, _, reserve) = create_log(directory, 0);
+        log.archive =
+            Arc::new(LogArchive::new(File::open(&log.path).unwrap()).with_recent_count(2));
+        let records = Vec::from_iter(
+            (1..100).map(|it| Record::from_bytes(&vec![it; 7 * usize::from(it).pow(2) % 65_000])),
+        );
+        records.chunks(7).for_each(|batch| store_records(&mut log, batch, &reserve));
+        assert!(log.end > 2 * PART_SIZE);
+        (log, records, reserve)
+    }
+
+    fn read_archive(log: &RecordLog) -> Vec<Record> {
+        (0..log.archive.get_count())
+            .map(|index| log.archive.try_read_record(index).unwrap())
+            .collect()
+    }
+
+    #[test]
+    fn old_records_stay_readable_through_a_deletion_a_rewrite_and_a_repair() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_long_log(directory.path());
+        log.append(&records[..3], &reserve).unwrap();
+        assert!(verify_log(&mut log) && read_archive(&log) == records);
+        for repair_log in [RecordLog::rewrite, RecordLog::repair_in_place] {
+            fs::remove_file(&log.path).unwrap();
+            assert!(!verify_log(&mut log));
+            repair_log(&mut log, &reserve).unwrap();
+            assert!(verify_log(&mut log) && read_archive(&log) == records);
+            assert!(RecordLog::open(&log.path).unwrap().1 == records);
+        }
+    }
+
+    #[test]
+    fn appends_between_the_parts_of_a_verification_are_no_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_long_log(directory.path());
+        let results = records.iter().cycle().take(300).filter_map(|record| {
+            log.append(std::slice::from_ref(record), &reserve).unwrap();
+            log.verify_next_part()
+        });
+        assert_eq!(results.reduce(|left, right| left && right), Some(true));
+    }
+
+    #[test]
+    fn a_damaged_old_record_is_an_error_and_a_rewrite_saves_the_others() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_long_log(directory.path());
+        for offset in [HEADER_SIZE as u64, log.end - 1] {
+            log.file.as_ref().unwrap().write_all_at(&[0], offset).unwrap();
+        }
+        assert!(!verify_log(&mut log) && log.archive.try_read_record(0).is_err());
+        assert!(log.write_archive(&reserve).unwrap().is_some());
+        assert!(RecordLog::open(&log.path).unwrap().1 == records[1..]);
     }
 
     #[test]
@@ -235,12 +367,16 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (log, records, _) = create_log(directory.path(), 3);
         let original = fs::read(&log.path).unwrap()[..log.end as usize + 50].to_vec();
+        log.file.as_ref().unwrap().set_len(original.len() as u64).unwrap();
         for bit in 0..log.end as usize * 8 {
             let mut bytes = original.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
-            let (mut found, mut expected) = (Vec::new(), records.clone());
+            let (mut scan, mut expected) = (Scan::default(), records.clone());
             expected.remove(bit / 8 / (HEADER_SIZE + 20));
-            assert!(decode_frames(&bytes, |record| found.push(record)).1);
+            log.file.as_ref().unwrap().write_all_at(&bytes, 0).unwrap();
+            let frames = scan.read_part(&log.archive.get_file()).unwrap().unwrap();
+            let found = Vec::from_iter(frames.into_iter().map(|(_, record)| record));
+            assert!(scan.is_damaged);
             assert_eq!(found, expected, "bit {bit}");
         }
     }
@@ -273,21 +409,22 @@ mod tests {
     fn a_rewrite_repairs_what_verification_finds() {
         let directory = tempfile::tempdir().unwrap();
         let (mut log, records, reserve) = create_log(directory.path(), 5);
-        assert!(log.verify());
+        assert!(verify_log(&mut log));
         log.file.as_ref().unwrap().write_all_at(&[0; HEADER_SIZE + 20], 0).unwrap();
-        assert!(!log.verify());
-        log.rewrite(&records, &reserve).unwrap();
-        assert!(log.verify());
+        assert!(!verify_log(&mut log));
+        log.rewrite(&reserve).unwrap();
+        assert!(verify_log(&mut log));
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }
 
     #[test]
     fn an_append_to_a_deleted_log_fails_until_a_rewrite() {
         let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_log(directory.path(), 2);
+        let (mut log, mut records, reserve) = create_log(directory.path(), 1);
+        records.push(Record::from_bytes(&[9]));
         fs::remove_file(&log.path).unwrap();
         assert!(log.append(&records[1..], &reserve).is_err() && log.has_failed());
-        log.rewrite(&records[..1], &reserve).unwrap();
+        log.rewrite(&reserve).unwrap();
         log.append(&records[1..], &reserve).unwrap();
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }
@@ -298,7 +435,7 @@ mod tests {
         let (mut log, records, reserve) = create_log(directory.path(), 5);
         let frame_size = HEADER_SIZE + 20;
         log.file.take().unwrap().write_all_at(&[0; 40], log.end - frame_size as u64 - 4).unwrap();
-        log.repair_in_place(&records, &reserve).unwrap();
+        log.repair_in_place(&reserve).unwrap();
         assert!(!log.has_failed() && log.end == 5 * frame_size as u64);
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }

@@ -22,8 +22,8 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    Config, Core, Event, Identity, LinkId, Now, QueryId, QueryResult, RequestId, RestoredState,
-    RetentionConfig, WriteAck, WriteError,
+    Config, Core, Event, Identity, LinkId, Now, QueryId, QueryResult, ReplayedRecords, RequestId,
+    RestoredState, RetentionConfig, WriteAck, WriteError,
 };
 use mergemesh_types::Hash;
 use tokio::{
@@ -199,6 +199,7 @@ impl Driver {
         config: &NodeConfig,
         identity: &Identity,
         disk: Disk,
+        records: ReplayedRecords,
         restored: RestoredState,
     ) -> io::Result<(Arc<Self>, mpsc::Receiver<Vec<Record>>)> {
         let start = Instant::now();
@@ -214,7 +215,7 @@ impl Driver {
                 max_size: retention_limit.get_max_size(),
             },
         };
-        let mut core = Core::new(core_config, restored, read_clocks(start));
+        let mut core = Core::with_records(core_config, records, restored, read_clocks(start));
         if let Some(max_lag) = config.max_lag {
             core.set_max_lag(max_lag);
         }

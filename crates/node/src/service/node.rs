@@ -64,16 +64,16 @@ impl Node {
         let open_data_directory = || {
             let directory = DataDirectory::open(&config.data_directory)?;
             merger::delete_incomplete_snapshots(&directory)?;
-            let (disk, record_log, mut restored) = open_disk(directory)?;
+            let (disk, record_log, records, mut restored) = open_disk(directory)?;
             disk.directory.bind_cluster_key(
                 &config.cluster_key.compute_fingerprint(),
                 config.previous_key_fingerprint.as_deref(),
-                !restored.records.is_empty() || !restored.members.is_empty(),
+                !records.is_empty() || !restored.members.is_empty(),
             )?;
             restored.former_addresses = record_address(&disk.directory, &address)?;
-            anyhow::Ok((disk, record_log, restored))
+            anyhow::Ok((disk, record_log, records, restored))
         };
-        let (disk, record_log, restored) = open_data_directory().with_context(|| {
+        let (disk, record_log, records, restored) = open_data_directory().with_context(|| {
             format!("cannot open --data-dir {}", config.data_directory.display())
         })?;
         let identity = Identity {
@@ -81,7 +81,7 @@ impl Node {
             address: address.into(),
             region: config.region.as_str().into(),
         };
-        let (driver, record_batches) = Driver::new(&config, &identity, disk, restored)?;
+        let (driver, record_batches) = Driver::new(&config, &identity, disk, records, restored)?;
         let (limits, components) =
             (ServiceLimits::new(config.download_memory), driver.get_components().clone());
         let context = Arc::new(NodeContext {

@@ -66,10 +66,11 @@ impl Storage {
         batches: &Receiver<Vec<Record>>,
         scrub_interval: Duration,
     ) {
-        // This thread also applies the records, so the state machine has every stored one.
+        // This thread also applies the records, so the log's archive has every stored one.
         let rewrite_log = |log: &mut RecordLog| {
-            let Some(records) = self.host.list_records() else { return };
-            report_result("rewrite the record log", log.rewrite(&records, &self.disk.reserve));
+            if !self.tasks.is_shut_down() {
+                report_result("rewrite the record log", log.rewrite(&self.disk.reserve));
+            }
         };
         if log.is_damaged() {
             self.log_damage_count.fetch_add(1, Relaxed);
@@ -92,8 +93,10 @@ impl Storage {
                 self.space.request_maintenance();
                 pace_commits(start, record_count);
             }
-            if last_scrub.elapsed() >= scrub_interval {
-                if !log.verify() || log.has_failed() {
+            if last_scrub.elapsed() >= scrub_interval
+                && let Some(is_intact) = log.verify_next_part()
+            {
+                if !is_intact || log.has_failed() {
                     tracing::warn!("the record log is damaged; rewriting it");
                     self.log_damage_count.fetch_add(1, Relaxed);
                     rewrite_log(&mut log);

@@ -75,12 +75,17 @@ impl ReplayedRecords {
         Self(Records::new(archive))
     }
 
-    pub fn apply_records(&mut self, records: &[Record]) {
-        self.0.replay_records(records);
+    pub fn apply_records(&mut self, records: Vec<Record>) {
+        self.0.replay_records(&records);
     }
 
-    pub fn get_fleet_facts(&self) -> &FleetFacts {
-        &self.0.fleet_facts
+    pub fn is_empty(&self) -> bool {
+        self.0.stored.get_count() == 0
+    }
+
+    /// Returns whether a record is [`is_finalization`](crate::is_finalization).
+    pub fn is_finalized(&self) -> bool {
+        self.0.fleet_facts.is_finalized(crate::PROTOCOL_VERSION)
     }
 }
 

@@ -1,0 +1,143 @@
+//! Gives the state machine its records: the latest from memory, and the others from the log.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    fs::File,
+    io,
+    sync::Arc,
+};
+
+use mergemesh_crdt::{Record, RecordArchive};
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+
+use super::frames::{Frame, get_frame_size, read_frame};
+
+/// About ten days of the records of 3,000 daily pushes, in about 20 MiB. A node needs no disk for them,
+/// and writes them again if the log loses them.
+const RECENT_RECORD_COUNT: usize = 65_536;
+/// About 15 MiB of derived entries.
+const CACHE_CAPACITY: usize = 32_768;
+/// A location has a frame's offset above this many bits of its record's id. These detect a file that
+/// was overwritten with another log.
+const ID_BIT_COUNT: u32 = 24;
+
+pub(super) fn create_location(offset: u64, id: &Hash) -> u64 {
+    offset << ID_BIT_COUNT | id.get_prefix() >> (u64::BITS - ID_BIT_COUNT)
+}
+
+pub struct LogArchive {
+    state: Mutex<State>,
+    recent_count: usize,
+}
+
+struct State {
+    file: Arc<File>,
+    /// By record index.
+    locations: Vec<u64>,
+    /// The records with the last indexes.
+    recent_records: VecDeque<Record>,
+    /// By index, the records whose frame is unknown.
+    unlocated_records: BTreeMap<u32, Record>,
+    /// The offsets of the frames that were last read or written, whose records the state machine gets next.
+    pending_offsets: HashMap<Hash, u64>,
+    /// The size of one frame for each record.
+    total_size: u64,
+}
+
+/// The node has derived its state from a record that it no longer has. A start derives it from the
+/// intact ones, and fetches the others before the node answers.
+pub(super) fn exit_after_loss(error: &io::Error) -> ! {
+    tracing::error!(
+        %error,
+        "records.log has lost an old record; the node exits, and its next start fetches that from its peers"
+    );
+    std::process::exit(1)
+}
+
+impl LogArchive {
+    pub(super) fn new(file: File) -> Self {
+        let state = State {
+            file: Arc::new(file),
+            locations: Vec::new(),
+            recent_records: VecDeque::new(),
+            unlocated_records: BTreeMap::new(),
+            pending_offsets: HashMap::new(),
+            total_size: 0,
+        };
+        Self { state: Mutex::new(state), recent_count: RECENT_RECORD_COUNT }
+    }
+
+    #[cfg(test)]
+    pub(super) fn with_recent_count(self, recent_count: usize) -> Self {
+        Self { recent_count, ..self }
+    }
+
+    pub(super) fn get_file(&self) -> Arc<File> {
+        self.state.lock().file.clone()
+    }
+
+    pub(super) fn get_count(&self) -> u32 {
+        self.state.lock().locations.len() as u32
+    }
+
+    pub(super) fn get_total_size(&self) -> u64 {
+        self.state.lock().total_size
+    }
+
+    /// Forgets the frames of the last call, since the state machine has had or refused their records.
+    pub(super) fn set_pending_frames(&self, frames: &[Frame]) {
+        let offsets = frames.iter().map(|(offset, record)| (*record.get_id(), *offset)).collect();
+        self.state.lock().pending_offsets = offsets;
+    }
+
+    /// `locations` must have every record.
+    pub(super) fn replace_file(&self, file: File, locations: Vec<u64>) {
+        let state = &mut *self.state.lock();
+        (state.file, state.locations) = (Arc::new(file), locations);
+        state.unlocated_records.clear();
+        state.pending_offsets.clear();
+    }
+
+    pub(super) fn try_read_record(&self, index: u32) -> io::Result<Record> {
+        let state = self.state.lock();
+        let recent_index =
+            (index as usize + state.recent_records.len()).checked_sub(state.locations.len());
+        let recent = recent_index.map(|index| &state.recent_records[index]);
+        if let Some(record) = recent.or_else(|| state.unlocated_records.get(&index)) {
+            return Ok(record.clone());
+        }
+        let (file, location) = (state.file.clone(), state.locations[index as usize]);
+        drop(state);
+        let offset = location >> ID_BIT_COUNT;
+        let record = read_frame(&file, offset)?
+            .filter(|it| create_location(offset, it.get_id()) == location);
+        let describe_damage =
+            || io::Error::other(format!("the frame at offset {offset} is damaged"));
+        Ok(record.ok_or_else(describe_damage)?.with_index(index))
+    }
+}
+
+impl RecordArchive for LogArchive {
+    fn append_record(&self, record: &Record) {
+        let state = &mut *self.state.lock();
+        let offset = state.pending_offsets.remove(record.get_id());
+        if offset.is_none() {
+            state.unlocated_records.insert(state.locations.len() as u32, record.clone());
+        }
+        state.locations.push(create_location(offset.unwrap_or(0), record.get_id()));
+        state.total_size += get_frame_size(record);
+        if state.recent_records.len() == self.recent_count {
+            state.recent_records.pop_front();
+        }
+        state.recent_records.push_back(record.clone());
+    }
+
+    fn read_record(&self, index: u32) -> Record {
+        self.try_read_record(index).unwrap_or_else(|error| exit_after_loss(&error))
+    }
+
+    fn get_cache_capacity(&self) -> usize {
+        CACHE_CAPACITY
+    }
+}

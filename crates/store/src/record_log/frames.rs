@@ -1,0 +1,101 @@
+//! The frames of the record log.
+//!
+//! Each carries its own checksum and starts with a marker, so a flipped bit or a torn write loses only
+//! the frames that it touches.
+
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+use mergemesh_crdt::{MAX_ATTRIBUTED_RECORD_SIZE, Record};
+
+use crate::read_errors::{BLOCK_SIZE, read_blocks};
+
+/// Invalid UTF-8, so no text inside a record can imitate a frame.
+const MARKER: [u8; 4] = [0xff, b'R', b'E', b'C'];
+pub(super) const HEADER_SIZE: usize = 16;
+const MAX_FRAME_SIZE: usize = HEADER_SIZE + MAX_ATTRIBUTED_RECORD_SIZE;
+/// Most frames are shorter, and so take one read.
+const USUAL_FRAME_SIZE: usize = 512;
+/// A scan holds this much of the file at a time.
+pub(super) const PART_SIZE: u64 = 1 << 20;
+
+/// A record, and the offset of its frame.
+pub(super) type Frame = (u64, Record);
+
+pub(super) fn get_frame_size(record: &Record) -> u64 {
+    (HEADER_SIZE + record.as_bytes().len()) as u64
+}
+
+pub(super) fn write_frame(output: &mut impl io::Write, record: &Record) -> io::Result<()> {
+    output.write_all(&MARKER)?;
+    output.write_all(&(record.as_bytes().len() as u32).to_le_bytes())?;
+    output.write_all(&record.get_id().get_prefix().to_le_bytes())?;
+    output.write_all(record.as_bytes())
+}
+
+/// Returns the frame's size and its checksum.
+fn decode_header(bytes: &[u8]) -> Option<(usize, u64)> {
+    let (size, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
+    let size = HEADER_SIZE + u32::from_le_bytes(*size) as usize;
+    (size <= MAX_FRAME_SIZE).then_some((size, u64::from_le_bytes(*rest.first_chunk()?)))
+}
+
+fn decode_frame(bytes: &[u8]) -> Option<Record> {
+    let (size, checksum) = decode_header(bytes)?;
+    let record = Record::from_bytes(bytes.get(HEADER_SIZE..size)?);
+    (record.get_id().get_prefix() == checksum).then_some(record)
+}
+
+/// Returns `None` if no valid frame starts at `offset`.
+pub(super) fn read_frame(file: &File, offset: u64) -> io::Result<Option<Record>> {
+    let mut start = [0; USUAL_FRAME_SIZE];
+    let start_size = file.read_at(&mut start, offset).unwrap_or(0);
+    let size = match decode_header(&start[..start_size]) {
+        Some((size, _)) if size <= start_size => return Ok(decode_frame(&start)),
+        Some((size, _)) => size,
+        // The read may have failed for a block after the frame.
+        None => {
+            file.read_exact_at(&mut start[..HEADER_SIZE], offset)?;
+            decode_header(&start).map_or(0, |(size, _)| size)
+        }
+    };
+    let mut bytes = vec![0; size];
+    file.read_exact_at(&mut bytes, offset).map(|()| decode_frame(&bytes))
+}
+
+/// The progress of reading a file from its start.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Scan {
+    pub offset: u64,
+    /// The end of the last valid frame.
+    pub end: u64,
+    pub frame_count: usize,
+    /// Whether a block was unreadable, or nonzero bytes were outside the valid frames.
+    pub is_damaged: bool,
+}
+
+impl Scan {
+    /// Returns the valid frames that start in the next [`PART_SIZE`] bytes, or `None` at the file's end.
+    pub fn read_part(&mut self, file: &File) -> io::Result<Option<Vec<Frame>>> {
+        let file_size = file.metadata()?.len();
+        if self.offset >= file_size {
+            return Ok(None);
+        }
+        let start = self.offset - self.offset % BLOCK_SIZE as u64;
+        let part_end = file_size.min(start + PART_SIZE);
+        let mut bytes = vec![0; (file_size.min(part_end + MAX_FRAME_SIZE as u64) - start) as usize];
+        self.is_damaged |= !read_blocks(file, start, &mut bytes)?.is_empty();
+        let mut frames = Vec::new();
+        while self.offset < part_end {
+            let rest = &bytes[(self.offset - start) as usize..];
+            if let Some(record) = decode_frame(rest) {
+                self.end = self.offset + get_frame_size(&record);
+                frames.push((std::mem::replace(&mut self.offset, self.end), record));
+            } else {
+                self.is_damaged |= rest[0] != 0;
+                self.offset += 1;
+            }
+        }
+        self.frame_count += frames.len();
+        Ok(Some(frames))
+    }
+}
