@@ -176,16 +176,56 @@ pub struct RetractResponse {
     pub replica_regions: Vec<String>,
 }
 
-/// Selects a page of contributions, which are ordered by id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ListingScope {
+    /// Every contribution, ordered by id.
+    All,
+    /// The pending, live and inactive ones, and the retracted ones with a conflict, ordered by id.
+    Current,
+    /// Every contribution, the latest push first.
+    Recent,
+}
+
+/// Selects a page of contributions. A page may be shorter than `limit` without being the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PageParameters {
-    /// The `next_cursor` of the previous page. The page starts after this id.
+    /// The `next_cursor` of the previous page. In the order of ids, the page starts after this id.
     #[param(value_type = Option<String>)]
     pub cursor: Option<Hash>,
     /// From 1 to 10,000. Default 1,000.
     pub limit: Option<usize>,
+    /// Default `all`.
+    #[param(inline)]
+    pub scope: Option<ListingScope>,
+    /// Only those that this team has pushed.
+    pub team: Option<String>,
+    /// Only those whose `slot` or `other_slots` has this name.
+    pub slot: Option<String>,
+    /// Only those in this state.
+    #[param(inline)]
+    pub state: Option<ContributionState>,
+    /// Only those whose `pushed_at_ms` is at least this. With `scope=recent`, no earlier one is read.
+    pub since_ms: Option<u64>,
+}
+
+impl PageParameters {
+    pub fn has_filter(&self) -> bool {
+        self.team.is_some()
+            || self.slot.is_some()
+            || self.state.is_some()
+            || self.since_ms.is_some()
+    }
+
+    pub fn matches_entry(&self, entry: &ContributionEntry) -> bool {
+        let has_slot = |name| entry.slot.iter().chain(&entry.other_slots).any(|slot| slot == name);
+        self.team.as_ref().is_none_or(|team| entry.owners.contains(team))
+            && self.slot.as_ref().is_none_or(has_slot)
+            && self.state.is_none_or(|state| state == entry.state)
+            && entry.pushed_at_ms >= self.since_ms.unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -244,7 +284,19 @@ pub struct ContributionEntry {
     pub selection_sequence: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum ContributionState {

@@ -41,8 +41,8 @@ pub use channel::{
 };
 pub use contribution::{
     ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
-    DuplicateParameters, DuplicateResponse, MAX_PAGE_LIMIT, PageParameters, PushParameters,
-    PushResponse, RetractParameters, RetractResponse, Revision,
+    DuplicateParameters, DuplicateResponse, ListingScope, MAX_PAGE_LIMIT, PageParameters,
+    PushParameters, PushResponse, RetractParameters, RetractResponse, Revision,
 };
 pub use error::{ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, PLAIN_UPLOAD_HINT};
 pub use finalization::{FinalizeRequest, FinalizeResponse};

@@ -223,13 +223,14 @@ impl Client {
         self.read_json(&segments, parameters).await
     }
 
-    /// Returns the entries of every page, ordered by id.
+    /// Returns the entries of every page.
     pub async fn list_contributions(
         &self,
         pool: &PoolAddress,
+        filter: PageParameters,
     ) -> Result<Vec<ContributionEntry>, ClientError> {
         let mut entries = Vec::new();
-        let mut parameters = PageParameters { cursor: None, limit: Some(MAX_PAGE_LIMIT) };
+        let mut parameters = PageParameters { limit: Some(MAX_PAGE_LIMIT), ..filter };
         loop {
             let page = self.get_contribution_page(pool, &parameters).await?;
             entries.extend(page.contributions);

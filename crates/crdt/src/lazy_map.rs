@@ -172,3 +172,39 @@ impl<V: DerivedValue + fmt::Debug> fmt::Debug for LazyMap<V> {
         formatter.debug_map().entries(self.iter_from(Hash::default())).finish()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RecordSet;
+
+    /// The keys share a short id if their numbers are equal modulo 3.
+    fn create_key(number: u8) -> Hash {
+        Hash(std::array::from_fn(|index| if index < 4 { number % 3 } else { number }))
+    }
+
+    /// A record is a key's number, and bits for its value.
+    impl DerivedValue for u8 {
+        fn replay_record(record: &Record, group: &mut Group<Self>) {
+            *group.get_or_insert(create_key(record.as_bytes()[0]), || 0).unwrap() |=
+                record.as_bytes()[1];
+        }
+    }
+
+    #[test]
+    fn keys_with_one_short_id_keep_their_own_values() {
+        let (mut records, mut map) = (RecordSet::default(), LazyMap::<u8>::default());
+        map.set_archive(records.get_archive());
+        for (number, bits) in [(6, 1), (1, 1), (3, 2), (6, 4)] {
+            let record = records.insert(&Record::from_bytes(&[number, bits])).unwrap();
+            *map.get_or_insert(create_key(number), &record, || 0) |= bits;
+            map.evict_values(&|_| false);
+            assert_eq!(map.retained_count, 0);
+        }
+        *map.get_or_insert(create_key(4), &Record::from_bytes(&[]), || 0) |= 8;
+        map.evict_values(&|_| false);
+        assert_eq!((map.retained_count, map.count_keys(), map.get(&create_key(9))), (1, 4, None));
+        let entries = map.iter_from(create_key(6)).map(|(key, value)| (key.0[4], *value));
+        assert_eq!(Vec::from_iter(entries), [(6, 5), (1, 1), (4, 8)]);
+    }
+}

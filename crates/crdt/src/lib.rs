@@ -5,8 +5,8 @@
 //! minimum, a maximum or a union, so neither order nor repetition affects the result.
 
 mod annotations;
-mod attribution;
 mod archive;
+mod attribution;
 mod channels;
 mod files;
 mod fleet;
@@ -26,8 +26,8 @@ mod slots;
 mod sorted_set;
 
 pub use annotations::{Annotation, AnnotationSet};
-pub use attribution::{Attribution, Author, MAX_ATTRIBUTION_SIZE, rank_in_write};
 pub use archive::{MemoryArchive, RecordArchive, SharedArchive};
+pub use attribution::{Attribution, Author, MAX_ATTRIBUTION_SIZE, rank_in_write};
 pub use channels::{Channel, ChannelSet, ChannelVersion, Promotion};
 pub use files::{BundledFile, PoolFiles};
 pub use fleet::{FleetFact, FleetFacts};

@@ -4,6 +4,7 @@ mod deactivations;
 mod defects;
 mod differences;
 mod index;
+mod listing;
 mod planning;
 mod replay;
 mod restrictions;
@@ -36,10 +37,7 @@ use self::{
 };
 use crate::{
     Add, AddDetails, AppliedWrite, Record, Selection, SlotAction, SlotBatchPart, SlotKey, SlotName,
-    SlotOrder, SlotWrite,
-    lazy_map::LazyMap,
-    slots::Slots,
-    sorted_set::{ShortId, get_short_id},
+    SlotOrder, SlotWrite, lazy_map::LazyMap, slots::Slots, sorted_set::get_short_id,
 };
 
 /// Bounds the work for a record with an arbitrary revision.
@@ -181,7 +179,7 @@ impl OrSet {
             defects::drop_earlier_retraction(set, record, add.payload.hash);
             let create_tag = || Tag::new(add.payload.hash, add.revision);
             set.tags.get_or_insert(id, record, create_tag).apply_add(record);
-            set.index.insert_add(record, id);
+            set.index.insert_add(record, &add.team, id);
             if add.revision > 0 {
                 let element =
                     set.elements.get_or_insert(add.payload.hash, record, Element::default);
@@ -288,10 +286,8 @@ impl OrSet {
         let ids = [self.derive_last_id(&payload_hash), id];
         let change = self.update_contributions(ids.into(), |set| update(set, id));
         for id in &change.contribution_ids {
-            let tag =
-                self.tags.get(id).filter(|tag| self.is_removed(&tag.payload_hash, tag.revision));
-            if let Some(tag) = tag {
-                self.index.insert_retracted_id(id, tag.decode_adds().map(|(_, add)| add.team));
+            if self.get_tag(id).is_some() && self.is_retracted(id) {
+                self.index.retracted_ids.insert(get_short_id(id));
             }
         }
         self.update_spared_payload(payload_hash);
@@ -330,39 +326,6 @@ impl OrSet {
 
     pub fn get_tag(&self, contribution_id: &Hash) -> Option<&Tag> {
         self.tags.get(contribution_id)
-    }
-
-    /// Iterates in contribution id order over the tags whose id is greater than `cursor`. It
-    /// derives each from the archive, so a request takes a bounded count of them for each lock hold.
-    pub fn iter_tags(&self, cursor: Option<Hash>) -> impl Iterator<Item = (&Hash, &Tag)> {
-        self.tags.iter_from(cursor.unwrap_or_default()).filter(move |(id, _)| Some(**id) > cursor)
-    }
-
-    /// Like [`Self::iter_tags`], for the retracted ones. With `team`, only those that it has pushed.
-    pub fn iter_retracted_tags(
-        &self,
-        team: Option<&str>,
-        cursor: Option<Hash>,
-    ) -> impl Iterator<Item = (&Hash, &Tag)> {
-        let short_ids = match team {
-            Some(team) => self.index.team_retracted_ids.get(team),
-            None => Some(&self.index.retracted_ids),
-        };
-        let start: ShortId = cursor.as_ref().map_or(0, get_short_id);
-        let short_ids = short_ids.into_iter().flat_map(move |ids| ids.iter_from(start));
-        short_ids.flat_map(|short_id| self.tags.iter_group(short_id)).filter(move |(id, tag)| {
-            Some(**id) > cursor
-                && self.is_removed(&tag.payload_hash, tag.revision)
-                && team.is_none_or(|team| tag.decode_adds().any(|(_, add)| add.team == team))
-        })
-    }
-
-    /// Iterates in id order over the live and the inactive contributions after `cursor`.
-    pub fn iter_required_ids(&self, cursor: Option<Hash>) -> impl Iterator<Item = &Hash> {
-        self.index
-            .required_ids
-            .range(cursor.unwrap_or_default()..)
-            .filter(move |id| Some(**id) > cursor)
     }
 
     pub fn is_removed(&self, payload_hash: &Hash, revision: u32) -> bool {

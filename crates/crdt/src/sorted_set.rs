@@ -38,6 +38,10 @@ impl<T: Copy + Ord> SortedSet<T> {
         }
     }
 
+    pub fn contains(&self, value: T) -> bool {
+        self.iter_from(value).next() == Some(value)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = T> {
         self.chunks.iter().flatten().copied()
     }

@@ -1,5 +1,7 @@
 //! The replicated state is a join semilattice, and the live set follows the observed-remove rules.
 
+mod support;
+
 use mergemesh_crdt::{
     Add, AddDetails, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Purge, Record,
     RecordSet, RetractionDetails,
@@ -139,6 +141,7 @@ fn add_observations(records: &[Record], mask: u64) -> Vec<Record> {
 }
 
 fn create_replica(records: &[Record]) -> Replica {
+    support::check_eviction(records);
     Replica::default().receive(records)
 }
 

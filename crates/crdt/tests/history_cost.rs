@@ -2,12 +2,15 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use mergemesh_crdt::{
-    Add, AddDetails, Operation, OrSet, Pools, Record, RecordSet, SlotKey, SlotName, Stage,
-    split_batch,
+    Add, AddDetails, Operation, OrSet, Pools, Record, RecordArchive, RecordSet, SlotKey, SlotName,
+    Stage, split_batch,
 };
 use mergemesh_types::{BlobRef, ContributionSet, Hash, Norm, Weight, derive_contribution_id};
 
@@ -44,7 +47,26 @@ unsafe impl GlobalAlloc for CountingAllocator {
     }
 }
 
-#[derive(Default)]
+/// Has its memory from the start, as a disk does.
+struct PreallocatedArchive(Mutex<Vec<(usize, [u8; 300])>>);
+
+impl RecordArchive for PreallocatedArchive {
+    fn append_record(&self, record: &Record) {
+        let (size, mut bytes) = (record.as_bytes().len(), [0; 300]);
+        bytes[..size].copy_from_slice(record.as_bytes());
+        self.0.lock().unwrap().push((size, bytes));
+    }
+
+    fn read_record(&self, index: u32) -> Record {
+        let (size, bytes) = self.0.lock().unwrap()[index as usize];
+        Record::from_bytes(&bytes[..size]).with_index(index)
+    }
+
+    fn get_cache_capacity(&self) -> usize {
+        400
+    }
+}
+
 struct Replica {
     records: RecordSet,
     pools: Pools,
@@ -52,13 +74,18 @@ struct Replica {
 }
 
 impl Replica {
+    fn new() -> Self {
+        let records = Vec::with_capacity(5 * REPLACEMENT_COUNT as usize);
+        let archive = Arc::new(PreallocatedArchive(Mutex::new(records)));
+        Self { records: RecordSet::new(archive.clone()), pools: Pools::new(archive), push_count: 0 }
+    }
+
     fn get_set(&self) -> &OrSet {
         &self.pools.get_pool(&POOL_ID).unwrap().contributions
     }
 
     fn store_record(&mut self, record: Record) {
-        self.records.insert(&record);
-        self.pools.apply(&record);
+        self.pools.apply(&self.records.insert(&record).unwrap());
     }
 
     /// Pushes `count` new payloads to the slots in turn.
@@ -87,6 +114,9 @@ impl Replica {
             self.get_set().iter_live().map(|it| it.contribution).collect();
         self.push_payloads(SLOT_COUNT);
         let (set, initial_count) = (self.get_set(), ALLOCATION_COUNT.load(Relaxed));
+        let slot = SlotKey::for_implicit("research".to_owned(), POOL_ID);
+        let write = set.create_major_write(slot, POOL_ID, Weight::ONE);
+        set.create_rollback_records(0, POOL_ID, POOL_ID, vec![write], Operation::WriteSlots);
         let counts = [
             set.plan_rollback(&version, &set.assign_slots(&version, &Default::default()).unwrap())
                 .len(),
@@ -100,13 +130,15 @@ impl Replica {
 
 #[test]
 fn a_replacement_costs_little_memory_and_no_later_work() {
-    let mut replica = Replica::default();
+    let mut replica = Replica::new();
     replica.push_payloads(SLOT_COUNT);
-    let (initial_count, initial_size) =
-        (replica.count_rollback_allocations(), HEAP_SIZE.load(Relaxed));
+    let initial_count = replica.count_rollback_allocations();
+    // The indexes of each slot's recent writes are full after these.
+    replica.push_payloads(REPLACEMENT_COUNT);
+    let initial_size = HEAP_SIZE.load(Relaxed);
     replica.push_payloads(REPLACEMENT_COUNT);
     let replacement_size = (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize;
-    assert!(replacement_size < 1200, "a replacement takes {replacement_size} bytes");
+    assert!(replacement_size < 140, "a replacement takes {replacement_size} bytes");
     let allocation_count = replica.count_rollback_allocations();
     assert!(allocation_count < 2 * initial_count, "{allocation_count} after {initial_count}");
 }

@@ -1,5 +1,7 @@
 //! Slots are registers: one winner in any delivery order, and only observed writes are replaced.
 
+mod support;
+
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
@@ -300,6 +302,7 @@ proptest! {
     ) {
         let (ordered, shuffled) = (Replica::new(&records), Replica::new(&delivered));
         prop_assert_eq!(&shuffled.pools, &ordered.pools);
+        support::check_eviction(&delivered);
         let set = shuffled.get_set();
         prop_assert_eq!(set.get_counts(), count_statuses(set));
         prop_assert_eq!(set.get_live_count(), set.iter_live().count());

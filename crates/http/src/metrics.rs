@@ -349,6 +349,12 @@ impl Metrics {
             Unit::Seconds,
             ConstHistogram(counters.publish_latency),
         );
+        registry.register_with_unit(
+            "lock_hold",
+            "Time for which an event or a request has held the state's lock, which every other one needs",
+            Unit::Seconds,
+            ConstHistogram(node.get_lock_hold_times()),
+        );
         register_pool_metrics(&mut registry, node);
         let retractions = Family::<_, Gauge<u64, AtomicU64>>::default();
         for warning in status.channel_warnings {

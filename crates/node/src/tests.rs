@@ -106,9 +106,6 @@ impl StorageHost for RecordingHost {
     fn get_file(&self, _: &PayloadId) -> Option<BlobFile> {
         None
     }
-    fn list_records(&self) -> Option<Vec<Record>> {
-        None
-    }
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
         (Vec::new(), records)
     }

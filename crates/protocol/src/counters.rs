@@ -41,3 +41,10 @@ pub struct LatencyHistogram {
     pub counts: [u64; LATENCY_BOUNDS.len()],
     pub sum: Duration,
 }
+
+impl LatencyHistogram {
+    pub fn add_sample(&mut self, latency: Duration) {
+        self.sum += latency;
+        self.counts[LATENCY_BOUNDS.partition_point(|bound| *bound < latency.as_secs_f64())] += 1;
+    }
+}

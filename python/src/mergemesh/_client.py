@@ -601,10 +601,25 @@ class Client:
         return VersionDiff.from_json(self._run_command("diff", pool, from_version, to_version))
 
     def list_contributions(
-        self, pool: str, *, sort: Literal["id", "norm"] = "id"
+        self,
+        pool: str,
+        *,
+        sort: Literal["id", "norm"] = "id",
+        all: bool = False,
+        team: str | None = None,
+        slot: str | None = None,
+        state: Literal["pending", "live", "inactive", "replaced", "retracted"] | None = None,
+        since: datetime | None = None,
     ) -> list[Contribution]:
-        """Return the contributions in the order of their ids, or with the highest norm first."""
-        entries = self._run_command("list", pool, sort=sort)["contributions"]
+        """Return the contributions in the order of their ids, or with the highest norm first.
+
+        Without `all` or `since`, it omits the replaced and retracted ones from before the latest
+        1,000 pushes.
+        """
+        time = since and since.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        entries = self._run_command(
+            "list", pool, sort=sort, all=all, team=team, slot=slot, state=state, since=time
+        )["contributions"]
         return [Contribution.from_json(entry) for entry in entries]
 
     def get_version(self, pool: str) -> Version:

@@ -6,6 +6,7 @@ import shutil
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -323,8 +324,10 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             )
             raise InvalidInputError("invalid_payload", message)
         if not self._options["stage"]:
-            entries = self._client.list_contributions(self._pool)
-            run_id.check_removals(entries, self._options["slot"], step)
+            slot = self._options["slot"]
+            start_time = datetime.fromtimestamp(run_id.start_time_ms // 1000, UTC)
+            entries = self._client.list_contributions(self._pool, slot=slot, since=start_time)
+            run_id.check_removals(entries, slot, step)
 
     def _submit_push(
         self,

@@ -1,15 +1,15 @@
-//! `push`, `retract` and `list`.
+//! `push` and `retract`.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{
-    Args, ValueEnum,
+    Args,
     builder::{PossibleValuesParser, TypedValueParser},
 };
 use mergemesh_api::{
-    ApiError, ContributionEntry, ContributionPage, ContributionState, ErrorCode, PushParameters,
-    PushResponse, WaitParameters,
+    ApiError, ContributionEntry, ContributionState, ErrorCode, PushParameters, PushResponse,
+    WaitParameters,
 };
 use mergemesh_client::Client;
 use mergemesh_codec::Codec;
@@ -22,7 +22,7 @@ use super::{
     slots::{format_outcome, select_condition},
     teams::{format_kept_versions, format_other_pools},
     upload::{PoolState, PushInput, PushedInput, format_report, push_input},
-    versions::{create_table, format_time},
+    versions::format_time,
     wait::WaitArguments,
 };
 use crate::{
@@ -183,29 +183,6 @@ pub async fn retract_contribution(
     rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " "), "regions" => join_values(&retracted.replica_regions, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };
     wait.finish_write(client, &pool, write, (retracted, rows), output).await
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum SortKey {
-    Id,
-    /// The highest L2 norm first
-    Norm,
-}
-
-pub async fn list_contributions(
-    client: &Client,
-    pool: &str,
-    sort: SortKey,
-    output: Output,
-) -> Result<()> {
-    let mut contributions = client.list_contributions(&resolve_pool(client, pool).await?).await?;
-    if sort == SortKey::Norm {
-        let get_norm = |entry: &ContributionEntry| entry.norm.map_or(-1.0, f32::from);
-        contributions.sort_by(|left, right| get_norm(right).total_cmp(&get_norm(left)));
-    }
-    let rows =
-        create_table(&CONTRIBUTION_HEADER, contributions.iter().map(format_contribution_row));
-    output.print_result(&ContributionPage { contributions, next_cursor: None }, rows)
 }
 
 pub const CONTRIBUTION_HEADER: [&str; 10] =

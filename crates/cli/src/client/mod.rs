@@ -9,6 +9,7 @@ mod contributions;
 mod fleet;
 mod followed_pool;
 mod freshness;
+mod listing;
 pub mod lockfile;
 mod norm;
 pub mod parent;
@@ -98,12 +99,7 @@ pub enum ClientCommand {
     /// List a pool's channels
     Channels { pool: String },
     /// List a pool's contributions
-    List {
-        pool: String,
-        /// The order of the rows
-        #[arg(long, value_name = "KEY", default_value = "id")]
-        sort: contributions::SortKey,
-    },
+    List(listing::ListArguments),
     #[command(flatten)]
     Version(versions::VersionCommand),
     /// Manage the fleet
@@ -154,8 +150,8 @@ pub async fn run_command(
             annotations::annotate_version(client, arguments, output).await
         }
         ClientCommand::Channels { pool } => channels::list_channels(client, &pool, output).await,
-        ClientCommand::List { pool, sort } => {
-            contributions::list_contributions(client, &pool, sort, output).await
+        ClientCommand::List(arguments) => {
+            listing::list_contributions(client, arguments, output).await
         }
         ClientCommand::Version(command) => versions::run_command(client, command, output).await,
         ClientCommand::Fleet(command) => fleet::run_command(client, command, output).await,

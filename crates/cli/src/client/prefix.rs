@@ -101,8 +101,11 @@ pub async fn resolve_contribution(client: &Client, pool: &PoolAddress, text: &st
         _ => client.clone(),
     };
     // Listings are in id order, so the matches are at the start of the page.
-    let page =
-        PageParameters { cursor: compute_prefix_cursor(text), limit: Some(MAX_LISTED_MATCHES) };
+    let page = PageParameters {
+        cursor: compute_prefix_cursor(text),
+        limit: Some(MAX_LISTED_MATCHES),
+        ..Default::default()
+    };
     look_up_prefix(client, async |client| {
         let entries = client.get_contribution_page(pool, &page).await?.contributions;
         let ids = entries.iter().map(|entry| entry.contribution_id);

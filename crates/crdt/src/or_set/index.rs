@@ -43,8 +43,8 @@ pub(super) struct Index {
     /// The contribution ids of the latest adds, by the sort keys of their records.
     pub recent_adds: BTreeMap<(u64, Hash), Hash>,
     pub retracted_ids: SortedSet<ShortId>,
-    /// By each team that has pushed them.
-    pub team_retracted_ids: BTreeMap<String, SortedSet<ShortId>>,
+    /// The contributions that each team has pushed.
+    pub team_ids: BTreeMap<String, SortedSet<ShortId>>,
     /// The timestamps and the contribution ids of the latest retractions, which a rollback names.
     pub recent_retractions: BTreeSet<(u64, Hash)>,
 }
@@ -108,13 +108,6 @@ impl Index {
         }
     }
 
-    pub fn insert_retracted_id(&mut self, id: &Hash, teams: impl Iterator<Item = String>) {
-        self.retracted_ids.insert(get_short_id(id));
-        teams.for_each(|team| {
-            self.team_retracted_ids.entry(team).or_default().insert(get_short_id(id))
-        });
-    }
-
     pub fn insert_retraction(&mut self, record: &Record, contribution_id: Hash) {
         self.recent_retractions.insert((record.get_timestamp_ms(), contribution_id));
         if self.recent_retractions.len() > MAX_NAMED_WRITE_COUNT {
@@ -122,7 +115,8 @@ impl Index {
         }
     }
 
-    pub fn insert_add(&mut self, record: &Record, contribution_id: Hash) {
+    pub fn insert_add(&mut self, record: &Record, team: &str, contribution_id: Hash) {
+        self.team_ids.entry(team.to_owned()).or_default().insert(get_short_id(&contribution_id));
         self.recent_adds.insert(record.get_sort_key(), contribution_id);
         if self.recent_adds.len() > RECENT_ADD_COUNT {
             self.recent_adds.pop_first();

@@ -74,7 +74,7 @@ impl OrSet {
         if has_older_retractions {
             ids.extend(self.index.recent_retractions.iter().map(|(_, id)| id));
         } else {
-            ids.extend(self.iter_retracted_tags(None, None).map(|(id, _)| id));
+            ids.extend(self.iter_retracted_ids());
         }
         let tags = ids.iter().filter_map(|id| {
             let tag = self.get_tag(id)?;

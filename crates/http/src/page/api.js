@@ -63,16 +63,27 @@ export async function fetchNotReadyReason() {
   }
 }
 
-// Returns every contribution by its id, the latest push first.
-export async function fetchContributions(pool) {
-  let [entries, cursor] = [[], null];
-  do {
-    const page = await fetchJson(getPoolPath(pool, "contributions"), {
-      limit: MAX_PAGE_LIMIT,
-      cursor,
-    });
+const RECENT_PUSH_COUNT = 1000;
+const MAX_ID_MATCH_COUNT = 10;
+
+// Returns by id, the latest push first: the current contributions, those of the latest pushes, and those
+// whose id starts with `idPrefix`.
+export async function fetchContributions(pool, idPrefix) {
+  const fetchPage = (parameters) => fetchJson(getPoolPath(pool, "contributions"), parameters);
+  const recent = await fetchPage({ scope: "recent", limit: RECENT_PUSH_COUNT });
+  const isTruncated = Boolean(recent.next_cursor);
+  let [entries, cursor, hasMore] = [recent.contributions, null, isTruncated];
+  while (hasMore) {
+    const page = await fetchPage({ scope: "current", limit: MAX_PAGE_LIMIT, cursor });
     [entries, cursor] = [entries.concat(page.contributions), page.next_cursor];
-  } while (cursor);
+    hasMore = Boolean(cursor);
+  }
+  if (isTruncated && idPrefix) {
+    const start = BigInt(`0x${idPrefix.padEnd(64, "0")}`);
+    cursor = start > 0n ? (start - 1n).toString(16).padStart(64, "0") : null;
+    const { contributions } = await fetchPage({ limit: MAX_ID_MATCH_COUNT, cursor });
+    entries = entries.concat(contributions.filter((it) => it.contribution_id.startsWith(idPrefix)));
+  }
   entries.sort((left, right) => right.pushed_at_ms - left.pushed_at_ms);
-  return new Map(entries.map((entry) => [entry.contribution_id, entry]));
+  return { entries: new Map(entries.map((entry) => [entry.contribution_id, entry])), isTruncated };
 }

@@ -21,6 +21,9 @@ const PAGE_SIZE = 100;
 const MIN_INTERVAL_MS = 5000;
 const INTERVAL_PER_ENTRY_MS = 2;
 
+const TRUNCATION_NOTE =
+  "Older replaced and retracted contributions are omitted. Search for one by its id, or use mergemesh list --all.";
+
 const listSlots = (entry) => [entry.slot, ...(entry.other_slots ?? [])].filter(Boolean);
 
 const COLUMNS = [
@@ -53,12 +56,14 @@ function createPredicate(term) {
     [entry.label, ...listSlots(entry), ...entry.owners].some((value) => normalizeText(value ?? "").includes(text));
 }
 
-export function watchContributions(poller, pool) {
-  const getInterval = (entries) => Math.max(MIN_INTERVAL_MS, entries.size * INTERVAL_PER_ENTRY_MS);
-  return poller.watchResource(`contributions ${pool}`, () => fetchContributions(pool), getInterval);
+// `id` is the start of an id that the listing includes, however old it is.
+export function watchContributions(poller, pool, id = "") {
+  const getInterval = ({ entries }) => Math.max(MIN_INTERVAL_MS, entries.size * INTERVAL_PER_ENTRY_MS);
+  const load = () => fetchContributions(pool, id);
+  return poller.watchResource(`contributions ${pool} ${id}`, load, getInterval);
 }
 
-function createResults({ value: entries, loadTime }, route) {
+function createResults({ value: { entries, isTruncated }, loadTime }, route) {
   const predicates = route.query.split(/\s+/).filter(Boolean).map(createPredicate);
   const matches = [...entries.values()].filter((entry) =>
     predicates.every((isMatch) => isMatch(entry)),
@@ -69,6 +74,7 @@ function createResults({ value: entries, loadTime }, route) {
   const counts = `${matches.length} of ${formatCount(entries.size, "contribution")}`;
   return [
     createNote(`${counts}, page ${page} of ${pageCount}. `, `Listed at ${formatTime(loadTime)}.`),
+    ...(isTruncated ? [createNote(TRUNCATION_NOTE)] : []),
     createTable(COLUMNS, rows, (entry) => entry.contribution_id),
     createPager(
       ["Newer", page > 1 && { ...route, page: page - 1 }],
@@ -78,7 +84,9 @@ function createResults({ value: entries, loadTime }, route) {
 }
 
 export function createContributionView({ poller, route }) {
-  const listing = watchContributions(poller, route.pool);
+  const terms = normalizeText(route.query).split(/\s+/);
+  const id = terms.find((term) => /^[0-9a-f]{6,64}$/.test(term));
+  const listing = watchContributions(poller, route.pool, id);
   return createSection(
     "contributions",
     "Contributions",

@@ -90,7 +90,7 @@ export function createHistoryView({ poller, route }) {
   const parameters = { details: true, limit: PAGE_SIZE, cursor, prefix };
   const load = () => fetchJson(getPoolPath(pool, "log"), parameters);
   const log = poller.watchResource(`log ${pool} ${cursor} ${query}`, load).value;
-  const entries = watchContributions(poller, pool).value;
+  const entries = watchContributions(poller, pool).value?.entries;
   const createContent = () =>
     prefix && log.versions.length === 0
       ? createFleetSearch(poller, pool, prefix)

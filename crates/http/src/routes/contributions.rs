@@ -96,7 +96,7 @@ pub async fn find_duplicate(
     Ok(Json(state.node.find_duplicate(&pool, &principal, parameters).await?))
 }
 
-/// List a pool's contributions, ordered by id
+/// List a pool's contributions
 #[utoipa::path(
     get, path = "/v1/pools/{pool}/contributions", params(PoolPath, PageParameters),
     responses((status = 200, description = "One page", body = ContributionPage)),

@@ -228,10 +228,6 @@ impl StorageHost for DriverHandle {
         self.call_driver(|driver| Some(driver.read_state().core.is_caught_up())).unwrap_or(true)
     }
 
-    fn list_records(&self) -> Option<Vec<Record>> {
-        self.read_core(|core| Some(core.get_records().iter().collect()))
-    }
-
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
         self.read_core(|core| core.partition_removals(records))
     }

@@ -22,8 +22,8 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    Config, Core, Event, Identity, LinkId, Now, QueryId, QueryResult, ReplayedRecords, RequestId,
-    RestoredState, RetentionConfig, WriteAck, WriteError,
+    Config, Core, Event, Identity, LatencyHistogram, LinkId, Now, QueryId, QueryResult,
+    ReplayedRecords, RequestId, RestoredState, RetentionConfig, WriteAck, WriteError,
 };
 use mergemesh_types::Hash;
 use tokio::{
@@ -61,6 +61,9 @@ static LOCK_ATTEMPT_COUNT: LazyLock<usize> = LazyLock::new(|| {
     if std::thread::available_parallelism().is_ok_and(|count| count.get() > 1) { 100 } else { 0 }
 });
 
+/// A shorter hold of the lock has derived too few entries from old records to be worth a check.
+const LONG_HOLD_TIME: Duration = Duration::from_micros(500);
+
 /// Starts to compute the answer to a question of the fleet. It is called with the state locked.
 type QueryHandler = Box<dyn Fn(QueryId, Vec<u8>) + Send + Sync>;
 
@@ -88,6 +91,7 @@ pub(crate) struct Driver {
 pub(crate) struct State {
     pub core: Core,
     pub pools: HashMap<Hash, PoolVersions>,
+    pub lock_hold_times: LatencyHistogram,
     links: HashMap<LinkId, LinkHandle>,
     write_waiters: HashMap<RequestId, oneshot::Sender<Result<WriteAck, WriteError>>>,
     refresh_waiters: HashMap<RequestId, oneshot::Sender<()>>,
@@ -113,6 +117,7 @@ struct StateGuard<'a> {
     /// `None` only during the drop.
     state: Option<MutexGuard<'a, State>>,
     driver: &'a Driver,
+    lock_time: Instant,
     _wakeups: DeferredWakeups,
 }
 
@@ -135,6 +140,12 @@ impl Drop for StateGuard<'_> {
         let (message_wakers, chunk_wakers) =
             (take(&mut self.message_wakers), take(&mut self.chunk_wakers));
         let met_signals = take(&mut self.met_signals);
+        let mut hold_time = self.lock_time.elapsed();
+        if hold_time > LONG_HOLD_TIME {
+            self.core.limit_history_cache();
+            hold_time = self.lock_time.elapsed();
+        }
+        self.lock_hold_times.add_sample(hold_time);
         self.state = None;
         if message_wakers.len() > 1 && transport::is_bulk_thread() {
             // One task wakes the others on their own runtime, which costs one thread switch in all.
@@ -226,6 +237,7 @@ impl Driver {
             core,
             links: HashMap::new(),
             pools: HashMap::new(),
+            lock_hold_times: LatencyHistogram::default(),
             write_waiters: HashMap::new(),
             refresh_waiters: HashMap::new(),
             revocation_count: watch::Sender::new(0),
@@ -333,7 +345,12 @@ impl Driver {
         // A panic may have left the state inconsistent, and a restart recovers from the disk.
         let state =
             state.or_else(|| self.state.lock().ok()).unwrap_or_else(|| std::process::abort());
-        StateGuard { state: Some(state), driver: self, _wakeups: DeferredWakeups::start() }
+        StateGuard {
+            state: Some(state),
+            driver: self,
+            lock_time: Instant::now(),
+            _wakeups: DeferredWakeups::start(),
+        }
     }
 
     async fn run_timer(self: Arc<Self>) {

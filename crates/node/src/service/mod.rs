@@ -94,6 +94,10 @@ fn describe_missing_pool(address: &PoolAddress) -> ApiError {
 }
 
 impl Node {
+    pub fn get_lock_hold_times(&self) -> crate::LatencyHistogram {
+        self.read_state().lock_hold_times
+    }
+
     fn read_state(&self) -> impl Deref<Target = State> {
         self.0.driver.read_state()
     }

@@ -61,8 +61,6 @@ pub(crate) trait StorageHost: EventSink {
     /// Makes the blob held, or returns it if it is held already.
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
     fn is_caught_up(&self) -> bool;
-    /// Returns every stored record, or `None` once the node is dropped.
-    fn list_records(&self) -> Option<Vec<Record>>;
     /// Returns the records that may use the reserve, and the others.
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>);
     /// Updates the reserve's target, and returns `None` if `file` must leave the space to a write.

@@ -144,6 +144,11 @@ impl Core {
         self.advance_refreshes();
     }
 
+    /// Evicts what reads have derived from old records, if that exceeds the cache. Each tick does too.
+    pub fn limit_history_cache(&mut self) {
+        self.records.limit_cache();
+    }
+
     /// Returns the number that the probes of every later refresh exceed.
     pub fn get_last_probe_number(&self) -> u64 {
         self.peers.get_links().get_last_probe_number()

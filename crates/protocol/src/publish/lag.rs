@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use mergemesh_crdt::AppliedWrite;
 use mergemesh_types::Hash;
 
-use crate::{LATENCY_BOUNDS, LatencyHistogram};
+use crate::LatencyHistogram;
 
 /// One pool's writes that its published version does not reflect.
 #[derive(Default)]
@@ -41,10 +41,7 @@ impl UnpublishedWrites {
         histogram: &mut LatencyHistogram,
     ) {
         for (_, (_, time)) in self.writes.extract_if(.., |id, write| write.0 == is_published(id)) {
-            let latency = now - time;
-            histogram.sum += latency;
-            histogram.counts
-                [LATENCY_BOUNDS.partition_point(|bound| *bound < latency.as_secs_f64())] += 1;
+            histogram.add_sample(now - time);
         }
     }
 

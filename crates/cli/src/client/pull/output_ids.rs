@@ -38,7 +38,8 @@ impl Pull<'_> {
             return Ok(manifest.list_ids());
         }
         let log = ProgressLog::read_file(&self.target.model_path)?;
-        let entries = self.client.list_contributions(&self.pool).await?.into_iter();
+        let entries =
+            self.client.list_contributions(&self.pool, Default::default()).await?.into_iter();
         let ids = entries.map(|entry| entry.contribution_id);
         Ok(ids.filter(|id| log.get_sequence(&id.to_string()).is_none()).collect())
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use mergemesh_api::{
-    ApiError, ContributionEntry, ContributionPage, ContributionState, DEFAULT_PAGE_LIMIT,
-    ErrorCode, IdList, PageParameters, PoolAddress, RemovalList, RemovalParameters,
+    ApiError, ContributionEntry, ContributionState, ErrorCode, IdList, PoolAddress, RemovalList,
+    RemovalParameters,
 };
 use mergemesh_crdt::{Add, Membership, OrSet, SlotKey, SlotOrder, Status, Tag};
 use mergemesh_protocol::{Core, WriteError};
@@ -13,8 +13,7 @@ use mergemesh_types::{Hash, PayloadId};
 use crate::{
     Node,
     service::{
-        contributions::slots::convert_status, convert_write_error, describe_missing_pool,
-        pools::listing::get_pool,
+        contributions::slots::convert_status, convert_write_error, pools::listing::get_pool,
     },
 };
 
@@ -163,34 +162,5 @@ impl Node {
             }
             result => result,
         }
-    }
-
-    pub async fn list_contributions(
-        &self,
-        address: &PoolAddress,
-        page: PageParameters,
-    ) -> Result<ContributionPage, ApiError> {
-        let limit = page.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
-        let list_ids = |core: &Core| {
-            let (pool_id, pool) = get_pool(core, address)?;
-            let tags = pool.contributions.iter_tags(page.cursor).filter(|(_, tag)| tag.has_add());
-            Ok((pool_id, Vec::from_iter(tags.map(|(id, _)| *id).take(limit.saturating_add(1)))))
-        };
-        let (pool_id, mut ids) = self.look_up_with_refresh(list_ids).await?;
-        let has_more = ids.len() > limit;
-        ids.truncate(limit);
-        let contributions = self
-            .map_in_batches(pool_id, &ids, |core, set, id| {
-                create_entry(core, set, id, set.get_tag(id)?)
-            })
-            .await;
-        // Only a purge removes entries, and a shortened page would look complete.
-        if contributions.len() < ids.len() {
-            return Err(describe_missing_pool(address));
-        }
-        Ok(ContributionPage {
-            contributions,
-            next_cursor: ids.last().copied().filter(|_| has_more),
-        })
     }
 }

@@ -3,6 +3,7 @@
 pub(super) mod duplicates;
 pub(super) mod lineage;
 pub(super) mod listing;
+mod pages;
 mod plausibility;
 pub(super) mod push;
 pub(crate) mod retries;

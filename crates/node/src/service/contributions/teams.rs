@@ -13,7 +13,8 @@ use mergemesh_types::{Hash, PayloadId};
 use crate::{
     Node,
     service::{
-        contributions::retries::convert_retry_error, list_pool_addresses, writes::create_requester,
+        contributions::retries::convert_retry_error, describe_missing_pool, list_pool_addresses,
+        writes::create_requester,
     },
 };
 
@@ -76,10 +77,22 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         self.refresh_heads().await?;
         let is_admin = create_requester(principal).is_admin;
-        let ids: Vec<_> = self.read_set(address, &pool_id, |set| match action {
-            TeamAction::Deactivate if !is_admin => set.iter_live_ids().copied().collect(),
-            _ => set.iter_tags(None).map(|(id, _)| *id).collect(),
-        })?;
+        let mut ids = Vec::new();
+        if action == TeamAction::Deactivate && !is_admin {
+            ids = self.read_set(address, &pool_id, |set| set.iter_live_ids().copied().collect())?;
+        } else {
+            let read_batch = |core: &Core, count| {
+                let pool = core
+                    .get_pools()
+                    .get_pool(&pool_id)
+                    .ok_or_else(|| describe_missing_pool(address))?;
+                let (tags, previous_count) =
+                    (pool.contributions.iter_team_tags(team, ids.last().copied()), ids.len());
+                ids.extend(tags.map(|(id, _)| *id).take(count));
+                Ok(ids.len() > previous_count)
+            };
+            self.scan_in_batches(usize::MAX, read_batch).await?;
+        }
         let is_removable =
             |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
         let describe = |core: &Core, set: &OrSet, id: &Hash| {

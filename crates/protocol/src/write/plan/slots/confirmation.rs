@@ -23,7 +23,7 @@ impl SlotPlanner<'_> {
     /// Confirms the retractions of the contributions that `team` has pushed.
     pub(super) fn confirm_team_retractions(&mut self, team: &str) {
         let set = self.set;
-        let groups = set.iter_retracted_tags(Some(team), None).map(|(_, tag)| {
+        let groups = set.iter_retracted_team_tags(team).map(|tag| {
             let restriction = set.get_restriction(&tag.payload_hash, tag.revision);
             restriction.into_iter().chain(set.list_retractions(tag)).collect()
         });
