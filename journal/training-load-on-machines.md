@@ -5,3 +5,23 @@
 [The design](training-load-design.md) was chosen on `train-local`, where a node has one core and 30 MB/s. `train` has 8 times the model, cores and link, and 16 such nodes fit on no one machine.
 Does each stage of a write scale with them, or does one that uses a single thread or a single connection now take 8 times as long? And why is `storm-1gb` slow, whose nodes merged locally?
 The smallest cluster that answers this is the benchmark's own: 16 nodes and 8 clients' machines, with 8 cores each.
+
+## Result at `c7e53012`
+
+One run of each benchmark, with `--history-records 2000` and `deploy/sysctl.conf`, on AMD EPYC virtual machines with AVX-512 and 24 GB of free disk. Traffic went through tunnels on the
+machines' own cores, and the host of one node took 30 to 40% of its CPU time. No check of the history failed; the reference fold was skipped.
+
+| | `train`, seed 918273 | `storm-1gb`, seed 5512877 |
+|---|---|---|
+| Writes; median probed link | 102; 356 MB/s | 250; 252 MB/s |
+| Time to fleet, p50 / p99, s | 7.5 / 39.8 | 3.8 / 25.2 |
+| Its limit | 3.4 / 8.7 | 3.4 / 5.2 |
+| Retractions, p50 / maximum, s | 4.1 / 9.0 | 1.7 / 3.5 |
+| CPU s for a write on the median node; for a checkpoint in the client | 13.3; 11.5 | 4.7; 2.5 |
+
+So the stages did not scale, for four causes that `train-local` hides:
+
+- **Rebases took 43% of the nodes' CPU time.** With retention at its limit, nearly every checkpoint caused one, of about 13 CPU s. The disks of `train-local` never fill. Merges also failed 8 times on a payload that had just been evicted.
+- **Large payloads moved at about 60 MB/s.** A push of 770 MB uploaded for 13 s, against a floor of 2.5 s.
+- **A member of the far region fell out of step with its cell** in a sweep. One version took it 15 s and 174 stripes, against its usual 2 s and 35.
+- **In `storm-1gb` no node shared a merge.** Local merges took 3 of 8 cores, and two nodes in turn fell behind, to 12 to 16 s for a version while the median node took 2 s.
