@@ -82,8 +82,8 @@ struct UnsettledSlot {
     /// Whether the winner's payload has been missing since a rollback arrived. A rollback has no
     /// write for a slot that already selects its target's contribution, and must wait for that too.
     precedes_rollback: bool,
-    /// Whether `next` depends on [`Slots::is_served_by`], which any publication can change.
-    has_deactivated_value: bool,
+    /// Whether the decision depends on [`Slots::is_served_by`], which any publication can change.
+    depends_on_publication: bool,
     /// The contributions that the node fetches for the slot, even if they have been replaced.
     missing: Vec<MissingContribution>,
     /// See [`SlotBacklog::is_outpaced`].
@@ -326,7 +326,7 @@ impl Slots {
         // A blocker that only a first version has ends here.
         let keys = job_values.into_keys().chain(self.blockers.keys().cloned());
         let keys = keys.chain(omissions.into_iter().map(|(key, _)| key));
-        let dependent = self.unsettled.iter().filter(|(_, slot)| slot.has_deactivated_value);
+        let dependent = self.unsettled.iter().filter(|(_, slot)| slot.depends_on_publication);
         let keys = keys.chain(dependent.map(|(key, _)| key.clone()));
         self.update_slots(view, keys.collect());
     }
@@ -465,11 +465,11 @@ impl Slots {
         });
         let slot = &self.unsettled[key];
         // A deactivation after a replacement keeps a payload, so it ends no wait for the successor.
-        let mut has_deactivated_value = false;
+        let mut depends_on_publication = false;
         let mut get_state = |id, order, start_time| {
             let is_served = || self.is_served_by(view.set, key, id, order);
             let is_deactivated = view.is_deactivated_in_slot(key, &id);
-            has_deactivated_value |= is_deactivated;
+            depends_on_publication |= is_deactivated;
             if is_deactivated && (is_winner_unavailable || !is_served()) {
                 return ContributionState::Retracted;
             }
@@ -494,7 +494,18 @@ impl Slots {
             last_version: self.get_last_version(slot),
             is_rollback_blocked,
         };
-        let decision = select_value(input);
+        let mut decision = select_value(input);
+        let skipped = history.iter().zip(&values).take(decision.index.unwrap_or(values.len()));
+        for ((value, _), _) in skipped.filter(|(_, it)| it.is_pending_rollback && self.is_serving) {
+            if let Some(id) = value.get_id().filter(|id| lacks_move(view.set, key, &history, *id)) {
+                depends_on_publication = true;
+                if slot.published.get_id() != Some(id)
+                    && self.is_served_by(view.set, key, id, value.order)
+                {
+                    decision.blocker.get_or_insert(Blocker::Rollback);
+                }
+            }
+        }
         let reached = decision.index.map_or(slot.published, |index| history[index].0);
         // An empty slot does not return to the order of an earlier deactivation, or the
         // contributions after that could appear once it has been served empty.
@@ -558,9 +569,24 @@ impl Slots {
         self.affected_ids.extend(slot.next.get_id().into_iter().chain(next.get_id()));
         let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
         (slot.next, slot.missing, slot.precedes_rollback) = (next, missing, precedes_rollback);
-        slot.has_deactivated_value = has_deactivated_value;
+        slot.depends_on_publication = depends_on_publication;
         slot.is_outpaced = oldest_index.is_some_and(|index| index >= 2);
     }
+}
+
+/// Returns whether `id` is a plain push that has left its implicit slot only through rollbacks of the
+/// slot `key`. While those wait, no slot can show it, and its move to the slot has not arrived.
+fn lacks_move(set: &OrSet, key: &SlotKey, history: &[(Value, bool)], id: Hash) -> bool {
+    let implicit_key = SlotKey::for_implicit(key.team.clone(), id);
+    *key != implicit_key
+        && !set.is_retracted(&id)
+        && set.get_head_write(&implicit_key).is_none()
+        && set.list_slots(&id) == BTreeSet::from([implicit_key, key.clone()])
+        && set
+            .list_recent_writes(key)
+            .iter()
+            .all(|applied| set.is_rollback(applied.batch) || applied.write.previous_id != Some(id))
+        && history.iter().all(|(value, is_rollback)| *is_rollback || value.get_id() != Some(id))
 }
 
 fn set_membership(keys: &mut BTreeSet<SlotKey>, key: &SlotKey, is_member: bool) {

@@ -580,6 +580,45 @@ fn a_plain_push_that_is_moved_replaced_and_deactivated_at_once_stays_until_its_s
 }
 
 #[test]
+fn a_waiting_rollback_drops_no_plain_push_whose_move_has_not_arrived() {
+    // The slot `a` has contribution 1, and the slot `c` is new.
+    for (name, other_numbers) in [("a", &[][..]), ("c", &[1])] {
+        let mut node = Node::new();
+        node.model.states.extend([(3, Held), (4, Held), (5, Pending)]);
+        node.apply_record(&create_add_record(node.pool_id, create_payload(3)));
+        let replacement =
+            create_slot_records(&node.pools, node.pool_id, &[("b", create_payload(4))]);
+        replacement.iter().for_each(|record| node.apply_record(record));
+        assert_eq!(node.publish_version().map(Vec::from_iter), Some(vec![1, 3, 4]));
+        node.model.states.insert(2, Pending);
+        node.slots.update_contribution(get_view!(node), &get_id(2));
+
+        let mut entry_node = node.clone();
+        let moves = create_slot_records(&node.pools, node.pool_id, &[(name, create_payload(3))]);
+        moves.iter().for_each(|record| entry_node.apply_record(record));
+        let later =
+            create_slot_records(&entry_node.pools, node.pool_id, &[(name, create_payload(5))]);
+        later.iter().for_each(|record| entry_node.apply_record(record));
+        let writes = [(name, 3), ("b", 2)].map(|(name, number)| {
+            let key = SlotKey { team: "t".into(), name: SlotName::Named(name.into()) };
+            let set = get_view!(entry_node).set;
+            set.create_minor_write(key, SlotAction::Select, get_id(number), Weight::ONE)
+        });
+        let parts = split_batch(node.pool_id, derive_rollback_id(Hash::default()), writes.into());
+        node.apply_record(&Record::new(1, &Operation::WriteSlots(parts[0].clone())));
+        assert_eq!(node.publish_version(), None, "{name}");
+
+        moves.iter().for_each(|record| node.apply_record(record));
+        let version = node.publish_version().map(Vec::from_iter);
+        assert_eq!(version, Some([other_numbers, &[3, 4]].concat()), "{name}");
+        node.model.states.insert(2, Held);
+        node.slots.update_contribution(get_view!(node), &get_id(2));
+        let version = node.publish_version().map(Vec::from_iter);
+        assert_eq!(version, Some([other_numbers, &[2, 3]].concat()), "{name}");
+    }
+}
+
+#[test]
 fn a_deactivated_contribution_that_another_slot_has_served_does_not_enter_a_slot() {
     let mut node = Node::new();
     node.model.states.insert(9, Pending);
