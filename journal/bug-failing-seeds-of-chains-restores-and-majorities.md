@@ -56,3 +56,27 @@ A link that opened after the announcement got the node's entry in `Members`, whi
 The entry now takes the same path as every other, and a sample omits stopped members.
 
 Test: `a_link_that_opens_after_the_announcement_gets_the_count_of_remembered_members`.
+
+## 841140 with `--sharing`, on `c7e53012`: a waiting rollback dropped a plain push
+
+This one was a wrong version. A node served a plain push, and missed the records that moved it to a slot and replaced it there. It then stored a rollback that selects it in that slot.
+Any such write ends the push's implicit slot, but the rollback waited for the missed records. So no slot showed the push, and the node started a version without it.
+
+| Option | Result |
+|---|---|
+| The push stands in as the slot's predecessor | Not built. If the slot has a contribution, the node cannot tell whether the missed move precedes it |
+| The implicit slot stays until the rollback is published | Not built. It delays nothing, but a version's slots and the oracle would have to follow it |
+| No version until the move arrives or the rollback is published (chosen) | It delays the pool's other writes on that node, which the README lists |
+
+Test: `a_waiting_rollback_drops_no_plain_push_whose_move_has_not_arrived`.
+
+## 741000181 with `--chains`: the oracle expected a retracted link to be repaired
+
+A pool's base was lost, so a node's chained link could not be decoded. Peers had that link in its canonical form, and the oracle therefore counted the node's transfer as a leak.
+But the link was retracted, and `RetractedLinkWithheld` forbids them to send it. For such a link, only the node's own copy now counts.
+
+## Open
+
+- 840090 is a cold start during an upgrade, with two new nodes whose clocks are behind. The unconfirmed guess: wire 5 cannot say that they have replaced their predecessors, and the inference needs a higher incarnation.
+- 841079 with `--sharing`, on `c7e53012`: one shared merge ran for over 5 s, during which a peer lost power and a second partition began. It is not diagnosed, and has since taken another course.
+- 742000039: a node keeps 2.4 MB that the oracle counts against its limit of 2 MB. It is not diagnosed.

@@ -383,3 +383,15 @@ fn generate_scenario(seed: u64, is_sharing: bool) -> Scenario {
     }
     scenario
 }
+
+/// The README's known issues describe these.
+#[test]
+fn the_seeds_of_open_bugs_still_fail() {
+    let cases = [(840_090, Check::Convergence), (742_000_039, Check::NoLeak)];
+    cases.into_par_iter().for_each(|(seed, check)| {
+        let mut scenario = generate_scenario(seed, false);
+        scenario.faults.retain(|fault| *fault != Fault::Termination);
+        let violation = run_scenario(scenario, None).err();
+        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
+    });
+}

@@ -14,7 +14,7 @@ const REVIEW_TIME: Duration = Duration::from_secs(1);
 const MAX_FINAL_LINK_COUNT: usize = 7;
 
 /// Returns whether a pool has retracted the payload, and no pool has any other use for it.
-fn is_retracted_everywhere(ledger: &Ledger, payload_hash: Hash) -> bool {
+pub(super) fn is_retracted_everywhere(ledger: &Ledger, payload_hash: Hash) -> bool {
     let pool_ids = || ledger.iter_definitions().map(|(pool_id, _)| pool_id);
     pool_ids().any(|pool_id| {
         let tag = Tag { pool_id, payload_hash, revision: 0 };
