@@ -219,10 +219,15 @@ impl Metrics {
             ),
             ("retained_bytes", "Removed payloads that can be evicted", internals.retained_size),
             ("disk_headroom_bytes", "Disk space that eviction keeps free", internals.headroom_size),
+            (
+                "model_memory_bytes",
+                "Models and their patches in memory",
+                internals.model_memory_size as u64,
+            ),
             ("accumulator_bytes", "Accumulators in memory", internals.accumulator_size as u64),
             (
                 "accumulator_limit_bytes",
-                "The value of --merge-memory",
+                "The part of --merge-memory that models leave",
                 internals.accumulator_limit as u64,
             ),
             (

@@ -12,7 +12,11 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::addresses::{AddressLock, allocate_addresses};
-pub use crate::{addresses::NodeAddresses, memory::compute_merge_memory};
+use crate::memory::compute_merge_memory;
+pub use crate::{
+    addresses::NodeAddresses,
+    memory::{MemorySettings, compute_available_memory},
+};
 
 /// A node catches up with 2 others, so each seed needs 2 other seeds.
 const MIN_SEED_COUNT: usize = 3;

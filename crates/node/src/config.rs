@@ -27,10 +27,10 @@ pub struct NodeConfig {
     pub io_threads: usize,
     /// The most bytes per second of chunks and stripes, in each direction.
     pub max_bandwidth: Option<NonZeroU64>,
+    /// The bytes of memory from which the node derives the limits of its models and downloads.
+    pub memory_limit: usize,
     /// The most bytes of accumulators that stay in memory, over all pools.
     pub merge_memory: usize,
-    /// The most bytes of large models that stay in memory instead of on disk, over all pools.
-    pub model_memory: usize,
     /// Whether every merge is shared, or none. Only tests and benchmarks override the measured choice.
     pub forced_sharing: Option<bool>,
     /// The most bytes of verified copies that concurrent downloads share.

@@ -239,7 +239,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         io_threads: 1,
         merge_memory: 512 << 20,
         forced_sharing: None,
-        model_memory: 0,
+        memory_limit: 1536 << 20,
         download_memory: 128 << 20,
         snapshot_interval: crate::DEFAULT_SNAPSHOT_INTERVAL,
         max_lag: None,

@@ -3,9 +3,6 @@
 //! encoded blob starts with its payload, its base and, if it is chained, its reference.
 
 mod copy;
-mod defects;
-mod memory;
-mod reuse;
 
 use std::{
     fs::{self, File},
@@ -21,7 +18,6 @@ use mergemesh_types::{
     get_chunk_range,
 };
 
-pub use self::memory::MemoryFile;
 use crate::{blob_store::UnsyncedFiles, pack::Pack, reserve::allocate_file};
 
 const HASH_SIZE: u64 = 32;
@@ -44,6 +40,21 @@ pub fn get_file_size(blob_size: u64) -> u64 {
 
 fn describe_corruption(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+/// Fails with [`io::ErrorKind::InvalidData`] unless `bytes`, chunk `index` of `blob`, have `expected_hash`.
+pub fn verify_chunk(
+    blob: BlobRef,
+    index: u32,
+    bytes: &[u8],
+    expected_hash: &Hash,
+) -> io::Result<()> {
+    if hash_chunk(blob.size, index, bytes) != *expected_hash
+        && !Defect::SkipReadVerification.is_active()
+    {
+        return Err(describe_corruption(format!("chunk {index} of blob {} is corrupt", blob.hash)));
+    }
+    Ok(())
 }
 
 fn read_trailer_entry(file: &File, offset: u64) -> io::Result<BlobRef> {
@@ -168,13 +179,11 @@ impl Drop for TemporaryPath {
 pub struct BlobWriter {
     pub(crate) file: File,
     pub(crate) blob_size: u64,
-    /// The mapping of `file`, if that is in memory.
-    memory: Option<Arc<MemoryFile>>,
 }
 
 impl BlobWriter {
     pub(crate) fn for_file(file: File, blob_size: u64) -> Self {
-        Self { file, blob_size, memory: None }
+        Self { file, blob_size }
     }
 
     /// Creates a file that is removed unless its [`TemporaryPath`] is kept.
@@ -219,16 +228,27 @@ impl BlobWriter {
 
     pub fn into_reader(self, blob_hash: Hash) -> io::Result<BlobReader> {
         let payload = BlobRef { hash: blob_hash, size: self.blob_size };
-        let reader = BlobReader::new(self.file, StoredBlob::for_payload(payload))?;
-        Ok(BlobReader { memory: self.memory, ..reader })
+        BlobReader::new(self.file, StoredBlob::for_payload(payload))
+    }
+
+    /// Takes the hashes of all chunks from the caller. Reads of those that the file lacks fail.
+    pub fn into_partial_reader(self, blob_hash: Hash, chunk_hashes: Vec<Hash>) -> BlobReader {
+        let blob = StoredBlob::for_payload(BlobRef { hash: blob_hash, size: self.blob_size });
+        BlobReader { chunk_hashes: chunk_hashes.into(), ..BlobReader::new_lazy(self.file, blob) }
+    }
+
+    /// Returns whether chunk `index` was written with `chunk_hash`, also for the overwritten blob.
+    pub fn has_chunk(&self, index: u32, chunk_hash: &Hash) -> bool {
+        read_chunk_hash(&self.file, self.blob_size, index).is_ok_and(|hash| hash == *chunk_hash)
+    }
+
+    pub fn append_unverified_chunk(&self, index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+        append_chunk(&self.file, self.blob_size, index, buffer)
     }
 }
 
 impl ChunkSink for BlobWriter {
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
-        if let Some(memory) = &self.memory {
-            return memory.write_chunk(index, bytes, chunk_hash);
-        }
         self.file.write_all_at(bytes, get_chunk_range(self.blob_size, index).start)?;
         self.file.write_all_at(&chunk_hash.0, get_hash_offset(self.blob_size, index))
     }
@@ -240,8 +260,6 @@ pub struct BlobReader {
     content: Content,
     blob: StoredBlob,
     chunk_hashes: OnceLock<Vec<Hash>>,
-    /// The mapping of its file, if that is in memory.
-    memory: Option<Arc<MemoryFile>>,
 }
 
 #[derive(Debug)]
@@ -259,10 +277,10 @@ impl BlobReader {
     }
 
     pub(crate) fn new_lazy(file: File, blob: StoredBlob) -> Self {
-        Self { content: Content::File(file), blob, chunk_hashes: OnceLock::new(), memory: None }
+        Self { content: Content::File(file), blob, chunk_hashes: OnceLock::new() }
     }
 
-    fn load_chunk_hashes(&self) -> io::Result<&[Hash]> {
+    pub fn load_chunk_hashes(&self) -> io::Result<&[Hash]> {
         if let Some(chunk_hashes) = self.chunk_hashes.get() {
             return Ok(chunk_hashes);
         }
@@ -278,12 +296,7 @@ impl BlobReader {
     }
 
     pub(crate) fn from_verified_bytes(bytes: Vec<u8>, blob: StoredBlob) -> Self {
-        Self {
-            content: Content::Memory(bytes),
-            blob,
-            chunk_hashes: vec![blob.hash].into(),
-            memory: None,
-        }
+        Self { content: Content::Memory(bytes), blob, chunk_hashes: vec![blob.hash].into() }
     }
 
     pub fn get_blob(&self) -> StoredBlob {
@@ -295,11 +308,16 @@ impl BlobReader {
         if let Content::File(file) = &self.content { Some(file) } else { None }
     }
 
-    /// Reads every chunk from the disk, and fails at the first that is corrupt.
-    pub fn verify(&self) -> io::Result<()> {
+    /// Makes the next reads use the disk.
+    pub fn evict_cached_pages(&self) {
         if let Content::File(file) = &self.content {
             crate::evict_stale_pages(file, 0..self.blob.size);
         }
+    }
+
+    /// Reads every chunk from the disk, and fails at the first that is corrupt.
+    pub fn verify(&self) -> io::Result<()> {
+        self.evict_cached_pages();
         let mut buffer = Vec::new();
         (0..count_chunks(self.blob.size))
             .try_for_each(|index| self.read_chunk(index, &mut buffer).map(drop))
@@ -322,14 +340,8 @@ impl ChunkSource for BlobReader {
                 return Ok(buffer);
             }
         }
-        if hash_chunk(self.blob.size, index, buffer) != *expected_hash
-            && !Defect::SkipReadVerification.is_active()
-        {
-            return Err(describe_corruption(format!(
-                "chunk {index} of blob {} is corrupt",
-                self.blob.hash
-            )));
-        }
+        let blob = BlobRef { hash: self.blob.hash, size: self.blob.size };
+        verify_chunk(blob, index, buffer, expected_hash)?;
         Ok(buffer)
     }
 

@@ -13,7 +13,7 @@ mod record_log;
 mod reserve;
 mod version_log;
 
-pub use blob_file::{BlobReader, BlobWriter, MemoryFile, TemporaryPath, get_file_size};
+pub use blob_file::{BlobReader, BlobWriter, TemporaryPath, get_file_size, verify_chunk};
 pub use blob_store::{BlobStore, PrefaultedPages, StoredFiles, Upload};
 pub use direct::evict_stale_pages;
 pub use directory::{DataDirectory, FORMAT_VERSION};

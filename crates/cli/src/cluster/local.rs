@@ -186,6 +186,7 @@ impl NodeSpawner<'_> {
                     bytes,
                     b"MERGEMESH_HUB_FILE_LIMIT"
                         | b"MERGEMESH_MAX_BANDWIDTH"
+                        | b"MERGEMESH_MEMORY_LIMIT"
                         | b"MERGEMESH_MERGE_MEMORY"
                         | b"MERGEMESH_RETENTION_PERCENT"
                         | b"MERGEMESH_VERSION_CACHE_MIB"
@@ -194,9 +195,10 @@ impl NodeSpawner<'_> {
                 command.env_remove(variable);
             }
         }
-        command.envs(
-            Some(layout.get_memory_variable()).filter(|(name, _)| std::env::var_os(name).is_none()),
-        );
+        let memory_variables = ["MERGEMESH_MEMORY_LIMIT", "MERGEMESH_MERGE_MEMORY"];
+        if memory_variables.iter().all(|name| std::env::var_os(name).is_none()) {
+            command.envs([layout.get_memory_variable()]);
+        }
         // A node prints nothing to standard output. Passing the lock there keeps the directory
         // locked until the last node has exited.
         command.stdin(self.child_pipe.try_clone()?).stdout(self.lock.try_clone()?);

@@ -16,7 +16,7 @@ use clap::Args;
 use mergemesh_api::{quote_text, validate_region_name};
 use mergemesh_auth::{ClusterKey, TokenAuthority};
 use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
-use mergemesh_launcher::compute_merge_memory;
+use mergemesh_launcher::{MemorySettings, compute_available_memory};
 use mergemesh_node::{
     DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
@@ -141,11 +141,11 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         retention_percent <= 100,
         "--retention-percent must be at most 100, got {retention_percent}"
     );
-    let default_merge_memory = compute_merge_memory(1);
-    let merge_memory = settings.merge_memory.unwrap_or(default_merge_memory);
-    // By default a quarter of the node's memory. A larger --merge-memory takes its excess from that.
-    let model_memory = (merge_memory.min(default_merge_memory) / 4 * 3)
-        .saturating_sub(merge_memory.saturating_sub(default_merge_memory));
+    let MemorySettings { memory_limit, merge_memory } = MemorySettings::resolve_defaults(
+        settings.memory_limit,
+        settings.merge_memory,
+        compute_available_memory(1),
+    )?;
     Ok(NodeConfig {
         retention_percent,
         replaced_retention: settings
@@ -169,10 +169,9 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
             .version_cache_mib
             .map_or(DEFAULT_VERSION_CACHE_SIZE, |size| u64::from(size) << 20),
         merge_memory: (merge_memory as usize) << 20,
-        model_memory: (model_memory as usize) << 20,
+        memory_limit: (memory_limit as usize) << 20,
         forced_sharing: settings.force_sharing,
-        // The kernel cannot reclaim this memory, and a larger --merge-memory leaves no more of it.
-        download_memory: ((merge_memory.min(default_merge_memory) as usize) << 20) / 4,
+        download_memory: ((memory_limit as usize) << 20) / 12,
         snapshot_interval: settings
             .checkpoint_interval
             .map_or(DEFAULT_SNAPSHOT_INTERVAL, |seconds| Duration::from_secs(seconds.get().into())),

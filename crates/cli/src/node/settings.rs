@@ -50,8 +50,12 @@ pub struct NodeSettings {
     /// Threads that compute merges [default: the core count]
     #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
     pub merge_threads: Option<NonZeroUsize>,
-    /// The limit on the merge's accumulators in memory, over all pools [default: a third of the
-    /// memory that the node may use]
+    /// The memory of the whole node, of which a model may take half [default: that of the machine or
+    /// the cgroup, and at most 3 times --merge-memory]
+    #[arg(long, env = "MERGEMESH_MEMORY_LIMIT", value_name = "MIB")]
+    pub memory_limit: Option<u32>,
+    /// The part of --memory-limit that the merge's accumulators may take, over all pools [default: a
+    /// third]
     #[arg(long, env = "MERGEMESH_MERGE_MEMORY", value_name = "MIB")]
     pub merge_memory: Option<u32>,
     /// Shares every merge, or none, so that tests reach that path with small models and benchmarks
@@ -138,6 +142,7 @@ impl NodeSettings {
             region: self.region.or(file.region),
             seed: if self.seed.is_empty() { file.seed } else { self.seed },
             merge_threads: self.merge_threads.or(file.merge_threads),
+            memory_limit: self.memory_limit.or(file.memory_limit),
             merge_memory: self.merge_memory.or(file.merge_memory),
             force_sharing: self.force_sharing,
             early_diagnostics: self.early_diagnostics,

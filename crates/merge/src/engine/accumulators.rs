@@ -81,18 +81,23 @@ impl Accumulators {
         if has_room() {
             return;
         }
-        let now = Instant::now();
-        let max_demand = MAX_EVICTED_DEMAND_SHARE * self.demand.lock().get_value(now);
-        let owners: Vec<_> = budget.owners.lock().iter().filter_map(Weak::upgrade).collect();
-        let mut owners: Vec<_> =
-            owners.iter().map(|owner| (owner.demand.lock().get_value(now), owner)).collect();
-        owners.sort_by(|left, right| left.0.total_cmp(&right.0));
-        for (_, owner) in owners.iter().take_while(|(demand, _)| *demand < max_demand) {
-            // A running merge has planned to find its tiles.
-            let Some(_merge_guard) = owner.merge_lock.try_lock() else { continue };
-            for slot in owner.tiles.iter().rev().take_while(|_| !has_room()) {
-                let _tile = slot.lock().take();
-            }
+        let demand = self.demand.lock().get_value(Instant::now());
+        evict_tiles(budget, MAX_EVICTED_DEMAND_SHARE * demand, has_room);
+    }
+}
+
+/// Drops tiles of the engines below `max_demand`, the lowest first, until `has_room` holds.
+pub(super) fn evict_tiles(budget: &MemoryBudget, max_demand: f64, has_room: impl Fn() -> bool) {
+    let now = Instant::now();
+    let owners: Vec<_> = budget.owners.lock().iter().filter_map(Weak::upgrade).collect();
+    let mut owners: Vec<_> =
+        owners.iter().map(|owner| (owner.demand.lock().get_value(now), owner)).collect();
+    owners.sort_by(|left, right| left.0.total_cmp(&right.0));
+    for (_, owner) in owners.iter().take_while(|(demand, _)| *demand < max_demand) {
+        // A running merge has planned to find its tiles.
+        let Some(_merge_guard) = owner.merge_lock.try_lock() else { continue };
+        for slot in owner.tiles.iter().rev().take_while(|_| !has_room()) {
+            let _tile = slot.lock().take();
         }
     }
 }

@@ -12,7 +12,10 @@ use std::{
 use fearless_simd::Level;
 use parking_lot::Mutex;
 
-use super::{accumulators::Accumulators, shared::SharedResources};
+use super::{
+    accumulators::{Accumulators, evict_tiles},
+    shared::SharedResources,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
@@ -81,7 +84,7 @@ pub fn list_simd_levels() -> Vec<Level> {
 /// their buffers, and limits on scan results and threads.
 #[derive(Default)]
 pub struct MemoryBudget {
-    limit: usize,
+    limit: AtomicUsize,
     used_size: AtomicUsize,
     pub(super) owners: Mutex<Vec<Weak<Accumulators>>>,
     pub(super) resources: SharedResources,
@@ -89,13 +92,13 @@ pub struct MemoryBudget {
 
 impl fmt::Debug for MemoryBudget {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} of {} bytes", self.get_used_size(), self.limit)
+        write!(formatter, "{} of {} bytes", self.get_used_size(), self.get_limit())
     }
 }
 
 impl MemoryBudget {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, ..Self::default() })
+        Arc::new(Self { limit: limit.into(), ..Self::default() })
     }
 
     pub fn get_used_size(&self) -> usize {
@@ -103,7 +106,20 @@ impl MemoryBudget {
     }
 
     pub fn get_limit(&self) -> usize {
-        self.limit
+        self.limit.load(Ordering::Relaxed)
+    }
+
+    /// Sums that exceed a lower limit stay until [`Self::evict_excess`].
+    pub fn set_limit(&self, limit: usize) {
+        self.limit.store(limit, Ordering::Relaxed);
+    }
+
+    /// Drops tiles until the limit holds, except those of running merges.
+    pub fn evict_excess(&self) {
+        let has_room = || self.get_used_size() <= self.get_limit();
+        if !has_room() {
+            evict_tiles(self, f64::INFINITY, has_room);
+        }
     }
 
     pub(super) fn reserve_memory(self: &Arc<Self>, size: usize) -> Option<Reservation> {
@@ -121,8 +137,9 @@ pub(super) struct Reservation {
 impl Reservation {
     /// Returns false, and changes nothing, if the budget does not allow `size`.
     pub fn try_resize(&mut self, size: usize) -> bool {
-        let MemoryBudget { limit, used_size, .. } = &*self.budget;
-        let resize = |used: usize| Some(used - self.size + size).filter(|total| total <= limit);
+        let (limit, used_size) = (self.budget.get_limit(), &self.budget.used_size);
+        let is_allowed = |total: &usize| size < self.size || *total <= limit;
+        let resize = |used: usize| Some(used - self.size + size).filter(is_allowed);
         let is_resized = size == self.size
             || used_size.fetch_update(Ordering::Relaxed, Ordering::Relaxed, resize).is_ok();
         if is_resized {

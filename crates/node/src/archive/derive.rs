@@ -12,7 +12,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{Archive, SingleFlight, VersionDescription};
 use crate::{
-    blob::OpenBlob,
+    blob::{Model, OpenBlob},
     disk::DERIVED_MODEL_INFIX,
     merger::{SIZE_CLASS_COUNT, compute_traffic_size, find_size_class},
     space::Demand,
@@ -133,8 +133,9 @@ impl Archive {
             );
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
-        let reader = writer.into_reader(model_hash).map_err(convert_io_error)?;
-        let model = OpenBlob::for_model(reader, *pool_id, path.into());
+        let model =
+            writer.into_reader(model_hash).and_then(Model::for_file).map_err(convert_io_error)?;
+        let model = OpenBlob::for_model(model, *pool_id, path.into());
         self.merger.add_unserved_model(&model);
         if expected_hash.is_none() && !description.has_other_recipe {
             self.record_variant(

@@ -1,5 +1,6 @@
 //! Open payload and model files.
 
+mod model;
 mod model_file;
 mod payload;
 mod shared_memory;
@@ -15,13 +16,13 @@ use std::{
 
 use bytes::Bytes;
 use mergemesh_protocol::Event;
-use mergemesh_store::BlobReader;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{BlobFile, BlobRef, Hash, get_chunk_range};
 use parking_lot::Mutex;
 
 pub use self::shared_memory::SegmentRef;
 pub(crate) use self::{
+    model::{MemoryClaim, Model, ModelMemory, ModelTarget, ModelWriter},
     model_file::{CreatedFile, ModelFile, SpareModel, UnservedModels, share_revoked_file},
     payload::{
         OpenPayload, PayloadContent, UnreadableBase, UnreadableLink, find_damaged_link,
@@ -41,6 +42,10 @@ pub(crate) struct WeakBlob(Weak<OpenFile>);
 impl WeakBlob {
     pub fn is_open(&self) -> bool {
         self.0.strong_count() > 0
+    }
+
+    pub fn is_same_blob(&self, blob: &OpenBlob) -> bool {
+        std::ptr::eq(self.0.as_ptr(), Arc::as_ptr(&blob.0))
     }
 
     pub fn upgrade(&self) -> Option<OpenBlob> {
@@ -67,7 +72,7 @@ struct OpenFile {
 
 enum Origin {
     Payload { file: BlobFile, dependency_files: Vec<BlobFile> },
-    Model { pool_id: Hash, reader: Arc<BlobReader>, file: ModelFile },
+    Model { pool_id: Hash, model: Arc<Model>, file: ModelFile },
 }
 
 impl OpenBlob {
@@ -92,9 +97,9 @@ impl OpenBlob {
         )
     }
 
-    pub(crate) fn for_model(reader: BlobReader, pool_id: Hash, file: ModelFile) -> Self {
-        let (blob, reader) = (reader.get_blob().get_payload(), Arc::new(reader));
-        Self::new(blob, reader.clone(), Origin::Model { pool_id, reader, file })
+    pub(crate) fn for_model(model: Model, pool_id: Hash, file: ModelFile) -> Self {
+        let model = Arc::new(model);
+        Self::new(model.get_blob(), model.clone(), Origin::Model { pool_id, model, file })
     }
 
     /// Returns the content that a download gets.
@@ -106,9 +111,14 @@ impl OpenBlob {
         &*self.0.source
     }
 
-    /// Returns the reader of a model's file, or `None` for a payload.
-    pub(crate) fn get_model_reader(&self) -> Option<&BlobReader> {
-        if let Origin::Model { reader, .. } = &self.0.origin { Some(reader) } else { None }
+    /// Returns `None` for a payload.
+    pub(crate) fn get_model(&self) -> Option<&Model> {
+        if let Origin::Model { model, .. } = &self.0.origin { Some(model) } else { None }
+    }
+
+    /// Returns `None` for a payload.
+    pub(crate) fn get_pool_id(&self) -> Option<Hash> {
+        if let Origin::Model { pool_id, .. } = self.0.origin { Some(pool_id) } else { None }
     }
 
     pub(crate) fn is_corrupt(&self) -> bool {

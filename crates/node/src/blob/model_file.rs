@@ -13,12 +13,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mergemesh_store::{BlobStore, BlobWriter, MemoryFile, TemporaryPath};
+use mergemesh_store::{BlobStore, BlobWriter, TemporaryPath};
 use mergemesh_types::{BlobFile, BlobRef, count_chunks};
-use parking_lot::{Condvar, Mutex, MutexGuard};
-use tokio::sync::OwnedSemaphorePermit;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::{OpenBlob, Origin, WeakBlob};
+use super::{Model, OpenBlob, Origin, WeakBlob};
 use crate::disk::DERIVED_MODEL_INFIX;
 
 /// Linux starts writing a dirty file to disk after 30 s. One that is deleted earlier costs no I/O.
@@ -26,46 +25,24 @@ const MAX_REUSED_AGE: Duration = Duration::from_secs(20);
 /// A larger model is not worth the disk space of a spare.
 const MAX_REUSED_SIZE: u64 = 256 << 20;
 
-enum Location {
-    Disk(TemporaryPath),
-    Memory { file: Arc<MemoryFile>, _permit: OwnedSemaphorePermit },
-}
-
 pub(crate) struct CreatedFile {
-    location: Location,
+    path: TemporaryPath,
     creation_time: Instant,
     /// Whether the reader of a revoked model may have the file open.
     was_revoked: AtomicBool,
 }
 
 impl CreatedFile {
-    fn new(location: Location) -> Arc<Self> {
-        Arc::new(Self { location, creation_time: Instant::now(), was_revoked: false.into() })
-    }
-
-    pub fn for_path(path: TemporaryPath) -> Arc<Self> {
-        Self::new(Location::Disk(path))
-    }
-
-    /// `permit` is the file's part of the memory for models.
-    pub fn for_memory(file: Arc<MemoryFile>, permit: OwnedSemaphorePermit) -> Arc<Self> {
-        Self::new(Location::Memory { file, _permit: permit })
-    }
-
-    pub fn is_in_memory(&self) -> bool {
-        matches!(self.location, Location::Memory { .. })
+    pub fn new(path: TemporaryPath) -> Arc<Self> {
+        Arc::new(Self { path, creation_time: Instant::now(), was_revoked: false.into() })
     }
 
     fn get_path(&self) -> Option<&Path> {
-        if let Location::Disk(path) = &self.location { path.get_path() } else { None }
+        self.path.get_path()
     }
 
     pub fn overwrite_file(self: Arc<Self>, size: u64) -> Option<(BlobWriter, Arc<Self>)> {
-        let writer = match &self.location {
-            Location::Disk(path) => BlobWriter::overwrite(path.get_path()?, size),
-            Location::Memory { file, .. } => file.open_writer(),
-        };
-        Some((writer.ok()?, self))
+        Some((BlobWriter::overwrite(self.get_path()?, size).ok()?, self))
     }
 }
 
@@ -87,7 +64,6 @@ impl Drop for CreatedFile {
 pub(crate) struct SpareModel {
     /// At most one file of a pool's model size that nothing reads any more.
     file: Mutex<Option<Arc<CreatedFile>>>,
-    file_arrival: Condvar,
     last_file: Mutex<Weak<CreatedFile>>,
     /// Whether the last merge left most chunks unchanged. A spare then saves their writes, which
     /// outweighs the limits on its age and size.
@@ -99,20 +75,8 @@ impl SpareModel {
     /// publication replaces it.
     pub fn take_file(&self) -> Option<Arc<CreatedFile>> {
         self.file.lock().take_if(|file| {
-            file.is_in_memory()
-                || self.is_mostly_unchanged()
-                || file.creation_time.elapsed() < MAX_REUSED_AGE
+            self.is_mostly_unchanged() || file.creation_time.elapsed() < MAX_REUSED_AGE
         })
-    }
-
-    /// Waits at most `timeout` for a spare in memory, and takes it.
-    pub fn wait_for_memory_file(&self, timeout: Duration) -> Option<Arc<CreatedFile>> {
-        let mut spare = self.file.lock();
-        let is_missing = |spare: &mut Option<Arc<CreatedFile>>| {
-            !spare.as_ref().is_some_and(|file| file.is_in_memory())
-        };
-        self.file_arrival.wait_while_for(&mut spare, is_missing, timeout);
-        spare.take_if(|file| file.is_in_memory())
     }
 
     pub fn is_mostly_unchanged(&self) -> bool {
@@ -127,32 +91,27 @@ impl SpareModel {
     /// Returns the owner of the pool's next model, which has `size` bytes in `file`.
     pub fn register_model(self: &Arc<Self>, file: Arc<CreatedFile>, size: u64) -> ModelFile {
         *self.last_file.lock() = Arc::downgrade(&file);
-        let is_in_memory = file.is_in_memory();
-        let is_reused = is_in_memory || size <= MAX_REUSED_SIZE || self.is_mostly_unchanged();
+        let is_reused = size <= MAX_REUSED_SIZE || self.is_mostly_unchanged();
         let spare = if is_reused { Arc::downgrade(self) } else { Weak::new() };
-        ModelFile { file: Mutex::new(Some(file)), spare: Mutex::new(spare), is_in_memory }
+        ModelFile { file: Mutex::new(Some(file)), spare: Mutex::new(spare) }
     }
 
     pub fn has_model_file(&self) -> bool {
         self.last_file.lock().strong_count() > 0
     }
 
-    pub fn delete_disk_file(&self) {
-        let _file = self.file.lock().take_if(|file| !file.is_in_memory());
-    }
-
-    pub fn delete_memory_file(&self) {
-        let _file = self.file.lock().take_if(|file| file.is_in_memory());
+    pub fn delete_file(&self) {
+        let _file = self.file.lock().take();
     }
 }
 
-/// Owns a model's file. Once this is dropped the file is deleted or overwritten, so it must outlive
+/// Owns a model's file, if any. Once this is dropped the file is deleted or overwritten, so it must outlive
 /// every read.
+#[derive(Default)]
 pub(crate) struct ModelFile {
     /// Shared with the next model only if that overwrites this one.
     file: Mutex<Option<Arc<CreatedFile>>>,
     spare: Mutex<Weak<SpareModel>>,
-    is_in_memory: bool,
 }
 
 impl ModelFile {
@@ -166,8 +125,8 @@ impl ModelFile {
 /// A file that is never reused.
 impl From<TemporaryPath> for ModelFile {
     fn from(path: TemporaryPath) -> Self {
-        let file = Mutex::new(Some(CreatedFile::for_path(path)));
-        Self { file, spare: Mutex::default(), is_in_memory: false }
+        let file = Mutex::new(Some(CreatedFile::new(path)));
+        Self { file, spare: Mutex::default() }
     }
 }
 
@@ -176,22 +135,47 @@ impl Drop for ModelFile {
         let file = self.file.lock().take().filter(|file| Arc::strong_count(file) == 1);
         if let Some((file, spare)) = file.zip(self.spare.lock().upgrade()) {
             let _replaced = spare.file.lock().replace(file);
-            spare.file_arrival.notify_all();
         }
     }
 }
 
 impl OpenBlob {
-    /// Returns whether it is a model whose file takes no disk space.
+    /// Returns whether it is a model that takes no disk space.
     pub(crate) fn is_in_memory(&self) -> bool {
-        matches!(&self.0.origin, Origin::Model { file, .. } if file.is_in_memory)
+        self.get_model().is_some_and(|model| !model.has_file())
+    }
+
+    pub(crate) fn has_blocks(&self) -> bool {
+        self.get_model().is_some_and(Model::has_blocks)
+    }
+
+    /// Frees the memory of a model by copying it to the new file of `writer` and `path`. It blocks.
+    pub(crate) fn move_to_file(&self, writer: BlobWriter, path: TemporaryPath) -> io::Result<()> {
+        let Origin::Model { model, file, .. } = &self.0.origin else { return Ok(()) };
+        writer.copy_blob(&**model, model.get_chunk_hashes())?;
+        let reader = writer.into_reader(model.get_blob().hash)?;
+        let _old_file = file.file.lock().replace(CreatedFile::new(path));
+        model.move_to_file(reader);
+        Ok(())
+    }
+
+    /// Makes a model unreadable and frees its memory, unless a write is copying it. Returns whether
+    /// it had any.
+    pub(crate) fn revoke_blocks(&self) -> bool {
+        let is_revoked = !self.is_eviction_forbidden() && self.has_blocks();
+        if is_revoked {
+            self.revoke_model();
+            self.get_model().inspect(|model| model.release_blocks());
+        }
+        is_revoked
     }
 
     /// Gives a model's file a second name in `blobs`. No merge overwrites a file that has two.
     pub(crate) fn link_model(&self, blobs: &BlobStore) -> io::Result<(BlobFile, TemporaryPath)> {
-        let Origin::Model { reader, file, .. } = &self.0.origin else {
+        let (Origin::Model { model, file, .. }, false) = (&self.0.origin, self.has_blocks()) else {
             return Err(io::ErrorKind::Unsupported.into());
         };
+        let reader = &model.get_file()?;
         // A download of the pin may outlast the second name.
         file.forbid_reuse();
         // A revocation marks the model before it takes this lock, and counts the names afterwards.
@@ -224,15 +208,19 @@ impl UnservedModels {
         models.push_back(model.downgrade());
     }
 
+    pub fn list_models(&self) -> Vec<OpenBlob> {
+        self.0.lock().iter().filter_map(WeakBlob::upgrade).collect()
+    }
+
     pub fn find_model(&self, blob: BlobRef) -> Option<OpenBlob> {
-        let models: Vec<_> = self.0.lock().iter().filter_map(WeakBlob::upgrade).collect();
+        let models = self.list_models();
         models.into_iter().find(|model| model.get_blob() == blob)
     }
 
     /// Returns the bytes on disk of the replaced models. It omits the derived ones, which
     /// [`crate::disk::Disk::read_usage`] counts from the start of their derivation.
     pub fn compute_replaced_size(&self) -> u64 {
-        let models: Vec<_> = self.0.lock().iter().filter_map(WeakBlob::upgrade).collect();
+        let models = self.list_models();
         let has_replaced_file = |model: &&OpenBlob| {
             let Origin::Model { file, .. } = &model.0.origin else { return false };
             (file.file.lock().as_ref().and_then(|file| file.get_path()?.file_name()))
@@ -243,7 +231,7 @@ impl UnservedModels {
 
     /// Deletes models on disk until they make up `size` bytes. It skips those that a write is copying.
     pub fn delete_oldest_models(&self, mut size: u64) {
-        let models: Vec<_> = self.0.lock().iter().filter_map(WeakBlob::upgrade).collect();
+        let models = self.list_models();
         let is_evictable =
             |model: &&OpenBlob| !model.is_in_memory() && !model.is_eviction_forbidden();
         for model in models.iter().filter(is_evictable) {
@@ -252,6 +240,7 @@ impl UnservedModels {
             }
             let file = revoke_model(model).and_then(|mut file| file.take());
             if file.is_some() {
+                model.revoke_blocks();
                 let blob = model.get_blob();
                 tracing::warn!(hash = %blob.hash, "the disk is full; ending the downloads of a model that is not served");
                 size = size.saturating_sub(blob.size);

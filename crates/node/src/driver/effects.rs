@@ -63,7 +63,7 @@ impl Driver {
             Effect::Publish { pool_id } => {
                 let Some(pool) = state.pools.get_mut(&pool_id) else { return };
                 if let Some(replaced) = pool.serve_unpublished_version() {
-                    merger.drop_version(replaced);
+                    merger.drop_version(pool_id, replaced);
                 }
                 if let Some(version) = pool.get_served() {
                     archive.record_publication(pool_id, version);

@@ -3,12 +3,11 @@
 use std::{io, sync::Mutex};
 
 use mergemesh_protocol::MergeJob;
-use mergemesh_store::BlobWriter;
 use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{Contribution, Hash, PayloadId, count_chunks, defects::Defect};
 
 use super::Merger;
-use crate::blob::PayloadContent;
+use crate::blob::{ModelWriter, PayloadContent};
 
 type PayloadOpener<'a> = &'a dyn Fn(&Hash) -> io::Result<PayloadContent>;
 
@@ -26,7 +25,7 @@ pub fn replace_missing_payload(merger: &Merger, hash: Hash) -> Hash {
 
 /// With a defect, overwrites the finished model and returns its new hash.
 pub fn corrupt_model(
-    model: &BlobWriter,
+    model: &ModelWriter,
     job: &MergeJob,
     open_payload: PayloadOpener,
 ) -> Option<Hash> {

@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Instant};
 
 use mergemesh_merge::{Engine, MergeError, Recipe};
 use mergemesh_protocol::{MergeFailure, MergeJob, MergeOutput};
-use mergemesh_store::{BlobWriter, EntrySlots, is_disk_full};
+use mergemesh_store::{EntrySlots, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
 
 use super::{Merger, PoolMerger, defects, describe_disk_failure, describe_failure};
 use crate::{
-    blob::OpenBlob,
+    blob::{ModelWriter, OpenBlob},
     versions::{PublishedVersion, UnpublishedVersion},
 };
 
@@ -31,6 +31,7 @@ impl Merger {
         }
         let engine =
             self.open_engine(pool, &recipe).map_err(|error| self.convert_error(&recipe, error))?;
+        self.claim_model_memory(pool, engine.get_model_size());
         pool.drop_obsolete_alternates();
         engine.keep_alternate_sums();
         let served_digest = previous.as_ref().map(|previous| &previous.set_digest);
@@ -39,19 +40,19 @@ impl Merger {
             pool.start_local_merge(job);
             self.replace_unusable_snapshot(pool);
         }
-        let (writer, model_file) = self
-            .create_model(job, &pool.spare_model, engine.get_model_size(), previous.as_deref())
-            .map_err(describe_disk_failure)?;
-        // A model also counts as corrupt once a full disk has given its file to this job.
-        let reference = previous.as_deref().filter(|previous| !previous.model.is_corrupt());
-        let output @ MergeOutput { set_digest, model_hash, .. } = match sharing {
-            Some(plan) => self.merge_shared(job, (pool, &engine), plan, &writer, reference)?,
-            None => self.merge_locally(job, (pool, &engine), &writer, reference)?,
+        let write_model = |writer: ModelWriter, reference: Option<&PublishedVersion>| {
+            let output = match sharing.clone() {
+                Some(plan) => self.merge_shared(job, (pool, &engine), plan, &writer, reference)?,
+                None => self.merge_locally(job, (pool, &engine), &writer, reference)?,
+            };
+            let wrong_hash =
+                defects::corrupt_model(&writer, job, &|hash| Ok(self.open_blob(hash)?.content));
+            let model = writer.finish_model(wrong_hash.unwrap_or(output.model_hash));
+            Ok((output, model.map_err(describe_failure)?))
         };
-        let wrong_hash =
-            defects::corrupt_model(&writer, job, &|hash| Ok(self.open_blob(hash)?.content));
-        let reader =
-            writer.into_reader(wrong_hash.unwrap_or(model_hash)).map_err(describe_failure)?;
+        let layout = engine.get_model_layout();
+        let (output @ MergeOutput { set_digest, model_hash, .. }, (model, model_file)) =
+            self.use_model_writer(job, (pool, layout), previous.as_deref(), write_model)?;
         self.disk.blobs.write_staged_blobs().map_err(describe_disk_failure)?;
 
         let is_repair =
@@ -64,7 +65,7 @@ impl Merger {
             ) + u64::from(!is_repair),
             recipe,
             contributions: job.contributions.clone(),
-            model: OpenBlob::for_model(reader, job.pool_id, model_file),
+            model: OpenBlob::for_model(model, job.pool_id, model_file),
         };
         if !is_repair {
             let slots =
@@ -85,13 +86,12 @@ impl Merger {
         &self,
         job: &MergeJob,
         (pool, engine): (&PoolMerger, &Engine),
-        writer: &BlobWriter,
+        writer: &ModelWriter,
         reference: Option<&PublishedVersion>,
     ) -> Result<MergeOutput, MergeFailure> {
         let (cancellation, start) = (pool.progress.lock().cancellation.clone(), Instant::now());
         let reuse_chunk = |index: u32, chunk_hash: &Hash| {
-            let reader = reference.and_then(|version| version.model.get_model_reader());
-            reader.is_some_and(|reader| writer.reuse_chunk(reader, index, chunk_hash).is_ok())
+            reference.is_some() && writer.reuse_chunk(index, chunk_hash).is_ok()
         };
         let open_payload = |hash: &Hash| self.open_summed_payload(pool, hash);
         let merged = engine

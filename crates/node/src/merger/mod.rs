@@ -4,6 +4,7 @@ mod alternates;
 mod defects;
 mod job;
 mod model_files;
+mod model_memory;
 mod queue;
 mod scheduling;
 mod shared;
@@ -12,13 +13,11 @@ mod snapshots;
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 
-use mergemesh_merge::{
-    CancellationFlag, Engine, EngineOptions, MemoryBudget, MergeError, PayloadReader, Recipe,
-};
+use mergemesh_merge::{CancellationFlag, Engine, EngineOptions, MergeError, PayloadReader, Recipe};
 use mergemesh_protocol::{Cell, Event, Identity, MergeFailure};
 use mergemesh_store::{BlobStore, EntrySlots, is_disk_full};
 use mergemesh_types::{Hash, PayloadId};
@@ -26,7 +25,6 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::{
-    model_files::MODEL_MEMORY_UNIT,
     queue::MergeQueue,
     scheduling::MergeTask,
     shared::{SharingState, StripeCache, StripeQueue, StripeSums},
@@ -38,7 +36,7 @@ pub(crate) use self::{
     snapshots::delete_incomplete_snapshots,
 };
 use crate::{
-    blob::{OpenPayload, SpareModel, UnservedModels},
+    blob::{MemoryClaim, ModelMemory, OpenPayload, SpareModel, UnservedModels},
     config::NodeConfig,
     disk::Disk,
     events::EventSink,
@@ -122,9 +120,10 @@ pub(crate) struct Merger {
     /// Only the dispatch of an effect adds or removes a pool.
     pools: Mutex<HashMap<Hash, Arc<PoolMerger>>>,
     unserved_models: UnservedModels,
-    model_memory: Arc<Semaphore>,
+    model_memory: Arc<ModelMemory>,
+    /// Held while an earlier version is moved from memory to the disk.
+    eviction_lock: Mutex<()>,
     thread_count: usize,
-    memory_budget: Arc<MemoryBudget>,
     snapshot_interval: Duration,
     snapshot_permits: Semaphore,
     queue: Mutex<MergeQueue<MergeTask>>,
@@ -155,9 +154,9 @@ impl Merger {
             stripe_cache: StripeCache::new(config.merge_memory as u64 / STRIPE_CACHE_DIVISOR),
             pools: Mutex::default(),
             unserved_models: UnservedModels::default(),
-            model_memory: Arc::new(Semaphore::new(config.model_memory / MODEL_MEMORY_UNIT)),
+            model_memory: ModelMemory::new(config.memory_limit, config.merge_memory),
+            eviction_lock: Mutex::default(),
             thread_count: config.merge_threads,
-            memory_budget: MemoryBudget::new(config.merge_memory),
             snapshot_interval: config.snapshot_interval,
             snapshot_permits: Semaphore::new(MAX_SNAPSHOT_WRITER_COUNT),
             queue: Mutex::default(),
@@ -172,11 +171,16 @@ impl Merger {
 
     /// Returns the bytes of accumulators in memory.
     pub fn get_accumulator_size(&self) -> usize {
-        self.memory_budget.get_used_size()
+        self.model_memory.sums.get_used_size()
+    }
+
+    /// Returns the bytes of models and their patches in memory.
+    pub fn get_model_memory_size(&self) -> usize {
+        self.model_memory.get_used_size()
     }
 
     pub fn get_accumulator_limit(&self) -> usize {
-        self.memory_budget.get_limit()
+        self.model_memory.sums.get_limit()
     }
 }
 
@@ -184,6 +188,8 @@ impl Merger {
 struct PoolMerger {
     pool_id: Hash,
     spare_model: Arc<SpareModel>,
+    /// Unset while the pool's models are files.
+    memory_claim: OnceLock<MemoryClaim>,
     progress: Mutex<Progress>,
     /// Held while a snapshot is written.
     snapshot_lock: Mutex<()>,
@@ -220,6 +226,7 @@ impl PoolMerger {
         Arc::new(Self {
             pool_id,
             spare_model,
+            memory_claim: OnceLock::new(),
             progress,
             snapshot_lock,
             alternates_lock,
@@ -327,7 +334,7 @@ impl Merger {
         }
         let options = EngineOptions {
             thread_count: self.thread_count,
-            memory_budget: self.memory_budget.clone(),
+            memory_budget: self.model_memory.sums.clone(),
             snapshot_path: Some(get_snapshot_path(&self.disk.directory, &pool.pool_id)),
             ..EngineOptions::default()
         };

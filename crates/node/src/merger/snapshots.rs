@@ -129,7 +129,7 @@ impl Merger {
     fn write_snapshot(self: &Arc<Self>, pool: &PoolMerger) {
         let _guard = pool.snapshot_lock.lock();
         if !pool.spare_model.is_mostly_unchanged() {
-            pool.spare_model.delete_disk_file();
+            pool.spare_model.delete_file();
         }
         let Some(engine) = pool.get_engine() else { return };
         let admit_size = |size| self.space.admit_snapshot(size);

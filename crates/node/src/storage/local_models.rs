@@ -78,12 +78,12 @@ impl Storage {
     }
 
     fn copy_model(self: &Arc<Self>, model: &OpenBlob, demand: Demand) -> io::Result<StagedBlob> {
-        let Some(reader) = model.get_model_reader() else {
+        let Some(source) = model.get_model() else {
             return self.stage_copy(model.get_blob(), model.get_reader(), demand);
         };
-        let upload = self.create_upload(reader.get_size(), demand)?;
-        upload.copy_blob(reader)?;
-        let (file, path) = upload.finish(reader.get_blob())?;
+        let upload = self.create_upload(source.get_size(), demand)?;
+        upload.copy_blob(source, source.get_chunk_hashes())?;
+        let (file, path) = upload.finish(StoredBlob::for_payload(source.get_blob()))?;
         Ok(StagedBlob { file, path, is_durable: false })
     }
 

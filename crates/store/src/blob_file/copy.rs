@@ -14,9 +14,9 @@ use std::{
 };
 
 use mergemesh_tensor::chunk::ChunkSource;
-use mergemesh_types::{CHUNK_SIZE, count_chunks, get_chunk_range};
+use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks, get_chunk_range};
 
-use super::{BlobReader, BlobWriter, get_hash_offset};
+use super::{BlobWriter, get_hash_offset};
 use crate::direct::{get_aligned_slice, reopen_direct};
 
 /// 4 MiB, so that one write keeps the disk busy even if the file system serializes writes.
@@ -25,14 +25,19 @@ const BATCH_CHUNK_COUNT: u32 = 16;
 const THREAD_COUNT: usize = 4;
 
 impl BlobWriter {
-    /// Writes the verified chunks of `source`, which has this blob's size, and their hashes. The file
-    /// still needs its trailer and an fsync.
-    pub(crate) fn copy_blob(&self, source: &BlobReader) -> io::Result<()> {
+    /// Writes the chunks of `source`, which has this blob's size and verifies them against
+    /// `chunk_hashes`. The file still needs its trailer and an fsync.
+    pub fn copy_blob(&self, source: &dyn ChunkSource, chunk_hashes: &[Hash]) -> io::Result<()> {
         let direct_file = reopen_direct(&self.file, File::options().write(true)).ok();
-        self.copy_blob_through(source, direct_file.as_ref())
+        self.copy_blob_through(source, chunk_hashes, direct_file.as_ref())
     }
 
-    fn copy_blob_through(&self, source: &BlobReader, direct_file: Option<&File>) -> io::Result<()> {
+    fn copy_blob_through(
+        &self,
+        source: &dyn ChunkSource,
+        chunk_hashes: &[Hash],
+        direct_file: Option<&File>,
+    ) -> io::Result<()> {
         let full_count = (self.blob_size / CHUNK_SIZE as u64) as u32;
         let next_index = AtomicU32::new(0);
         let copy_batches = || -> io::Result<()> {
@@ -58,14 +63,14 @@ impl BlobWriter {
         if !indexes.is_empty() {
             self.copy_chunks(source, indexes, None, &mut Default::default())?;
         }
-        let table: Vec<u8> = source.load_chunk_hashes()?.iter().flat_map(|hash| hash.0).collect();
+        let table: Vec<u8> = chunk_hashes.iter().flat_map(|hash| hash.0).collect();
         self.file.write_all_at(&table, get_hash_offset(self.blob_size, 0))
     }
 
     /// `indexes` must not be empty.
     fn copy_chunks(
         &self,
-        source: &BlobReader,
+        source: &dyn ChunkSource,
         indexes: Range<u32>,
         direct_file: Option<&File>,
         (batch_buffer, chunk_buffer): &mut (Vec<u8>, Vec<u8>),
@@ -88,9 +93,9 @@ impl BlobWriter {
 #[cfg(test)]
 mod tests {
     use mergemesh_tensor::chunk::{ChunkSink, hash_chunk};
-    use mergemesh_types::Hash;
 
     use super::*;
+    use crate::BlobReader;
 
     const BATCH_SIZE: u64 = BATCH_CHUNK_COUNT as u64 * CHUNK_SIZE as u64;
 
@@ -114,8 +119,9 @@ mod tests {
         for size in [1000, BATCH_SIZE, 2 * BATCH_SIZE + CHUNK_SIZE as u64 + 1000] {
             let source = create_source(size);
             let writers = [create_writer(size), create_writer(size)];
-            writers[0].copy_blob(&source).unwrap();
-            writers[1].copy_blob_through(&source, None).unwrap();
+            let hashes = source.load_chunk_hashes().unwrap();
+            writers[0].copy_blob(&source, hashes).unwrap();
+            writers[1].copy_blob_through(&source, hashes, None).unwrap();
             for writer in writers {
                 writer.into_reader(source.get_blob().hash).unwrap().verify().unwrap();
             }
@@ -126,10 +132,14 @@ mod tests {
     fn reports_a_failed_direct_write_and_a_corrupt_source() {
         let (source, writer) = (create_source(2 * BATCH_SIZE), create_writer(2 * BATCH_SIZE));
         let read_only_file = reopen_direct(&writer.file, File::options().read(true)).unwrap();
-        let error = writer.copy_blob_through(&source, Some(&read_only_file)).unwrap_err();
+        let hashes = source.load_chunk_hashes().unwrap();
+        let error = writer.copy_blob_through(&source, hashes, Some(&read_only_file)).unwrap_err();
         assert_eq!(error.raw_os_error(), Some(libc::EBADF));
 
         source.get_file().unwrap().write_all_at(&[255], BATCH_SIZE + 1).unwrap();
-        assert_eq!(writer.copy_blob(&source).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(
+            writer.copy_blob(&source, hashes).unwrap_err().kind(),
+            io::ErrorKind::InvalidData
+        );
     }
 }

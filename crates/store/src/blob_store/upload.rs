@@ -41,11 +41,11 @@ impl Upload {
     }
 
     /// Writes all chunks of `source`, which has the upload's size, past the page cache.
-    pub fn copy_blob(&self, source: &BlobReader) -> io::Result<()> {
+    pub fn copy_blob(&self, source: &dyn ChunkSource, chunk_hashes: &[Hash]) -> io::Result<()> {
         match &self.destination {
-            Destination::File(writer, _) => writer.copy_blob(source),
+            Destination::File(writer, _) => writer.copy_blob(source, chunk_hashes),
             Destination::Pack(_) => {
-                self.write_chunk(0, source.read_chunk(0, &mut Vec::new())?, &source.get_blob().hash)
+                self.write_chunk(0, source.read_chunk(0, &mut Vec::new())?, &chunk_hashes[0])
             }
         }
     }

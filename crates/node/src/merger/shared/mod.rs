@@ -70,6 +70,7 @@ impl SharingState {
 }
 
 /// How a job is shared.
+#[derive(Clone)]
 pub(super) struct SharingPlan {
     cell: Cell,
     /// Whether later jobs are local, so that the node needs all sums.

@@ -493,7 +493,7 @@ impl Merger {
             let served = self.host.get_served_version(&session.task.pool_id)?;
             let model = Some(&served.model)
                 .filter(|model| served.set_digest == digest && !model.is_corrupt())?;
-            encode(&Reference::Model(model.get_model_reader()?)).ok()
+            encode(&Reference::Model(model.get_model()?)).ok()
         };
         let find_patch = |digest| stripe.patches.lock().get(&digest).cloned();
         let store_patch = |digest, patch| self.stripe_cache.insert_patch(stripe, digest, patch);

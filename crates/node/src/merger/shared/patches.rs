@@ -1,4 +1,4 @@
-//! Encodes a stripe as a patch, and writes a stripe to a model file.
+//! Encodes a stripe as a patch, and writes a stripe to the next model.
 //!
 //! A requester does not compute the hashes of the chunks that it writes. It takes them from the owner,
 //! and computes their checksums, which is about ten times as fast. The stripe's hash covers both, so two
@@ -9,10 +9,11 @@ use std::{io, ops::Range, sync::Arc};
 use mergemesh_codec::{PatchDecoder, PatchEncoder, compute_patch_checksum};
 use mergemesh_merge::{BaseModel, Engine, map_in_parallel};
 use mergemesh_protocol::StripePatch;
-use mergemesh_store::{BlobReader, BlobWriter};
+use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{Hash, get_chunk_range};
 
 use super::cache::ComputedStripe;
+use crate::blob::{Model, ModelWriter};
 
 /// Starting a thread costs as much as encoding a chunk or two.
 const MIN_THREAD_CHUNK_COUNT: usize = 8;
@@ -20,7 +21,7 @@ const MIN_THREAD_CHUNK_COUNT: usize = 8;
 /// The model that a patch starts from.
 pub(super) enum Reference<'a> {
     Base(&'a BaseModel<'a>),
-    Model(&'a BlobReader),
+    Model(&'a Model),
     Stripe(&'a ComputedStripe),
 }
 
@@ -98,16 +99,17 @@ pub(super) enum ApplyError {
 #[derive(Default)]
 pub(super) struct StripeWriter {
     decoder: PatchDecoder,
-    buffers: [Vec<u8>; 2],
+    buffer: Vec<u8>,
 }
 
 impl StripeWriter {
+    /// A model in `reference` must be the reference of `writer`.
     pub fn write_stripe(
         &mut self,
         source: &StripeSource,
         reference: &Reference<'_>,
         chunks: Range<u32>,
-        writer: &BlobWriter,
+        writer: &ModelWriter,
     ) -> Result<WrittenStripe, ApplyError> {
         let (chunk_count, chunk_hashes) = match source {
             StripeSource::Patch(patch) => (patch.chunks.len(), patch.chunk_hashes.clone()),
@@ -119,22 +121,26 @@ impl StripeWriter {
                 format!("it has {chunk_count} chunks and {hash_count} hashes, expected {expected}");
             return Err(ApplyError::Mismatch(io::Error::other(cause)));
         }
-        let Self { decoder, buffers: [old_buffer, new_buffer] } = self;
+        let Self { decoder, buffer } = self;
         let write_chunk = |(position, index): (usize, u32)| {
-            let fill_chunk = |bytes: &mut [u8]| match source {
-                StripeSource::Patch(patch) => {
-                    reference.visit_chunk((position, index), old_buffer, |old| {
-                        decoder.write_target(&patch.chunks[position], old, bytes)
-                    })
+            let hash = &chunk_hashes[position];
+            let (bytes, checksum) = match (source, reference) {
+                (StripeSource::Own(stripe), _) => {
+                    let bytes = &stripe.chunks[position];
+                    (&bytes[..], compute_patch_checksum(bytes))
                 }
-                StripeSource::Own(stripe) => {
-                    bytes.copy_from_slice(&stripe.chunks[position]);
-                    Ok(compute_patch_checksum(bytes))
+                (StripeSource::Patch(patch), Reference::Base(base)) => {
+                    (base.read_chunk(index, buffer).map_err(io::Error::other))
+                        .and_then(|()| decoder.apply_patch(&patch.chunks[position], buffer))
+                        .map_err(ApplyError::Mismatch)?;
+                    (&buffer[..], compute_patch_checksum(buffer))
+                }
+                (StripeSource::Patch(patch), _) => {
+                    let result = writer.apply_patch((index, hash), &patch.chunks[position]);
+                    return result.map_err(ApplyError::Write)?.map_err(ApplyError::Mismatch);
                 }
             };
-            (writer.fill_chunk((index, &chunk_hashes[position]), new_buffer, fill_chunk))
-                .map_err(ApplyError::Write)?
-                .map_err(ApplyError::Mismatch)
+            writer.write_chunk(index, bytes, hash).map(|()| checksum).map_err(ApplyError::Write)
         };
         let checksums: Vec<_> = chunks.enumerate().map(write_chunk).collect::<Result<_, _>>()?;
         Ok(WrittenStripe { hash: hash_stripe(&chunk_hashes, &checksums), chunk_hashes })
@@ -143,10 +149,10 @@ impl StripeWriter {
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_store::MemoryFile;
-    use mergemesh_tensor::{ChunkSink, Dtype, Layout, TensorSpec, chunk::hash_chunk};
+    use mergemesh_tensor::{Dtype, Layout, TensorSpec, chunk::hash_chunk};
 
     use super::*;
+    use crate::blob::{ModelMemory, ModelTarget};
 
     #[test]
     fn a_stripe_has_its_hash_only_with_the_right_bytes_and_chunk_hashes() {
@@ -154,11 +160,13 @@ mod tests {
         let layout = Layout::new(vec![tensor]).unwrap();
         let size = layout.get_size();
         let [old, new, wrong] = [1, 2, 3].map(|byte| vec![byte; size as usize]);
-        let create_writer = || MemoryFile::create(size).unwrap().open_writer().unwrap();
-        let (old_writer, writer) = (create_writer(), create_writer());
+        let claim = ModelMemory::new(8 << 20, 0).claim_memory(size).unwrap();
+        let create_target = || ModelTarget::Memory(&claim, &|| unreachable!("the memory has room"));
+        let old_writer = ModelWriter::new(&layout, None, create_target());
         let [old_hash, new_hash] = [&old, &new].map(|bytes| hash_chunk(size, 0, bytes));
         old_writer.write_chunk(0, &old, &old_hash).unwrap();
-        let reader = old_writer.into_reader(old_hash).unwrap();
+        let reader = old_writer.finish_model(old_hash).unwrap().0;
+        let writer = ModelWriter::new(&layout, Some(&reader), create_target());
         let write_patch = |reference: &[u8], target: &[u8], chunk_hash| {
             let mut bytes = Vec::new();
             PatchEncoder::default().write_patch(&layout, 0, reference, target, &mut bytes);
@@ -173,6 +181,6 @@ mod tests {
         assert_ne!(write_patch(&old, &wrong, new_hash), expected);
         assert_ne!(write_patch(&old, &new, old_hash), expected);
         assert_eq!(write_patch(&old, &new, new_hash), expected);
-        writer.into_reader(new_hash).unwrap().verify().unwrap();
+        writer.finish_model(new_hash).unwrap().0.verify_chunks().unwrap();
     }
 }

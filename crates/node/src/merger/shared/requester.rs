@@ -13,7 +13,6 @@ use mergemesh_protocol::{
     Cell, MergeFailure, MergeJob, MergeOutput, ShareOutcome, SharedMerge, StripeLayout,
     StripeReply, StripeRequest, StripeTask,
 };
-use mergemesh_store::BlobWriter;
 use mergemesh_tensor::chunk::combine_chunk_hashes;
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
@@ -25,6 +24,7 @@ use super::{
     patches::{ApplyError, Reference, StripeSource, StripeWriter, WrittenStripe},
 };
 use crate::{
+    blob::ModelWriter,
     merger::{Merger, PoolMerger, describe_disk_failure},
     transport::{ReplyHandler, StripeSession},
     versions::PublishedVersion,
@@ -89,7 +89,7 @@ impl<'a> Sessions<'a> {
 struct PatchTarget<'a> {
     merger: &'a Merger,
     layout: StripeLayout,
-    file: &'a BlobWriter,
+    file: &'a ModelWriter<'a>,
     base: BaseModel<'a>,
     reference: Option<&'a PublishedVersion>,
 }
@@ -103,7 +103,7 @@ impl PatchTarget<'_> {
     ) -> Result<Option<WrittenStripe>, MergeFailure> {
         let is_against_base = matches!(source, StripeSource::Patch(patch) if patch.is_against_base);
         let model = self.reference.filter(|_| !is_against_base).map(|version| &version.model);
-        let reader = model.and_then(|model| model.get_model_reader());
+        let reader = model.and_then(|model| model.get_model());
         let reference = reader.map_or(Reference::Base(&self.base), Reference::Model);
         let chunks = self.layout.get_chunks(stripe_index);
         let error = match writer.write_stripe(source, &reference, chunks.clone(), self.file) {
@@ -132,7 +132,7 @@ impl Merger {
         job: &MergeJob,
         (pool, engine): (&PoolMerger, &Engine),
         SharingPlan { cell, is_once }: SharingPlan,
-        writer: &BlobWriter,
+        writer: &ModelWriter,
         reference: Option<&PublishedVersion>,
     ) -> Result<MergeOutput, MergeFailure> {
         let (layout, start) = (StripeLayout::new(engine.get_model_size()), self.start.elapsed());
