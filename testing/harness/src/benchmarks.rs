@@ -10,19 +10,17 @@ const LAB_SHARED: &str =
 const TRAIN: &str = "training=true slot-count=40 checkpoint-fraction=0.6 retraction-fraction=0.1 \
     writes-per-minute=12 sweep-interval=5m duration=510s history-records=50000 preload-nodes=4 \
     preload-clients=512 nodes=16 link-rate=240MB";
+const LARGE: &str =
+    "slot-count=8 writes-per-minute=2 duration=50m sweep-interval=25m limit-factor=2";
+const LOCAL: &str =
+    "link-rate=30MB cores-per-host=1 replaced-retention=60s input-directory=/dev/shm";
 
 /// Each benchmark's arguments, as `NAME=VALUE`. A later value replaces an earlier one.
-const BENCHMARKS: [(&str, &[&str]); 11] = [
+const BENCHMARKS: [(&str, &[&str]); 13] = [
     ("train", &[LLAMA, TRAIN, "model-shape=2048x36"]),
-    (
-        "train-local",
-        &[
-            LLAMA,
-            TRAIN,
-            "model-shape=1024x17 link-rate=30MB cores-per-host=1 merge-memory=1340 \
-             replaced-retention=60s input-directory=/dev/shm",
-        ],
-    ),
+    ("train-local", &[LLAMA, TRAIN, LOCAL, "model-shape=1024x17 merge-memory=1340"]),
+    ("train-large", &[LLAMA, TRAIN, LARGE, "model-shape=2560x46 nodes=32 memory-limit=16384"]),
+    ("train-large-local", &[LLAMA, TRAIN, LARGE, LOCAL, "model-shape=1280x23 memory-limit=2048"]),
     (
         "storm-1gb",
         &[

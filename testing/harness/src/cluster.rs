@@ -53,7 +53,10 @@ pub struct ClusterOptions {
     /// Give each node, and each command of a training run, this many cores of its own.
     #[arg(long, default_value_t = 0)]
     pub cores_per_host: usize,
-    /// Each node's --merge-memory in MiB [default: its share of this machine's memory].
+    /// Each node's --memory-limit in MiB. No cgroup enforces it; the report has the peak resident memory.
+    #[arg(long)]
+    pub memory_limit: Option<u32>,
+    /// Each node's --merge-memory in MiB [default: a third of --memory-limit, or of its share of this machine].
     #[arg(long)]
     pub merge_memory: Option<u32>,
     /// An extra argument of `mergemesh node`. Repeatable.
@@ -200,9 +203,11 @@ impl LocalCluster {
             .args(self.layout.list_node_arguments(node))
             .env("MERGEMESH_EARLY_DIAGNOSTICS", "true")
             .envs([self.layout.get_memory_variable()]);
-        command.envs(
-            self.options.merge_memory.map(|size| ("MERGEMESH_MERGE_MEMORY", size.to_string())),
-        );
+        // A release without --memory-limit derives its limits from --merge-memory.
+        let ClusterOptions { memory_limit, merge_memory, .. } = self.options;
+        let merge_memory = merge_memory.or(memory_limit.map(|size| size / 3));
+        command.envs(memory_limit.map(|size| ("MERGEMESH_MEMORY_LIMIT", size.to_string())));
+        command.envs(merge_memory.map(|size| ("MERGEMESH_MERGE_MEMORY", size.to_string())));
         command.envs(self.options.link_rate.map(|_| ("MERGEMESH_ALLOW_PLAINTEXT_HTTP", "true")));
         self.hosts.assign_node_command(node, &mut command);
         command.args(&self.options.node_arguments).envs(self.options.node_environment.clone());

@@ -265,6 +265,7 @@ fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     Some(ProcessUsage {
         cpu_milliseconds: read_cpu_milliseconds(&process)?,
         private_kibibytes: status.rssanon? + status.rssshmem?,
+        peak_resident_kibibytes: status.vmhwm.unwrap_or(0),
         disk_read_bytes: io.map_or(0, |io| io.read_bytes),
         disk_written_bytes: io.map_or(0, |io| io.write_bytes),
         disk_canceled_bytes: io.map_or(0, |io| io.cancelled_write_bytes),

@@ -238,16 +238,19 @@ impl Client {
             delta,
             cpu_milliseconds: None,
             sent_size: None,
+            payload_size: None,
             upload_times: None,
         };
         let (start, read_sent_size) = (get_time(), || self.hosts.read_client_sent_size(host?));
         let output = measure_command(command, read_sent_size, &mut usage);
         let result = tokio::time::timeout(self.get_timeout(), output).await;
         send_time.store(get_time(), Ordering::Relaxed);
+        let output = result.as_ref().ok().and_then(|output| output.as_ref().ok());
+        let body: Value = output.and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default();
+        usage.payload_size = body["uploaded_size"].as_u64();
         self.recorder.append_at(start, Record::CommandUsage(usage));
         match result {
             Ok(Ok(output)) => {
-                let body: Value = serde_json::from_slice(&output).unwrap_or_default();
                 if let (WriteKind::Push, DeltaKey::Slot(slot, _), Ok(id)) =
                     (kind, delta, Hash::deserialize(&body["write_id"]))
                 {

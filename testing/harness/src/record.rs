@@ -93,6 +93,9 @@ pub struct CommandUsage {
     pub cpu_milliseconds: Option<u64>,
     /// Present if the client has its own link.
     pub sent_size: Option<u64>,
+    /// The size of a push's encoded payload, as the command reports it.
+    #[serde(default)]
+    pub payload_size: Option<u64>,
     /// The times from the command's start to the start and the end of its upload on that link.
     pub upload_times: Option<(Micros, Micros)>,
 }
@@ -292,6 +295,9 @@ pub struct ProcessUsage {
     pub cpu_milliseconds: u64,
     /// Resident anonymous memory, and mapped files in memory.
     pub private_kibibytes: u64,
+    /// The kernel's maximum of all resident memory since the start of the process.
+    #[serde(default)]
+    pub peak_resident_kibibytes: u64,
     /// Read from the storage device, not from the page cache.
     pub disk_read_bytes: u64,
     /// Written to the page cache or to the device.

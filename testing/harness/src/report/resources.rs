@@ -19,6 +19,8 @@ pub struct NodeResources {
     pub payload_bytes_received: u64,
     pub cpu_seconds: Option<f64>,
     pub peak_private_bytes: Option<u64>,
+    /// Since the start of the process, so it includes the preload.
+    pub peak_resident_bytes: Option<u64>,
     pub disk_read_bytes: Option<u64>,
     /// Without the bytes that were deleted before they reached the device.
     pub disk_written_bytes: Option<u64>,
@@ -60,6 +62,9 @@ pub fn measure_resources(history: &History, start: Micros, end: Micros) -> Vec<N
             payload_bytes_received: sum_increases(&|sample| Some(sample.payload_bytes_received)),
             cpu_seconds: peak_private_bytes.map(|_| cpu_milliseconds as f64 / 1000.0),
             peak_private_bytes,
+            peak_resident_bytes: (samples.iter().filter_map(|sample| sample.usage))
+                .map(|usage| usage.peak_resident_kibibytes << 10)
+                .max(),
             disk_read_bytes: peak_private_bytes.and(Some(read_bytes)),
             disk_written_bytes: peak_private_bytes
                 .and(Some(written_bytes.saturating_sub(canceled_bytes))),

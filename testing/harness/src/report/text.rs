@@ -90,6 +90,9 @@ impl Report {
         let payload = summarize(|node| Some(node.payload_bytes_sent as f64 / 1e6));
         writeln!(formatter, "node CPU (% of a core): {cpu}")?;
         writeln!(formatter, "node peak private memory (MB): {memory}")?;
+        let resident =
+            summarize(|node| Some(node.peak_resident_bytes? as f64 / f64::from(1 << 20)));
+        writeln!(formatter, "node peak resident memory (MiB): {resident}")?;
         writeln!(formatter, "node control traffic sent (KB/s): {control}")?;
         writeln!(formatter, "node payload traffic sent (MB): {payload}")?;
         let stored = summarize(|node| Some(node.stored_size? as f64 / 1e6));

@@ -45,6 +45,10 @@ pub struct TrainingReport {
     pub client_sent_size: Option<u64>,
     /// The payloads and patches that the median node received from other nodes.
     pub node_received_size: Option<f64>,
+    /// The encoded payloads of the pushes, which every node stores.
+    pub payload_size: u64,
+    /// The bytes that each node wrote to its disk, divided by `payload_size`.
+    pub disk_write_ratio: Summary,
     /// The delays of the commands' starts, which are not part of time to fleet.
     pub generation_delay: Summary,
     pub previous_command_delay: Summary,
@@ -61,8 +65,8 @@ pub fn compute_floors(writes: impl Iterator<Item = (f64, u64)>, link_rate: f64) 
     floors.collect()
 }
 
-fn compute_limits(floor: Summary) -> [f64; 2] {
-    [floor.p50 + 3.0, 1.5 * floor.p99 + 4.0]
+fn compute_limits(floor: Summary, factor: f64) -> [f64; 2] {
+    [floor.p50 + 3.0 * factor, 1.5 * floor.p99 + 4.0 * factor]
 }
 
 fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
@@ -108,7 +112,12 @@ impl TrainingReport {
         let delays = || history.start_delays.iter().filter(|delay| load.contains(&delay.time));
         let last_window_start = workload.duration.as_secs_f64() - WINDOW_SECONDS;
         let scheduled = build_schedule(workload, history.nodes.len());
+        let payload_size: u64 = commands().filter_map(|usage| usage.payload_size).sum();
+        let written_sizes = nodes.iter().filter_map(|node| node.disk_written_bytes);
+        let ratios = written_sizes.map(|size| size as f64 / payload_size as f64);
         Self {
+            payload_size,
+            disk_write_ratio: ratios.filter(|ratio| ratio.is_finite()).collect(),
             failed_write_count: scheduled.len().saturating_sub(writes.len()),
             unserved_write_count: writes
                 .iter()
@@ -120,7 +129,8 @@ impl TrainingReport {
             first_two_minutes: summarize_times(&|write| write.start_seconds < WINDOW_SECONDS),
             last_two_minutes: summarize_times(&|write| write.start_seconds >= last_window_start),
             floor,
-            limits: (floor.count > 0).then(|| compute_limits(floor)),
+            limits: (floor.count > 0)
+                .then(|| compute_limits(floor, workload.training.limit_factor)),
             stages: compute_mean_stages(writes),
             node_cpu_seconds: compute_median(nodes.iter().filter_map(|node| node.cpu_seconds))
                 .map(|seconds| seconds / writes.len().max(1) as f64),
@@ -149,6 +159,11 @@ impl TrainingReport {
         }
         let [checkpoint, adapter, retraction] = self.client_cpu_seconds;
         writeln!(formatter)?;
+        let (megabytes, ratio) = (self.payload_size as f64 / 1e6, self.disk_write_ratio);
+        writeln!(
+            formatter,
+            "stored payloads: {megabytes:.1} MB; a node's disk writes in times that: {ratio}"
+        )?;
         writeln!(
             formatter,
             "mean client CPU (s): checkpoint {checkpoint:.2}, adapter {adapter:.2}, retraction {retraction:.2}"
@@ -210,7 +225,7 @@ mod tests {
     fn pushes_queue_on_one_link_and_a_retraction_does_not() {
         let writes = [(0.0, 60), (1.0, 30), (1.5, 0), (2.0, 15), (10.0, 6)];
         let floors = compute_floors(writes.into_iter(), 30.0);
-        let limits = compute_limits(floors.iter().copied().collect());
+        let limits = compute_limits(floors.iter().copied().collect(), 1.0);
         let tenths: Vec<_> =
             floors.iter().chain(&limits).map(|s| (s * 10.0_f64).round() / 10.0).collect();
         assert_eq!(tenths[..6], [2.3, 2.3, 0.3, 1.8, 0.5, 4.8]);

@@ -40,6 +40,9 @@ pub struct TrainingOptions {
     /// With --training, the share of the writes that are small steps of three checkpoint runs.
     #[arg(long, default_value_t = 0.0)]
     pub small_step_fraction: f64,
+    /// With --training, multiplies the constants of the limit on time to fleet, which are 3 s and 4 s.
+    #[arg(long, default_value_t = 1.0)]
+    pub limit_factor: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
