@@ -564,3 +564,35 @@ def test_shows_the_releases_and_a_refused_node(fleet, open_page):
     expect(get_cells(page, "releases", "Nodes")).to_have_text(["2", "4"])
     expect(page.locator("#releases")).to_contain_text("not finalized")
     expect(page.locator("#alarms p")).to_contain_text(["refuses old-host:7400"])
+
+
+def test_plots_annotations_and_lists_writes_as_text(tmp_path, open_page):
+    key = 'mmlu &amp "x" ${x}'
+    with start_cluster(tmp_path, 3, 1) as cluster:
+        node = cluster.nodes[0]
+        create_pool(node, "chat")
+        flags = [f"--cluster-key-file={cluster.cluster_key_file}", "--team=vision", "--role=write"]
+        token = run_command("token", "create", *flags, f"--subject={MARKUP_LABEL[:70]}")["token"]
+        for index, loss in enumerate([3.5, 3.25, 3.375]):
+            push_delta(node, "chat", create_checkpoint(2 + index), token, message=MARKUP_LABEL)
+            pairs = [f"loss={loss}", f"{key}=0.5", f"note={MARKUP_LABEL}", "commit=0x1f"]
+            node.run_command("annotate", "chat", "latest", *pairs)
+        node.run_command("promote", "chat", "production", "--message=first release")
+
+        page = open_page(node, "#chat/annotations")
+        expect(page.locator("#plots figcaption")).to_have_text(["loss", key])
+        points = page.locator('#plots figure[data-key="loss"] circle').all()
+        heights = [point.bounding_box()["y"] for point in points]
+        assert heights[0] < heights[2] < heights[1]
+        for tab, section in [("Annotations", "annotations"), ("History", "history")]:
+            page.get_by_role("link", name=tab).click()
+            expect(get_cells(page, section, "Annotations").first).to_contain_text(MARKUP_LABEL)
+        page.get_by_role("link", name="Audit").click()
+        expect(get_cells(page, "audit", "Action")).to_have_count(8)
+        page.fill("#search", f"subject:{MARKUP_LABEL[:70]} action:push")
+        expect(get_cells(page, "audit", "Message")).to_have_text([MARKUP_LABEL] * 3)
+        expect(get_cells(page, "audit", "Subject")).to_have_text([MARKUP_LABEL[:70]] * 3)
+        expect(page.locator("img")).to_have_count(0)
+        page.fill("#search", "channel:production")
+        expect(get_cells(page, "audit", "Message")).to_have_text(["first release"])
+        page.close()

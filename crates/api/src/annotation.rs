@@ -6,7 +6,7 @@ use mergemesh_types::{Hash, Requirement, validate_annotation_key};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ErrorCode, name::validate_line, quote_text};
+use crate::{ApiError, ErrorCode, TimeCursor, name::validate_line, quote_text};
 
 /// In bytes of UTF-8.
 const MAX_VALUE_LENGTH: usize = 1024;
@@ -95,4 +95,37 @@ pub struct AnnotateResponse {
     pub replicas: Vec<Hash>,
     /// The distinct regions of `replicas`. It has one entry if no second region could take the write.
     pub replica_regions: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AnnotatedVersionParameters {
+    /// The `next_cursor` of the previous page, from any node.
+    #[param(value_type = Option<String>)]
+    pub cursor: Option<TimeCursor>,
+    /// From 1 to 10,000. Default 1,000.
+    pub limit: Option<usize>,
+}
+
+/// The versions that have annotations, whichever nodes have published them, latest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AnnotatedVersionPage {
+    pub versions: Vec<AnnotatedVersion>,
+    /// Null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Option<TimeCursor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AnnotatedVersion {
+    /// The Unix time of the oldest of its values.
+    pub annotated_at_ms: u64,
+    #[serde(flatten)]
+    pub version: VersionAnnotations,
+}
+
+/// Returns `KEY=VALUE` for each annotation, separated by spaces.
+pub fn format_annotations(annotations: &BTreeMap<String, String>) -> String {
+    Vec::from_iter(annotations.iter().map(|(key, value)| format!("{key}={value}"))).join(" ")
 }

@@ -1,6 +1,7 @@
 //! Requests, responses and errors of the HTTP API, shared by the node, the server and the client.
 
 mod annotation;
+mod audit;
 mod base;
 mod channel;
 mod contribution;
@@ -28,9 +29,11 @@ mod version;
 mod wait;
 
 pub use annotation::{
-    AnnotateParameters, AnnotateResponse, AnnotationParameters, VersionAnnotations,
+    AnnotateParameters, AnnotateResponse, AnnotatedVersion, AnnotatedVersionPage,
+    AnnotatedVersionParameters, AnnotationParameters, VersionAnnotations, format_annotations,
     format_requirements, parse_requirements, validate_annotations,
 };
+pub use audit::{AuditEntry, AuditPage, AuditParameters, AuditTarget, TimeCursor};
 pub use base::{
     BaseSample, DIFFUSERS_FILE_NAME, FileEntry, FileList, FileListParameters, FilesStored,
     MAX_ARCHIVE_SIZE, MAX_FILE_COUNT, MODEL_FILE_NAME, TensorSample, is_valid_directory,

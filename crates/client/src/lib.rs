@@ -4,6 +4,7 @@
 //! and downloads are streamed. A download resumes, and is verified before it replaces the output file.
 
 mod annotations;
+mod audit;
 mod base;
 mod channels;
 mod directory;

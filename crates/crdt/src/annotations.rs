@@ -62,6 +62,13 @@ impl AnnotationSet {
         self.0.get(set_digest).into_iter().flatten().filter_map(decode_annotation)
     }
 
+    /// Iterates over the time of each annotated version's oldest value, and its set digest.
+    pub fn iter_versions(&self) -> impl Iterator<Item = (u64, Hash)> {
+        self.0.iter().filter_map(|(set_digest, records)| {
+            Some((records.iter().map(Record::get_timestamp_ms).min()?, *set_digest))
+        })
+    }
+
     /// Returns the highest sequence of the version's writes, or 0 without any.
     pub fn get_sequence(&self, set_digest: &Hash) -> u64 {
         self.iter_writes(set_digest).next().map_or(0, |(_, write)| write.sequence)

@@ -186,3 +186,18 @@ fn a_rate_survives_concurrent_changes_and_only_its_pool_uses_the_new_kind() {
     let unset = set_rate(&limited, 0);
     assert_eq!(get_rate(&[unset, block_team(&limited, "c")].concat()), None);
 }
+
+#[test]
+fn concurrent_requirements_all_hold_beside_a_rate() {
+    let require_score = |records: &[Record], text: &str| {
+        append_change(records, |policy| policy.require = [text.parse().unwrap()].into())
+    };
+    let initial = block_team(&[], "a");
+    let limited = append_change(&initial, |policy| policy.max_rate = std::num::NonZeroU64::new(9));
+    let combined =
+        [require_score(&initial, "loss<=3"), require_score(&initial, "review"), limited].concat();
+    let describe_policy =
+        |records: &[Record]| apply_in_any_order(records).get_policy().unwrap().describe_rules();
+    assert_eq!(describe_policy(&combined), "block=a max-rate=9 require=loss<=3;review");
+    assert_eq!(describe_policy(&require_score(&combined, "x>1")), "block=a max-rate=9 require=x>1");
+}

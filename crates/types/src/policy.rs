@@ -162,6 +162,28 @@ impl Policy {
         self.max_rate.is_some() || !self.require.is_empty()
     }
 
+    /// Returns the rules that are set, in the words of the command line.
+    pub fn describe_rules(&self) -> String {
+        fn join_items(items: &BTreeSet<impl ToString>, separator: &str) -> String {
+            Vec::from_iter(items.iter().map(ToString::to_string)).join(separator)
+        }
+        let rules = [
+            self.writers.as_ref().map(|teams| format!("writers={}", join_items(teams, ","))),
+            self.promoters.as_ref().map(|teams| format!("promoters={}", join_items(teams, ","))),
+            (!self.block.is_empty()).then(|| format!("block={}", join_items(&self.block, ","))),
+            self.max_weight.map(|limit| format!("max-weight={limit}")),
+            self.max_live.map(|limit| format!("max-live={limit}")),
+            self.max_norm.map(|limit| format!("max-norm={limit}")),
+            self.max_rate.map(|limit| format!("max-rate={limit}")),
+            (!self.require.is_empty())
+                .then(|| format!("require={}", join_items(&self.require, ";"))),
+            self.require_stage.then(|| "require-stage".to_owned()),
+            self.freeze.then(|| "freeze".to_owned()),
+        ];
+        let rules = Vec::from_iter(rules.into_iter().flatten());
+        if rules.is_empty() { "no rules".to_owned() } else { rules.join(" ") }
+    }
+
     pub fn is_promoter(&self, team: &str) -> bool {
         self.promoters.as_ref().is_some_and(|teams| teams.contains(team))
     }

@@ -17,6 +17,7 @@ from mergemesh._errors import (
 from mergemesh._results import (
     Activation,
     Annotations,
+    AuditEntry,
     Channel,
     ChannelWarning,
     ConflictingFiles,
@@ -48,6 +49,7 @@ from mergemesh._results import (
 __all__ = [
     "Activation",
     "Annotations",
+    "AuditEntry",
     "AuthenticationError",
     "Channel",
     "ChannelWarning",

@@ -12,6 +12,7 @@ from mergemesh._push_target import PushTarget
 from mergemesh._results import (
     Activation,
     Annotations,
+    AuditEntry,
     Channel,
     Contribution,
     FleetStatus,
@@ -52,6 +53,8 @@ PolicyRule: TypeAlias = Literal[
     "freeze",
 ]
 
+_AUDIT_PAGE_LIMIT = 1000
+
 
 def _join_teams(teams: str | Sequence[str] | None) -> str | None:
     return teams if teams is None or isinstance(teams, str) else ",".join(teams)
@@ -67,6 +70,10 @@ def _join_ids(ids: str | Sequence[str]) -> str | None:
 
 def _list_requirements(require: str | Sequence[str]) -> list[str]:
     return [require] if isinstance(require, str) else list(require)
+
+
+def _format_time(time: datetime | None) -> str | None:
+    return None if time is None else time.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def _format_seconds(seconds: float | None) -> str | None:
@@ -597,6 +604,49 @@ class Client:
         entries = self._run_command("log", pool, limit=limit, before=before)["versions"]
         return [LogEntry.from_json(entry) for entry in entries]
 
+    def list_annotated_versions(self, pool: str, *, limit: int | None = None) -> list[Annotations]:
+        """Return the versions that have annotations, from any node, latest first."""
+        entries = self._run_command("log", pool, annotated=True, limit=limit)["versions"]
+        return [Annotations.from_json(entry) for entry in entries]
+
+    def list_writes(
+        self,
+        pool: str | None,
+        *,
+        action: str | None = None,
+        team: str | None = None,
+        subject: str | None = None,
+        channel: str | None = None,
+        contribution: str | None = None,
+        version: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+    ) -> Generator[AuditEntry, None, None]:
+        """Yield the writes of `pool` that match every filter, latest first, page by page.
+
+        With `None`, yield the revocations and the changes of the fleet, which needs admin.
+        """
+        cursor = None
+        while True:
+            page = self._run_command(
+                "audit",
+                *([] if pool is None else [pool]),
+                fleet=pool is None,
+                action=action,
+                team=team,
+                subject=subject,
+                channel=channel,
+                contribution=contribution,
+                version=version,
+                since=_format_time(since),
+                until=_format_time(until),
+                limit=_AUDIT_PAGE_LIMIT,
+                cursor=cursor,
+            )
+            yield from map(AuditEntry.from_json, page["writes"])
+            if (cursor := page["next_cursor"]) is None:
+                return
+
     def diff(self, pool: str, from_version: str, to_version: str = "latest") -> VersionDiff:
         return VersionDiff.from_json(self._run_command("diff", pool, from_version, to_version))
 
@@ -656,7 +706,7 @@ class Client:
         self, team: str, *, issued_before: datetime | None = None, message: str | None = None
     ) -> None:
         """Revoke the tokens that `team` got before `issued_before` (default now). Needs admin."""
-        time = issued_before and issued_before.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        time = _format_time(issued_before)
         self._run_command("token revoke", team=team, issued_before=time, message=message)
 
     def list_revocations(self) -> list[Revocation]:

@@ -332,6 +332,27 @@ class Annotations(_Result):
 
 
 @dataclass(frozen=True)
+class AuditEntry(_Result):
+    """One write. That of an earlier release has at most a `team` as its actor."""
+
+    record_id: str
+    time_ms: int
+    action: str
+    team: str | None
+    admin: bool | None
+    subject: str | None
+    message: str | None
+    description: str
+    name: str | None
+    """The channel, the pin or the slot."""
+    sequence: int | None
+    """The number of a channel's move."""
+    set_digest: str | None
+    contribution_ids: list[str]
+    annotations: dict[str, str]
+
+
+@dataclass(frozen=True)
 class LogEntry(_Result):
     sequence: int
     published_at_ms: int
@@ -374,6 +395,7 @@ class VersionEvent(_Result):
     removed: list[str]
     retracted: list[str]
     """All contributions of a channel's version that have since been retracted."""
+    type: Literal["version", "promotion", "retraction"] = "version"
 
 
 @dataclass(frozen=True)

@@ -1,13 +1,16 @@
-//! `annotate`.
+//! `annotate` and `log --annotated`.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_api::{ApiError, ErrorCode, VersionAnnotations, quote_text};
+use mergemesh_api::{ApiError, ErrorCode, VersionAnnotations, format_annotations, quote_text};
 use mergemesh_client::Client;
 
-use super::{prefix::resolve_generation, versions::resolve_digest};
+use super::{
+    prefix::{resolve_generation, resolve_pool},
+    versions::{create_table, format_time, resolve_digest},
+};
 use crate::output::{Output, format_fields, join_values};
 
 #[derive(Args)]
@@ -31,10 +34,6 @@ fn parse_pairs(pairs: &[String]) -> Result<BTreeMap<String, String>, ApiError> {
         }
     }
     Ok(values)
-}
-
-pub fn format_annotations(annotations: &BTreeMap<String, String>) -> String {
-    Vec::from_iter(annotations.iter().map(|(key, value)| format!("{key}={value}"))).join(" ")
 }
 
 fn format_version(version: &VersionAnnotations) -> Vec<Vec<String>> {
@@ -62,4 +61,24 @@ pub async fn annotate_version(
         "regions" => join_values(&response.replica_regions, " "),
     ));
     output.print_result(&response, rows)
+}
+
+pub async fn list_annotated_versions(
+    client: &Client,
+    pool: &str,
+    limit: usize,
+    output: Output,
+) -> Result<()> {
+    let versions =
+        client.list_annotated_versions(&resolve_pool(client, pool).await?, limit).await?;
+    let rows = versions.iter().map(|entry| {
+        let VersionAnnotations { set_digest, annotations, .. } = &entry.version;
+        vec![
+            format_time(entry.annotated_at_ms),
+            set_digest.to_string(),
+            format_annotations(annotations),
+        ]
+    });
+    let table = create_table(&["ANNOTATED", "SET DIGEST", "ANNOTATIONS"], rows);
+    output.print_result(&serde_json::json!({"versions": versions}), table)
 }

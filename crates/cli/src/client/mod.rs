@@ -2,6 +2,7 @@
 
 mod adapted_model;
 mod annotations;
+mod audit;
 mod base_checksum;
 mod base_copy;
 mod channels;
@@ -18,6 +19,7 @@ mod prefix;
 mod progress;
 pub mod pull;
 mod resubmission;
+mod shell;
 mod slots;
 mod start_model;
 mod teams;
@@ -91,11 +93,16 @@ pub enum ClientCommand {
         /// Print the versions of this channel instead
         #[arg(long, value_name = "NAME")]
         channel: Option<String>,
+        /// A shell command to run for each event. MERGEMESH_EVENT is version, promotion or retraction
+        #[arg(long, value_name = "COMMAND")]
+        exec: Option<String>,
     },
     /// Create a channel, or move it to another version in one step
     Promote(channels::PromoteArguments),
     /// Attach results to a version, or show them
     Annotate(annotations::AnnotateArguments),
+    /// List a pool's writes with their times, actors and messages, latest first
+    Audit(audit::AuditArguments),
     /// List a pool's channels
     Channels { pool: String },
     /// List a pool's contributions
@@ -140,8 +147,15 @@ pub async fn run_command(
         },
         ClientCommand::Slot(command) => slots::run_command(client, command, output).await,
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
-        ClientCommand::Watch { pool, channel } => {
-            watch::watch_versions(client, &pool, EventParameters { channel }, output).await
+        ClientCommand::Watch { pool, channel, exec } => {
+            watch::watch_versions(
+                client,
+                &pool,
+                EventParameters { channel },
+                exec.as_deref(),
+                output,
+            )
+            .await
         }
         ClientCommand::Promote(arguments) => {
             channels::promote_version(client, arguments, output).await
@@ -149,6 +163,7 @@ pub async fn run_command(
         ClientCommand::Annotate(arguments) => {
             annotations::annotate_version(client, arguments, output).await
         }
+        ClientCommand::Audit(arguments) => audit::list_writes(client, arguments, output).await,
         ClientCommand::Channels { pool } => channels::list_channels(client, &pool, output).await,
         ClientCommand::List(arguments) => {
             listing::list_contributions(client, arguments, output).await

@@ -6,13 +6,13 @@ use anyhow::Result;
 use clap::Subcommand;
 use mergemesh_api::{
     ApiError, DiffParameters, ErrorCode, LogParameters, PinParameters, PinState, PoolAddress,
-    UnpinParameters, VersionParameters, VersionSelector,
+    UnpinParameters, VersionParameters, VersionSelector, format_annotations,
 };
 use mergemesh_client::{Client, Freshness};
 use mergemesh_types::Hash;
 
 use super::{
-    annotations::format_annotations,
+    annotations::list_annotated_versions,
     contributions::{CONTRIBUTION_HEADER, format_contribution_row},
     prefix::{resolve_generation, resolve_pool, resolve_version},
 };
@@ -50,6 +50,9 @@ pub enum VersionCommand {
         /// List only versions with a lower sequence number
         #[arg(long, value_name = "SEQUENCE")]
         before: Option<u64>,
+        /// List the versions that have annotations instead, whichever nodes have published them
+        #[arg(long, conflicts_with = "before")]
+        annotated: bool,
     },
     /// List the contributions by which two versions differ
     Diff {
@@ -100,7 +103,10 @@ pub async fn run_command(client: &Client, command: VersionCommand, output: Outpu
                 create_table(&["NAME", "STATE", "TEAM", "PINNED", "SET DIGEST", "ROLLBACK"], rows),
             )
         }
-        VersionCommand::Log { pool, limit, before } => {
+        VersionCommand::Log { pool, limit, annotated: true, .. } => {
+            list_annotated_versions(client, &pool, limit, output).await
+        }
+        VersionCommand::Log { pool, limit, before, .. } => {
             let parameters =
                 LogParameters { cursor: before, limit: Some(limit), ..Default::default() };
             let page =

@@ -7,13 +7,15 @@ use std::{
 
 use anyhow::Result;
 use futures::StreamExt;
-use mergemesh_api::{EventParameters, VersionEvent};
+use mergemesh_api::{EventParameters, PoolAddress, VersionEvent};
 use mergemesh_client::{Client, is_transient};
 use mergemesh_types::Hash;
+use serde::Serialize;
 
 use super::{
     followed_pool::{FollowedPool, RETRY_DELAY},
     pull::removals::SetChange,
+    shell::{format_id_variable, run_shell},
 };
 use crate::{
     output::{Output, join_values, print_warning},
@@ -22,15 +24,46 @@ use crate::{
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
+#[derive(Serialize)]
+struct TypedEvent {
+    r#type: &'static str,
+    #[serde(flatten)]
+    event: VersionEvent,
+}
+
+impl TypedEvent {
+    /// Passes the event only in variables, so that the shell interprets none of it.
+    async fn run_command(&self, command: &str, pool: &PoolAddress, output: Output) -> Result<()> {
+        let VersionEvent { set_digest, model_hash, added, removed, retracted, .. } = &self.event;
+        let variables = [
+            ("MERGEMESH_EVENT", self.r#type.to_owned()),
+            ("MERGEMESH_POOL", pool.to_string()),
+            ("MERGEMESH_SET_DIGEST", set_digest.to_string()),
+            ("MERGEMESH_MODEL_HASH", model_hash.to_string()),
+            ("MERGEMESH_ADDED", format_id_variable(added)),
+            ("MERGEMESH_REMOVED", format_id_variable(removed)),
+            ("MERGEMESH_RETRACTED", format_id_variable(retracted)),
+        ];
+        let status = run_shell(command, variables, output).await?;
+        if !status.success() {
+            print_warning(&format!(
+                "--exec {command:?} ended with {status} for version {set_digest}"
+            ));
+        }
+        Ok(())
+    }
+}
+
 /// Prints each published version until the pool is deleted, the token is refused or the reader of standard output exits.
 pub async fn watch_versions(
     client: &Client,
     pool: &str,
     parameters: EventParameters,
+    command: Option<&str>,
     output: Output,
 ) -> Result<()> {
     tokio::select! {
-        result = print_versions(client, pool, parameters, output) => result,
+        result = print_versions(client, pool, parameters, command, output) => result,
         () = wait_until_stdout_closes() => Ok(()),
     }
 }
@@ -39,6 +72,7 @@ async fn print_versions(
     client: &Client,
     pool: &str,
     parameters: EventParameters,
+    command: Option<&str>,
     output: Output,
 ) -> Result<()> {
     let pool = FollowedPool::resolve_address(client, pool, None).await?;
@@ -95,7 +129,16 @@ async fn print_versions(
             if !retracted.is_empty() {
                 row.push(format!("since retracted: {}", join_values(&event.retracted, ",")));
             }
+            let r#type = match previous {
+                Some((set_digest, _)) if set_digest == event.set_digest => "retraction",
+                _ if parameters.channel.is_some() => "promotion",
+                _ => "version",
+            };
+            let event = TypedEvent { r#type, event };
             output.print_result(&event, vec![row])?;
+            if let Some(command) = command {
+                event.run_command(command, &pool.address, output).await?;
+            }
         }
         removals.extend(stream_removals);
         tokio::time::sleep(RECONNECT_DELAY).await;

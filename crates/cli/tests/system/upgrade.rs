@@ -57,9 +57,33 @@ fn a_directory_of_format_3_gives_the_responses_of_the_release_that_wrote_it() {
     check_archived_directory(3, "");
 }
 
+/// The earlier release's writes are listed with what they have, and no write has anything more.
+fn check_unfinalized_audit(cluster: &TestCluster) {
+    let pools = cluster.run_json("pool list")["pools"].clone();
+    let pools = Vec::from_iter(pools.as_array().unwrap().iter().map(|it| get_text(&it["pool"])));
+    let list_writes = |pool: &&str| {
+        let page = cluster.run_json(&format!("audit {pool} --limit 1000"));
+        page["writes"].as_array().unwrap().clone()
+    };
+    let writes = Vec::from_iter(pools.iter().flat_map(list_writes));
+    let count_writes = |action| writes.iter().filter(|write| write["action"] == action).count();
+    assert_eq!(count_writes("create"), pools.len());
+    for action in ["push", "retract", "promote"] {
+        assert!(writes.iter().any(|write| write["action"] == action && write["team"].is_string()));
+    }
+    assert!(writes.iter().all(|write| write["admin"].is_null() && write["message"].is_null()));
+    for command in
+        ["pin {} new --message why", "annotate {} latest loss=3", "pool policy {} --require loss"]
+    {
+        let mut command = cluster.build_command(&command.replace("{}", pools[0]));
+        assert_command_fails(&mut command, "fleet finalize");
+    }
+}
+
 #[test]
 fn a_directory_of_format_4_keeps_its_responses_and_its_format_until_the_finalization() {
     let cluster = check_archived_directory(4, "");
+    check_unfinalized_audit(&cluster);
     assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
     // The directory remembers two members of the cluster that wrote it.
     let mut down_ids = Vec::new();

@@ -7,14 +7,19 @@ const isOmitted = (value) => value === null || value === undefined || value === 
 
 // Arrays among `children` are flattened. Children and attributes that are null, undefined or false
 // are omitted.
-export function createElement(tag, attributes, ...children) {
-  const element = document.createElement(tag);
+function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (!isOmitted(value)) element.setAttribute(name, value);
   }
   element.append(...children.flat(Infinity).filter((child) => !isOmitted(child)));
   return element;
 }
+
+export const createElement = (tag, attributes, ...children) =>
+  fillElement(document.createElement(tag), attributes, children);
+
+export const createSvgElement = (tag, attributes, ...children) =>
+  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 // Siblings without an id or a `data-key` correspond by their order within their type.
 function indexChildren(parent) {

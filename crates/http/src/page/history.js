@@ -1,5 +1,6 @@
 // The view of the versions that this node has published, and of each one's changes.
 
+import { createAnnotationList } from "./annotations.js";
 import { fetchJson, getPoolPath } from "./api.js";
 import {
   createHash,
@@ -74,6 +75,7 @@ function createResults({ versions, next_cursor }, entries, route) {
     defineColumn("Model", ({ details }) => details && createState(details.availability)),
     defineNumericColumn("Contributions", (version) => version.contribution_count),
     defineColumn("Changes", (version) => createChanges(route.pool, version, entries)),
+    defineColumn("Annotations", (version) => createAnnotationList(version.annotations)),
   ];
   return [
     createTable(columns, versions, (version) => version.sequence),

@@ -1,6 +1,8 @@
 // Selects the route's view, and adds the navigation, the alarms and this node's own state.
 
+import { createAnnotationView } from "./annotations.js";
 import { fetchJson } from "./api.js";
+import { createAuditView } from "./audit.js";
 import {
   createHash,
   createLink,
@@ -28,6 +30,8 @@ const POOL_VIEWS = [
   { view: "contributions", title: "Contributions", createView: createContributionView },
   { view: "history", title: "History", createView: createHistoryView },
   { view: "pins", title: "Pins and channels", createView: createPinView },
+  { view: "annotations", title: "Annotations", createView: createAnnotationView },
+  { view: "audit", title: "Audit", createView: createAuditView },
 ];
 
 const OWN_NODE_COLUMNS = [

@@ -1,13 +1,15 @@
 use std::collections::BTreeMap;
 
-use axum::{Extension, Json, body::Body};
+use axum::{Extension, Json, body::Body, response::Response};
 use mergemesh_api::{
-    AnnotateParameters, AnnotateResponse, AnnotationParameters, ApiError, ErrorCode, Principal,
-    Role, VersionAnnotations, quote_text,
+    AnnotateParameters, AnnotateResponse, AnnotatedVersionPage, AnnotatedVersionParameters,
+    AnnotationParameters, ApiError, ErrorCode, Principal, Role, VersionAnnotations, quote_text,
 };
 use serde_json::Value;
 
+use super::validate_page_limit;
 use crate::{
+    download::create_json_response,
     error::HttpResult,
     extract::{PoolPath, QueryParameters},
     state::RequestState,
@@ -39,6 +41,21 @@ pub async fn get_annotations(
     QueryParameters(AnnotationParameters { version }): QueryParameters<AnnotationParameters>,
 ) -> HttpResult<Json<VersionAnnotations>> {
     Ok(Json(state.node.get_annotations(&pool, version).await?))
+}
+
+/// List the versions that have annotations, whichever nodes have published them, latest first
+#[utoipa::path(
+    get, path = "/v1/pools/{pool}/annotated-versions", params(PoolPath, AnnotatedVersionParameters),
+    responses((status = 200, description = "One page", body = AnnotatedVersionPage)),
+)]
+pub async fn list_annotated_versions(
+    state: RequestState,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<AnnotatedVersionParameters>,
+) -> HttpResult<Response> {
+    validate_page_limit(parameters.limit)?;
+    let permit = state.acquire_permit(&state.listing_limit)?;
+    Ok(create_json_response(&state.node.list_annotated_versions(&pool, parameters).await?, permit))
 }
 
 /// Attach keys and values to a version (write)

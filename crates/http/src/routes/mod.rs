@@ -2,6 +2,7 @@
 //! operation. A handler without a role check requires `read`, which every token has.
 
 mod annotations;
+mod audit;
 mod base;
 mod channels;
 mod contributions;
@@ -91,6 +92,9 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(history::diff_versions))
         .routes(routes!(history::wait_for_write))
         .routes(routes!(annotations::get_annotations, annotations::annotate_version))
+        .routes(routes!(annotations::list_annotated_versions))
+        .routes(routes!(audit::list_pool_writes))
+        .routes(routes!(audit::list_fleet_writes))
         .routes(routes!(pins::list_pins))
         .routes(routes!(pins::create_pin, pins::delete_pin))
         .routes(routes!(channels::list_channels))

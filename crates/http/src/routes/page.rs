@@ -15,7 +15,9 @@ macro_rules! include_files {
 }
 
 const FILES: &[(&str, &str)] = include_files![
+    "annotations.js",
     "api.js",
+    "audit.js",
     "components.js",
     "contributions.js",
     "dom.js",

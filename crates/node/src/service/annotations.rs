@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use mergemesh_api::{
-    AnnotateParameters, AnnotateResponse, ApiError, PoolAddress, Principal, VersionAnnotations,
-    VersionParameters, VersionSelector, validate_annotations,
+    AnnotateParameters, AnnotateResponse, AnnotatedVersion, AnnotatedVersionPage,
+    AnnotatedVersionParameters, ApiError, DEFAULT_PAGE_LIMIT, PoolAddress, Principal, TimeCursor,
+    VersionAnnotations, VersionParameters, VersionSelector, validate_annotations,
 };
 use mergemesh_protocol::{AnnotateRequest, WriteRequest, check_requirements};
 use mergemesh_types::{Hash, Requirement};
 
-use super::{convert_write_error, writes::create_requester};
+use super::{audit::MAX_PAGE_SIZE, convert_write_error, writes::create_requester};
 use crate::Node;
 
 impl Node {
@@ -38,6 +39,40 @@ impl Node {
             }
         };
         Ok(self.read_annotations(&pool_id, set_digest))
+    }
+
+    pub async fn list_annotated_versions(
+        &self,
+        address: &PoolAddress,
+        AnnotatedVersionParameters { cursor, limit }: AnnotatedVersionParameters,
+    ) -> Result<AnnotatedVersionPage, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let list_positions = || {
+            let state = self.read_state();
+            let pool = state.core.get_pools().get_pool(&pool_id);
+            let versions = pool.into_iter().flat_map(|pool| pool.annotations.iter_versions());
+            Vec::from_iter(versions.map(|(time_ms, set_digest)| TimeCursor(time_ms, set_digest)))
+        };
+        let mut positions = self.run_bulk_read(list_positions).await;
+        positions.retain(|position| cursor.is_none_or(|cursor| *position < cursor));
+        positions.sort_unstable();
+        let (limit, mut versions, mut size) = (limit.unwrap_or(DEFAULT_PAGE_LIMIT), Vec::new(), 0);
+        let mut last_position = None;
+        while versions.len() < limit && size < MAX_PAGE_SIZE {
+            let Some(TimeCursor(annotated_at_ms, set_digest)) = positions.pop() else { break };
+            let version = self.run_bulk_read(|| self.read_annotations(&pool_id, set_digest)).await;
+            size += version
+                .annotations
+                .iter()
+                .map(|(key, value)| key.len() + value.len())
+                .sum::<usize>();
+            versions.push(AnnotatedVersion { annotated_at_ms, version });
+            last_position = Some(TimeCursor(annotated_at_ms, set_digest));
+        }
+        Ok(AnnotatedVersionPage {
+            versions,
+            next_cursor: last_position.filter(|_| !positions.is_empty()),
+        })
     }
 
     pub async fn annotate_version(

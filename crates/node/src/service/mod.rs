@@ -1,6 +1,7 @@
 //! The operations that clients can ask of a node, with one module for each resource of the API.
 
 mod annotations;
+mod audit;
 mod blobs;
 mod bulk_reads;
 mod channels;

@@ -1,6 +1,6 @@
 //! `pull --follow`.
 
-use std::{collections::BTreeSet, fs::File, io, path::Path, time::Duration};
+use std::{collections::BTreeSet, ffi::OsString, fs::File, io, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
@@ -18,6 +18,7 @@ use tokio::{
 use super::{Pull, PullArguments, progress_log::ProgressLog, update::PullOutput};
 use crate::{
     client::followed_pool::{FollowedPool, RETRY_DELAY},
+    client::shell::{format_id_variable, run_shell},
     output::{Output, join_values, print_warning},
     process::{listen_for_termination, wait_until_stdout_closes},
 };
@@ -25,8 +26,6 @@ use crate::{
 /// A failed `--exec` command is repeated after a delay that doubles within this range.
 const MIN_COMMAND_DELAY: Duration = Duration::from_secs(1);
 const MAX_COMMAND_DELAY: Duration = Duration::from_secs(60);
-/// Keeps `MERGEMESH_RETRACTED` below the 128 KiB that Linux allows for one variable.
-const MAX_RETRACTED_IN_VARIABLE: usize = 1000;
 
 struct Follower<'a> {
     pull: Pull<'a>,
@@ -163,17 +162,13 @@ async fn run_shell_command(
     model_path: &Path,
     output: Output,
 ) -> Result<bool> {
-    let mut shell = Command::new("/bin/sh");
-    shell.args(["-c", command]).kill_on_drop(true);
-    shell.env("MERGEMESH_SET_DIGEST", model.set_digest.to_string());
-    shell.env("MERGEMESH_MODEL_HASH", model.model_hash.to_string());
-    shell.env("MERGEMESH_MODEL_PATH", model_path);
-    let listed_ids = Vec::from_iter(retracted.iter().take(MAX_RETRACTED_IN_VARIABLE));
-    shell.env("MERGEMESH_RETRACTED", join_values(&listed_ids, ","));
-    if output.is_json {
-        shell.stdout(io::stderr());
-    }
-    let status = shell.status().await.context("cannot start /bin/sh for --exec")?;
+    let variables: [(_, OsString); _] = [
+        ("MERGEMESH_SET_DIGEST", model.set_digest.to_string().into()),
+        ("MERGEMESH_MODEL_HASH", model.model_hash.to_string().into()),
+        ("MERGEMESH_MODEL_PATH", model_path.into()),
+        ("MERGEMESH_RETRACTED", format_id_variable(retracted).into()),
+    ];
+    let status = run_shell(command, variables, output).await?;
     if !status.success() {
         print_warning(&format!("--exec {command:?} ended with {status}; it will run again"));
     }

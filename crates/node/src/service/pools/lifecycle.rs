@@ -91,6 +91,11 @@ pub(crate) fn find_pool(core: &Core, address: &PoolAddress) -> Result<Hash, ApiE
     (!pool.is_deleted).then_some(pool.pool_id).ok_or_else(|| describe_missing_pool(address))
 }
 
+/// Like [`find_pool`], but an address with a generation also selects a deleted pool.
+pub(crate) fn find_pool_or_deleted(core: &Core, address: &PoolAddress) -> Result<Hash, ApiError> {
+    Ok(find_known_pool(core, address)?.pool_id)
+}
+
 fn require_generation(address: &PoolAddress, action: &str) -> Result<(), ApiError> {
     let message = format!(
         "a {action} needs the address NAME@RECIPE_HASH.GENERATION, so that it cannot affect another pool; got {address}"

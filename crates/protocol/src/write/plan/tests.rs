@@ -15,6 +15,8 @@ use crate::{
     },
 };
 
+mod annotations;
+mod attribution;
 mod concurrency;
 mod governance;
 
@@ -62,6 +64,14 @@ fn commit_write(node: &mut Node, request: WriteRequest) -> (Hash, Vec<Record>) {
     let plan = node.plan_write(&request).unwrap();
     node.records.restore_records(&plan.records);
     (plan.subject_id, plan.records)
+}
+
+/// Returns a node of a finalized fleet, and the id of its pool.
+fn create_finalized_node() -> (Node, Hash) {
+    let fact = mergemesh_crdt::FleetFact::Finalized { wire_version: 6 };
+    let mut node = create_node(&[&[Record::new(1, &fact.into_operation())]]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    (node, pool_id)
 }
 
 fn create_pool(node: &mut Node, recipe: u8) -> (Hash, Vec<Record>) {

@@ -1,0 +1,113 @@
+//! `audit`.
+
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use clap::{
+    Args,
+    builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser},
+};
+use mergemesh_api::{AuditEntry, AuditParameters, TimeCursor, get_unix_time_ms};
+use mergemesh_client::Client;
+use mergemesh_types::WriteAction;
+
+use super::{
+    prefix::resolve_pool,
+    versions::{create_table, format_time},
+};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct AuditArguments {
+    /// NAME@RECIPE_HASH.GENERATION also selects a deleted pool
+    #[arg(required_unless_present = "fleet")]
+    pool: Option<String>,
+    /// List the revocations and the changes of the fleet instead (admin)
+    #[arg(long, conflicts_with = "pool")]
+    fleet: bool,
+    #[arg(long, value_parser = PossibleValuesParser::new(WriteAction::NAMES).try_map(|it| it.parse::<WriteAction>()))]
+    action: Option<WriteAction>,
+    /// Only the writes with a token of this team
+    #[arg(long, value_name = "NAME")]
+    team: Option<String>,
+    /// Only the writes with a token of this subject
+    #[arg(long, value_name = "TEXT")]
+    subject: Option<String>,
+    /// Only the promotions of this channel
+    #[arg(long, value_name = "NAME")]
+    channel: Option<String>,
+    /// Only the writes of this contribution id, or of a prefix of one
+    #[arg(long, value_name = "ID")]
+    contribution: Option<String>,
+    /// Only the promotions, pins and annotations of this set digest, or of a prefix of one
+    #[arg(long, value_name = "DIGEST")]
+    version: Option<String>,
+    /// A UTC time such as 2026-03-01T09:30:00Z, or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = NonEmptyStringValueParser::new().map(convert_age))]
+    since: Option<String>,
+    /// Like --since
+    #[arg(long, value_name = "TIME", value_parser = NonEmptyStringValueParser::new().map(convert_age))]
+    until: Option<String>,
+    /// The most writes to list
+    #[arg(long, value_name = "N", default_value = "50")]
+    limit: NonZeroUsize,
+    /// Continue an earlier listing, at any node
+    #[arg(long)]
+    cursor: Option<TimeCursor>,
+}
+
+/// Returns the time at which a write has the age `text`. Any other text is left to the node.
+fn convert_age(text: String) -> String {
+    humantime::parse_duration(&text).map_or(text, |age| {
+        let age_ms = u64::try_from(age.as_millis()).unwrap_or(u64::MAX);
+        mergemesh_api::format_time(get_unix_time_ms().saturating_sub(age_ms))
+    })
+}
+
+fn format_row(entry: &AuditEntry) -> Vec<String> {
+    let role = if entry.admin == Some(true) { " (admin)" } else { "" };
+    vec![
+        format_time(entry.time_ms),
+        entry.action.to_string(),
+        format!("{}{role}", entry.team.as_deref().unwrap_or("-")),
+        entry.subject.as_deref().unwrap_or("-").to_owned(),
+        entry.target.description.clone(),
+        entry.message.clone().unwrap_or_default(),
+    ]
+}
+
+pub async fn list_writes(client: &Client, arguments: AuditArguments, output: Output) -> Result<()> {
+    let AuditArguments {
+        action,
+        team,
+        subject,
+        channel,
+        contribution,
+        version,
+        since,
+        until,
+        cursor,
+        ..
+    } = arguments;
+    let parameters = AuditParameters {
+        cursor,
+        limit: None,
+        action,
+        team,
+        subject,
+        channel,
+        contribution,
+        version,
+        since,
+        until,
+    };
+    let pool = match &arguments.pool {
+        Some(pool) => Some(resolve_pool(client, pool).await?),
+        None => None,
+    };
+    let page = client.list_writes(pool.as_ref(), parameters, arguments.limit.get()).await?;
+    let header = ["TIME", "ACTION", "TEAM", "SUBJECT", "CHANGE", "MESSAGE"];
+    output.print_result(&page, create_table(&header, page.writes.iter().map(format_row)))?;
+    let hint = page.next_cursor.map(|cursor| format!("for earlier writes, add --cursor {cursor}"));
+    hint.map_or(Ok(()), |hint| output.print_progress(&hint))
+}

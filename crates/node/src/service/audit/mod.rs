@@ -1,0 +1,132 @@
+//! Lists the writes of a pool, or of the fleet, from their records.
+
+mod entries;
+
+use mergemesh_api::{
+    ApiError, AuditEntry, AuditPage, AuditParameters, DEFAULT_PAGE_LIMIT, ErrorCode, PoolAddress,
+    TimeCursor, parse_time, quote_text,
+};
+use mergemesh_crdt::Record;
+use mergemesh_types::{Hash, WriteAction};
+
+use self::entries::create_entry;
+use super::{check_caught_up, pools::lifecycle::find_pool_or_deleted};
+use crate::Node;
+
+/// The records that are read under one lock.
+const BATCH_LENGTH: usize = 256;
+/// Bounds the time of a request whose filters match few records.
+const MAX_BATCH_COUNT: usize = 64;
+/// A page ends once its entries come from this many bytes.
+pub(super) const MAX_PAGE_SIZE: usize = 2 << 20;
+
+fn check_prefix(name: &str, prefix: &Option<String>) -> Result<(), ApiError> {
+    let is_invalid =
+        |text: &&String| text.len() > 64 || !text.bytes().all(|it| it.is_ascii_hexdigit());
+    prefix.as_ref().filter(is_invalid).map_or(Ok(()), |text| {
+        let message = format!("{name} must be up to 64 hex digits, got {}", quote_text(text));
+        Err(ApiError::new(ErrorCode::InvalidParameter, message))
+    })
+}
+
+fn matches_filters(entry: &AuditEntry, filters: &AuditParameters) -> bool {
+    let is_equal = |filter: &Option<String>, value| filter.is_none() || filter == value;
+    let has_prefix = |filter: &Option<String>, hashes: &[Hash]| {
+        let prefix = filter.as_deref().map(str::to_ascii_lowercase);
+        prefix.is_none_or(|prefix| hashes.iter().any(|hash| hash.to_string().starts_with(&prefix)))
+    };
+    filters.action.is_none_or(|action| action == entry.action)
+        && (filters.channel.is_none() || entry.action == WriteAction::Promote)
+        && is_equal(&filters.channel, &entry.target.name)
+        && is_equal(&filters.team, &entry.team)
+        && is_equal(&filters.subject, &entry.subject)
+        && has_prefix(&filters.contribution, &entry.target.contribution_ids)
+        && has_prefix(&filters.version, entry.target.set_digest.as_slice())
+}
+
+impl Node {
+    /// Returns up to [`BATCH_LENGTH`] records of `pool_id` in `range`, the latest first.
+    fn read_record_batch(
+        &self,
+        pool_id: &Hash,
+        range: std::ops::Range<(u64, Hash)>,
+    ) -> Vec<Record> {
+        let core = &self.read_state().core;
+        // Without attribution, a creation and a revocation do not start with a pool id.
+        let mut records =
+            match core.get_pools().get_pool(pool_id).and_then(|it| it.get_any_creation()) {
+                Some((creation, _)) => vec![creation.clone()],
+                None => Vec::from_iter(
+                    core.get_revocations().iter().map(|(_, record, _)| record.clone()),
+                ),
+            };
+        records
+            .retain(|it| it.decode_attribution().is_none() && range.contains(&it.get_sort_key()));
+        records
+            .extend(core.get_records().iter_pool_records(pool_id, range).rev().take(BATCH_LENGTH));
+        records.sort_by_key(|record| std::cmp::Reverse(record.get_sort_key()));
+        records.truncate(BATCH_LENGTH);
+        records
+    }
+
+    /// Without `address`, it lists the writes that concern no pool.
+    pub async fn list_writes(
+        &self,
+        address: Option<&PoolAddress>,
+        parameters: AuditParameters,
+    ) -> Result<AuditPage, ApiError> {
+        check_prefix("contribution", &parameters.contribution)?;
+        check_prefix("version", &parameters.version)?;
+        let parse_bound = |name, text: &Option<String>, default_ms| {
+            let time_ms = text.as_deref().map_or(Ok(default_ms), |text| parse_time(name, text))?;
+            Ok::<_, ApiError>((time_ms, Hash::default()))
+        };
+        let start = parse_bound("since", &parameters.since, 0)?;
+        let until = parse_bound("until", &parameters.until, u64::MAX)?;
+        let mut end =
+            parameters.cursor.map_or(until, |TimeCursor(time_ms, id)| until.min((time_ms, id)));
+        let pool_id = match address {
+            Some(address) => {
+                self.look_up_with_refresh(|core| find_pool_or_deleted(core, address)).await?
+            }
+            None => check_caught_up(&self.read_state().core).map(|()| Hash::default())?,
+        };
+        let (limit, mut writes, mut size) =
+            (parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT), Vec::new(), 0);
+        let mut read_batch = || {
+            let records = self.read_record_batch(&pool_id, start..end.max(start));
+            for record in &records {
+                let entry = create_entry(&pool_id, record);
+                if let Some(entry) = entry.filter(|entry| matches_filters(entry, &parameters)) {
+                    if writes.len() == limit || size > MAX_PAGE_SIZE {
+                        return BatchResult::PageFull;
+                    }
+                    size += record.as_bytes().len();
+                    writes.push(entry);
+                }
+                end = record.get_sort_key();
+            }
+            if records.len() < BATCH_LENGTH {
+                BatchResult::LastRecord
+            } else {
+                BatchResult::MoreRecords
+            }
+        };
+        let mut result = BatchResult::MoreRecords;
+        for _ in 0..MAX_BATCH_COUNT {
+            result = self.run_bulk_read(&mut read_batch).await;
+            if result != BatchResult::MoreRecords {
+                break;
+            }
+        }
+        let next_cursor = (result != BatchResult::LastRecord).then_some(TimeCursor(end.0, end.1));
+        Ok(AuditPage { writes, next_cursor })
+    }
+}
+
+#[derive(PartialEq)]
+enum BatchResult {
+    MoreRecords,
+    PageFull,
+    LastRecord,
+}

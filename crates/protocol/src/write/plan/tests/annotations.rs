@@ -1,0 +1,84 @@
+//! Retries of annotations, and the promotions that require them.
+
+use mergemesh_types::Policy;
+
+use super::*;
+use crate::{
+    wire::Topic,
+    write::{AnnotateRequest, AnnotationError, PolicyError, PoolError},
+};
+
+fn create_annotation(pool_id: Hash, digest: u8, sequence: u64, pair: &str) -> WriteRequest {
+    let (key, value) = pair.split_once('=').unwrap();
+    WriteRequest::Annotate(AnnotateRequest {
+        pool_id,
+        set_digest: Hash([digest; 32]),
+        observed_sequence: Some(sequence),
+        values: [(key.to_owned(), value.to_owned())].into(),
+        requester: create_requester("evaluation"),
+    })
+}
+
+#[test]
+fn a_delayed_annotation_undoes_no_later_one() {
+    let (mut node, pool_id) = create_finalized_node();
+    let first = create_annotation(pool_id, 2, 0, "loss=4");
+    let (_, first_records) = commit_write(&mut node, first.clone());
+    let retry = node.plan_write(&first).unwrap();
+    assert_eq!((retry.is_duplicate, retry.records), (true, first_records));
+    // Another key is no conflict.
+    commit_write(&mut node, create_annotation(pool_id, 2, 0, "accuracy=0.5"));
+    commit_write(&mut node, create_annotation(pool_id, 2, 1, "loss=3"));
+    let error = node.plan_write(&first).err();
+    assert!(matches!(error, Some(WriteError::Annotation(AnnotationError::KeyChanged { .. }))));
+    let error = node.plan_write(&create_annotation(pool_id, 2, u64::MAX, "loss=0")).err();
+    assert!(error.is_some_and(|error| error.may_be_stale()));
+    let annotations = &node.records.get_pools().get_pool(&pool_id).unwrap().annotations;
+    assert_eq!(Vec::from_iter(annotations.get_values(&Hash([2; 32])).into_values()), ["0.5", "3"]);
+}
+
+#[test]
+fn an_unfinalized_fleet_gets_no_annotation_and_no_topic_of_one() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let error = node.plan_write(&create_annotation(pool_id, 2, 0, "loss=4")).err();
+    assert!(matches!(error, Some(WriteError::Pool(PoolError::RequiresFinalization { .. }))));
+    let promotion = WriteRequest::Promote(create_promotion(&node, pool_id, 2, "serving").into());
+    let topics = node.plan_write(&promotion).unwrap().guard.topics;
+    assert!(!topics.contains(&Topic::Annotations(Hash([2; 32]))));
+}
+
+#[test]
+fn a_promotion_needs_its_own_requirements_and_a_teams_needs_the_policys() {
+    let (mut node, pool_id) = create_finalized_node();
+    commit_promotion(&mut node, pool_id, 2);
+    let policy = Policy { require: ["loss<=3".parse().unwrap()].into(), ..Policy::default() };
+    let (head, team) = (Hash::default(), "admin".to_owned());
+    commit_write(
+        &mut node,
+        WriteRequest::SetPolicy { pool_id, head, request_id: None, team, policy },
+    );
+    let plan_promotion = |node: &Node, digest, team, require: &[&str]| {
+        let mut request = create_promotion(node, pool_id, digest, team);
+        request.requirements = require.iter().map(|text| text.parse().unwrap()).collect();
+        request.guard.request_id = None;
+        node.plan_write(&WriteRequest::Promote(request.into()))
+    };
+    let error = plan_promotion(&node, 3, "serving", &[]).err();
+    assert!(matches!(error, Some(WriteError::Policy(PolicyError::Unmet(_)))));
+    assert!(plan_promotion(&node, 3, "admin", &[]).is_ok());
+    assert!(plan_promotion(&node, 3, "admin", &["loss"]).is_err());
+    commit_write(&mut node, create_annotation(pool_id, 3, 0, "loss=3.5"));
+    let message = plan_promotion(&node, 3, "serving", &[]).err().unwrap().to_string();
+    assert!(message.contains("loss<=3,") && message.ends_with("has loss=3.5"), "{message}");
+    commit_write(&mut node, create_annotation(pool_id, 3, 1, "loss=3"));
+    assert!(plan_promotion(&node, 3, "serving", &["loss<3"]).is_err());
+    let topics = plan_promotion(&node, 3, "serving", &["loss>2"]).unwrap().guard.topics;
+    assert!(topics.contains(&Topic::Annotations(Hash([3; 32]))));
+
+    // Neither the move back nor the retry of a saved promotion is refused.
+    let (saved, _) = commit_promotion(&mut node, pool_id, 3);
+    assert!(plan_promotion(&node, 2, "serving", &[]).is_ok());
+    commit_write(&mut node, create_annotation(pool_id, 3, 2, "loss=9"));
+    assert!(node.plan_write(&saved).unwrap().is_duplicate);
+}
