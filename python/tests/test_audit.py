@@ -217,7 +217,7 @@ def test_exec_gets_each_events_type_and_the_terminal_gets_only_text(fleet, tmp_p
             process.terminate()
         lines = process.communicate(timeout=TIMEOUT_SECONDS)[0].splitlines()
     assert [json.loads(line)["type"] for line in lines] == ["promotion", "retraction", "promotion"]
-    assert os.listdir(tmp_path) == ["events"]
+    assert list(tmp_path.iterdir()) == [path]
     assert next(admin.watch("events")).type == "version"
 
 

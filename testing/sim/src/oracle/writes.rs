@@ -478,7 +478,7 @@ impl World {
             WriteRequest::RetractTeam(_) => other_subjects.pop_front(),
             WriteRequest::DeactivateTeam(ref request) => Some(Subject::Definition(request.pool_id)),
             WriteRequest::Deactivate { pool_id, .. } => Some(Subject::Definition(pool_id)),
-            WriteRequest::Annotate(ref request) => Some(Subject::Definition(request.pool_id)),
+            WriteRequest::Annotate(ref request) => Some(Subject::Pool(request.pool_id)),
             WriteRequest::Fork(ref request) => Some(Subject::Pool(ack.subject_id))
                 .filter(|_| ack.subject_id == request.definition.compute_pool_id()),
             WriteRequest::Activate { pool_id, .. } | WriteRequest::Rollback { pool_id, .. } => {

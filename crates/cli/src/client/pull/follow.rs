@@ -1,8 +1,8 @@
 //! `pull --follow`.
 
-use std::{collections::BTreeSet, ffi::OsString, fs::File, io, path::Path, time::Duration};
+use std::{collections::BTreeSet, ffi::OsString, fs::File, path::Path, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::TryStreamExt;
 use mergemesh_api::{
     ApiError, ErrorCode, EventParameters, PoolAddress, VersionEvent, VersionParameters,
@@ -10,16 +10,13 @@ use mergemesh_api::{
 };
 use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
 use mergemesh_types::{BlobRef, Hash};
-use tokio::{
-    process::Command,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Pull, PullArguments, progress_log::ProgressLog, update::PullOutput};
 use crate::{
     client::followed_pool::{FollowedPool, RETRY_DELAY},
     client::shell::{format_id_variable, run_shell},
-    output::{Output, join_values, print_warning},
+    output::{Output, print_warning},
     process::{listen_for_termination, wait_until_stdout_closes},
 };
 

@@ -39,7 +39,6 @@ impl Planner<'_> {
     pub(super) fn plan_annotation(&self, request: &AnnotateRequest) -> Result<Plan, WriteError> {
         let AnnotateRequest { pool_id, set_digest, .. } = *request;
         let (mut plan, _) = self.plan_pool_copy(&pool_id)?;
-        plan.omit_base();
         if !self.records.get_fleet_facts().is_finalized(6) {
             return Err(PoolError::RequiresFinalization { feature: "an annotation" }.into());
         }

@@ -1,0 +1,31 @@
+# Annotations and requirements
+
+## Problem
+
+Evaluation results were kept outside the fleet, so nothing stopped the promotion of a version that nobody had evaluated.
+
+## Which value prevails
+
+No option was timed.
+
+| Option | Why not, or why |
+|---|---|
+| The latest timestamp | A fast clock would make a score permanent |
+| A head for the version, as for a policy | Evaluations of different benchmarks finish together, and would refuse each other |
+| A request id in each record | Recognizing a delayed retry needs the id of every superseded write in memory |
+| **One sequence for the version, compared for each key** | The client reads it, so every attempt is the same operation, and a delayed one is below any later write. Only the same key conflicts. Chosen |
+
+A node keeps only the records that still decide a key. It refuses a sequence that it has not observed, since `u64::MAX` would make a value permanent.
+
+Values are stored as text, and are numbers only where they are compared or plotted. Guessing the type at the write would turn the commit id `0123e45` into another text.
+
+## Requirements
+
+The planner checks them, with the version's annotations as a topic of the guard. So a node that lags learns of a lower score from its replicas before it commits.
+
+The policy's rule first seemed to suit admins too. But then removing a harmful delta from production would need an evaluation first, and no other rule limits an admin. For the same reason a team may
+always go back to a version that the channel keeps.
+
+## Showing them
+
+The first plan was a plot of `log`. That has one node's versions, which at 50 writes a minute are mostly not the evaluated ones, and may lack them all. So the plot reads a listing of the annotated versions.
