@@ -166,7 +166,7 @@ def test_refuses_malformed_input_and_changes_nothing(fleet):
         ("", {}, "1 to 49152 bytes"),
     ]:
         response = fleet.nodes[0].http.post(url + query, json=body)
-        assert response.status_code == 400
+        assert response.status_code == 422
         assert expected in response.json()["error"]["message"]
         assert response.json()["error"]["message"].isprintable()
     with pytest.raises(mergemesh.NotFoundError):
