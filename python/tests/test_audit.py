@@ -267,5 +267,5 @@ def test_survives_a_partition_and_the_replacement_of_every_node(tmp_path):
             wait_until(lambda node=node: is_serving(node, "/healthz"), lambda is_up: not is_up)
         assert wait_for_agreement() == tuple(expected)
 
-    entries = [json.loads(line) for line in (tmp_path / "node-0.log").read_text().splitlines()]
-    assert HOSTILE_TEXT in [entry.get("fields", entry).get("subject") for entry in entries]
+    quoted_subject = json.dumps(HOSTILE_TEXT, ensure_ascii=False)
+    assert f" subject={quoted_subject} " in (tmp_path / "node-0.log").read_text()
