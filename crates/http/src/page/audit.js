@@ -59,7 +59,7 @@ export function createAuditView({ poller, route }) {
   return createSection(
     "audit",
     "Writes",
-    createSearchField("Filter, such as channel:production or team:vision action:push", route.query),
+    createSearchField("Filter, such as team:vision action:push", route.query),
     filters
       ? createResults(poller, route, filters)
       : createNote(`The filters are ${FILTERS.map((name) => `${name}:`).join(" ")}`),

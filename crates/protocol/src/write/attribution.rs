@@ -50,7 +50,7 @@ pub(super) fn attribute_records(
     request: &WriteRequest,
     author: &Author,
 ) -> Result<(), WriteError> {
-    let is_new = |record: &Record| records.get_stored().get_record(record.get_id()).is_none();
+    let is_new = |record: &Record| !records.get_stored().has_record(record.get_id());
     let new_records = planned.iter().enumerate().filter(|(_, record)| is_new(record));
     let new_operations =
         new_records.filter_map(|(index, it)| Some((index, it.decode_operation()?)));

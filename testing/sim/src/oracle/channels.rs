@@ -47,6 +47,8 @@ impl Oracle {
                 && !is_promoter(ledger, pool_id, &requester.team)
         {
             Err((Check::TeamRights, "the channel belongs to another team"))
+        } else if !ledger.annotations.meets_requirements(request) {
+            Err((Check::PolicyIsEnforced, "its version fails a requirement"))
         } else if ids.any(|id| self.is_removed(ledger, *pool_id, id)) {
             Err((Check::RetractionIsFinal, "its version has a retracted contribution"))
         } else if !iter_versions(promotion).skip(1).eq(previous.take(PINNED_COUNT - 1)) {

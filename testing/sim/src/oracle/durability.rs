@@ -66,6 +66,7 @@ pub(super) enum Subject {
     Unpin(PinTag),
     Revocation(Hash),
     FleetFact(Hash),
+    Annotation(Hash),
 }
 
 #[derive(Default)]
@@ -116,7 +117,7 @@ impl Subject {
 
     pub fn get_pool_id(&self) -> Option<Hash> {
         match *self {
-            Self::Revocation(_) | Self::FleetFact(_) => None,
+            Self::Revocation(_) | Self::FleetFact(_) | Self::Annotation(_) => None,
             Self::Pool(pool_id)
             | Self::Definition(pool_id)
             | Self::Deletion { pool_id, .. }
@@ -142,7 +143,8 @@ impl Subject {
     pub fn list_blobs(&self, ledger: &Ledger) -> Result<[Option<Hash>; 3], &'static str> {
         let Some(pool_id) = self.get_pool_id() else {
             let is_known = matches!(self, Self::Revocation(hash) if ledger.revocations.contains(hash))
-                || matches!(self, Self::FleetFact(hash) if ledger.fleet_facts.contains(hash));
+                || matches!(self, Self::FleetFact(hash) if ledger.fleet_facts.contains(hash))
+                || matches!(self, Self::Annotation(hash) if ledger.annotations.hashes.contains(hash));
             return is_known.then_some([None; 3]).ok_or("the record");
         };
         let lifecycle = ledger.get_lifecycle(&pool_id);

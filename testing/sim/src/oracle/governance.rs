@@ -30,6 +30,7 @@ pub(super) fn get_limited_requester(request: &WriteRequest) -> Option<&Requester
         | WriteRequest::Pin { requester, .. }
         | WriteRequest::DeactivateTeam(TeamRequest { requester, .. }) => requester,
         WriteRequest::Promote(request) => &request.requester,
+        WriteRequest::Annotate(request) => &request.requester,
         _ => return None,
     };
     (!requester.is_admin).then_some(requester)
@@ -111,7 +112,7 @@ pub(super) fn check_team(
         return Ok(());
     };
     let promoters = policy.promoters.as_ref().filter(|teams| match request {
-        WriteRequest::Pin { .. } => teams.contains(team),
+        WriteRequest::Pin { .. } | WriteRequest::Annotate(_) => teams.contains(team),
         _ => matches!(request, WriteRequest::Promote(_)),
     });
     if policy.freeze || policy.block.contains(team) {

@@ -47,7 +47,9 @@ fn check_operation(
             let channel = known.get_channel(&pool_id, &hash_name(&promotion.name));
             let head_id = channel.map_or(ChannelSet::INITIAL_HEAD, |it| it.get_head().0);
             head_id != promotion.observed_head
+                || matches!(request, WriteRequest::Promote(it) if !known.annotations.meets_requirements(it))
         }
+        Operation::Annotate(annotation) => known.annotations.has_conflict(annotation),
         Operation::SetPolicy(write) => {
             known.get_policies(&pool_id).map(|it| it.compute_head_id()).unwrap_or_default()
                 != write.observed_head

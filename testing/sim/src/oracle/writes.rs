@@ -16,7 +16,11 @@ use super::{
     durability::Subject,
     governance::{check_policy, get_limited_requester, is_governance_origin},
     guards::ReplicaRecords,
-    ledger::{Ledger, PinTag, Tag, hash_fleet_fact, hash_tokens},
+    ledger::{
+        Ledger, PinTag, Tag,
+        annotations::{derive_annotation, hash_annotation},
+        hash_fleet_fact, hash_tokens,
+    },
     slot_writes::is_batch_origin,
 };
 use crate::{Check, clients::Attempt, world::World};
@@ -118,6 +122,9 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
         (WriteRequest::SlotPush(push), Operation::Stage(Stage { add, .. })) => {
             (push.pool_id, push.payload, &push.label) == (add.pool_id, add.payload, &add.label)
                 && push.revision.is_none_or(|revision| revision == add.revision)
+        }
+        (WriteRequest::Annotate(request), Operation::Annotate(annotation)) => {
+            derive_annotation(request) == *annotation
         }
         (_, Operation::WriteSlots(part)) => is_batch_origin(request, part),
         (WriteRequest::SlotPush(push), Operation::Keep(keep)) => {
@@ -478,7 +485,11 @@ impl World {
             WriteRequest::RetractTeam(_) => other_subjects.pop_front(),
             WriteRequest::DeactivateTeam(ref request) => Some(Subject::Definition(request.pool_id)),
             WriteRequest::Deactivate { pool_id, .. } => Some(Subject::Definition(pool_id)),
-            WriteRequest::Annotate(ref request) => Some(Subject::Pool(request.pool_id)),
+            WriteRequest::Annotate(ref request) => {
+                other_subjects
+                    .push_back(Subject::Annotation(hash_annotation(&derive_annotation(request))));
+                Some(Subject::Pool(request.pool_id))
+            }
             WriteRequest::Fork(ref request) => Some(Subject::Pool(ack.subject_id))
                 .filter(|_| ack.subject_id == request.definition.compute_pool_id()),
             WriteRequest::Activate { pool_id, .. } | WriteRequest::Rollback { pool_id, .. } => {
@@ -622,6 +633,7 @@ impl World {
             WriteRequest::Pin { pin, .. } => &pin.pool_id,
             WriteRequest::Promote(request) => &request.pool_id,
             WriteRequest::SetFiles(files) => &files.pool_id,
+            WriteRequest::Annotate(request) => &request.pool_id,
             _ => return false,
         };
         let definition = self.oracle.ledger.get_definition(pool_id);

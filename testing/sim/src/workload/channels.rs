@@ -1,13 +1,13 @@
-//! Requests that move channels.
+//! Requests that move channels, and the annotations that some of them require.
 
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::ChannelSet;
-use mergemesh_protocol::{PromoteRequest, SlotGuard, WriteRequest};
+use mergemesh_protocol::{AnnotateRequest, PromoteRequest, SlotGuard, WriteRequest};
 use mergemesh_types::Hash;
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{ADMIN_TEAM, create_requester};
+use super::{ADMIN_TEAM, RETRY_COUNT, create_requester};
 use crate::world::World;
 
 /// The last name collides with a pin's.
@@ -21,10 +21,44 @@ impl World {
             let delay = self.draw_duration(0.001..2.0) * index;
             self.schedule_task(delay, move |world| {
                 if let Some(request) = world.create_promotion(pool_id, name) {
+                    let request = world.add_requirement(request);
                     world.send_guarded_request(WriteRequest::Promote(request.into()));
                 }
             });
         }
+    }
+
+    /// In a scenario with governance, sometimes requires a score, and writes scores meanwhile.
+    fn add_requirement(&mut self, mut request: PromoteRequest) -> PromoteRequest {
+        if self.scenario.governance_request_share == 0.0 || self.draw_bool(0.7) {
+            return request;
+        }
+        let (pool_id, set_digest) = (request.pool_id, request.version.set_digest);
+        request.requirements.push("score>=1".parse().expect("the requirement is valid"));
+        for index in 0..4 {
+            let delay = self.draw_duration(0.001..0.5) * index;
+            self.schedule_task(delay, move |world| {
+                if let Some(annotation) = world.create_annotation(pool_id, set_digest) {
+                    world.send_guarded_request(WriteRequest::Annotate(annotation));
+                }
+            });
+        }
+        let (delay, repetition) = (self.draw_duration(0.01..1.5), request.clone());
+        self.send_later(delay, WriteRequest::Promote(repetition.into()), RETRY_COUNT);
+        request
+    }
+
+    /// Reads the version's sequence from a random node.
+    fn create_annotation(&mut self, pool_id: Hash, set_digest: Hash) -> Option<AnnotateRequest> {
+        let (node, team, score) = (self.draw_node(), self.draw_team(), self.rng.random_range(0..3));
+        let pool = self.hosts[node].process.as_ref()?.core.get_pools().get_pool(&pool_id)?;
+        Some(AnnotateRequest {
+            pool_id,
+            set_digest,
+            observed_sequence: Some(pool.annotations.get_sequence(&set_digest)),
+            values: [("score".to_owned(), score.to_string())].into(),
+            requester: create_requester(team),
+        })
     }
 
     /// Reads the channel's head from a random node. Some HTTP clients send only `expect`, or nothing.

@@ -1,5 +1,6 @@
 //! What a set of records means, implemented independently of `mergemesh-crdt`'s fold.
 
+pub(super) mod annotations;
 mod channels;
 mod lifecycle;
 mod pins;
@@ -38,6 +39,7 @@ pub(crate) struct Ledger {
     pub revocations: BTreeSet<Hash>,
     /// The results of [`hash_fleet_fact`].
     pub fleet_facts: BTreeSet<Hash>,
+    pub annotations: annotations::AnnotationLedger,
 }
 
 #[derive(Clone, Default)]
@@ -202,7 +204,8 @@ impl Ledger {
                     self.pins.apply_unpin(tag, vec![team]);
                 }
             }
-            Some(Operation::Annotate(_) | Operation::Attributed { .. }) => {}
+            Some(Operation::Annotate(annotation)) => self.annotations.apply_annotation(annotation),
+            Some(Operation::Attributed { .. }) => {}
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.
                 if let Ok((_, _, pool_id)) =
