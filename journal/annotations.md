@@ -15,7 +15,7 @@ No option was timed.
 | A request id in each record | Recognizing a delayed retry needs the id of every superseded write in memory |
 | **One sequence for the version, compared for each key** | The client reads it, so every attempt is the same operation, and a delayed one is below any later write. Only the same key conflicts. Chosen |
 
-A node keeps only the records that still decide a key. It refuses a sequence that it has not observed, since `u64::MAX` would make a value permanent.
+A node first kept the records that decide a key in memory, which grew with each evaluated version. They are now a cache over the log, and only each version's digest and first time stay. A node refuses a sequence that it has not observed, since `u64::MAX` would make a value permanent.
 
 Values are stored as text, and are numbers only where they are compared or plotted. Guessing the type at the write would turn the commit id `0123e45` into another text.
 

@@ -123,6 +123,15 @@ def test_pages_continue_at_any_node_and_have_a_channels_whole_history(fleet):
         flags = [f"--cursor={page['next_cursor']}"]
     assert (record_ids, page["next_cursor"]) == (expected, None)
 
+    for digest in digests[1:3]:
+        admin.annotate("pages", digest, {"step": 0})
+    url = "/v1/pools/pages/annotated-versions?limit=2"
+    first_page = fleet.nodes[0].http.get(url).json()
+    last_page = fleet.nodes[0].http.get(f"{url}&cursor={first_page['next_cursor']}").json()
+    versions = first_page["versions"] + last_page["versions"]
+    assert [version["set_digest"] for version in versions] == digests[2::-1]
+    assert (versions[2]["annotations"], last_page["next_cursor"]) == ({"step": "299"}, None)
+
 
 def test_a_promotion_needs_the_required_scores(fleet):
     admin, digest = create_pool(fleet.nodes[0], "gate")

@@ -119,7 +119,7 @@ pub struct AnnotatedVersionPage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AnnotatedVersion {
-    /// The Unix time of the oldest of its values.
+    /// The Unix time of its first annotation.
     pub annotated_at_ms: u64,
     #[serde(flatten)]
     pub version: VersionAnnotations,

@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Operation, Record};
+use crate::{
+    Operation, Record,
+    lazy_map::{Cache, DerivedValue, Group, LazyMap},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Annotation {
@@ -19,9 +22,20 @@ pub struct Annotation {
     pub values: BTreeMap<String, String>,
 }
 
-/// For each version, only the records that decide the value of a key, the prevailing one first.
+#[derive(Clone, Debug, PartialEq)]
+struct VersionWrites {
+    /// The time of the version's earliest write.
+    first_time_ms: u64,
+    /// Only those that decide the value of a key, the prevailing one first.
+    records: Box<[Record]>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct AnnotationSet(BTreeMap<Hash, Box<[Record]>>);
+pub struct AnnotationSet {
+    versions: LazyMap<VersionWrites>,
+    /// The `first_time_ms` and the set digest of each version.
+    timeline: BTreeSet<(u64, Hash)>,
+}
 
 fn decode_annotation(record: &Record) -> Option<(&Record, Annotation)> {
     match record.decode_operation()? {
@@ -30,11 +44,15 @@ fn decode_annotation(record: &Record) -> Option<(&Record, Annotation)> {
     }
 }
 
-impl AnnotationSet {
-    pub(crate) fn apply_annotation(&mut self, record: &Record, annotation: Annotation) {
-        let set_digest = annotation.set_digest;
+impl VersionWrites {
+    fn new() -> Self {
+        Self { first_time_ms: u64::MAX, records: Box::default() }
+    }
+
+    fn apply_record(&mut self, record: &Record) {
+        self.first_time_ms = self.first_time_ms.min(record.get_timestamp_ms());
         let mut writes =
-            Vec::from_iter(self.iter_writes(&set_digest).chain([(record, annotation)]));
+            Vec::from_iter(self.records.iter().chain([record]).filter_map(decode_annotation));
         // The content decides between concurrent writes. Of a write's attempts, the earliest stays.
         writes.sort_by(|(left_record, left), (right_record, right)| {
             (right.sequence, &right.values, &right.team, left_record.get_sort_key()).cmp(&(
@@ -50,8 +68,30 @@ impl AnnotationSet {
             keys.extend(write.values.into_keys());
             (keys.len() > key_count).then(|| record.clone())
         });
-        let records = deciding.collect();
-        self.0.insert(set_digest, records);
+        self.records = deciding.collect();
+    }
+}
+
+impl DerivedValue for VersionWrites {
+    fn replay_record(record: &Record, group: &mut Group<Self>) {
+        if let Some((_, annotation)) = decode_annotation(record)
+            && let Some(writes) = group.get_or_insert(annotation.set_digest, Self::new)
+        {
+            writes.apply_record(record);
+        }
+    }
+}
+
+impl AnnotationSet {
+    pub(crate) fn get_cache(&mut self) -> &mut dyn Cache {
+        &mut self.versions
+    }
+
+    pub(crate) fn apply_annotation(&mut self, record: &Record, set_digest: Hash) {
+        let writes = self.versions.get_or_insert(set_digest, record, VersionWrites::new);
+        self.timeline.remove(&(writes.first_time_ms, set_digest));
+        writes.apply_record(record);
+        self.timeline.insert((writes.first_time_ms, set_digest));
     }
 
     /// Iterates over the writes that decide the value of a key, the prevailing one first.
@@ -59,14 +99,13 @@ impl AnnotationSet {
         &self,
         set_digest: &Hash,
     ) -> impl Iterator<Item = (&Record, Annotation)> + use<'_> {
-        self.0.get(set_digest).into_iter().flatten().filter_map(decode_annotation)
+        let records = self.versions.get(set_digest).into_iter().flat_map(|writes| &writes.records);
+        records.filter_map(decode_annotation)
     }
 
-    /// Iterates over the time of each annotated version's oldest value, and its set digest.
-    pub fn iter_versions(&self) -> impl Iterator<Item = (u64, Hash)> {
-        self.0.iter().filter_map(|(set_digest, records)| {
-            Some((records.iter().map(Record::get_timestamp_ms).min()?, *set_digest))
-        })
+    /// Returns the last annotated version before `position`: the time of its first write, and its digest.
+    pub fn find_version_before(&self, position: (u64, Hash)) -> Option<(u64, Hash)> {
+        self.timeline.range(..position).next_back().copied()
     }
 
     /// Returns the highest sequence of the version's writes, or 0 without any.
@@ -120,5 +159,25 @@ mod tests {
             records.rotate_left(1);
             assert_eq!(apply_records(&records), expected);
         }
+    }
+
+    #[test]
+    fn derives_evicted_versions_from_the_archive() {
+        let mut records = crate::RecordSet::default();
+        let (mut pools, pool_id) = (Pools::new(records.get_archive().clone()), Hash([1; 32]));
+        for (sequence, number) in (1..=2).flat_map(|it| (0..50).map(move |number| (it, number))) {
+            let values = [("loss".to_owned(), format!("{sequence}.{number}"))].into();
+            let (set_digest, team) = (Hash([number; 32]), String::new());
+            let annotation = Annotation { pool_id, set_digest, sequence, team, values };
+            let record = Record::new(1000 - u64::from(number), &Operation::Annotate(annotation));
+            pools.apply(&records.insert(&record).unwrap());
+        }
+        let mut annotations = pools.get_pool(&pool_id).unwrap().annotations.clone();
+        assert!(annotations.get_cache().count_new_groups() < 10);
+        assert_eq!(annotations.get_values(&Hash([7; 32]))["loss"], "2.7");
+        assert_eq!(
+            annotations.find_version_before((993, Hash([7; 32]))),
+            Some((992, Hash([8; 32])))
+        );
     }
 }

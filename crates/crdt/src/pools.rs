@@ -170,7 +170,7 @@ impl Pool {
             }
             Operation::Revoke(_) | Operation::Fleet { .. } | Operation::Attributed { .. } => {}
             Operation::Annotate(annotation) => {
-                self.annotations.apply_annotation(record, annotation)
+                self.annotations.apply_annotation(record, annotation.set_digest)
             }
             Operation::SetPolicy(write) | Operation::SetExtendedPolicy(write, _) => {
                 self.policy.apply_write(record, write)
@@ -220,14 +220,20 @@ impl Pools {
         Self { eviction: Eviction { archive: Some(archive), record_count: 0 }, ..Self::default() }
     }
 
-    /// Drops what was derived for replaced and retracted contributions, if that exceeds the archive's
+    /// Drops what was derived for annotations and for old contributions, if that exceeds the archive's
     /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
     pub fn limit_cache(&mut self) {
         let Some(archive) = &self.eviction.archive else { return };
         self.eviction.record_count = 0;
-        let counts = self.pools.values_mut().map(|pool| pool.contributions.count_cached_entries());
+        let counts = self.pools.values_mut().map(|pool| {
+            pool.contributions.count_cached_entries()
+                + pool.annotations.get_cache().count_new_groups()
+        });
         if counts.sum::<usize>() > archive.get_cache_capacity() {
-            self.pools.values_mut().for_each(|pool| pool.contributions.evict_entries());
+            for pool in self.pools.values_mut() {
+                pool.contributions.evict_entries();
+                pool.annotations.get_cache().evict_values(&|_| false);
+            }
         }
     }
 
@@ -282,10 +288,10 @@ impl Pools {
     ) -> Vec<Change> {
         let pool = self.pools.entry(pool_id).or_insert_with(|| {
             let mut pool = Pool::default();
-            self.eviction
-                .archive
-                .iter()
-                .for_each(|archive| pool.contributions.set_archive(archive));
+            if let Some(archive) = &self.eviction.archive {
+                pool.contributions.set_archive(archive);
+                pool.annotations.get_cache().set_archive(archive);
+            }
             pool
         });
         let (existed, was_purged) = (pool.get_definition().is_some(), pool.lifecycle.is_purged());

@@ -47,19 +47,21 @@ impl Node {
         AnnotatedVersionParameters { cursor, limit }: AnnotatedVersionParameters,
     ) -> Result<AnnotatedVersionPage, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let list_positions = || {
+        let find_version_before = |TimeCursor(time_ms, set_digest)| {
             let state = self.read_state();
-            let pool = state.core.get_pools().get_pool(&pool_id);
-            let versions = pool.into_iter().flat_map(|pool| pool.annotations.iter_versions());
-            Vec::from_iter(versions.map(|(time_ms, set_digest)| TimeCursor(time_ms, set_digest)))
+            state
+                .core
+                .get_pools()
+                .get_pool(&pool_id)?
+                .annotations
+                .find_version_before((time_ms, set_digest))
         };
-        let mut positions = self.run_bulk_read(list_positions).await;
-        positions.retain(|position| cursor.is_none_or(|cursor| *position < cursor));
-        positions.sort_unstable();
+        let mut position = cursor.unwrap_or(TimeCursor(u64::MAX, Hash::default()));
         let (limit, mut versions, mut size) = (limit.unwrap_or(DEFAULT_PAGE_LIMIT), Vec::new(), 0);
-        let mut last_position = None;
-        while versions.len() < limit && size < MAX_PAGE_SIZE {
-            let Some(TimeCursor(annotated_at_ms, set_digest)) = positions.pop() else { break };
+        while let Some((annotated_at_ms, set_digest)) = find_version_before(position) {
+            if versions.len() == limit || size > MAX_PAGE_SIZE {
+                return Ok(AnnotatedVersionPage { versions, next_cursor: Some(position) });
+            }
             let version = self.run_bulk_read(|| self.read_annotations(&pool_id, set_digest)).await;
             size += version
                 .annotations
@@ -67,12 +69,9 @@ impl Node {
                 .map(|(key, value)| key.len() + value.len())
                 .sum::<usize>();
             versions.push(AnnotatedVersion { annotated_at_ms, version });
-            last_position = Some(TimeCursor(annotated_at_ms, set_digest));
+            position = TimeCursor(annotated_at_ms, set_digest);
         }
-        Ok(AnnotatedVersionPage {
-            versions,
-            next_cursor: last_position.filter(|_| !positions.is_empty()),
-        })
+        Ok(AnnotatedVersionPage { versions, next_cursor: None })
     }
 
     pub async fn annotate_version(
