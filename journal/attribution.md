@@ -22,7 +22,7 @@ retry with another message or token is a duplicate.
 ## What the envelope met
 
 - Four decoders outside `record.rs` skipped the timestamp themselves: a staging's details, a batch's position, a rollback's prerequisites, and the choice of the smallest deletion.
-  The simulation now attributes four of five attempts, each to another author, so its oracle covers them.
+  A random scenario of the simulation now attributes four of five attempts, each to another author, so its oracle covers them.
 - The first guess was to put the author on every record. A push to a slot would then be two entries, and an admin's retraction two. Now only the records that describe a write
   best have it, and the others an envelope of 34 bytes without an author, which tells them from the records of an earlier release.
 - Batches, deletions and policies fill a record up to 64 KiB. Lowering their limits would have changed which writes are accepted, so an attributed record may be 2 KiB larger instead.

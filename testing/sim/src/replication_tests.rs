@@ -167,29 +167,39 @@ fn stopping_replicas_wait_for_a_partition_that_starts_during_the_handover() {
     assert_ne!(world.list_durable_holders(payload_hash), [0; 0]);
 }
 
-/// The three uplinks together carry one copy in 12 s.
+/// Returns how many payloads a handover loses. The three uplinks together carry one copy in 12 s.
+fn run_slow_handover(seed: u64, payload_count: usize, size: u64) -> usize {
+    let (mut world, pool_id) = start_fleet(seed, 6, 1);
+    world.set_download_rates(3..6, 100e3);
+    let payload_hashes = Vec::from_iter((0..payload_count).map(|_| {
+        let payload_hash = world.push_through_node(0, pool_id, size);
+        world.wait_for_ack();
+        payload_hash
+    }));
+    world.network.interfaces[..3].iter_mut().for_each(|it| it.upload_rate = 500e3 / 3.0);
+    world.set_download_rates(3..6, 100e6);
+    (0..3).for_each(|node| world.deliver_event(node, Event::HandoverStarted));
+    world.observe_disturbance();
+    world.run_for(GRACE_PERIOD).unwrap();
+    (0..3).for_each(|node| world.destroy_host(node));
+    payload_hashes.into_iter().filter(|hash| world.list_durable_holders(*hash).is_empty()).count()
+}
+
 #[test]
 fn a_slow_handover_sends_each_chunk_before_it_repeats_any() {
     for (seed, (payload_count, size)) in
         (0..).zip([(20, 300_000), (1, 6_000_000), (100, 60_000), (3, 2_000_000)].repeat(2))
     {
-        let (mut world, pool_id) = start_fleet(seed, 6, 1);
-        world.set_download_rates(3..6, 100e3);
-        let payload_hashes = Vec::from_iter((0..payload_count).map(|_| {
-            let payload_hash = world.push_through_node(0, pool_id, size);
-            world.wait_for_ack();
-            payload_hash
-        }));
-        world.network.interfaces[..3].iter_mut().for_each(|it| it.upload_rate = 500e3 / 3.0);
-        world.set_download_rates(3..6, 100e6);
-        (0..3).for_each(|node| world.deliver_event(node, Event::HandoverStarted));
-        world.observe_disturbance();
-        world.run_for(GRACE_PERIOD).unwrap();
-        (0..3).for_each(|node| world.destroy_host(node));
-        for payload_hash in payload_hashes {
-            assert_ne!(world.list_durable_holders(payload_hash), [0; 0], "seed {seed}");
-        }
+        assert_eq!(run_slow_handover(seed, payload_count, size), 0, "seed {seed}");
     }
+}
+
+/// The README's known issues describe this.
+#[test]
+#[should_panic(expected = "lost payloads")]
+fn a_slow_handover_of_20_payloads_loses_none_in_any_seed() {
+    let counts = Vec::from_iter((0..40).map(|seed| run_slow_handover(seed, 20, 300_000)));
+    assert!(counts.iter().all(|count| *count == 0), "lost payloads by seed: {counts:?}");
 }
 
 #[test]

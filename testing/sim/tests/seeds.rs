@@ -280,7 +280,11 @@ fn the_oracle_reports_missing_and_needless_withdrawals() {
     ];
     let is_unreported = |&(defect, text, faults): &(Defect, &str, &[Fault])| {
         !(0..50).any(|seed| {
-            let scenario = create_outpaced_scenario(seed, faults.to_vec());
+            let mut scenario = create_outpaced_scenario(seed, faults.to_vec());
+            // With long merges, the run would end at an outpaced node before a disk is slow enough.
+            if faults.contains(&Fault::SlowDisk) {
+                scenario.merge_time = Duration::from_millis(30);
+            }
             let result = run_scenario(Scenario { defect: Some(defect), ..scenario }, None);
             result.is_err_and(|violation| violation.message.contains(text))
         })
@@ -389,7 +393,7 @@ fn generate_scenario(seed: u64, is_sharing: bool) -> Scenario {
 fn the_seeds_of_open_bugs_still_fail() {
     let cases = [(840_090, Check::Convergence), (742_000_039, Check::NoLeak)];
     cases.into_par_iter().for_each(|(seed, check)| {
-        let mut scenario = generate_scenario(seed, false);
+        let mut scenario = Scenario { has_annotations: false, ..generate_scenario(seed, false) };
         scenario.faults.retain(|fault| *fault != Fault::Termination);
         let violation = run_scenario(scenario, None).err();
         assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");

@@ -30,7 +30,9 @@ impl World {
 
     /// In a scenario with governance, sometimes requires a score, and writes scores meanwhile.
     fn add_requirement(&mut self, mut request: PromoteRequest) -> PromoteRequest {
-        if self.scenario.governance_request_share == 0.0 || self.draw_bool(0.7) {
+        let is_enabled =
+            self.scenario.has_annotations && self.scenario.governance_request_share > 0.0;
+        if !is_enabled || self.draw_bool(0.7) {
             return request;
         }
         let (pool_id, set_digest) = (request.pool_id, request.version.set_digest);
