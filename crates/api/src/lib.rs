@@ -94,8 +94,8 @@ pub use token::{
 };
 pub use version::{
     ACCEPTED_DELTA_HEADER, DELTA_HEADER, IdList, MODEL_HASH_HEADER, Manifest, PATCH_COUNT_HEADER,
-    PATCH_ENCODING, RETRACTED_COUNT_HEADER, RETRACTED_HEADER, SET_DIGEST_HEADER,
-    SYNCHRONIZE_FOR_READ, SYNCHRONIZE_FOR_REMOVAL, SYNCHRONIZE_HEADER, VersionEvent, VersionInfo,
-    VersionParameters, VersionSelector, WeightList,
+    PATCH_ENCODING, REFERENCE_DIGEST_HEADER, RETRACTED_COUNT_HEADER, RETRACTED_HEADER,
+    SET_DIGEST_HEADER, SYNCHRONIZE_FOR_READ, SYNCHRONIZE_FOR_REMOVAL, SYNCHRONIZE_HEADER,
+    VersionEvent, VersionInfo, VersionParameters, VersionSelector, WeightList,
 };
 pub use wait::{MAX_WAIT_SECONDS, NodeIdentity, WaitParameters, WaitResult, WaitScope};

@@ -26,6 +26,8 @@ pub const DELTA_HEADER: &str = "im";
 pub const PATCH_ENCODING: &str = "mergemesh-patch";
 /// The length of the chain of patches in such a response.
 pub const PATCH_COUNT_HEADER: &str = "x-patch-count";
+/// The set digest of the model in `If-None-Match`.
+pub const REFERENCE_DIGEST_HEADER: &str = "x-reference-digest";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

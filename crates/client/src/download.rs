@@ -10,20 +10,20 @@ use std::{
 };
 
 use mergemesh_api::{
-    ACCEPTED_DELTA_HEADER, ErrorCode, MODEL_HASH_HEADER, Manifest, PATCH_ENCODING, PoolAddress,
-    RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER, VersionParameters, VersionSelector,
+    ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER,
+    VersionParameters, VersionSelector,
 };
 use mergemesh_types::{BlobRef, Hash};
 use parking_lot::Mutex;
-use reqwest::{Method, StatusCode, header::IF_NONE_MATCH};
+use reqwest::{Method, StatusCode};
 use serde::Serialize;
 
 use crate::{
     Client, ClientError, Removals, StagedFile,
     endpoint::Endpoint,
     is_transient,
-    output::hash_file,
-    patch::stage_patched_model,
+    output::{hash_file, read_set_digest},
+    patch::{PatchReference, build_model_request, stage_patched_model},
     transfer::{Transfer, parse_header, persist_download},
 };
 
@@ -268,12 +268,11 @@ impl<'a> ModelDownload<'a> {
         endpoint: &Endpoint,
         query: &VersionParameters,
     ) -> Result<Transfer, ClientError> {
-        let mut request = endpoint.build_request(Method::GET, &["pools", &self.pool, "model"]);
-        // Even without a reference, this makes the node keep one for the next pull.
-        request = request.header(ACCEPTED_DELTA_HEADER, PATCH_ENCODING);
-        if let Some(file) = self.get_reference() {
-            request = request.header(IF_NONE_MATCH, format!("\"{}\"", file.hash));
-        }
-        Transfer::start(endpoint, request.query(query), self.output_path).await
+        let reference = self.get_reference().map(|file| PatchReference {
+            model_hash: file.hash,
+            set_digest: read_set_digest(self.output_path),
+        });
+        let request = build_model_request(endpoint, &self.pool, query, reference);
+        Transfer::start(endpoint, request, self.output_path).await
     }
 }

@@ -2,14 +2,14 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::{self, ErrorKind, Write},
+    io::{self, BufReader, ErrorKind, Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use mergemesh_codec::compute_payload_hash;
-use mergemesh_tensor::FileSource;
-use mergemesh_types::{BlobRef, MAX_BLOB_SIZE};
+use mergemesh_tensor::{FileSource, MAX_MODEL_HEADER_SIZE};
+use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE};
 use tempfile::NamedTempFile;
 
 pub(crate) fn open_source(path: &Path) -> io::Result<FileSource> {
@@ -20,6 +20,19 @@ pub(crate) fn open_source(path: &Path) -> io::Result<FileSource> {
     }
     let file = File::open(path)?;
     Ok(FileSource { size: file.metadata()?.len(), file })
+}
+
+/// Returns the set digest in the metadata of a model that a node has served.
+pub fn read_set_digest(path: &Path) -> Option<Hash> {
+    read_metadata_digest(path, "set_digest")
+}
+
+pub fn read_metadata_digest(path: &Path, key: &str) -> Option<Hash> {
+    let (mut file, mut size) = (File::open(path).ok()?, [0; 8]);
+    file.read_exact(&mut size).ok()?;
+    let json = BufReader::new(file.take(u64::from_le_bytes(size).min(MAX_MODEL_HEADER_SIZE)));
+    let header: serde_json::Value = serde_json::from_reader(json).ok()?;
+    header["__metadata__"][key].as_str()?.parse().ok()
 }
 
 /// Hashes on all cores. Returns `None` unless `path` is a readable regular file.

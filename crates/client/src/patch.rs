@@ -1,13 +1,22 @@
-//! Builds a model from the output file and a response with patches.
+//! Requests patches, and builds a model from them and the output file.
 
-use std::{io, num::NonZero, path::Path, sync::atomic::AtomicU64, thread};
+use std::{
+    io::{self, Read},
+    num::NonZero,
+    path::Path,
+    sync::atomic::AtomicU64,
+    thread,
+};
 
 use futures::StreamExt;
-use mergemesh_api::PATCH_COUNT_HEADER;
+use mergemesh_api::{
+    ACCEPTED_DELTA_HEADER, PATCH_COUNT_HEADER, PATCH_ENCODING, REFERENCE_DIGEST_HEADER,
+    VersionParameters,
+};
 use mergemesh_codec::apply_model_patches;
 use mergemesh_tensor::FileSource;
 use mergemesh_types::Hash;
-use reqwest::Response;
+use reqwest::{Method, RequestBuilder, Response, header::IF_NONE_MATCH};
 use rustix::fs::{Advice, fadvise};
 use tokio::{sync::mpsc, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -39,6 +48,48 @@ fn evict_patched_range(reference: &FileSource, offset: u64) {
     }
 }
 
+/// The model that a reader has.
+#[derive(Clone, Copy)]
+pub(crate) struct PatchReference {
+    pub model_hash: Hash,
+    /// Lets a node derive the model if it has no patch from it.
+    pub set_digest: Option<Hash>,
+}
+
+pub(crate) fn build_model_request(
+    endpoint: &Endpoint,
+    pool: &str,
+    query: &VersionParameters,
+    reference: Option<PatchReference>,
+) -> RequestBuilder {
+    let request = endpoint.build_request(Method::GET, &["pools", pool, "model"]).query(query);
+    // Even without a reference, this makes the node keep one for the next pull.
+    let request = request.header(ACCEPTED_DELTA_HEADER, PATCH_ENCODING);
+    let Some(PatchReference { model_hash, set_digest }) = reference else { return request };
+    let request = request.header(IF_NONE_MATCH, format!("\"{model_hash}\""));
+    match set_digest {
+        Some(set_digest) => request.header(REFERENCE_DIGEST_HEADER, set_digest.to_string()),
+        None => request,
+    }
+}
+
+/// Runs `read` on a blocking thread while the body of `response` arrives.
+pub(crate) async fn read_body<T: Send + 'static>(
+    endpoint: &Endpoint,
+    response: Response,
+    received_size: &AtomicU64,
+    read: impl FnOnce(&mut (dyn Read + Send)) -> Result<T, ClientError> + Send + 'static,
+) -> Result<T, ClientError> {
+    let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
+    let body = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+    let mut input = SyncIoBridge::new(StreamReader::new(body.map(io::Result::Ok)));
+    let reader = spawn_blocking(move || read(&mut input));
+    let transfer_result = forward_body(endpoint, response, sender, received_size, |_| {}).await;
+    // A failed transfer explains why the body is truncated.
+    let result = reader.await.expect("the reader panicked");
+    result.map_err(|error| transfer_result.err().unwrap_or(error))
+}
+
 /// Saves the patched model beside `output_path`, and fails unless it has the `expected` hash.
 pub(crate) async fn stage_patched_model(
     endpoint: &Endpoint,
@@ -53,11 +104,8 @@ pub(crate) async fn stage_patched_model(
     // The threads write out of order, so the file gets a name that no download resumes.
     let mut file = PartialFile::create(output_path, Hash::default())
         .map_err(|error| ClientError::WriteFile(output_path.to_owned(), error))?;
-    let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
-    let body = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
-    let input = SyncIoBridge::new(StreamReader::new(body.map(io::Result::Ok)));
     let (progress_endpoint, url) = (endpoint.clone(), endpoint.url.to_string());
-    let writer = spawn_blocking(move || {
+    read_body(endpoint, response, received_size, move |input| {
         let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
         let size = reference.size;
         let result = file.write_in_parallel(size, |write_chunk| {
@@ -78,9 +126,6 @@ pub(crate) async fn stage_patched_model(
         };
         file.remove();
         Err(error)
-    });
-    let transfer_result = forward_body(endpoint, response, sender, received_size, |_| {}).await;
-    // A failed transfer explains why the patch is truncated.
-    let result = writer.await.expect("the writer panicked");
-    result.map_err(|error| transfer_result.err().unwrap_or(error))
+    })
+    .await
 }

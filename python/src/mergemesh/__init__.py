@@ -14,6 +14,7 @@ from mergemesh._errors import (
     UnavailableError,
     VersionGoneError,
 )
+from mergemesh._model_follower import ModelFollower
 from mergemesh._results import (
     Activation,
     Annotations,
@@ -26,6 +27,7 @@ from mergemesh._results import (
     FleetStatus,
     Fork,
     KeptVersion,
+    LoadedVersion,
     LogEntry,
     NodeStatus,
     Pin,
@@ -64,8 +66,10 @@ __all__ = [
     "IncompleteError",
     "InvalidInputError",
     "KeptVersion",
+    "LoadedVersion",
     "LogEntry",
     "MergemeshError",
+    "ModelFollower",
     "NodeStatus",
     "NotFoundError",
     "OutcomeUnknownError",

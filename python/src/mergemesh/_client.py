@@ -8,6 +8,7 @@ from typing import Any, Literal, TypeAlias
 
 from mergemesh._command import format_arguments, stream_command
 from mergemesh._errors import ClientError, InvalidInputError, UnavailableError
+from mergemesh._model_follower import ModelFollower
 from mergemesh._push_target import PushTarget
 from mergemesh._results import (
     Activation,
@@ -517,6 +518,13 @@ class Client:
                 yield _parse_pulled_model(result)
         # A follower exits with status 0 on SIGINT or SIGTERM, which the caller may not have seen.
         raise ClientError("client_error", f"a signal has stopped the follower of pool {pool!r}")
+
+    def follow_model(self, pool: str, model: Any, *, channel: str | None = None) -> ModelFollower:
+        """Keep the tensors of the torch module `model` at the latest version, or at `channel`'s.
+
+        Returns once `model` is that version. Run each request inside the result's `hold_version`.
+        """
+        return ModelFollower(self._environment, pool, model, channel)
 
     def pin(
         self,

@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from importlib import metadata
@@ -91,10 +91,12 @@ def stream_command(
     *,
     acknowledges: bool = False,
     logs_warnings: bool = False,
-) -> Generator[dict[str, Any], None, None]:
+    register_process: Callable[[subprocess.Popen[bytes]], None] | None = None,
+) -> Generator[dict[str, Any], str | None, None]:
     """Yield each JSON line that the binary prints. Closing the generator stops the process.
 
-    With `acknowledges`, the process gets a line on its standard input after each value is used.
+    With `acknowledges`, the process gets a line on its standard input after each value is used,
+    which has the text that was sent to the generator, if any.
     With `logs_warnings`, its warnings go to the `mergemesh` logger while it runs.
     """
     with ExitStack() as stack:
@@ -118,6 +120,8 @@ def stream_command(
         assert process.stdin is not None
         assert process.stdout is not None
         try:
+            if register_process is not None:
+                register_process(process)
             if logs_warnings:
                 stop_event = threading.Event()
                 stack.callback(stop_event.set)
@@ -127,11 +131,11 @@ def stream_command(
                 value = json.loads(line)
                 if "error" in value:
                     raise create_error(value["error"]["code"], value["error"]["message"])
-                yield value
+                answer = yield value
                 if acknowledges:
                     # If the process has exited, its status is reported below.
                     with suppress(BrokenPipeError):
-                        os.write(process.stdin.fileno(), b"\n")
+                        os.write(process.stdin.fileno(), f"{answer or ''}\n".encode())
             status = process.wait()
         finally:
             process.terminate()

@@ -24,7 +24,7 @@ from mergemesh._push_target import BASE_NAME, PushTarget, StartModel
 
 PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
-_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
 def _list_marked_configs(model: Any) -> list[Any]:
@@ -71,7 +71,7 @@ def locate_parent(model: Any, target: PushTarget) -> StartModel:
         return target.fetch_start(target.parent)
     except UnavailableError:
         # An outage must not stop a training whose parent is known. Each push repeats the download.
-        if name == BASE_NAME or _DIGEST_PATTERN.fullmatch(name or ""):
+        if name == BASE_NAME or DIGEST_PATTERN.fullmatch(name or ""):
             return StartModel(str(name), None, is_base=name == BASE_NAME, is_declared=True)
         if copy := next((it for it in copies if _has_weights(model, it)), None):
             return copy

@@ -242,6 +242,19 @@ class Contribution(_Result):
 
 
 @dataclass(frozen=True)
+class LoadedVersion(_Result):
+    """The version that a followed model's tensors have."""
+
+    set_digest: str
+    model_hash: str
+    retracted: list[str]
+    """The contributions of a channel's version that have since been retracted."""
+    patched: bool
+    """Whether the update to this version has transferred a patch."""
+    transferred_size: int
+
+
+@dataclass(frozen=True)
 class PulledModel(_Result):
     set_digest: str
     model_hash: str

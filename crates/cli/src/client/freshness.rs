@@ -8,7 +8,7 @@ use super::{ClientCommand, pool::PoolCommand, versions::VersionCommand};
 pub fn select_freshness(command: &ClientCommand) -> Freshness {
     use ClientCommand::*;
     match command {
-        Pull(_) | Watch { .. } | Status { .. } => Freshness::Local,
+        Pull(_) | FollowTensors(_) | Watch { .. } | Status { .. } => Freshness::Local,
         Version(VersionCommand::Log { annotated: true, .. }) | Audit(_) => Freshness::Preferred,
         Version(VersionCommand::Log { .. } | VersionCommand::Diff { .. }) => Freshness::Local,
         Pool(PoolCommand::List { .. } | PoolCommand::Show { .. })

@@ -87,6 +87,9 @@ pub enum ClientCommand {
     Slot(slots::SlotCommand),
     /// Download and verify a pool's merged model
     Pull(pull::PullArguments),
+    /// Keep the tensors of the parent process at latest or at a channel
+    #[command(hide = true)]
+    FollowTensors(pull::tensors::TensorArguments),
     /// Print each version that is published, until interrupted
     Watch {
         pool: String,
@@ -147,6 +150,9 @@ pub async fn run_command(
         },
         ClientCommand::Slot(command) => slots::run_command(client, command, output).await,
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
+        ClientCommand::FollowTensors(arguments) => {
+            pull::tensors::follow_tensors(client, arguments).await
+        }
         ClientCommand::Watch { pool, channel, exec } => {
             watch::watch_versions(
                 client,

@@ -6,7 +6,6 @@ mod selection;
 
 use std::{
     fs::{self, File},
-    io::{BufReader, Read},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
@@ -16,7 +15,8 @@ use anyhow::Result;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters};
 use mergemesh_checkpoint::CheckpointError;
 use mergemesh_client::{Client, ClientError, hash_file};
-use mergemesh_tensor::{CheckpointReader, MAX_MODEL_HEADER_SIZE};
+pub(super) use mergemesh_client::{read_metadata_digest, read_set_digest};
+use mergemesh_tensor::CheckpointReader;
 use mergemesh_types::Hash;
 
 pub(super) use self::{
@@ -46,19 +46,6 @@ pub enum Origin {
     /// The version is gone, and the local model is its unmodified Hub download.
     GoneDownload,
     Unknown,
-}
-
-/// Returns the set digest in the metadata of a model that a node has served.
-pub(super) fn read_set_digest(path: &Path) -> Option<Hash> {
-    read_metadata_digest(path, "set_digest")
-}
-
-fn read_metadata_digest(path: &Path, key: &str) -> Option<Hash> {
-    let (mut file, mut size) = (File::open(path).ok()?, [0; 8]);
-    file.read_exact(&mut size).ok()?;
-    let json = BufReader::new(file.take(u64::from_le_bytes(size).min(MAX_MODEL_HEADER_SIZE)));
-    let header: serde_json::Value = serde_json::from_reader(json).ok()?;
-    header["__metadata__"][key].as_str()?.parse().ok()
 }
 
 /// Finds the model that `pull` has written to the file or the directory `path`.

@@ -1,11 +1,13 @@
 //! `pull`.
 
 mod follow;
+mod follower;
 mod output_ids;
 mod pool_files;
 mod progress_log;
 pub(super) mod removals;
 pub(crate) mod stale_files;
+pub(super) mod tensors;
 mod update;
 mod weights;
 
@@ -143,7 +145,8 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         }
     };
     let (model, existing_lockfile) = run_until_terminated(update_output).await?;
-    let (value, mut rows) = pull.describe_result(&model, &pull.list_retracted(&model).await?);
+    let (value, mut rows) =
+        pull.describe_result(&model, &list_retracted(client, &pull.pool, &model).await?);
     if let Some(path) = existing_lockfile {
         let note = format!("{} (--version latest updates it)", path.display());
         rows.extend(format_fields!("locked by" => note));
@@ -267,13 +270,17 @@ impl<'a> Pull<'a> {
         }
         (value, rows)
     }
+}
 
-    async fn list_retracted(&self, model: &DownloadedModel) -> Result<BTreeSet<Hash>> {
-        if model.retracted_count == 0 {
-            return Ok(BTreeSet::new());
-        }
-        // The model's headers list only the first ids.
-        let version = VersionParameters::for_digest(model.set_digest);
-        Ok(BTreeSet::from_iter(self.client.get_manifest(&self.pool, &version).await?.retracted))
+async fn list_retracted(
+    client: &Client,
+    pool: &PoolAddress,
+    model: &DownloadedModel,
+) -> Result<BTreeSet<Hash>> {
+    if model.retracted_count == 0 {
+        return Ok(BTreeSet::new());
     }
+    // The model's headers list only the first ids.
+    let version = VersionParameters::for_digest(model.set_digest);
+    Ok(BTreeSet::from_iter(client.get_manifest(pool, &version).await?.retracted))
 }

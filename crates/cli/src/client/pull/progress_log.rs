@@ -10,12 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use mergemesh_client::replace_file;
+use mergemesh_client::{Removals, replace_file};
 
 use super::update::get_sidecar_path;
 
+/// The default is only in memory, for an output that ends with the process.
+#[derive(Default)]
 pub struct ProgressLog {
-    pub path: PathBuf,
+    path: Option<PathBuf>,
     pub pool: String,
     sequences: HashMap<String, u64>,
 }
@@ -32,8 +34,8 @@ impl ProgressLog {
         let log = Self::read_file(model_path)?;
         if has_output && log.pool == pool {
             return Ok(log);
-        } else if log.path.exists() {
-            fs::remove_file(&log.path).with_context(|| format!("cannot delete {:?}", log.path))?;
+        } else if let Some(path) = log.path.as_ref().filter(|path| path.exists()) {
+            fs::remove_file(path).with_context(|| format!("cannot delete {path:?}"))?;
         }
         Ok(Self { path: log.path, pool, sequences: HashMap::new() })
     }
@@ -50,7 +52,7 @@ impl ProgressLog {
         };
         let text = String::from_utf8_lossy(&bytes);
         let pool = text.lines().next().unwrap_or_default().to_owned();
-        let mut log = Self { path, pool, sequences: HashMap::new() };
+        let mut log = Self { path: Some(path), pool, sequences: HashMap::new() };
         // A line that a crash has truncated has a lower sequence, or none.
         for (key, sequence) in text.lines().skip(1).filter_map(parse_line) {
             let entry = log.sequences.entry(key).or_default();
@@ -61,12 +63,22 @@ impl ProgressLog {
 
     /// Adds the entries that other processes have appended, and returns whether there were any.
     pub fn reload_entries(&mut self) -> Result<bool> {
-        let Self { pool, mut sequences, .. } = Self::read_path(self.path.clone())?;
+        let Some(path) = self.path.clone() else { return Ok(false) };
+        let Self { pool, mut sequences, .. } = Self::read_path(path)?;
         sequences
             .retain(|key, sequence| pool == self.pool && self.get_sequence(key) < Some(*sequence));
         let is_changed = !sequences.is_empty();
         self.sequences.extend(sequences);
         Ok(is_changed)
+    }
+
+    pub fn describe_source(&self) -> String {
+        self.path.as_ref().map_or_else(|| "this follower".to_owned(), |path| format!("{path:?}"))
+    }
+
+    pub fn add_removals(&mut self, removals: Removals) -> Result<()> {
+        let entries = removals.into_iter().map(|(id, sequence)| (id.to_string(), sequence));
+        self.raise_sequences(entries.collect())
     }
 
     pub fn get_sequence(&self, key: &str) -> Option<u64> {
@@ -76,25 +88,25 @@ impl ProgressLog {
     /// Durably raises the sequence of each key in `entries`.
     pub fn raise_sequences(&mut self, mut entries: Vec<(String, u64)>) -> Result<()> {
         entries.retain(|(key, sequence)| self.get_sequence(key) < Some(*sequence));
-        if !entries.is_empty() {
-            self.append_entries(&entries)
-                .with_context(|| format!("cannot write {:?}", self.path))?;
-            self.sequences.extend(entries);
+        if let Some(path) = self.path.as_ref().filter(|_| !entries.is_empty()) {
+            self.append_entries(path, &entries)
+                .with_context(|| format!("cannot write {path:?}"))?;
         }
+        self.sequences.extend(entries);
         Ok(())
     }
 
-    fn append_entries(&self, entries: &[(String, u64)]) -> io::Result<()> {
-        if !self.path.exists() {
-            replace_file(&self.path, self.pool.as_bytes(), 0o666)?;
+    fn append_entries(&self, path: &Path, entries: &[(String, u64)]) -> io::Result<()> {
+        if !path.exists() {
+            replace_file(path, self.pool.as_bytes(), 0o666)?;
         }
         // The line break comes first, and so ends a truncated line.
         let lines = entries.iter().map(|(key, sequence)| format!("\n{key} {sequence}"));
-        let open_file = || File::options().append(true).open(&self.path);
+        let open_file = || File::options().append(true).open(path);
         let mut file = match open_file() {
             // Another user has created the log. A copy needs only the right to write the directory.
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                replace_file(&self.path, &fs::read(&self.path)?, 0o666)?;
+                replace_file(path, &fs::read(path)?, 0o666)?;
                 open_file()?
             }
             result => result?,

@@ -43,36 +43,26 @@ impl Pull<'_> {
         self.update_output(parameters, known_file, old_ids, log_change).await
     }
 
-    /// Pulls `latest` of the node that answered last. It fails with `catching_up` if that version
-    /// undoes a removal in `log`. After a node's error, the client prefers another one.
-    pub(super) async fn pull_latest(
+    /// Fails with `catching_up` if `latest` undoes a removal in `log`.
+    pub(super) async fn pull_latest_file(
         &self,
         known_file: Option<BlobRef>,
         log: &mut ProgressLog,
     ) -> Result<DownloadedModel> {
         let checked_ids = &self.read_output_ids().await?;
         log.reload_entries()?;
-        let node = self.client.restrict_to_preferred_node();
-        let result = node.get_manifest(&self.pool, &VersionParameters::default()).await;
-        let manifest = result.inspect_err(|_| self.client.prefer_next_node())?;
-        let new_ids = &manifest.list_ids();
-        let check_change = async |old_ids: &HashSet<Hash>, log: &ProgressLog| {
-            let (change, source) = (SetChange { old_ids, new_ids }, format!("{:?}", log.path));
-            let get_sequence = |id: &Hash| log.get_sequence(&id.to_string());
-            let result = change.check_removals(&node, &self.pool, get_sequence, &source).await;
-            result.inspect_err(|_| self.client.prefer_next_node())
-        };
-        let removals = check_change(checked_ids, log).await?;
+        let latest = LatestVersion::fetch(self.client, &self.pool).await?;
+        let (new_ids, removals) = (&latest.ids, latest.check_removals(checked_ids, log).await?);
         let log_change = async |model: &DownloadedModel, _: Option<&SelectedVersion>| {
             let old_ids = &self.read_output_ids().await?;
             // Another process may have written since the check.
             let removals = match log.reload_entries()? || old_ids != checked_ids {
-                true => check_change(old_ids, log).await?,
+                true => latest.check_removals(old_ids, log).await?,
                 false => removals,
             };
             self.log_change(model.set_digest, SetChange { old_ids, new_ids }, removals)
         };
-        let parameters = VersionParameters::for_digest(manifest.set_digest);
+        let parameters = VersionParameters::for_digest(latest.set_digest);
         self.update_output(&parameters, known_file, None, log_change).await
     }
 
@@ -82,11 +72,40 @@ impl Pull<'_> {
             return Ok(());
         }
         if !removals.is_empty() {
-            let entries = removals.into_iter().map(|(id, sequence)| (id.to_string(), sequence));
             ProgressLog::open(&self.target.model_path, true, self.pool.to_string())?
-                .raise_sequences(entries.collect())?;
+                .add_removals(removals)?;
         }
         self.write_output_ids(change.old_ids, new_digest, change.new_ids)
+    }
+}
+
+/// `latest` of the node that answered last. After that node's error, the client prefers another one.
+pub(super) struct LatestVersion<'a> {
+    client: &'a Client,
+    node: Client,
+    pool: &'a PoolAddress,
+    pub set_digest: Hash,
+    pub ids: HashSet<Hash>,
+}
+
+impl<'a> LatestVersion<'a> {
+    pub async fn fetch(client: &'a Client, pool: &'a PoolAddress) -> Result<Self, ClientError> {
+        let node = client.restrict_to_preferred_node();
+        let result = node.get_manifest(pool, &VersionParameters::default()).await;
+        let manifest = result.inspect_err(|_| client.prefer_next_node())?;
+        Ok(Self { client, node, pool, set_digest: manifest.set_digest, ids: manifest.list_ids() })
+    }
+
+    /// Returns the removals from `old_ids`. Fails with `catching_up` if the version undoes one in `log`.
+    pub async fn check_removals(
+        &self,
+        old_ids: &HashSet<Hash>,
+        log: &ProgressLog,
+    ) -> Result<Removals, ClientError> {
+        let (change, source) = (SetChange { old_ids, new_ids: &self.ids }, log.describe_source());
+        let get_sequence = |id: &Hash| log.get_sequence(&id.to_string());
+        let result = change.check_removals(&self.node, self.pool, get_sequence, &source).await;
+        result.inspect_err(|_| self.client.prefer_next_node())
     }
 }
 
