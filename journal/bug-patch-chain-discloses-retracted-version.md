@@ -4,5 +4,5 @@
 - **Symptom:** For 24 hours, any reader could rebuild the version from the first patch of a chain.
 - **Cause:** Patches did not know their versions, and outlived a retraction.
 - **Fix:** A node deletes every patch from or to a version that is gone, before it answers and each second. See [running downloads](running-downloads.md).
-- **Test:** `sends_no_patch_from_or_through_a_retracted_version` in the system tests.
-- **Cost:** An output with a retracted version gets the whole model once.
+- **Test:** `sends_a_patch_from_a_retracted_version_only_to_a_reader_that_proves_to_have_it` in the system tests.
+- **Cost:** An output with a retracted version must [prove that it has it](patches-from-any-node.md), or gets the whole model once.

@@ -25,7 +25,7 @@ once the node knows of a retraction from the cookie's version.
 
 | Rejected | Why |
 |---|---|
-| Patches from a retracted version for tokens that have pulled it | The node cannot know that the token still has it, and the bytes would stay on its disk for a day |
+| Patches from a retracted version for tokens that have pulled it | The node cannot know that the token still has it, and the bytes would stay on its disk for a day. A reader now [proves it](patches-from-any-node.md), within the 60 s |
 | The commit in the names of shards | `snapshot_download` with `local_dir` would keep the shards of every version, and modules have fixed names |
 | One version of `main` for each token | A new load would miss an acknowledged push or retraction |
 | Forgetting the loads after a refusal | One of them may still run, and would get the modules of a later version |

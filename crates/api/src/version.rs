@@ -28,6 +28,10 @@ pub const PATCH_ENCODING: &str = "mergemesh-patch";
 pub const PATCH_COUNT_HEADER: &str = "x-patch-count";
 /// The set digest of the model in `If-None-Match`.
 pub const REFERENCE_DIGEST_HEADER: &str = "x-reference-digest";
+/// In a response with status 204: the node has a patch for a reader that proves to have its model.
+pub const PATCH_NONCE_HEADER: &str = "x-patch-nonce";
+/// The hash of the model in `If-None-Match` with that nonce.
+pub const PATCH_PROOF_HEADER: &str = "x-patch-proof";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -13,6 +13,7 @@ use mergemesh_api::{
     ErrorCode, MODEL_HASH_HEADER, Manifest, PoolAddress, RETRACTED_COUNT_HEADER, SET_DIGEST_HEADER,
     VersionParameters, VersionSelector,
 };
+use mergemesh_codec::prove_possession;
 use mergemesh_types::{BlobRef, Hash};
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode};
@@ -22,7 +23,7 @@ use crate::{
     Client, ClientError, Removals, StagedFile,
     endpoint::Endpoint,
     is_transient,
-    output::{hash_file, read_set_digest},
+    output::{hash_file, open_source, read_set_digest},
     patch::{PatchReference, build_model_request, stage_patched_model},
     transfer::{Transfer, parse_header, persist_download},
 };
@@ -271,8 +272,19 @@ impl<'a> ModelDownload<'a> {
         let reference = self.get_reference().map(|file| PatchReference {
             model_hash: file.hash,
             set_digest: read_set_digest(self.output_path),
+            proof: None,
         });
-        let request = build_model_request(endpoint, &self.pool, query, reference);
-        Transfer::start(endpoint, request, self.output_path).await
+        let start = |reference| {
+            let request = build_model_request(endpoint, &self.pool, query, reference);
+            Transfer::start(endpoint, request, self.output_path)
+        };
+        let (transfer, path) = (start(reference).await?, self.output_path.to_owned());
+        let prove = move |nonce| prove_possession(&open_source(&path)?, &nonce, 0);
+        if let Some(reference) = reference
+            && let answer @ Some(_) = reference.answer_challenge(&transfer.response, prove).await
+        {
+            return start(answer).await;
+        }
+        Ok(transfer)
     }
 }

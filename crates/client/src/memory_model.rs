@@ -18,7 +18,9 @@ use mergemesh_api::{
     ApiError, ErrorCode, MODEL_HASH_HEADER, PATCH_COUNT_HEADER, PoolAddress,
     RETRACTED_COUNT_HEADER, VersionParameters,
 };
-use mergemesh_codec::{MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, PatchDecoder, PatchEncoder};
+use mergemesh_codec::{
+    MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, PatchDecoder, PatchEncoder, combine_chunk_proofs, prove_chunk,
+};
 use mergemesh_merge::create_model_layout;
 use mergemesh_tensor::{
     Layout,
@@ -289,11 +291,30 @@ impl MemoryDownload<'_> {
             let reference = PatchReference {
                 model_hash: self.reference_hash,
                 set_digest: Some(self.reference_digest),
+                proof: None,
             };
             let reference = Some(reference).filter(|_| self.patch_error.get().is_none());
             let parameters = VersionParameters::for_digest(self.set_digest);
-            let request = build_model_request(endpoint, &self.pool, &parameters, reference);
-            let response = endpoint.send_request(request).await?;
+            let send = |reference| {
+                endpoint.send_request(build_model_request(
+                    endpoint,
+                    &self.pool,
+                    &parameters,
+                    reference,
+                ))
+            };
+            let mut response = send(reference).await?;
+            let (model, reference_digest) = (self.model.clone(), self.reference_digest);
+            let prove = move |nonce| {
+                let proofs =
+                    model.hash_chunks(reference_digest, |_, chunk| prove_chunk(&nonce, chunk))?;
+                Ok(combine_chunk_proofs(&proofs))
+            };
+            if let Some(reference) = reference
+                && let answer @ Some(_) = reference.answer_challenge(&response, prove).await
+            {
+                response = send(answer).await?;
+            }
             let is_whole = response.status() == StatusCode::OK;
             match self.read_response(endpoint, response).await {
                 Err(error @ (ClientError::Patch { .. } | ClientError::HashMismatch { .. }))

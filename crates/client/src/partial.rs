@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc::sync_channel,
     thread,
+    time::SystemTime,
 };
 
 use bytes::Bytes;
@@ -39,6 +40,14 @@ fn get_location(output_path: &Path) -> io::Result<(PathBuf, String)> {
 
 /// Writes bytes at an offset of a file.
 pub(crate) type WriteChunk<'a> = &'a (dyn Fn(u64, &[u8]) -> io::Result<()> + Sync);
+
+/// A file's size and modification time.
+type FileStamp = (u64, SystemTime);
+
+pub(crate) fn read_stamp(file: &File) -> Option<FileStamp> {
+    let metadata = file.metadata().ok()?;
+    Some((metadata.len(), metadata.modified().ok()?))
+}
 
 fn start_writeback(file: &File) {
     // SAFETY: the descriptor is open, and the call reads no memory. A later sync reports any error.
@@ -121,6 +130,12 @@ impl PartialFile {
             }
             Ok(hasher.map(|hasher| hasher.finalize().into()))
         })
+    }
+
+    /// Makes the empty file a reflink of `source`, and returns the earlier stamp of that. The files share
+    /// blocks, and a write changes only one of them. Returns `None` on a file system without reflinks.
+    pub fn clone_content(&self, source: &File) -> Option<FileStamp> {
+        read_stamp(source).filter(|_| rustix::fs::ioctl_ficlone(&self.file, source).is_ok())
     }
 
     /// Lets `write` fill a file of `size` bytes in any order.

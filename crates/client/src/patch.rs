@@ -10,11 +10,11 @@ use std::{
 
 use futures::StreamExt;
 use mergemesh_api::{
-    ACCEPTED_DELTA_HEADER, PATCH_COUNT_HEADER, PATCH_ENCODING, REFERENCE_DIGEST_HEADER,
-    VersionParameters,
+    ACCEPTED_DELTA_HEADER, PATCH_COUNT_HEADER, PATCH_ENCODING, PATCH_NONCE_HEADER,
+    PATCH_PROOF_HEADER, REFERENCE_DIGEST_HEADER, VersionParameters,
 };
 use mergemesh_codec::apply_model_patches;
-use mergemesh_tensor::FileSource;
+use mergemesh_tensor::{ChunkSource, FileSource};
 use mergemesh_types::Hash;
 use reqwest::{Method, RequestBuilder, Response, header::IF_NONE_MATCH};
 use rustix::fs::{Advice, fadvise};
@@ -25,7 +25,7 @@ use crate::{
     ClientError, StagedFile,
     endpoint::Endpoint,
     output::open_source,
-    partial::PartialFile,
+    partial::{PartialFile, read_stamp},
     transfer::{forward_body, parse_header},
 };
 
@@ -48,12 +48,28 @@ fn evict_patched_range(reference: &FileSource, offset: u64) {
     }
 }
 
+/// Returns whether `reference` has `bytes` at `offset`. Most changed chunks differ in their first piece.
+fn has_bytes(reference: &FileSource, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+    let mut buffer = [0; 16 << 10];
+    for (index, piece) in bytes.chunks(buffer.len()).enumerate() {
+        let (piece_offset, old) =
+            (offset + (index * buffer.len()) as u64, &mut buffer[..piece.len()]);
+        reference.read_unverified(piece_offset, old)?;
+        if old != piece {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// The model that a reader has.
 #[derive(Clone, Copy)]
 pub(crate) struct PatchReference {
     pub model_hash: Hash,
     /// Lets a node derive the model if it has no patch from it.
     pub set_digest: Option<Hash>,
+    /// The answer to a node's nonce.
+    pub proof: Option<Hash>,
 }
 
 pub(crate) fn build_model_request(
@@ -65,11 +81,24 @@ pub(crate) fn build_model_request(
     let request = endpoint.build_request(Method::GET, &["pools", pool, "model"]).query(query);
     // Even without a reference, this makes the node keep one for the next pull.
     let request = request.header(ACCEPTED_DELTA_HEADER, PATCH_ENCODING);
-    let Some(PatchReference { model_hash, set_digest }) = reference else { return request };
+    let Some(PatchReference { model_hash, set_digest, proof }) = reference else { return request };
+    let headers = [(REFERENCE_DIGEST_HEADER, set_digest), (PATCH_PROOF_HEADER, proof)];
+    let headers = headers.into_iter().filter_map(|(name, hash)| Some((name, hash?.to_string())));
     let request = request.header(IF_NONE_MATCH, format!("\"{model_hash}\""));
-    match set_digest {
-        Some(set_digest) => request.header(REFERENCE_DIGEST_HEADER, set_digest.to_string()),
-        None => request,
+    headers.fold(request, |request, (name, value)| request.header(name, value))
+}
+
+impl PatchReference {
+    /// If `response` asks for a proof, returns the reference that has the result of `prove` for its nonce.
+    pub async fn answer_challenge(
+        self,
+        response: &Response,
+        prove: impl FnOnce(Hash) -> io::Result<Hash> + Send + 'static,
+    ) -> Option<Self> {
+        let nonce = parse_header(response, PATCH_NONCE_HEADER).filter(|_| self.proof.is_none())?;
+        let proof = spawn_blocking(move || prove(nonce)).await.expect("the proof panicked");
+        // A wrong proof gets the whole model.
+        Some(Self { proof: Some(proof.unwrap_or_default()), ..self })
     }
 }
 
@@ -108,14 +137,21 @@ pub(crate) async fn stage_patched_model(
     read_body(endpoint, response, received_size, move |input| {
         let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
         let size = reference.size;
+        let clone = file.clone_content(&reference.file);
         let result = file.write_in_parallel(size, |write_chunk| {
             let thread_count = thread_count.min(MAX_THREAD_COUNT);
             apply_model_patches(input, chain_length, &reference, thread_count, |offset, bytes| {
                 progress_endpoint.report_progress(offset, size);
+                let is_shared = clone.is_some() && has_bytes(&reference, offset, bytes)?;
                 evict_patched_range(&reference, offset);
-                write_chunk(offset, bytes)
+                if is_shared { Ok(()) } else { write_chunk(offset, bytes) }
             })
         });
+        // The shared blocks are verified only if the old file has had them since the reflink.
+        let result = match clone.is_some_and(|stamp| read_stamp(&reference.file) != Some(stamp)) {
+            true => Err(io::Error::other("the output was modified during its update")),
+            false => result,
+        };
         progress_endpoint.report_progress(size, size);
         let error = match result {
             Ok(actual) if actual == expected => {

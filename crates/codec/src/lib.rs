@@ -28,6 +28,7 @@ mod low_rank;
 mod parallel;
 mod patch;
 mod planes;
+mod possession;
 mod ranges;
 mod reference;
 
@@ -47,6 +48,7 @@ pub use patch::{
     MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder,
     append_stored_frame, apply_model_patches, compute_patch_checksum, encode_model_patch,
 };
+pub use possession::{combine_chunk_proofs, prove_chunk, prove_possession};
 pub use ranges::read_canonical_range;
 pub use reference::{MAX_LINK_COUNT, Reference};
 

@@ -11,9 +11,10 @@ use axum::{
 };
 use futures::TryStreamExt;
 use mergemesh_api::{
-    ACCEPTED_DELTA_HEADER, DELTA_HEADER, PATCH_COUNT_HEADER, PATCH_ENCODING, VersionParameters,
+    ACCEPTED_DELTA_HEADER, DELTA_HEADER, PATCH_COUNT_HEADER, PATCH_ENCODING, PATCH_NONCE_HEADER,
+    PATCH_PROOF_HEADER, PoolAddress, REFERENCE_DIGEST_HEADER, VersionParameters,
 };
-use mergemesh_node::ResolvedVersion;
+use mergemesh_node::{PatchOffer, PatchReference, ResolvedVersion};
 use mergemesh_types::Hash;
 
 use crate::{
@@ -33,10 +34,17 @@ fn parse_reference_hash(headers: &HeaderMap) -> Option<Hash> {
     headers.get(IF_NONE_MATCH)?.to_str().ok()?.strip_prefix('"')?.strip_suffix('"')?.parse().ok()
 }
 
+fn parse_reference(headers: &HeaderMap) -> Option<PatchReference> {
+    let [set_digest, proof] = [REFERENCE_DIGEST_HEADER, PATCH_PROOF_HEADER]
+        .map(|name| headers.get(name)?.to_str().ok()?.parse().ok());
+    Some(PatchReference { model_hash: parse_reference_hash(headers)?, set_digest, proof })
+}
+
 /// Returns `None` unless `request` accepts patches, and this node has some from the client's model.
 pub(crate) async fn create_patch_response(
     state: &RequestState,
     request: &Parts,
+    pool: &PoolAddress,
     parameters: &VersionParameters,
     version: &ResolvedVersion,
 ) -> HttpResult<Option<Response>> {
@@ -45,10 +53,17 @@ pub(crate) async fn create_patch_response(
     }
     let model = version.model.get_blob();
     let selection = select_range(&request.headers, &create_etag(model.hash), model.size);
-    let reference_hash =
-        parse_reference_hash(&request.headers).filter(|_| selection == Selection::Complete);
-    let Some(chain) = state.node.prepare_patches(parameters, version, reference_hash).await else {
-        return Ok(None);
+    let reference = parse_reference(&request.headers).filter(|_| selection == Selection::Complete);
+    let chain = match state.node.prepare_patches(pool, parameters, version, reference).await {
+        None => return Ok(None),
+        Some(PatchOffer::Chain(chain)) => chain,
+        Some(PatchOffer::Challenge { nonce }) => {
+            let headers = [
+                (CACHE_CONTROL.as_str(), "no-store".to_owned()),
+                (PATCH_NONCE_HEADER, nonce.to_string()),
+            ];
+            return Ok(Some((StatusCode::NO_CONTENT, headers).into_response()));
+        }
     };
     let permit = state.acquire_permit(&state.download_limit)?;
     let headers = [

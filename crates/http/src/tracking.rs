@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     body::Body,
-    http::{HeaderMap, Method, request::Parts},
+    http::{HeaderMap, Method, StatusCode, request::Parts},
     response::Response,
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -20,7 +20,9 @@ pub(crate) fn hash_token(headers: &HeaderMap) -> Hash {
 }
 
 pub(crate) fn has_file_content(request: &Parts, response: &Response) -> bool {
-    request.method == Method::GET && response.status().is_success()
+    request.method == Method::GET
+        && response.status().is_success()
+        && response.status() != StatusCode::NO_CONTENT
 }
 
 /// Makes `response`, which has bytes of `file_name`, a part of `download`. That is complete once

@@ -27,8 +27,8 @@ mod transport;
 mod versions;
 
 pub use archive::{
-    DEFAULT_VERSION_CACHE_SIZE, Download, DownloadResponse, PatchChain, ResolvedVersion,
-    VersionDescription,
+    DEFAULT_VERSION_CACHE_SIZE, Download, DownloadResponse, PatchChain, PatchOffer, PatchReference,
+    ResolvedVersion, VersionDescription,
 };
 pub use blob::{BlobPart, OpenBlob, SegmentRef};
 pub use config::{

@@ -769,6 +769,9 @@ fn keeps_the_removal_of_a_pull_whose_node_fails_after_the_download() {
             if !has_removals_route && request.contains("/removals") {
                 let body = json!({"error": {"code": "not_found", "message": "no route matches"}});
                 return Some(format_response("404 Not Found", &body));
+            } else if request.contains("x-patch-proof") {
+                // This repeats the download's request, which the node has answered with a nonce.
+                return None;
             }
             let increment = usize::from(request.contains("/model"));
             (download_count.fetch_add(increment, Ordering::Relaxed) >= 1).then(format_outage)

@@ -95,20 +95,68 @@ fn readers_at_different_versions_share_one_patch_for_each_version() {
 }
 
 #[test]
-fn sends_no_patch_from_or_through_a_retracted_version() {
+fn sends_a_patch_from_a_retracted_version_only_to_a_reader_that_proves_to_have_it() {
     let cluster = start_with_mixed_pool();
     ["early", "prompt"].iter().for_each(|name| drop(pull_model(&cluster, name, "")));
     let (contribution_id, _) = push_sparse_delta(&cluster, 1);
-    assert_patched(&pull_model(&cluster, "prompt", ""));
+    let gone = pull_model(&cluster, "prompt", "");
+    assert_patched(&gone);
     push_sparse_delta(&cluster, 2);
     cluster.run_json(&format!("retract chat {contribution_id} --wait fleet"));
-    assert_eq!(pull_model(&cluster, "prompt", "")["patched"], false);
+    let gone_hash = get_text(&gone["model_hash"]);
+    let send_request = |headers: &[(&str, &str)]| {
+        let request = cluster.build_request(0, "GET /v1/pools/chat/model");
+        let request = request
+            .header("a-im", "mergemesh-patch")
+            .header("if-none-match", format!("\"{gone_hash}\""));
+        headers
+            .iter()
+            .fold(request, |request, (name, value)| request.header(*name, *value))
+            .send()
+            .unwrap()
+    };
+    let digest_header = ("x-reference-digest", get_text(&gone["set_digest"]));
+    let assert_refusals = || {
+        assert_eq!(send_request(&[]).status(), 200);
+        let challenge = send_request(&[digest_header]);
+        assert_eq!(challenge.status(), 204);
+        for proof in [gone_hash, challenge.headers()["x-patch-nonce"].to_str().unwrap()] {
+            assert_eq!(send_request(&[digest_header, ("x-patch-proof", proof)]).status(), 200);
+        }
+    };
+    assert_refusals();
     let entries = fs::read_dir(cluster.get_path("data/node-0/models")).unwrap();
     let names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
     assert!(!names.iter().any(|name| name.to_string_lossy().starts_with("patch.")), "{names:?}");
     // This reader gets one new patch from its cached model, instead of the chain.
     assert_patched(&pull_model(&cluster, "early", ""));
     assert_eq!(count_encodings(&cluster), 2);
+
+    fs::copy(cluster.get_path("prompt.safetensors"), cluster.get_path("copy.safetensors")).unwrap();
+    ["prompt", "copy"].iter().for_each(|name| assert_patched(&pull_model(&cluster, name, "")));
+    assert_eq!(count_encodings(&cluster), 3);
+    assert_refusals();
+}
+
+#[test]
+fn any_node_sends_a_patch_from_a_version_that_was_pulled_elsewhere() {
+    let cluster = start_with_mixed_pool();
+    push_sparse_delta(&cluster, 1);
+    let pull_from =
+        |index| pull_model(&cluster, "model", &format!("--url {}", cluster.get_url(index)));
+    pull_from(2);
+    for seed in 2..=3 {
+        push_sparse_delta(&cluster, seed);
+    }
+    assert_patched(&pull_from(0));
+    assert_eq!(count_encodings(&cluster), 1);
+    // From now on, node 0 also encodes the versions that the reader gets from another node.
+    push_sparse_delta(&cluster, 4);
+    wait_until_equal(|| count_encodings(&cluster), 2);
+    assert_patched(&pull_from(2));
+    push_sparse_delta(&cluster, 5);
+    assert_patched(&pull_from(0));
+    assert_eq!(count_encodings(&cluster), 3);
 }
 
 #[test]
@@ -132,16 +180,12 @@ fn patches_between_channels_pins_and_digests() {
 #[test]
 fn downloads_the_whole_model_where_no_patch_applies() {
     let cluster = start_with_mixed_pool();
-    ["edited", "moved"].iter().for_each(|name| drop(pull_model(&cluster, name, "")));
+    pull_model(&cluster, "edited", "");
     let old_hash = cluster.get_json(0, "/v1/pools/chat/version")["model_hash"].clone();
     push_sparse_delta(&cluster, 1);
     let file = fs::File::options().write(true).open(cluster.get_path("edited.safetensors"));
     file.unwrap().write_all_at(b"edit", 3_000_000).unwrap();
     assert_eq!(pull_model(&cluster, "edited", "")["patched"], false);
-    assert_eq!(
-        pull_model(&cluster, "moved", &format!("--url {}", cluster.get_url(2)))["patched"],
-        false
-    );
 
     let get_status = |reference_hash: &Value, accepted_encoding: &str| {
         let request =

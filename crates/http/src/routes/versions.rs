@@ -95,6 +95,10 @@ pub async fn get_manifest(
                 ("X-Retracted-Count" = u64),
             ),
         ),
+        (
+            status = 204, headers(("X-Patch-Nonce" = String)),
+            description = "Only with `X-Reference-Digest`: repeat the request with `X-Patch-Proof`",
+        ),
         (status = 206, description = "The requested range"),
         (
             status = 226, description = "A chain of patches", headers(("X-Patch-Count" = u32)),
@@ -139,10 +143,11 @@ pub async fn get_model(
     }
     state.node.record_download(&pool, &version);
     let headers = create_version_headers(&version.description);
-    let mut response = match create_patch_response(&state, &request, &parameters, &version).await? {
-        Some(response) => response,
-        None => create_blob_response(&state, &request, version.model.clone())?,
-    };
+    let mut response =
+        match create_patch_response(&state, &request, &pool, &parameters, &version).await? {
+            Some(response) => response,
+            None => create_blob_response(&state, &request, version.model.clone())?,
+        };
     if has_file_content(&request, &response) {
         let download =
             state.node.track_download(token_hash, &version.description, Some(&version.model))?;

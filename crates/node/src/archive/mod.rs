@@ -23,7 +23,7 @@ use self::{
 };
 pub use self::{
     downloads::{Download, DownloadResponse},
-    patches::PatchChain,
+    patches::{PatchChain, PatchOffer, PatchReference},
 };
 pub(crate) use self::{
     downloads::{ReaderKey, TrackedVersion},

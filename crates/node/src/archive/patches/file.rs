@@ -1,6 +1,13 @@
 //! The file of one patch, which responses read while it is still being encoded.
 
-use std::{io, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    io,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use futures::{Stream, stream};
@@ -35,6 +42,7 @@ pub(super) struct PatchFile {
     /// Each read or write takes its own reference, so that a stalled response holds none.
     file: Mutex<Option<Arc<NamedTempFile>>>,
     progress: watch::Sender<Progress>,
+    chain_count: AtomicUsize,
 }
 
 fn describe_discarded() -> io::Error {
@@ -48,6 +56,7 @@ impl PatchFile {
             target_hash,
             file: Mutex::default(),
             progress: watch::Sender::default(),
+            chain_count: AtomicUsize::new(0),
         }
     }
 
@@ -58,6 +67,10 @@ impl PatchFile {
 
     pub fn has_model(&self, model_hash: Hash) -> bool {
         [self.reference_hash, self.target_hash].contains(&model_hash)
+    }
+
+    pub fn has_response(&self) -> bool {
+        self.chain_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn is_discarded(&self) -> bool {
@@ -119,10 +132,20 @@ impl PatchFile {
 }
 
 /// The patches that lead from a client's model to the requested one, in order.
-#[derive(Clone)]
-pub struct PatchChain(pub(super) Arc<[Arc<PatchFile>]>);
+pub struct PatchChain(Vec<Arc<PatchFile>>);
+
+impl Drop for PatchChain {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|file| _ = file.chain_count.fetch_sub(1, Ordering::Relaxed));
+    }
+}
 
 impl PatchChain {
+    pub(super) fn new(files: Vec<Arc<PatchFile>>) -> Self {
+        files.iter().for_each(|file| _ = file.chain_count.fetch_add(1, Ordering::Relaxed));
+        Self(files)
+    }
+
     pub fn count_patches(&self) -> usize {
         self.0.len()
     }
@@ -197,7 +220,7 @@ mod tests {
                 .send_replace(Progress { size: bytes.len() as u64, phase: Phase::Complete });
             Arc::new(patch)
         };
-        let chain = PatchChain((0..20).map(create_patch).collect());
+        let chain = PatchChain::new((0..20).map(create_patch).collect());
         let pieces: Vec<_> = chain.into_stream().try_collect().await.unwrap();
         assert!(pieces.iter().all(|piece| piece.len() < 2 * CHUNK_SIZE));
         let create_frames =
