@@ -1,0 +1,101 @@
+"""The hooks of `pull --follow`, against mocks of the routes of vLLM and SGLang."""
+
+import json
+import shlex
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+
+from mergemesh._pretrained import read_set_digest
+from product import BINARY_PATH, REPOSITORY_ROOT, create_client, create_environment, wait_until
+from small_models import build_model, perturb_parameters
+
+
+class MockHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])) or "null")
+        assert self.headers["Authorization"] == "Bearer secret"
+        status, result = self.server.handle_call(self.path, body)
+        self.send_response_only(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(result).encode())
+
+
+class MockServer(HTTPServer):
+    """Its first load fails. `states` has the label and the weights' digest whenever it serves."""
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), MockHandler)
+        self.label = self.loaded_digest = None
+        self.states, self.is_paused, self.load_count = [], False, 0
+
+    def load_weights(self, directory):
+        assert Path(directory).is_absolute()
+        self.load_count += 1
+        self.loaded_digest = read_set_digest(Path(directory)) if self.load_count > 1 else "mixed"
+        return self.load_count > 1
+
+    def handle_call(self, route, body):
+        if route == "/update_weights_from_disk":
+            if not self.load_weights(body["model_path"]):
+                return 200, {"success": False, "message": "out of memory"}
+            self.label = body["weight_version"]
+        elif route in ("/pause?mode=wait&clear_cache=true", "/resume"):
+            self.is_paused = route != "/resume"
+        elif route == "/collective_rpc" and body["method"] == "reload_weights":
+            if not self.load_weights(body["kwargs"]["weights_path"]):
+                return 500, {"error": "out of memory"}
+        elif route == "/update_weight_version":
+            self.label = body["new_version"]
+        else:
+            return 404, {}
+        if not self.is_paused:
+            self.states.append((self.label, self.loaded_digest))
+        return 200, {"success": True}
+
+
+@contextmanager
+def start_mock():
+    with MockServer() as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("name", ["vllm", "sglang"])
+def test_a_server_gets_each_version_with_its_digest(cluster, tmp_path, name):
+    node, pool, model = cluster.nodes[0], f"reload-{name}", build_model()
+    client = create_client(node)
+    model.save_pretrained(tmp_path / "base")
+    client.create_pool(pool, tmp_path / "base", strategy="average")
+    environment = create_environment() | {
+        "MERGEMESH_URL": node.url,
+        "MERGEMESH_TOKEN": node.admin_token,
+        "MERGEMESH_SERVER_KEY": "secret",
+        "PYTHONPATH": str(REPOSITORY_ROOT / "python/src"),
+    }
+    with start_mock() as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        hook = shlex.join([sys.executable, "-m", "mergemesh.reload", name, url])
+        command = [BINARY_PATH, "pull", pool, "--output=served", "--follow", "--exec", hook]
+        pipes = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
+        with subprocess.Popen(command, cwd=tmp_path, env=environment, **pipes) as follower:
+            try:
+                digests = [client.get_version(pool).set_digest]
+                wait_until(lambda: server.states, bool)
+                client.push(
+                    pool, perturb_parameters(model).state_dict(), checkpoint=True, wait="node"
+                )
+                digests.append(client.get_version(pool).set_digest)
+                wait_until(lambda: len(server.states), lambda count: count >= 2)
+            finally:
+                follower.terminate()
+            assert b"out of memory" in follower.stderr.read()
+    assert server.states == [(digest, digest) for digest in digests]
