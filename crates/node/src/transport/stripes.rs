@@ -2,6 +2,9 @@
 //!
 //! They are not links: they carry no heartbeat and no broadcast, so a cell adds no idle traffic.
 //! One connection has the sessions of all pools, and each frame names its session.
+//!
+//! They run on the runtime of messages. On a saturated core, the low priority of the bulk runtime would
+//! delay each cut, request and patch until the node's own stripes are computed.
 
 use std::{collections::HashMap, io, sync::Arc, task::Waker, time::Duration};
 
@@ -95,7 +98,7 @@ impl Transport {
             let connection =
                 Arc::new(OwnerConnection { sender: FrameSender::new(), state: Mutex::default() });
             let task = self.clone().run_owner_connection(address.clone(), connection.clone());
-            self.tasks.spawn_on(self.get_bulk_runtime(), task);
+            self.tasks.spawn_task(task);
             connection
         });
         connection.clone()
@@ -172,13 +175,13 @@ impl Transport {
     /// Answers the sessions of an accepted connection.
     pub(super) fn serve_requester(
         self: &Arc<Self>,
-        Connection { mut stream, peer, .. }: Connection,
+        Connection { stream, peer, .. }: Connection,
     ) {
         if !self.host.is_fleet_member(&peer) {
             return tracing::debug!(address = %peer.address, "refused a requester that is no member");
         }
         let (transport, sender) = (self.clone(), Arc::new(FrameSender::new()));
-        self.tasks.spawn_on(self.get_bulk_runtime(), async move {
+        self.tasks.spawn_task(async move {
             let mut sessions = HashMap::<u64, Box<dyn StripeSession>>::new();
             let deliver = |frames: Vec<(u64, StripeRequest)>| {
                 for (session_id, request) in frames {
@@ -201,10 +204,7 @@ impl Transport {
                     }
                 }
             };
-            let serve = async {
-                stream.move_to_current_runtime()?;
-                exchange_frames(stream, &sender.outbox, MAX_STRIPE_FRAME_SIZE, deliver).await
-            };
+            let serve = exchange_frames(stream, &sender.outbox, MAX_STRIPE_FRAME_SIZE, deliver);
             let result = sender.abort.run_until_cancelled(serve).await;
             tracing::debug!(address = %peer.address, ?result, "connection of a requester ended");
         });
