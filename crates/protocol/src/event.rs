@@ -225,8 +225,8 @@ pub struct MergeOutput {
     pub is_copy: bool,
     /// The estimated duration of a local merge, if the merge was shared.
     pub local_time: Option<Duration>,
-    /// Whether the node expects to share its next merge too.
-    pub is_sharing: bool,
+    /// The model's size, which selects the cell, if the node expects to share its next merge too.
+    pub shared_model_size: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

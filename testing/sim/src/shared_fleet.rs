@@ -216,9 +216,10 @@ impl World {
     /// Returns, for each cell, the count of the distinct sets that its members have computed.
     fn take_set_counts(&mut self) -> Vec<usize> {
         let identities = Vec::from_iter(self.hosts.iter().map(|host| host.get_identity()));
+        let model_size = self.scenario.sharing.map_or(0, |sharing| sharing.model_size);
         let mut sets_by_cell = BTreeMap::<_, BTreeSet<Hash>>::new();
         for (node, set_digests) in std::mem::take(&mut self.meter.computed_sets) {
-            let cell = Cell::new(&identities[node], identities.iter());
+            let cell = Cell::new(&identities[node], identities.iter(), model_size);
             sets_by_cell.entry(cell.get_members()[0].node_id).or_default().extend(set_digests);
         }
         sets_by_cell.values().map(BTreeSet::len).collect()

@@ -131,6 +131,7 @@ fn run_training(without_cuts: bool, proposer_fault: Option<ProposerFault>) -> Gr
         slow_resource: None,
         nodes: 8,
         writes,
+        model_factor: 1,
         cost_factor: 1,
         without_cuts,
         proposer_fault,

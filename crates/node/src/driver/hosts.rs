@@ -302,12 +302,12 @@ impl MergerHost for DriverHandle {
         self.read_core(|core| core.is_contribution_obsolete(pool_id, contribution_id))
     }
 
-    fn find_cell(&self, own: &Identity) -> Option<Cell> {
+    fn find_cell(&self, own: &Identity, model_size: u64) -> Option<Cell> {
         let live: Vec<Identity> = self.read_core(|core| {
             let members = core.iter_members().filter(|(_, is_live)| *is_live);
             Some(members.map(|(identity, _)| identity.clone()).collect())
         })?;
-        Some(Cell::new(own, live.iter()))
+        Some(Cell::new(own, live.iter(), model_size))
     }
 
     fn get_first_base_hash(&self) -> Option<Hash> {

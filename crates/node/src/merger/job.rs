@@ -126,7 +126,7 @@ impl Merger {
             model_hash: merged.model.hash,
             is_copy: false,
             local_time: None,
-            is_sharing: false,
+            shared_model_size: None,
         })
     }
 

@@ -102,7 +102,7 @@ pub(crate) trait MergerHost: EventSink {
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
     fn is_contribution_obsolete(&self, pool_id: &Hash, contribution_id: &Hash) -> bool;
     /// Returns the cell of this node, which is `own`.
-    fn find_cell(&self, own: &Identity) -> Option<Cell>;
+    fn find_cell(&self, own: &Identity, model_size: u64) -> Option<Cell>;
     /// Only an injected defect calls it.
     fn get_first_base_hash(&self) -> Option<Hash>;
 }

@@ -173,10 +173,7 @@ impl Transport {
     }
 
     /// Answers the sessions of an accepted connection.
-    pub(super) fn serve_requester(
-        self: &Arc<Self>,
-        Connection { stream, peer, .. }: Connection,
-    ) {
+    pub(super) fn serve_requester(self: &Arc<Self>, Connection { stream, peer, .. }: Connection) {
         if !self.host.is_fleet_member(&peer) {
             return tracing::debug!(address = %peer.address, "refused a requester that is no member");
         }

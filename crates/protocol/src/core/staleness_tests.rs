@@ -191,7 +191,7 @@ fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
         model_hash: Hash([2; 32]),
         is_copy: false,
         local_time: None,
-        is_sharing: false,
+        shared_model_size: None,
     };
     fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
     let is_withdrawal = |effect: &Effect| matches!(effect, Effect::Withdraw { .. });
@@ -226,7 +226,7 @@ fn consecutive_slow_stores_of_different_retractions_withdraw_no_pool() {
         model_hash: Hash([2; 32]),
         is_copy: false,
         local_time: None,
-        is_sharing: false,
+        shared_model_size: None,
     };
     fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
     let mut effects = fixture.run_for(Duration::from_millis(200));
@@ -310,8 +310,13 @@ fn replace_slot_on_full_disk(held_numbers: &[u8]) -> Vec<Result<(), NotReady>> {
         RestoredState { records: vec![creation], durable_files, ..RestoredState::default() };
     let (mut fixture, mut results) = (Fixture::new(restored, &[1, 2]), Vec::new());
     let (set_digest, model_hash) = (Hash([1; 32]), Hash([2; 32]));
-    let output =
-        MergeOutput { set_digest, model_hash, is_copy: false, local_time: None, is_sharing: false };
+    let output = MergeOutput {
+        set_digest,
+        model_hash,
+        is_copy: false,
+        local_time: None,
+        shared_model_size: None,
+    };
     fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
     for step in 0..400 {
         let number = (2 + step / 100) as u8;

@@ -195,7 +195,7 @@ mod tests {
                 model_hash: hash,
                 is_copy: false,
                 local_time: None,
-                is_sharing: false,
+                shared_model_size: None,
             },
             false,
         );

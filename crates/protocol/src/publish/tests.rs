@@ -29,7 +29,7 @@ const OUTPUT: MergeOutput = MergeOutput {
     model_hash: Hash([2; 32]),
     is_copy: false,
     local_time: None,
-    is_sharing: false,
+    shared_model_size: None,
 };
 
 macro_rules! get_view {

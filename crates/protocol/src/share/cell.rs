@@ -8,7 +8,10 @@ use std::{
 
 use mergemesh_types::{CHUNK_SIZE, count_chunks};
 
-use super::tuning::{MAX_STRIPE_CHUNK_COUNT, MIN_CELL_SIZE, MIN_STRIPE_COUNT, OWNER_COUNT};
+use super::tuning::{
+    LARGE_CELL_SIZE, MAX_OWNED_SIZE, MAX_STRIPE_CHUNK_COUNT, MIN_CELL_SIZE, MIN_STRIPE_COUNT,
+    OWNER_COUNT,
+};
 use crate::{Identity, peers::mix_bits, wire::hash_address};
 
 /// Divides a model file into stripes of consecutive chunks.
@@ -50,9 +53,19 @@ pub struct Cell {
 }
 
 impl Cell {
+    /// Returns the size of the smallest cell into which a region is divided for a model of `model_size` bytes.
+    pub(crate) fn get_min_size(model_size: u64) -> usize {
+        let member_count = OWNER_COUNT as u64 * model_size / MAX_OWNED_SIZE;
+        member_count.clamp(MIN_CELL_SIZE as u64, LARGE_CELL_SIZE as u64) as usize
+    }
+
     /// Returns the cell of `own` among the `live` members. A region of [`MIN_CELL_SIZE`] members has
     /// cells of its own, and smaller regions are combined.
-    pub fn new<'a>(own: &'a Identity, live: impl Iterator<Item = &'a Identity>) -> Self {
+    pub fn new<'a>(
+        own: &'a Identity,
+        live: impl Iterator<Item = &'a Identity>,
+        model_size: u64,
+    ) -> Self {
         let mut regions = BTreeMap::<&str, Vec<&Identity>>::new();
         for member in live.filter(|member| member.address != own.address).chain([own]) {
             regions.entry(&member.region).or_default().push(member);
@@ -72,7 +85,7 @@ impl Cell {
         group.sort_by_cached_key(|member| (&member.region, hash_address(&member.address)));
 
         // With a power of two, few changes of the membership change the count of cells.
-        let cell_count = 1 << (group.len() / MIN_CELL_SIZE).max(1).ilog2();
+        let cell_count = 1 << (group.len() / Self::get_min_size(model_size)).max(1).ilog2();
         let get_cell_index = |rank: usize| rank * cell_count / group.len();
         let own_rank = group.iter().position(|member| *member == own).expect("it was added");
         // An old address of a node, or a clone of its directory, must not give it a second vote.
@@ -86,6 +99,7 @@ impl Cell {
         Self { members, own_index }
     }
 
+    /// They are sorted by region.
     pub fn get_members(&self) -> &[Identity] {
         &self.members
     }
@@ -136,7 +150,8 @@ impl Cell {
             rankings[stripe].extend(replaced);
         }
         for (_, stripe, member) in pairs {
-            if !rankings[stripe].contains(&member) {
+            // Each pair occurs once, so only an owner can be there already.
+            if !rankings[stripe].iter().take(OWNER_COUNT).any(|&owner| owner == member) {
                 rankings[stripe].push(member);
             }
         }

@@ -16,8 +16,8 @@ use super::{
     Cell, StripeLayout, StripeQuery, StripeReply, StripeRequest,
     stripe::{Candidate, Content, Fetch, Stripe},
     tuning::{
-        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MAX_SUSPECT_COUNT, MIN_FALLBACK_DELAY,
-        MIN_HEDGE_DELAY, MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, OPEN_TIMEOUT, OWNER_COUNT,
+        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MIN_FALLBACK_DELAY, MIN_HEDGE_DELAY,
+        MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, MIN_SUSPECT_LIMIT, OPEN_TIMEOUT, OWNER_COUNT,
         PATCH_SIZE_DIVISOR, STALL_TIMEOUT, STRAGGLER_DIVISOR,
     },
 };
@@ -56,6 +56,8 @@ pub struct ShareOutcome {
     pub late: BTreeSet<Arc<str>>,
     /// The outvoted members, and the late ones that had enough time, for [`Suspects`](super::Suspects).
     pub suspects: BTreeSet<Arc<str>>,
+    /// How many late members the cell can replace in advance.
+    pub suspect_limit: usize,
 }
 
 /// Members are identified by their index in the [`Cell`]. The node sends requests to itself too.
@@ -251,7 +253,8 @@ impl SharedMerge {
 
     /// Returns the outcome once every stripe is in the model file.
     pub fn get_outcome(&self, now: Duration) -> Option<ShareOutcome> {
-        let mut outcome = ShareOutcome::default();
+        let suspect_limit = MIN_SUSPECT_LIMIT.max(self.members.len() / STRAGGLER_DIVISOR);
+        let mut outcome = ShareOutcome { suspect_limit, ..ShareOutcome::default() };
         for (stripe_index, stripe) in (0..).zip(&self.stripes) {
             let Content::Accepted(hash) = stripe.content else { return None };
             *match stripe.get_hash(self.own_index) == Some(hash) {
@@ -278,7 +281,7 @@ impl SharedMerge {
         // If more are late, the cause is the cell's load, which replacements would only add to.
         let known = self.members.iter().filter(|member| member.is_suspect).map(|it| &it.address);
         let known = BTreeSet::from_iter(known.chain(&outcome.outvoted).cloned());
-        if outcome.suspects.difference(&known).count() > MAX_SUSPECT_COUNT {
+        if outcome.suspects.difference(&known).count() > suspect_limit {
             outcome.suspects.retain(|address| known.contains(address));
         }
         Some(outcome)
@@ -356,7 +359,7 @@ impl SharedMerge {
         let candidates = waiting.flat_map(|stripe| &stripe.candidates);
         let pending = candidates.filter(|it| it.hash.is_none() && !self.is_late(now, it));
         let members = BTreeSet::from_iter(pending.map(|candidate| candidate.member));
-        let max_count = MAX_SUSPECT_COUNT.min(self.members.len() / STRAGGLER_DIVISOR);
+        let max_count = self.members.len() / STRAGGLER_DIVISOR;
         if self.straggler_times.is_none() && (1..=max_count).contains(&members.len()) {
             let delay = ((now - self.start_time) / 2).max(self.replacement_time);
             self.straggler_times = Some((now, delay.max(MIN_STRAGGLER_DELAY)));

@@ -12,7 +12,7 @@ use std::{
 
 use super::{
     ShareOutcome,
-    tuning::{MAX_SUSPECT_COUNT, SUSPECT_DURATIONS, SUSPECT_HISTORY_LIFETIME},
+    tuning::{SUSPECT_DURATIONS, SUSPECT_HISTORY_LIFETIME},
 };
 
 #[derive(Default)]
@@ -49,7 +49,7 @@ impl Suspects {
             let History { failure_count, late_time } = self.histories[address];
             Reverse((failure_count, late_time))
         });
-        addresses.truncate(MAX_SUSPECT_COUNT);
+        addresses.truncate(outcome.suspect_limit);
         self.addresses = addresses.into_iter().chain(outcome.outvoted.iter().cloned()).collect();
         self.histories.retain(|_, history| now < history.late_time + SUSPECT_HISTORY_LIFETIME);
     }

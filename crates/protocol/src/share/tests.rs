@@ -29,9 +29,9 @@ fn create_fleet(region_sizes: &[usize]) -> Vec<Identity> {
     regions.enumerate().map(create_identity).collect()
 }
 
-fn list_cells(fleet: &[Identity]) -> BTreeSet<Vec<Arc<str>>> {
+fn list_cells(fleet: &[Identity], model_size: u64) -> BTreeSet<Vec<Arc<str>>> {
     let list_addresses = |own| {
-        let cell = Cell::new(own, fleet.iter());
+        let cell = Cell::new(own, fleet.iter(), model_size);
         assert_eq!(&cell.get_members()[cell.get_own_index()], own);
         cell.get_members().iter().map(|member| member.address.clone()).collect()
     };
@@ -49,28 +49,69 @@ fn cells_partition_the_fleet_and_stay_within_large_regions() {
     ];
     for (region_sizes, expected) in cases {
         let mut sizes: Vec<_> =
-            list_cells(&create_fleet(region_sizes)).iter().map(Vec::len).collect();
+            list_cells(&create_fleet(region_sizes), MODEL_SIZE).iter().map(Vec::len).collect();
         sizes.sort_unstable();
         assert_eq!(sizes, expected, "{region_sizes:?}");
     }
     let fleet = create_fleet(&[240, 180, 120, 60]);
     for own in &fleet {
-        let cell = Cell::new(own, fleet.iter());
+        let cell = Cell::new(own, fleet.iter(), MODEL_SIZE);
         assert!(cell.get_members().iter().all(|member| member.region == own.region));
     }
+}
+
+#[test]
+fn a_large_region_has_larger_cells_for_a_larger_model() {
+    let cases: [(usize, u64, &[usize]); 6] = [
+        (150, 4 * GB, &[18, 18, 19, 19, 19, 19, 19, 19]),
+        (150, 8 * GB, &[37, 37, 38, 38]),
+        (150, 16 * GB, &[75, 75]),
+        (60, 16 * GB, &[60]),
+        (127, 140 * GB, &[127]),
+        (128, 140 * GB, &[64, 64]),
+    ];
+    for (region_size, model_size, expected) in cases {
+        let cells = list_cells(&create_fleet(&[region_size]), model_size);
+        let mut sizes = Vec::from_iter(cells.iter().map(Vec::len));
+        sizes.sort_unstable();
+        assert_eq!(sizes, expected, "{region_size} nodes, {model_size} bytes");
+    }
+}
+
+#[test]
+fn a_member_of_a_cell_of_75_owns_an_even_share_of_a_model_of_16_gb() {
+    let (fleet, layout) = (create_fleet(&[150]), StripeLayout::new(16 * GB));
+    let rankings = Cell::new(&fleet[0], fleet.iter(), 16 * GB).rank_members(layout.count_stripes());
+    for member in 0..75 {
+        let own_count = rankings.iter().filter(|ranking| ranking[..2].contains(&member)).count();
+        let sent_count = rankings.iter().filter(|ranking| ranking[0] == member).count();
+        assert!(own_count <= 26 && sent_count <= 13, "{own_count} stripes, {sent_count} sent");
+    }
+}
+
+#[test]
+fn a_large_cell_replaces_an_eighth_of_its_members_in_advance() {
+    let mut behaviors = [Behavior::Correct; 31];
+    behaviors[3..6].fill(Behavior::Busy);
+    let run = run_merge(&behaviors, &BTreeSet::new());
+    assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
+    let mut suspects = Suspects::default();
+    suspects.record_outcome(run.duration, &run.outcome.unwrap());
+    assert_eq!(suspects.get_addresses().len(), 3);
 }
 
 #[test]
 fn a_node_id_is_in_a_cell_once() {
     let mut fleet = create_fleet(&[6]);
     (fleet[1].node_id, fleet[3].node_id) = (fleet[0].node_id, fleet[2].node_id);
-    assert_eq!(Cell::new(&fleet[1], fleet.iter()).get_members().len(), 4);
+    assert_eq!(Cell::new(&fleet[1], fleet.iter(), MODEL_SIZE).get_members().len(), 4);
 }
 
 #[test]
 fn shares_are_even_and_a_lost_member_moves_few_stripes() {
     let fleet = create_fleet(&[20]);
-    let list_stripes = |own, fleet: &[Identity]| Cell::new(own, fleet.iter()).list_own_stripes(256);
+    let list_stripes =
+        |own, fleet: &[Identity]| Cell::new(own, fleet.iter(), MODEL_SIZE).list_own_stripes(256);
     let (mut total_count, mut moved_count) = (0, 0);
     for own in &fleet[1..] {
         let (before, after) = (list_stripes(own, &fleet), list_stripes(own, &fleet[1..]));
@@ -117,7 +158,8 @@ fn run_limited_merge(
     discarded_time: Duration,
 ) -> Run {
     let fleet = create_fleet(&[behaviors.len()]);
-    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
+    let (cell, layout) =
+        (Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE), StripeLayout::new(MODEL_SIZE));
     let get_behavior = |member: usize| {
         behaviors[fleet.iter().position(|node| *node == cell.get_members()[member]).unwrap()]
     };
@@ -195,6 +237,7 @@ fn two_members_compute_each_stripe_and_one_sends_it() {
     let expected = ShareOutcome {
         computed_size: MODEL_SIZE / 8,
         received_size: MODEL_SIZE / 8 * 7,
+        suspect_limit: 2,
         ..ShareOutcome::default()
     };
     assert_eq!(run.outcome, Some(expected));
@@ -333,7 +376,8 @@ fn a_node_of_a_large_cell_waits_for_stalled_owners_no_longer_than_a_local_merge_
 #[test]
 fn discarded_jobs_count_against_the_wait_for_peers() {
     let fleet = create_fleet(&[16]);
-    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE));
+    let (cell, layout) =
+        (Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE), StripeLayout::new(MODEL_SIZE));
     let local_time = Duration::from_secs(2);
     let has_fallback = |discarded_time, now| {
         let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO)
@@ -405,7 +449,8 @@ fn others_replace_a_single_busy_owner_within_a_second() {
 #[test]
 fn the_first_requests_ask_each_owner_for_the_patches_of_the_first_half_of_its_stripes() {
     let fleet = create_fleet(&[16]);
-    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter()), StripeLayout::new(MODEL_SIZE / 2));
+    let (cell, layout) =
+        (Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE), StripeLayout::new(MODEL_SIZE / 2));
     let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO);
     let (own_stripes, mut patch_stripes) = (cell.list_own_stripes(64), Vec::new());
     for (member, request) in merge.poll_requests(Duration::ZERO) {
@@ -424,7 +469,7 @@ fn the_first_requests_ask_each_owner_for_the_patches_of_the_first_half_of_its_st
 #[test]
 fn different_members_replace_an_owner_in_its_stripes() {
     let fleet = create_fleet(&[16]);
-    let rankings = Cell::new(&fleet[0], fleet.iter()).rank_members(64);
+    let rankings = Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE).rank_members(64);
     for owner in 0..16 {
         let own = rankings.iter().filter(|ranking| ranking[..2].contains(&owner));
         assert_eq!(BTreeSet::from_iter(own.map(|ranking| ranking[2])).len(), 8);
@@ -433,7 +478,8 @@ fn different_members_replace_an_owner_in_its_stripes() {
 
 #[test]
 fn a_member_that_is_late_again_after_its_return_stays_a_suspect_for_longer() {
-    let late = ShareOutcome { suspects: ["host3:1".into()].into(), ..ShareOutcome::default() };
+    let punctual = ShareOutcome { suspect_limit: 2, ..ShareOutcome::default() };
+    let late = ShareOutcome { suspects: ["host3:1".into()].into(), ..punctual.clone() };
     let (mut suspects, mut now) = (Suspects::default(), Duration::ZERO);
     for duration in SUSPECT_DURATIONS {
         suspects.record_outcome(now, &late);
@@ -441,7 +487,7 @@ fn a_member_that_is_late_again_after_its_return_stays_a_suspect_for_longer() {
         while now < end {
             assert_eq!(*suspects.get_addresses(), late.suspects);
             now += TICK;
-            suspects.record_outcome(now, &ShareOutcome::default());
+            suspects.record_outcome(now, &punctual);
         }
         assert!(suspects.get_addresses().is_empty());
     }

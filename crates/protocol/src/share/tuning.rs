@@ -4,9 +4,14 @@ use std::time::Duration;
 
 // Cells and stripes
 
-/// A cell has this many members or up to twice as many, unless the fleet is smaller. Each member
-/// then keeps at most an eighth of the sums, and has at most 31 connections to owners.
+/// A cell has at least this many members, unless the fleet is smaller. Each member then keeps at most
+/// an eighth of the sums.
 pub const MIN_CELL_SIZE: usize = 16;
+/// A large region has larger cells, so that a member owns at most this many bytes of the model. The sums
+/// of `ties` are 8 times that.
+pub const MAX_OWNED_SIZE: u64 = 500_000_000;
+/// A cell of twice this size is divided for any model, so a member has at most 126 connections to owners.
+pub const LARGE_CELL_SIZE: usize = 64;
 /// The equal hashes that a stripe needs, and so the owners that compute it.
 pub const OWNER_COUNT: usize = 2;
 /// Gives each member of the largest cell several stripes, so that their shares are even.
@@ -36,8 +41,9 @@ pub const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Its other owner has it ready, and is asked once no patch has arrived for the mean time of a
 /// fetch, or at least for this long. That is shorter than TCP's retransmission of a last segment.
 pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// The members that are replaced from the start of a merge. Each adds its share to the others.
-pub const MAX_SUSPECT_COUNT: usize = 2;
+/// An eighth of a cell, or this many members of a smaller one, are replaced from the start of a merge.
+/// Each adds its share to the others.
+pub const MIN_SUSPECT_LIMIT: usize = 2;
 /// How long a member stays a suspect after its last late merge, at its first failure and at each further one.
 pub const SUSPECT_DURATIONS: [Duration; 3] =
     [Duration::ZERO, Duration::from_secs(120), Duration::from_secs(600)];

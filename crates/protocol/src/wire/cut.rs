@@ -32,6 +32,8 @@ pub struct CutReport {
     pub is_receiving: bool,
     /// The duration of its shortest recent merge, which bounds that of a version's patches.
     pub min_merge_ms: u32,
+    /// It selects the cell, also for a proposer that has merged no version yet.
+    pub model_size: u64,
 }
 
 impl CutReport {

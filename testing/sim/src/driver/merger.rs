@@ -71,7 +71,7 @@ impl Version {
                 model_hash,
                 is_copy,
                 local_time: None,
-                is_sharing: false,
+                shared_model_size: None,
             },
             contributions: job.contributions.to_vec().into(),
             slots: job.slots.clone(),

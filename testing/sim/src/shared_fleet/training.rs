@@ -16,6 +16,7 @@ const RETRACTION_SHARE: f64 = 0.1;
 /// Sizes are uniform in their logarithm, which gives a mean of 18 MB.
 const PAYLOAD_SIZES: [f64; 2] = [1e6, 80e6];
 const LINK_RATE: f64 = 30e6;
+const MAX_CORE_COUNT: u32 = 8;
 const SLOW_FACTOR: u32 = 20;
 const PAUSE_TIME: Duration = Duration::from_secs(30);
 
@@ -40,6 +41,9 @@ pub struct TrainingSettings {
     pub nodes: u32,
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=200))]
     pub writes: u32,
+    /// Multiplies the model and its patches, and up to 8 times the cores and the link rate
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=32))]
+    pub model_factor: u32,
     /// Multiplies the time of computing stripes and applying patches
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub cost_factor: u32,
@@ -68,19 +72,23 @@ pub fn measure_training(
     trace: Option<Trace>,
 ) -> Result<TrainingReport, Violation> {
     // A BF16 model of 0.5 GB with 40 slots, on one core.
+    let core_count = settings.model_factor.min(MAX_CORE_COUNT);
+    let scale_time =
+        |time: Duration| time * settings.cost_factor * settings.model_factor / core_count;
+    let link_rate = LINK_RATE * f64::from(core_count);
     let sharing = Sharing {
-        model_size: 500_000_000,
-        patch_size: 25_000_000,
-        warm_time: Duration::from_secs(1) * settings.cost_factor,
-        apply_time: Duration::from_millis(200) * settings.cost_factor,
+        model_size: 500_000_000 * u64::from(settings.model_factor),
+        patch_size: 25_000_000 * u64::from(settings.model_factor),
+        warm_time: scale_time(Duration::from_secs(1)),
+        apply_time: scale_time(Duration::from_millis(200)),
         verification_time: Duration::from_millis(100),
         local_probability: 0.0,
         has_cuts: !settings.without_cuts,
     };
     let scenario = Scenario {
         has_uneven_regions: true,
-        link_rates: LINK_RATE..LINK_RATE + 1.0,
-        segment_size: 128 << 10,
+        link_rates: link_rate..link_rate + 1.0,
+        segment_size: (128 << 10) * u64::from(core_count),
         is_decoding: false,
         disk_stall_probability: 0.0,
         merge_time: sharing.warm_time * 13,
@@ -130,7 +138,9 @@ impl World {
     fn slow_down_last_node(&mut self, resource: SlowResource) -> usize {
         let node = self.hosts.len() - 1;
         match resource {
-            SlowResource::Link => self.set_link_rate(node, LINK_RATE / f64::from(SLOW_FACTOR)),
+            SlowResource::Link => {
+                self.set_link_rate(node, self.scenario.link_rates.start / f64::from(SLOW_FACTOR))
+            }
             SlowResource::Processor => self.meter.slow_processor = Some((node, SLOW_FACTOR)),
         }
         self.observe_slowdown(node, TIMEOUT);
@@ -172,7 +182,7 @@ impl World {
         if settings.slow_resource.is_some() {
             self.run_for(PAUSE_TIME)?;
             self.meter.slow_processor = None;
-            self.set_link_rate(self.hosts.len() - 1, LINK_RATE);
+            self.set_link_rate(self.hosts.len() - 1, self.scenario.link_rates.start);
         }
         self.wait_until(Check::Convergence, TIMEOUT, |world| world.check_writes(starts.len()))?;
 

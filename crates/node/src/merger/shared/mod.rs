@@ -108,7 +108,7 @@ impl Merger {
         if job.must_rebuild || !self.forced_sharing.unwrap_or(model_size >= MIN_SHARED_MODEL_SIZE) {
             return None;
         }
-        let cell = self.host.find_cell(self.transport.get_identity())?;
+        let cell = self.host.find_cell(self.transport.get_identity(), model_size)?;
         let work = engine.estimate_work(job.contributions.len());
         let tensors = engine.get_model_layout().get_tensors();
         let (sums, mut sharing) = (pool.stripe_sums.lock(), pool.sharing.lock());

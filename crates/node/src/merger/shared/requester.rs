@@ -194,7 +194,8 @@ impl Merger {
         self.record_outcome(pool, outcome);
         let model_hash = combine_chunk_hashes(&chunk_hashes);
         let local_time = Some(local_time);
-        Ok(MergeOutput { set_digest, model_hash, is_copy, local_time, is_sharing: !is_once })
+        let shared_model_size = (!is_once).then_some(engine.get_model_size());
+        Ok(MergeOutput { set_digest, model_hash, is_copy, local_time, shared_model_size })
     }
 
     /// Returns the hashes of the model's chunks.
@@ -279,8 +280,8 @@ impl Merger {
 
     fn record_outcome(&self, pool: &PoolMerger, outcome: ShareOutcome) {
         pool.sharing.lock().suspects.record_outcome(self.start.elapsed(), &outcome);
-        let ShareOutcome { computed_size, received_size, fallback_size, outvoted, late, suspects } =
-            outcome;
+        let ShareOutcome { computed_size, received_size, fallback_size, .. } = outcome;
+        let ShareOutcome { outvoted, late, suspects, .. } = outcome;
         tracing::debug!(pool_id = %pool.pool_id, computed_size, received_size, fallback_size, ?suspects, "finished a shared merge");
         for address in &outvoted {
             tracing::error!(pool_id = %pool.pool_id, %address, "two nodes contradict this member's stripe");

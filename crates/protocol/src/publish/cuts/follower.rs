@@ -37,6 +37,8 @@ struct ReadyGroup {
 pub(in crate::publish) struct Follower {
     /// How long a ready write waits for a cut. `None` unless the node shares the pool's merges.
     cut_timeout: Option<Duration>,
+    /// It selects the cell.
+    pub(super) model_size: u64,
     merge_times: VecDeque<Duration>,
     /// When the last job succeeded.
     idle_time: Duration,
@@ -87,7 +89,8 @@ impl Follower {
         self.proposed_keys.clear();
         let Some(output) = output else { return };
         self.idle_time = now;
-        let local_time = output.local_time.filter(|_| output.is_sharing);
+        let local_time = output.local_time.filter(|_| output.shared_model_size.is_some());
+        self.model_size = output.shared_model_size.unwrap_or(self.model_size);
         self.cut_timeout = local_time.map(|time| time.clamp(CUT_TIMEOUTS.start, CUT_TIMEOUTS.end));
         self.merge_times.truncate(MERGE_TIME_SAMPLE_COUNT - 1);
         self.merge_times.push_front(duration);
@@ -216,6 +219,7 @@ impl Follower {
         if !report.is_empty() {
             let min_merge_time = self.merge_times.iter().min().copied().unwrap_or_default();
             report.min_merge_ms = min_merge_time.as_millis().try_into().unwrap_or(u32::MAX);
+            report.model_size = self.model_size;
             report.is_receiving = (state.is_receiving)();
         }
         (is_due || report != self.last_report).then(|| {

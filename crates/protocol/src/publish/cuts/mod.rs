@@ -9,7 +9,7 @@ mod proposer;
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, iter::repeat, sync::Arc, time::Duration};
 
 use mergemesh_types::Hash;
 
@@ -23,9 +23,13 @@ use crate::{
     wire::hash_address,
 };
 
-/// This node's cell. Selecting it visits every member, so it is kept until those change.
+/// This node's cells. Selecting one visits every member, so they are kept until those change.
 #[derive(Default)]
-pub(super) struct CellCache(Option<(u64, Cell)>);
+pub(super) struct CellCache {
+    view_number: u64,
+    /// By [`Cell::get_min_size`].
+    cells: BTreeMap<usize, Cell>,
+}
 
 pub(super) struct CellView<'a> {
     pub peers: &'a Peers,
@@ -33,14 +37,16 @@ pub(super) struct CellView<'a> {
 }
 
 impl CellView<'_> {
-    fn get_members(&mut self) -> &[Identity] {
+    fn get_members(&mut self, model_size: u64) -> &[Identity] {
         let membership = self.peers.get_membership();
         let view_number = membership.get_view_number();
-        self.cache.0.take_if(|(number, _)| *number != view_number);
-        let (_, cell) = self.cache.0.get_or_insert_with(|| {
+        if std::mem::replace(&mut self.cache.view_number, view_number) != view_number {
+            self.cache.cells.clear();
+        }
+        let cell = self.cache.cells.entry(Cell::get_min_size(model_size)).or_insert_with(|| {
             let members = membership.iter_members();
             let live = members.filter_map(|(_, identity, is_live)| is_live.then_some(identity));
-            (view_number, Cell::new(self.peers.get_identity(), live))
+            Cell::new(self.peers.get_identity(), live, model_size)
         });
         cell.get_members()
     }
@@ -50,12 +56,13 @@ impl CellView<'_> {
 /// region come first, since most reports then cross no border.
 pub(super) fn rank_proposers(members: &[Identity], pool_id: &Hash) -> Vec<Arc<str>> {
     let pool_key = u64::from_le_bytes(pool_id.0.as_chunks().0[0]);
-    let mut ranking = Vec::from_iter(members);
-    ranking.sort_by_cached_key(|member| {
-        let region_size = members.iter().filter(|other| other.region == member.region).count();
-        (Reverse(region_size), mix_bits(hash_address(&member.address) ^ pool_key))
+    // The members are sorted by region.
+    let regions = members.chunk_by(|first, second| first.region == second.region);
+    let mut ranking = Vec::from_iter(regions.flat_map(|it| it.iter().zip(repeat(it.len()))));
+    ranking.sort_by_cached_key(|(member, region_size)| {
+        (Reverse(*region_size), mix_bits(hash_address(&member.address) ^ pool_key))
     });
-    ranking.iter().take(PROPOSER_CANDIDATE_COUNT).map(|member| member.address.clone()).collect()
+    ranking.iter().take(PROPOSER_CANDIDATE_COUNT).map(|(it, _)| it.address.clone()).collect()
 }
 
 /// Both roles of this node in one pool.
@@ -106,13 +113,13 @@ impl Cuts {
             }
         };
         if let Some(report) = self.follower.poll_report(now, state) {
-            let ranking = rank_proposers(cell.get_members(), &pool_id);
+            let ranking = rank_proposers(cell.get_members(self.follower.model_size), &pool_id);
             for address in self.follower.select_recipients(now, ranking) {
                 send_message(self, address, CutMessage::Report(report.clone()));
             }
         }
         if self.proposer.is_poll_due(now)
-            && let members = cell.get_members()
+            && let members = cell.get_members(self.proposer.get_model_size())
             && let Some(keys) = self.proposer.poll_cut(now, members.len())
         {
             for member in members {

@@ -33,6 +33,10 @@ impl Proposer {
         !self.reports.is_empty()
     }
 
+    pub fn get_model_size(&self) -> u64 {
+        self.reports.values().map(|(report, _)| report.model_size).max().unwrap_or_default()
+    }
+
     pub fn is_poll_due(&self, now: Duration) -> bool {
         (self.has_reports() || self.is_cell_busy) && now >= self.next_poll
     }

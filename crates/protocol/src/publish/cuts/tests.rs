@@ -144,7 +144,7 @@ impl Follower {
             model_hash: hash,
             is_copy: true,
             local_time: Some(MERGE_TIME),
-            is_sharing: true,
+            shared_model_size: Some(1 << 30),
         };
         self.end_job(end_time, MERGE_TIME, Some(output));
     }

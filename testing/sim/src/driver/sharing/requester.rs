@@ -94,10 +94,11 @@ impl World {
         self.evict_expired_stripes(node, &key.pool_id);
         let (job_id, now, layout) = (self.allocate_id(), self.now, self.get_sharing().get_layout());
         let (local_time, discarded_time) = (self.scenario.merge_time, job.discarded_time);
+        let model_size = self.get_sharing().model_size;
         let Some(process) = self.get_process(node) else { return };
         let members = process.core.iter_members();
         let live = members.filter_map(|(identity, is_live)| is_live.then_some(identity));
-        let cell = Cell::new(process.core.get_identity(), live);
+        let cell = Cell::new(process.core.get_identity(), live, model_size);
         let Some(pool) = process.pools.get_mut(&key.pool_id) else { return };
         pool.sharing.owner.retain_sums(now, &cell.list_own_stripes(layout.count_stripes()));
         pool.sharing.requester = Some(Requester {
@@ -276,7 +277,7 @@ impl World {
         let errors = requester.written.iter().map(|it| it.expect("it was accepted").error);
         let mut version = Version::new(&job, errors.collect(), outcome.received_size > 0);
         version.output.local_time = Some(self.scenario.merge_time);
-        version.output.is_sharing = self.get_sharing().has_cuts;
+        version.output.shared_model_size = sharing.has_cuts.then_some(sharing.model_size);
         let version = self.check_shared_version(node, version, &outcome);
 
         let report = &mut self.report.sharing;
