@@ -49,12 +49,13 @@ pub const REPORT_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 pub const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// A cut waits for all members but this fraction: 2 of 16.
 pub const STRAGGLER_DIVISOR: usize = 8;
-/// Once half of the members have finished a cut, the next one waits this long for the others.
+/// Once half of the members have finished a cut, the next one waits this long for the others. So does a
+/// write for the last members that lack its own payload.
 pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every running member has reported a write this long after the first one.
 pub const RECORD_SPREAD_TIME: Duration = Duration::from_millis(600);
-/// How long a member waits for a payload of a cut, before it merges the cut's other writes.
-pub const MAX_CUT_PAYLOAD_WAIT: Duration = MAX_PACING_INTERVAL;
+/// A member that has lacked a payload of a cut delays no write for this long, so a slow one rarely does.
+pub const LATE_MEMBER_LIFETIME: Duration = Duration::from_secs(60);
 /// A ready write waits for a cut as long as a local merge takes, which is the cost of going on alone,
 /// but within these limits.
 pub const CUT_TIMEOUTS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);

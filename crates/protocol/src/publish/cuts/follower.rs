@@ -12,7 +12,7 @@ use crate::{
     MergeOutput,
     publish::{
         tuning::{
-            APPROVAL_LIFETIME, CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_CUT_PAYLOAD_WAIT,
+            APPROVAL_LIFETIME, CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_PACING_INTERVAL,
             MERGE_TIME_SAMPLE_COUNT, PROPOSER_TIMEOUT, REPORT_INTERVAL,
         },
         write_groups::{DeferredWrites, Item, WriteGroup},
@@ -50,7 +50,7 @@ pub(in crate::publish) struct Follower {
     /// The items of the last job, and its start. Later writes to them have waited at most since then.
     job: (BTreeSet<Item>, Duration),
     proposed_keys: BTreeSet<WriteKey>,
-    /// When each write was first heard in a cut. The writes of one cut have one time.
+    /// When each write was first heard in a cut.
     cut_times: BTreeMap<WriteKey, Duration>,
 
     last_report: CutReport,
@@ -131,25 +131,22 @@ impl Follower {
         now.saturating_sub(deadline.unwrap_or(now))
     }
 
-    /// Returns `None` while the next job must wait for a cut, or for a payload of one. Otherwise that
+    /// Returns `None` while the next job must wait for a cut, or for its pacing interval. Otherwise that
     /// job must start now.
     pub fn select_deferred_writes(
         &mut self,
         now: Duration,
         is_receiving: impl FnOnce() -> bool,
     ) -> Option<DeferredWrites> {
-        // Owners keep the stripes of earlier cuts, so a member that lacks a payload merges the last
-        // cut before that payload's.
-        let incomplete_time = (self.pending_keys.iter().filter_map(|key| self.cut_times.get(key)))
-            .filter(|time| now < **time + MAX_CUT_PAYLOAD_WAIT)
-            .min();
         let is_in_cut = |key: &WriteKey| {
-            (self.cut_times.get(key)).is_some_and(|time| {
-                now < *time + APPROVAL_LIFETIME && incomplete_time.is_none_or(|end| time < end)
-            })
+            self.cut_times.get(key).is_some_and(|time| now < *time + APPROVAL_LIFETIME)
         };
-        let is_due =
-            |group: &ReadyGroup| group.writes.is_mandatory || group.keys.iter().any(is_in_cut);
+        // Owners compute the sets of a member that lacks a payload of a cut for it alone, so it paces them.
+        let is_pacing =
+            now < self.idle_time + MAX_PACING_INTERVAL && self.pending_keys.iter().any(is_in_cut);
+        let is_due = |group: &ReadyGroup| {
+            group.writes.is_mandatory || !is_pacing && group.keys.iter().any(is_in_cut)
+        };
         let is_overdue = |group: &ReadyGroup| {
             self.cut_timeout.is_none_or(|timeout| now >= group.ready_time + timeout)
         };

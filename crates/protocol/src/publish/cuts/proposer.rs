@@ -5,19 +5,28 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
     publish::tuning::{
-        APPROVAL_LIFETIME, MAX_CUT_PAYLOAD_WAIT, MAX_PACING_INTERVAL, MIN_CUT_WRITE_LIMIT,
+        APPROVAL_LIFETIME, LATE_MEMBER_LIFETIME, MAX_PACING_INTERVAL, MIN_CUT_WRITE_LIMIT,
         PROPOSER_POLL_INTERVAL, RECORD_SPREAD_TIME, REPORT_LIFETIME, STRAGGLER_DIVISOR,
         STRAGGLER_TIMEOUT,
     },
     wire::{CutReport, WriteKey},
 };
 
+/// A reported write that is in no cut.
+struct WaitingWrite {
+    /// When it was first reported.
+    report_time: Duration,
+    /// Since when nearly all members have had it ready.
+    quorum_time: Option<Duration>,
+}
+
 #[derive(Default)]
 pub(super) struct Proposer {
     /// By address, each member's last report and its arrival. A member without work has none.
     reports: BTreeMap<Arc<str>, (CutReport, Duration)>,
-    /// When each write that is in no cut was first reported.
-    report_times: BTreeMap<WriteKey, Duration>,
+    writes: BTreeMap<WriteKey, WaitingWrite>,
+    /// By address, when a cut last had a payload that the member lacked. No cut waits for its payloads.
+    late_times: BTreeMap<Arc<str>, Duration>,
     /// When each write of a recent cut entered it.
     cut_times: BTreeMap<WriteKey, Duration>,
     /// Since when at most half of the members have been busy.
@@ -58,9 +67,11 @@ impl Proposer {
         let (cut_keys, new_keys): (Vec<_>, Vec<_>) =
             keys.partition(|key| self.cut_times.contains_key(key));
         if self.reports.is_empty() {
-            self.report_times.clear();
+            self.writes.clear();
         }
-        new_keys.into_iter().for_each(|key| _ = self.report_times.entry(key).or_insert(now));
+        for key in new_keys {
+            self.writes.entry(key).or_insert(WaitingWrite { report_time: now, quorum_time: None });
+        }
         self.reports.insert(sender.clone(), (report, now));
         Some(cut_keys)
     }
@@ -73,19 +84,28 @@ impl Proposer {
     pub fn poll_cut(&mut self, now: Duration, member_count: usize) -> Option<Vec<WriteKey>> {
         self.next_poll = now + PROPOSER_POLL_INTERVAL;
         self.reports.retain(|_, (_, time)| now < *time + REPORT_LIFETIME);
-        self.report_times.retain(|key, _| {
+        self.writes.retain(|key, _| {
             (self.reports.values())
                 .any(|(it, _)| it.ready_keys.contains(key) || it.pending_keys.contains(key))
         });
+        self.late_times.retain(|_, time| now < *time + LATE_MEMBER_LIFETIME);
         self.update_idle_time(now, member_count);
-        let is_proposed =
-            |key: &WriteKey| self.count_reports(|report| report.proposed_keys.contains(key)) > 0;
-        let mut keys = Vec::from_iter(self.report_times.keys().copied().filter(is_proposed));
+        self.update_quorum_times(now, member_count);
+        let is_proposed = |key: &WriteKey| {
+            self.writes[key].quorum_time.is_some()
+                && self.count_reports(|report| report.proposed_keys.contains(key)) > 0
+        };
+        let mut keys = Vec::from_iter(self.writes.keys().copied().filter(is_proposed));
         if keys.is_empty() && !self.is_cell_busy && !self.is_pacing(now) {
             keys = self.select_writes(now, member_count);
+            for (address, (report, _)) in &self.reports {
+                if keys.iter().any(|key| report.pending_keys.contains(key)) {
+                    self.late_times.insert(address.clone(), now);
+                }
+            }
         }
         for key in &keys {
-            self.report_times.remove(key);
+            self.writes.remove(key);
             self.cut_times.insert(*key, now);
         }
         (!keys.is_empty()).then_some(keys)
@@ -93,13 +113,9 @@ impl Proposer {
 
     /// The cell is busy until nearly all members have finished the last cut, or most have for a while.
     fn update_idle_time(&mut self, now: Duration, member_count: usize) {
-        let is_awaited = |key: &WriteKey| {
-            self.cut_times.get(key).is_some_and(|time| now < *time + MAX_CUT_PAYLOAD_WAIT)
-        };
         let busy_count = self.count_reports(|report| {
             report.is_merging
                 || report.ready_keys.iter().any(|key| self.cut_times.contains_key(key))
-                || report.pending_keys.iter().any(is_awaited)
         });
         let max_straggler_count = member_count / STRAGGLER_DIVISOR;
         let has_stragglers = busy_count > max_straggler_count;
@@ -122,29 +138,53 @@ impl Proposer {
             && self.idle_time.is_some_and(|time| now < time + interval)
     }
 
-    /// Returns the oldest writes that nearly all members have ready. Once a write's record has had time
-    /// to spread, a member that omits it is down, merges locally, or has published it.
-    ///
-    /// A write that only stragglers have ready waits while they receive other payloads, up to their cut
-    /// timeout. Otherwise owners would compute a set for each payload of a member that catches up.
-    fn select_writes(&self, now: Duration, member_count: usize) -> Vec<WriteKey> {
-        let max_straggler_count = member_count / STRAGGLER_DIVISOR;
-        let mut writes = Vec::from_iter(self.report_times.iter().filter(|(key, time)| {
-            let ready_count = self.count_reports(|report| report.ready_keys.contains(key));
-            let lacking_count = if now < **time + RECORD_SPREAD_TIME {
+    /// Notes the writes that nearly all members have ready. Once a write's record has had time to
+    /// spread, a member that omits it is down, merges locally, or has published it.
+    fn update_quorum_times(&mut self, now: Duration, member_count: usize) {
+        for (key, write) in &mut self.writes {
+            let count_reports = |is_match: fn(&CutReport, &WriteKey) -> bool| {
+                self.reports.values().filter(|(report, _)| is_match(report, key)).count()
+            };
+            let ready_count = count_reports(|report, key| report.ready_keys.contains(key));
+            let lacking_count = if now < write.report_time + RECORD_SPREAD_TIME {
                 member_count.saturating_sub(ready_count)
             } else {
-                self.count_reports(|report| report.pending_keys.contains(key))
+                count_reports(|report, key| report.pending_keys.contains(key))
             };
-            let fetching_count = self.count_reports(|report| {
-                report.ready_keys.contains(key)
-                    && report.is_receiving
-                    && !report.pending_keys.is_empty()
-            });
-            let is_catch_up = ready_count <= max_straggler_count && fetching_count == ready_count;
-            ready_count > 0 && lacking_count <= max_straggler_count && !is_catch_up
+            let has_quorum = ready_count > 0 && lacking_count <= member_count / STRAGGLER_DIVISOR;
+            write.quorum_time = has_quorum.then(|| write.quorum_time.unwrap_or(now));
+        }
+    }
+
+    /// Returns whether a member that is not late lacks the write's payload. It could not compute its
+    /// stripes of a cut with that write, and would ask for another set.
+    fn is_awaited(&self, key: &WriteKey) -> bool {
+        (self.reports.iter()).any(|(address, (report, _))| {
+            report.pending_keys.contains(key) && !self.late_times.contains_key(address)
+        })
+    }
+
+    /// Returns whether only stragglers that receive further payloads have the write ready.
+    fn is_catch_up(&self, key: &WriteKey, member_count: usize) -> bool {
+        let ready_count = self.count_reports(|report| report.ready_keys.contains(key));
+        let fetching_count = self.count_reports(|report| {
+            report.ready_keys.contains(key)
+                && report.is_receiving
+                && !report.pending_keys.is_empty()
+        });
+        ready_count <= member_count / STRAGGLER_DIVISOR && fetching_count == ready_count
+    }
+
+    /// Returns the oldest writes that have a quorum. The cuts of a member that catches up are paced, or
+    /// owners would compute a set for each of its payloads.
+    fn select_writes(&self, now: Duration, member_count: usize) -> Vec<WriteKey> {
+        let has_recent_cut = self.cut_times.values().any(|time| now < *time + MAX_PACING_INTERVAL);
+        let mut writes = Vec::from_iter(self.writes.iter().filter(|(key, write)| {
+            let is_held = |time| now >= time + STRAGGLER_TIMEOUT || !self.is_awaited(key);
+            write.quorum_time.is_some_and(is_held)
+                && !(has_recent_cut && self.is_catch_up(key, member_count))
         }));
-        writes.sort_by_key(|(_, time)| **time);
+        writes.sort_by_key(|(_, write)| write.report_time);
         writes.truncate(MIN_CUT_WRITE_LIMIT.max(writes.len() / 2));
         writes.into_iter().map(|(key, _)| *key).collect()
     }

@@ -7,7 +7,7 @@ use crate::{
     MergeOutput,
     publish::{
         tuning::{
-            CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_CUT_PAYLOAD_WAIT, PROPOSER_TIMEOUT,
+            CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_PACING_INTERVAL, PROPOSER_TIMEOUT,
             RECORD_SPREAD_TIME, REPORT_LIFETIME, STRAGGLER_TIMEOUT,
         },
         write_groups::{Item, WriteGroup},
@@ -51,13 +51,24 @@ impl Proposer {
 }
 
 #[test]
-fn a_cut_has_the_writes_that_nearly_all_members_have_ready() {
+fn a_cut_has_the_writes_that_all_members_have_ready_or_nearly_all_after_a_timeout() {
     let reports = [
         (13, create_report(&[1, 2, 3], &[])),
         (1, create_report(&[1, 2], &[3])),
         (2, create_report(&[1], &[2, 3])),
     ];
-    assert_eq!(Proposer::default().run_round(START, &reports), list_keys(&[1, 2]));
+    let mut proposer = Proposer::default();
+    assert_eq!(proposer.run_round(START, &reports), list_keys(&[1]));
+    let reports = [
+        (13, create_report(&[2, 3], &[])),
+        (1, create_report(&[2], &[3])),
+        (2, create_report(&[], &[2, 3])),
+    ];
+    assert_eq!(proposer.run_round(START + STRAGGLER_TIMEOUT - STEP, &reports), []);
+    assert_eq!(proposer.run_round(START + STRAGGLER_TIMEOUT, &reports), list_keys(&[2]));
+    // The two members are late now.
+    let reports = [(14, create_report(&[4], &[])), (2, create_report(&[], &[4]))];
+    assert_eq!(proposer.run_round(START + STRAGGLER_TIMEOUT, &reports), list_keys(&[4]));
 }
 
 #[test]
@@ -68,21 +79,31 @@ fn silent_members_delay_a_cut_only_while_the_record_spreads() {
 }
 
 #[test]
-fn a_member_that_catches_up_gets_one_cut_after_its_last_payload() {
-    let fetching = CutReport { is_receiving: true, ..create_report(&[1], &[2]) };
-    let stalled = create_report(&[1], &[2]);
-    let complete = CutReport { is_receiving: true, ..create_report(&[1, 2], &[]) };
-    for (member_count, report, expected) in [
-        (2, &fetching, &[][..]),
-        (3, &fetching, &[1]),
-        (1, &stalled, &[1]),
-        (1, &complete, &[1, 2]),
+fn the_cuts_of_a_member_that_catches_up_are_paced_and_wait_for_no_payload() {
+    let create_fetching = |ready| CutReport { is_receiving: true, ..create_report(ready, &[3]) };
+    let complete = CutReport { is_receiving: true, ..create_report(&[2, 3], &[]) };
+    for (member_count, report, delay) in [
+        (2, create_fetching(&[2]), MAX_PACING_INTERVAL),
+        (3, create_fetching(&[2]), MERGE_TIME),
+        (1, create_report(&[2], &[3]), Duration::ZERO),
+        (1, complete, Duration::ZERO),
     ] {
-        let mut proposer = Proposer::default();
-        assert_eq!(proposer.run_round(START, &[(member_count, fetching.clone())]), []);
-        let keys =
-            proposer.run_round(START + RECORD_SPREAD_TIME, &[(member_count, report.clone())]);
-        assert_eq!(keys, list_keys(expected), "{member_count} members report {report:?}");
+        let (mut proposer, cut_time) = (Proposer::default(), START + RECORD_SPREAD_TIME);
+        let first = [(
+            member_count,
+            CutReport {
+                pending_keys: list_keys(&[2, 3]).into_iter().collect(),
+                ..create_fetching(&[1])
+            },
+        )];
+        assert_eq!(proposer.run_round(START, &first), []);
+        assert_eq!(proposer.run_round(cut_time, &first), list_keys(&[1]));
+        assert_eq!(proposer.run_round(cut_time, &first), []);
+        let reports = [(member_count, report)];
+        let mut delays = (0..200).map(|index| STEP * index);
+        let first_delay =
+            delays.find(|it| !proposer.run_round(cut_time + *it, &reports).is_empty());
+        assert_eq!(first_delay, Some(delay), "{reports:?}");
     }
 }
 
@@ -119,10 +140,12 @@ fn versions_are_paced_only_while_payloads_arrive() {
 }
 
 #[test]
-fn a_proposed_write_becomes_a_cut_at_once_and_a_late_member_hears_it() {
+fn a_proposed_write_becomes_a_cut_once_members_hold_it_and_a_late_member_hears_it() {
     let mut proposer = Proposer::default();
     let proposed_keys = BTreeSet::from_iter(list_keys(&[1]));
-    let reports = [(1, CutReport { proposed_keys, ..create_merging_report(&[1]) })];
+    let merging = (8, CutReport { proposed_keys, ..create_merging_report(&[1]) });
+    assert_eq!(proposer.run_round(START, &[merging.clone(), (8, create_report(&[], &[1]))]), []);
+    let reports = [merging, (6, create_report(&[1], &[2]))];
     assert_eq!(proposer.run_round(START, &reports), list_keys(&[1]));
     let answer = proposer.handle_report(START, &"late".into(), create_report(&[2], &[1]));
     assert_eq!(answer, Some(list_keys(&[1])));
@@ -191,19 +214,16 @@ fn only_an_isolated_write_starts_without_a_cut() {
 }
 
 #[test]
-fn a_member_skips_to_the_newest_cut_whose_payloads_it_holds() {
-    let mut follower = Follower::create_idle(Duration::ZERO);
+fn a_member_that_lacks_a_payload_of_a_cut_merges_all_other_cuts_after_one_pause() {
+    let mut follower = Follower::create_idle(START);
     follower.set_pushes(START, &[1, 2, 4, 5], &[3]);
     follower.send_report(START);
     for (index, numbers) in [(0, &[1][..]), (1, &[2]), (2, &[3, 4])] {
         follower.handle_cut(START + STEP * index, &"a".into(), &list_keys(numbers));
     }
     follower.handle_cut(START, &"b".into(), &list_keys(&[5]));
-    let now = START + STEP * 2;
-    assert_eq!(follower.list_deferred(now, false), Some(vec![4, 5]));
-    follower.set_pushes(now, &[4], &[3]);
-    assert_eq!(follower.list_deferred(now, false), None);
-    assert_eq!(follower.list_deferred(now + MAX_CUT_PAYLOAD_WAIT, false), Some(vec![]));
+    assert_eq!(follower.list_deferred(START + MAX_PACING_INTERVAL - STEP, false), None);
+    assert_eq!(follower.list_deferred(START + MAX_PACING_INTERVAL, false), Some(vec![5]));
 }
 
 #[test]
@@ -254,9 +274,7 @@ fn a_silent_proposer_is_replaced_until_it_answers() {
     assert_eq!(follower.send_report(now + START), "");
 }
 
-/// The README's known issues describe this.
 #[test]
-#[should_panic(expected = "waits for the transfer")]
 fn a_ready_write_of_a_cut_waits_for_no_other_payload() {
     let mut follower = Follower::create_idle(Duration::ZERO);
     follower.set_pushes(START, &[1], &[2]);
