@@ -20,7 +20,7 @@ use crate::{
 
 /// The node's is 20 ms, which would make a run slow.
 const TICK: Duration = Duration::from_millis(100);
-/// Inputs within this time are one batch.
+/// Inputs within this time are one batch, for each 64 stripes. A poll visits every stripe.
 const BATCH_TIME: Duration = Duration::from_millis(2);
 
 pub(super) struct Requester {
@@ -154,7 +154,8 @@ impl World {
     fn schedule_poll(&mut self, handle: Handle) {
         let Some(requester) = self.get_requester(handle) else { return };
         if !std::mem::replace(&mut requester.is_poll_scheduled, true) {
-            self.schedule_work(handle.node, BATCH_TIME, move |world| world.poll_merge(handle));
+            let delay = BATCH_TIME * requester.written.len().div_ceil(64) as u32;
+            self.schedule_work(handle.node, delay, move |world| world.poll_merge(handle));
         }
     }
 
