@@ -49,16 +49,18 @@ pub const REPORT_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 pub const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// A cut waits for all members but this fraction: 2 of 16.
 pub const STRAGGLER_DIVISOR: usize = 8;
-/// Once half of the members have finished a cut, the next one waits this long for the others. So does a
-/// write for the last members that lack its own payload.
+/// Once half of the members have finished a cut, the next one waits this long for the others.
 pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every running member has reported a write this long after the first one.
 pub const RECORD_SPREAD_TIME: Duration = Duration::from_millis(600);
-/// A member that has lacked a payload of a cut delays no write for this long, so a slow one rarely does.
+/// Once nearly all members hold a write's payload, its cut waits this long for the others. The fleet
+/// serves it no sooner without them, and each would ask the owners for a set of its own.
+pub const LATE_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A member that has missed that timeout delays no write for this long, so a slow one rarely does.
 pub const LATE_MEMBER_LIFETIME: Duration = Duration::from_secs(60);
 /// A ready write waits for a cut as long as a local merge takes, which is the cost of going on alone,
-/// but within these limits.
-pub const CUT_TIMEOUTS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
+/// but within these limits. While its proposer answers, the owners are busy or lack its own payload.
+pub const CUT_TIMEOUTS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(30);
 /// From the end of a job to the arrival of the next cut.
 pub const CUT_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds the pause between two versions while payloads arrive.

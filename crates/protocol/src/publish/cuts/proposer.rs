@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
     publish::tuning::{
-        APPROVAL_LIFETIME, LATE_MEMBER_LIFETIME, MAX_PACING_INTERVAL, MIN_CUT_WRITE_LIMIT,
-        PROPOSER_POLL_INTERVAL, RECORD_SPREAD_TIME, REPORT_LIFETIME, STRAGGLER_DIVISOR,
-        STRAGGLER_TIMEOUT,
+        APPROVAL_LIFETIME, LATE_MEMBER_LIFETIME, LATE_PAYLOAD_TIMEOUT, MAX_PACING_INTERVAL,
+        MIN_CUT_WRITE_LIMIT, PROPOSER_POLL_INTERVAL, RECORD_SPREAD_TIME, REPORT_LIFETIME,
+        STRAGGLER_DIVISOR, STRAGGLER_TIMEOUT,
     },
     wire::{CutReport, WriteKey},
 };
@@ -25,7 +25,7 @@ pub(super) struct Proposer {
     /// By address, each member's last report and its arrival. A member without work has none.
     reports: BTreeMap<Arc<str>, (CutReport, Duration)>,
     writes: BTreeMap<WriteKey, WaitingWrite>,
-    /// By address, when a cut last had a payload that the member lacked. No cut waits for its payloads.
+    /// By address, when a member was last late. No cut waits for its payloads.
     late_times: BTreeMap<Arc<str>, Duration>,
     /// When each write of a recent cut entered it.
     cut_times: BTreeMap<WriteKey, Duration>,
@@ -88,9 +88,9 @@ impl Proposer {
             (self.reports.values())
                 .any(|(it, _)| it.ready_keys.contains(key) || it.pending_keys.contains(key))
         });
-        self.late_times.retain(|_, time| now < *time + LATE_MEMBER_LIFETIME);
         self.update_idle_time(now, member_count);
         self.update_quorum_times(now, member_count);
+        self.update_late_times(now);
         let is_proposed = |key: &WriteKey| {
             self.writes[key].quorum_time.is_some()
                 && self.count_reports(|report| report.proposed_keys.contains(key)) > 0
@@ -98,11 +98,6 @@ impl Proposer {
         let mut keys = Vec::from_iter(self.writes.keys().copied().filter(is_proposed));
         if keys.is_empty() && !self.is_cell_busy && !self.is_pacing(now) {
             keys = self.select_writes(now, member_count);
-            for (address, (report, _)) in &self.reports {
-                if keys.iter().any(|key| report.pending_keys.contains(key)) {
-                    self.late_times.insert(address.clone(), now);
-                }
-            }
         }
         for key in &keys {
             self.writes.remove(key);
@@ -156,6 +151,19 @@ impl Proposer {
         }
     }
 
+    /// A member is late while it lacks a payload that nearly all others have held for a timeout.
+    fn update_late_times(&mut self, now: Duration) {
+        self.late_times.retain(|_, time| now < *time + LATE_MEMBER_LIFETIME);
+        let is_overdue = |key: &WriteKey| {
+            let quorum_time = self.writes.get(key).and_then(|write| write.quorum_time);
+            let time = quorum_time.or_else(|| self.cut_times.get(key).copied());
+            time.is_some_and(|time| now >= time + LATE_PAYLOAD_TIMEOUT)
+        };
+        let late =
+            self.reports.iter().filter(|(_, (it, _))| it.pending_keys.iter().any(is_overdue));
+        self.late_times.extend(late.map(|(address, _)| (address.clone(), now)));
+    }
+
     /// Returns whether a member that is not late lacks the write's payload. It could not compute its
     /// stripes of a cut with that write, and would ask for another set.
     fn is_awaited(&self, key: &WriteKey) -> bool {
@@ -180,8 +188,8 @@ impl Proposer {
     fn select_writes(&self, now: Duration, member_count: usize) -> Vec<WriteKey> {
         let has_recent_cut = self.cut_times.values().any(|time| now < *time + MAX_PACING_INTERVAL);
         let mut writes = Vec::from_iter(self.writes.iter().filter(|(key, write)| {
-            let is_held = |time| now >= time + STRAGGLER_TIMEOUT || !self.is_awaited(key);
-            write.quorum_time.is_some_and(is_held)
+            write.quorum_time.is_some()
+                && !self.is_awaited(key)
                 && !(has_recent_cut && self.is_catch_up(key, member_count))
         }));
         writes.sort_by_key(|(_, write)| write.report_time);

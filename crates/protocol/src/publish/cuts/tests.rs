@@ -7,8 +7,9 @@ use crate::{
     MergeOutput,
     publish::{
         tuning::{
-            CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_PACING_INTERVAL, PROPOSER_TIMEOUT,
-            RECORD_SPREAD_TIME, REPORT_LIFETIME, STRAGGLER_TIMEOUT,
+            CUT_ROUND_TRIP, CUT_TIMEOUTS, LATE_MEMBER_LIFETIME, LATE_PAYLOAD_TIMEOUT,
+            MAX_PACING_INTERVAL, PROPOSER_TIMEOUT, RECORD_SPREAD_TIME, REPORT_LIFETIME,
+            STRAGGLER_TIMEOUT,
         },
         write_groups::{Item, WriteGroup},
     },
@@ -64,11 +65,16 @@ fn a_cut_has_the_writes_that_all_members_have_ready_or_nearly_all_after_a_timeou
         (1, create_report(&[2], &[3])),
         (2, create_report(&[], &[2, 3])),
     ];
-    assert_eq!(proposer.run_round(START + STRAGGLER_TIMEOUT - STEP, &reports), []);
-    assert_eq!(proposer.run_round(START + STRAGGLER_TIMEOUT, &reports), list_keys(&[2]));
+    assert_eq!(proposer.run_round(START + LATE_PAYLOAD_TIMEOUT - STEP, &reports), []);
+    assert_eq!(proposer.run_round(START + LATE_PAYLOAD_TIMEOUT, &reports), list_keys(&[2]));
     // The two members are late now.
     let reports = [(14, create_report(&[4], &[])), (2, create_report(&[], &[4]))];
-    assert_eq!(proposer.run_round(START + STRAGGLER_TIMEOUT, &reports), list_keys(&[4]));
+    assert_eq!(proposer.run_round(START + LATE_PAYLOAD_TIMEOUT, &reports), list_keys(&[4]));
+    let reports = [(14, create_report(&[5], &[])), (2, create_report(&[], &[5]))];
+    assert_eq!(
+        proposer.run_round(START + LATE_PAYLOAD_TIMEOUT + LATE_MEMBER_LIFETIME, &reports),
+        []
+    );
 }
 
 #[test]
@@ -161,12 +167,16 @@ impl Follower {
     }
 
     fn finish_shared_job(&mut self, end_time: Duration) {
+        self.finish_job_with_local_time(end_time, MERGE_TIME);
+    }
+
+    fn finish_job_with_local_time(&mut self, end_time: Duration, local_time: Duration) {
         let hash = Hash::default();
         let output = MergeOutput {
             set_digest: hash,
             model_hash: hash,
             is_copy: true,
-            local_time: Some(MERGE_TIME),
+            local_time: Some(local_time),
             shared_model_size: Some(1 << 30),
         };
         self.end_job(end_time, MERGE_TIME, Some(output));
@@ -236,6 +246,18 @@ fn a_member_that_hears_no_cut_merges_its_overdue_writes_alone() {
     follower.finish_shared_job(deadline + MERGE_TIME);
     assert_eq!(follower.list_deferred(deadline + MERGE_TIME, false), None);
     assert_eq!(follower.list_deferred(deadline + MERGE_TIME + CUT_ROUND_TRIP, false), Some(vec![]));
+}
+
+#[test]
+fn a_cut_gets_no_other_write_before_a_local_merge_would_have_ended() {
+    let (mut follower, local_time) = (Follower::create_idle(Duration::ZERO), MERGE_TIME * 20);
+    follower.finish_job_with_local_time(Duration::ZERO, local_time);
+    follower.set_pushes(Duration::ZERO, &[], &[]);
+    follower.set_pushes(START, &[1, 2], &[]);
+    follower.send_report(START);
+    follower.handle_cut(START + local_time - STEP, &"a".into(), &list_keys(&[2]));
+    assert_eq!(follower.list_deferred(START + local_time - STEP, false), Some(vec![1]));
+    assert_eq!(follower.list_deferred(START + local_time, false), Some(vec![]));
 }
 
 #[test]
