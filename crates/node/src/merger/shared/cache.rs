@@ -64,11 +64,20 @@ impl StripeCache {
     }
 
     pub(super) fn get_stripe(&self, set_digest: &Hash, index: u32) -> Option<Arc<ComputedStripe>> {
+        self.find_stripe(set_digest, [index].into_iter())
+    }
+
+    /// Returns the first cached stripe among `indexes`.
+    pub(super) fn find_stripe(
+        &self,
+        set_digest: &Hash,
+        mut indexes: impl Iterator<Item = u32>,
+    ) -> Option<Arc<ComputedStripe>> {
         let entries = self.entries.lock();
-        let mut stripes = entries.iter().rev().map(|entry| &entry.stripe);
-        stripes
-            .find(|stripe| (stripe.stripe_index, &stripe.set_digest) == (index, set_digest))
-            .cloned()
+        let stripes = entries.iter().rev().map(|entry| &entry.stripe);
+        let stripes = Vec::from_iter(stripes.filter(|stripe| stripe.set_digest == *set_digest));
+        indexes
+            .find_map(|index| stripes.iter().find(|it| it.stripe_index == index).copied().cloned())
     }
 
     /// Returns `count` buffers for the chunks of a stripe.

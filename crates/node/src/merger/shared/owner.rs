@@ -1,13 +1,15 @@
 //! Computes the stripes that the members of the cell ask for, this node included.
 //!
 //! Each pool has one thread. It answers from the cache first, and passes over the sessions whose
-//! payloads the node does not hold yet.
+//! payloads the node does not hold yet. A second thread encodes the patches, so that the next stripe
+//! is computed meanwhile.
 
 use std::{
     collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak, mpsc},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -39,6 +41,11 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// A stripe without sums takes every core for up to seconds, so a warm-up waits until the requests of
 /// the cell have ended for this long.
 const WARM_UP_DELAY: Duration = Duration::from_secs(1);
+
+/// The stripes that wait for the encoder. The cache may have evicted them.
+const MAX_ENCODER_BACKLOG: usize = 8;
+/// Encoding a stripe takes a third of the time of computing it.
+const ENCODER_THREAD_DIVISOR: usize = 3;
 
 pub(super) type StripeHandler = Box<dyn Fn(Arc<ComputedStripe>) + Send + Sync>;
 
@@ -212,8 +219,30 @@ impl ChunkSink for DiscardingSink {
 }
 
 enum Work {
-    Request(Arc<Session>, StripeQuery),
+    Compute(Arc<Session>, StripeQuery),
+    /// All queries for one cached stripe.
+    Answer(Arc<ComputedStripe>, Vec<(Arc<Session>, StripeQuery)>),
     WarmUp(Arc<Session>, u32),
+}
+
+/// A stripe, and the peers' sessions that need its patch.
+type PatchTask = (Arc<ComputedStripe>, Vec<Weak<Session>>);
+
+impl QueueState {
+    /// Removes the queries for `stripe` from all sessions.
+    fn take_queries(&mut self, stripe: &ComputedStripe) -> Vec<(Arc<Session>, StripeQuery)> {
+        let mut taken = Vec::new();
+        for (session, queries) in &mut self.requests {
+            let session = session.upgrade().filter(|it| it.set_digest == stripe.set_digest);
+            let Some(session) = session else { continue };
+            queries.retain(|query| {
+                let is_match = query.stripe_index == stripe.stripe_index;
+                taken.extend(is_match.then(|| (session.clone(), *query)));
+                !is_match
+            });
+        }
+        taken
+    }
 }
 
 impl Merger {
@@ -242,34 +271,88 @@ impl Merger {
         }
     }
 
-    fn run_queue(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
-        let mut report_time = Instant::now();
-        while let Some(work) = self.wait_for_work(&pool.stripe_queue) {
-            if report_time.elapsed() > BUSY_INTERVAL {
-                report_time = Instant::now();
-                pool.stripe_queue.report_busy();
-                pool.stripe_sums.lock().close_payloads();
-            }
-            let (Work::Request(session, _) | Work::WarmUp(session, _)) = &work;
-            let run_work = || {
-                let engine = pool.get_engine().ok_or(MergeFailure::Other)?;
-                match work {
-                    Work::Request(_, query) => self.answer_request(pool, &engine, session, query),
-                    Work::WarmUp(_, index) => {
-                        self.merge_stripe(pool, &engine, session, index, &DiscardingSink).map(drop)
-                    }
-                }
-            };
-            let result =
-                catch_unwind(AssertUnwindSafe(run_work)).unwrap_or(Err(MergeFailure::Other));
-            if let Err(failure) = result {
-                session.refuse_requests(failure);
-                // A requester's own job starts the repair too, but a peer's does not.
-                if let MergeFailure::UnreadableBlob(payload_id) = failure {
-                    self.storage.report_unreadable_blob(&payload_id);
-                }
+    /// Runs `work` for `session`, and refuses the session if that fails.
+    fn run_for_session<T>(
+        &self,
+        pool: &PoolMerger,
+        session: &Session,
+        work: impl FnOnce(&Engine) -> Result<T, MergeFailure>,
+    ) -> Option<T> {
+        let run_work = || work(&*pool.get_engine().ok_or(MergeFailure::Other)?);
+        let result = catch_unwind(AssertUnwindSafe(run_work)).unwrap_or(Err(MergeFailure::Other));
+        if let Err(failure) = result {
+            session.refuse_requests(failure);
+            // A requester's own job starts the repair too, but a peer's does not.
+            if let MergeFailure::UnreadableBlob(payload_id) = failure {
+                self.storage.report_unreadable_blob(&payload_id);
             }
         }
+        result.ok()
+    }
+
+    fn run_work(&self, pool: &PoolMerger, work: Work) -> Option<PatchTask> {
+        let (stripe, queries) = match work {
+            Work::Answer(stripe, queries) => (stripe, queries),
+            Work::Compute(session, query) => {
+                let stripe = self.run_for_session(pool, &session, |engine| {
+                    self.compute_stripe(pool, engine, &session, query.stripe_index)
+                })?;
+                let mut queries = pool.stripe_queue.state.lock().take_queries(&stripe);
+                queries.push((session, query));
+                (stripe, queries)
+            }
+            Work::WarmUp(session, index) => {
+                self.run_for_session(pool, &session, |engine| {
+                    self.merge_stripe(pool, engine, &session, index, &DiscardingSink)
+                });
+                return None;
+            }
+        };
+        let (stripe_index, hash, mut sessions) = (stripe.stripe_index, stripe.hash, Vec::new());
+        pool.sharing.lock().request_times.insert(stripe_index, Instant::now());
+        for (session, StripeQuery { needs_patch, .. }) in queries {
+            match &session.stripe_handler {
+                _ if !needs_patch => {
+                    (session.handler)(StripeReply::Computed { stripe_index, hash })
+                }
+                Some(stripe_handler) => stripe_handler(stripe.clone()),
+                None => sessions.push(Arc::downgrade(&session)),
+            }
+        }
+        (!sessions.is_empty()).then_some((stripe, sessions))
+    }
+
+    fn send_patches(&self, pool: &PoolMerger, (stripe, sessions): PatchTask) {
+        let ComputedStripe { stripe_index, hash, .. } = *stripe;
+        for session in sessions.iter().filter_map(Weak::upgrade) {
+            self.run_for_session(pool, &session, |engine| {
+                let patch = self.load_patch(engine, &session, &stripe)?;
+                (session.handler)(StripeReply::Patch { stripe_index, hash, patch });
+                Ok(())
+            });
+        }
+    }
+
+    fn run_queue(self: &Arc<Self>, pool: &Arc<PoolMerger>) {
+        thread::scope(|scope| {
+            let (sender, tasks) = mpsc::sync_channel(MAX_ENCODER_BACKLOG);
+            let encode_all = || tasks.into_iter().for_each(|task| self.send_patches(pool, task));
+            // With one core, a patch would only leave later. Without the thread, sending a task fails.
+            let encoder = Some(encode_all).filter(|_| self.thread_count > 1);
+            let _ = encoder.map(|encoder| thread::Builder::new().spawn_scoped(scope, encoder));
+            let mut report_time = Instant::now();
+            while let Some(work) = self.wait_for_work(&pool.stripe_queue) {
+                if report_time.elapsed() > BUSY_INTERVAL {
+                    report_time = Instant::now();
+                    pool.stripe_queue.report_busy();
+                    pool.stripe_sums.lock().close_payloads();
+                }
+                let result = self.run_work(pool, work).map(|task| sender.send(task));
+                if let Some(Err(mpsc::SendError(task))) = result {
+                    self.send_patches(pool, task);
+                }
+            }
+        });
         let (merger, pool) = (self.clone(), Arc::downgrade(pool));
         self.tasks.spawn_task(async move {
             tokio::time::sleep(STRIPE_LIFETIME).await;
@@ -364,15 +447,18 @@ impl Merger {
     }
 
     fn take_work(&self, state: &mut QueueState) -> Option<Work> {
+        let cached = state.requests.iter().find_map(|(session, queries)| {
+            let indexes = queries.iter().map(|query| query.stripe_index);
+            self.stripe_cache.find_stripe(&session.upgrade()?.set_digest, indexes)
+        });
+        if let Some(stripe) = cached {
+            let queries = state.take_queries(&stripe);
+            return Some(Work::Answer(stripe, queries));
+        }
         let mut ready = Vec::new();
         for (weak_session, queries) in &mut state.requests {
             let Some(session) = weak_session.upgrade() else { continue };
-            let is_cached = |query: &StripeQuery| {
-                self.stripe_cache.get_stripe(&session.set_digest, query.stripe_index).is_some()
-            };
-            if let Some(position) = queries.iter().position(is_cached) {
-                return Some(Work::Request(session, queries.remove(position)?));
-            } else if session.missing_payloads.lock().is_empty() {
+            if session.missing_payloads.lock().is_empty() {
                 let waiting = WaitingSession {
                     set_digest: session.set_digest,
                     wait_time: session.open_time.elapsed(),
@@ -384,35 +470,11 @@ impl Merger {
         }
         if let Some(index) = choose_session(&Vec::from_iter(ready.iter().map(|it| it.0))) {
             let (_, session, queries) = ready.swap_remove(index);
-            return Some(Work::Request(session, queries.pop_front()?));
+            return Some(Work::Compute(session, queries.pop_front()?));
         }
         let is_idle = state.request_time.is_none_or(|time| time.elapsed() > WARM_UP_DELAY);
         let (session, stripes) = state.warm_up.as_mut().filter(|_| is_idle)?;
         Some(Work::WarmUp(session.clone(), stripes.pop()?))
-    }
-
-    fn answer_request(
-        &self,
-        pool: &PoolMerger,
-        engine: &Engine,
-        session: &Session,
-        StripeQuery { stripe_index, needs_patch }: StripeQuery,
-    ) -> Result<(), MergeFailure> {
-        pool.sharing.lock().request_times.insert(stripe_index, Instant::now());
-        let stripe = match self.stripe_cache.get_stripe(&session.set_digest, stripe_index) {
-            Some(stripe) => stripe,
-            None => self.compute_stripe(pool, engine, session, stripe_index)?,
-        };
-        let hash = stripe.hash;
-        match &session.stripe_handler {
-            _ if !needs_patch => (session.handler)(StripeReply::Computed { stripe_index, hash }),
-            Some(stripe_handler) => stripe_handler(stripe),
-            None => {
-                let patch = self.load_patch(engine, session, &stripe)?;
-                (session.handler)(StripeReply::Patch { stripe_index, hash, patch });
-            }
-        }
-        Ok(())
     }
 
     /// Returns the hashes of the stripe's chunks.
@@ -484,7 +546,11 @@ impl Merger {
     ) -> Result<Arc<StripePatch>, MergeFailure> {
         let chunks = session.layout.get_chunks(stripe.stripe_index);
         let encode = |reference: &Reference<'_>| {
-            encode_patch(engine, stripe, chunks.clone(), reference, self.thread_count)
+            let thread_count = match reference {
+                Reference::Base(_) => self.thread_count,
+                _ => self.thread_count.div_ceil(ENCODER_THREAD_DIVISOR),
+            };
+            encode_patch(engine, stripe, chunks.clone(), reference, thread_count)
         };
         let encode_from_model = |digest: Hash| {
             if let Some(old) = self.stripe_cache.get_stripe(&digest, stripe.stripe_index) {
