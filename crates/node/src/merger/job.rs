@@ -13,6 +13,12 @@ use crate::{
     versions::{PublishedVersion, UnpublishedVersion},
 };
 
+/// Returns how many writes `job` adds to `reference`, or 0 without one.
+pub(super) fn count_writes(job: &MergeJob, reference: Option<&PublishedVersion>) -> u64 {
+    let difference = reference.map(|it| it.contributions.compute_difference(&job.contributions));
+    difference.map_or(0, |it| it.added.len().max(it.removed.len()) as u64)
+}
+
 impl Merger {
     pub(super) fn run_merge(
         self: &Arc<Self>,
@@ -97,11 +103,11 @@ impl Merger {
         let merged = engine
             .advance_to_set(&job.contributions, &open_payload, writer, &reuse_chunk, &cancellation)
             .map_err(|error| self.convert_error(engine.get_recipe(), error))?;
-        let is_one_write = |reference: &PublishedVersion| {
-            let difference = reference.contributions.compute_difference(&job.contributions);
-            difference.added.len().max(difference.removed.len()) == 1
-        };
-        if reference.is_some_and(is_one_write) {
+        let write_count = count_writes(job, reference);
+        if write_count > 0 {
+            pool.sharing.lock().costs.record_load(self.start.elapsed(), start.elapsed());
+        }
+        if write_count == 1 {
             // The estimate, and not the work that was done, so that the rate has its error.
             let work = engine.estimate_work(job.contributions.len()).update;
             pool.sharing.lock().costs.record_work(work, start.elapsed());

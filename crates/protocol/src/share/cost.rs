@@ -2,11 +2,15 @@
 //!
 //! Local merges and the stripes that a node computes for its cell both measure the rate of its
 //! engine, so the estimate of a local merge stays current while the node shares.
+//!
+//! A write also waits for the merges before it. So once local merges take a large share of a node's
+//! time, they are judged by that queue, and not by one isolated write.
 
 use std::{collections::VecDeque, time::Duration};
 
 use super::tuning::{
-    DEFAULT_LINK_RATE, DEFAULT_SHARED_LATENCY, DEFAULT_THREAD_RATE, OWNER_COUNT, PATCH_WORK_FACTOR,
+    DEFAULT_LINK_RATE, DEFAULT_SHARED_LATENCY, DEFAULT_THREAD_RATE, HIGH_LOAD_LIFETIME,
+    LOAD_WINDOW, MIN_HIGH_LOAD, MIN_IDLE_SHARE, OWNER_COUNT, PATCH_WORK_FACTOR, PEAK_LOAD_FACTOR,
     SAMPLE_COUNT, SHARED_SAMPLE_LIFETIME, SWITCH_FACTOR,
 };
 
@@ -42,6 +46,10 @@ pub struct MergeCosts {
     rates: VecDeque<f64>,
     /// The end and the duration of recent shared merges.
     shared_times: VecDeque<(Duration, Duration)>,
+    /// The end of each recent job, and its duration as a local merge.
+    local_times: VecDeque<(Duration, Duration)>,
+    /// When the load was last high, and the seconds from a write to its local version at that load.
+    high_load: Option<(Duration, f64)>,
     is_sharing: bool,
 }
 
@@ -57,6 +65,18 @@ impl MergeCosts {
 
     pub fn record_shared_merge(&mut self, now: Duration, duration: Duration) {
         add_sample(&mut self.shared_times, (now, duration));
+    }
+
+    /// `local_time` is the duration of a local job, or the estimate for the writes of a shared one.
+    pub fn record_load(&mut self, now: Duration, local_time: Duration) {
+        self.local_times.retain(|(end, _)| now < *end + LOAD_WINDOW);
+        self.local_times.push_back((now, local_time));
+        let busy_time: Duration = self.local_times.iter().map(|(_, time)| *time).sum();
+        let (load, job_count) = (busy_time.div_duration_f64(LOAD_WINDOW), self.local_times.len());
+        if load > MIN_HIGH_LOAD && job_count > 1 {
+            let idle_share = (1.0 - PEAK_LOAD_FACTOR * load).max(MIN_IDLE_SHARE);
+            self.high_load = Some((now, busy_time.as_secs_f64() / job_count as f64 / idle_share));
+        }
     }
 
     /// Returns the rate at `quantile` of the recent ones, where 0 is the fastest.
@@ -95,7 +115,9 @@ impl MergeCosts {
         let own_work = own_share * size.resident_work as f64;
         let shared_time = measured
             .map_or_else(|| estimate_shared_time(own_work, patch_size), |time| time.as_secs_f64());
-        let local_time = size.update_work as f64 * rate;
+        self.high_load.take_if(|(time, _)| now >= *time + HIGH_LOAD_LIFETIME);
+        let loaded_time = self.high_load.map_or(0.0, |(_, seconds)| seconds);
+        let local_time = loaded_time.max(size.update_work as f64 * rate);
         let factor = if self.is_sharing { 1.0 / SWITCH_FACTOR } else { SWITCH_FACTOR };
         let is_cell_large = size.cell_size > 2 * OWNER_COUNT;
         self.is_sharing = is_cell_large && local_time > factor * shared_time;

@@ -437,6 +437,27 @@ fn a_burst_of_slow_merges_does_not_end_the_local_mode() {
 }
 
 #[test]
+fn a_node_shares_while_local_merges_take_much_of_its_time() {
+    let (size, local_time) = (RESIDENT_SIZE, Duration::from_millis(500));
+    let play_writes = |costs: &mut MergeCosts, start_time: Duration, gap: Duration, count: u32| {
+        costs.record_work(size.update_work, local_time);
+        (0..count).for_each(|index| costs.record_load(start_time + gap * index, local_time));
+        costs.choose_mode(start_time + gap * count, size, 8)
+    };
+    let [storm_gap, training_gap, minute] = [1200, 5000, 60_000].map(Duration::from_millis);
+    let costs = &mut MergeCosts::default();
+    assert_eq!(play_writes(costs, Duration::ZERO, training_gap, 12), MergeMode::Local);
+    assert_eq!(play_writes(costs, minute, storm_gap, 8), MergeMode::Local);
+    assert_eq!(play_writes(costs, minute * 2, storm_gap, 50), MergeMode::Shared);
+    assert_eq!(play_writes(costs, minute * 3, training_gap, 12), MergeMode::Shared);
+    assert_eq!(play_writes(costs, minute * 4, training_gap, 24), MergeMode::Local);
+
+    // Behind a slow link, the queue is still shorter than a shared merge.
+    (0..4).for_each(|_| costs.record_shared_merge(minute * 6, Duration::from_secs(10)));
+    assert_eq!(play_writes(costs, minute * 6, storm_gap, 50), MergeMode::Local);
+}
+
+#[test]
 fn others_replace_a_single_busy_owner_within_a_second() {
     let mut behaviors = [Behavior::Correct; 16];
     behaviors[3] = Behavior::Busy;

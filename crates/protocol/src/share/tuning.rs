@@ -71,6 +71,16 @@ pub const SWITCH_FACTOR: f64 = 1.3;
 pub const SAMPLE_COUNT: usize = 7;
 /// Times of shared merges are forgotten after this long, so that one bad period has no lasting effect.
 pub const SHARED_SAMPLE_LIFETIME: Duration = Duration::from_secs(600);
+/// The load is the share of this time that local merges took. One sweep of 8 writes adds little to it.
+pub const LOAD_WINDOW: Duration = Duration::from_secs(30);
+/// The load at which local merges are judged by their queue.
+pub const MIN_HIGH_LOAD: f64 = 0.3;
+/// That judgment outlasts the load by this long, since a return to local merges rebuilds the sums.
+pub const HIGH_LOAD_LIFETIME: Duration = Duration::from_secs(120);
+/// Bursts and slower hosts see about this multiple of the mean load.
+pub const PEAK_LOAD_FACTOR: f64 = 2.0;
+/// A job takes all waiting writes, so a write waits for few jobs however long the queue is.
+pub const MIN_IDLE_SHARE: f64 = 0.25;
 /// The bytes of work that a thread does in a second, until the node has measured that.
 pub const DEFAULT_THREAD_RATE: f64 = 4e9;
 /// The bytes of patches that a link carries in a second, until a shared merge was measured.

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     blob::ModelWriter,
-    merger::{Merger, PoolMerger, describe_disk_failure},
+    merger::{Merger, PoolMerger, describe_disk_failure, job::count_writes},
     transport::{ReplyHandler, StripeSession},
     versions::PublishedVersion,
 };
@@ -189,7 +189,11 @@ impl Merger {
         let is_copy = outcome.received_size > 0;
         if reference.is_some() {
             let now = self.start.elapsed();
-            pool.sharing.lock().costs.record_shared_merge(now, now - start);
+            let work = engine.estimate_work(job.contributions.len());
+            let work = work.rebuild.min(work.update * count_writes(job, reference));
+            let costs = &mut pool.sharing.lock().costs;
+            costs.record_shared_merge(now, now - start);
+            costs.record_load(now, costs.estimate_local_time(work, self.thread_count));
         }
         self.record_outcome(pool, outcome);
         let model_hash = combine_chunk_hashes(&chunk_hashes);
