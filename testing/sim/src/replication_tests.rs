@@ -188,7 +188,7 @@ fn run_slow_handover(seed: u64, payload_count: usize, size: u64) -> usize {
 #[test]
 fn a_slow_handover_sends_each_chunk_before_it_repeats_any() {
     for (seed, (payload_count, size)) in
-        (0..).zip([(20, 300_000), (1, 6_000_000), (100, 60_000), (3, 2_000_000)].repeat(2))
+        (0..).zip([(20, 300_000), (1, 6_000_000), (100, 60_000), (3, 2_000_000)].repeat(10))
     {
         assert_eq!(run_slow_handover(seed, payload_count, size), 0, "seed {seed}");
     }

@@ -2,15 +2,15 @@
 //!
 //! Peers request independently, and again after a timeout, so a slow link would carry some chunks many
 //! times and others not at all. While such chunks exist, the node therefore refuses requests for what it
-//! owes, and sends each chunk to one peer unasked. The peers copy from each other. Stopping nodes don't
-//! coordinate: each has its own random order, and little in flight.
+//! owes, and sends each chunk to one peer unasked. The peers copy from each other. Stopping nodes that know
+//! of each other start with different payloads and chunks. That is only an order, so none waits for another.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use mergemesh_types::{BlobName, CHUNK_SIZE, PayloadId, count_chunks, get_chunk_range};
+use mergemesh_types::{BlobName, CHUNK_SIZE, Hash, PayloadId, count_chunks, get_chunk_range};
 use rand::RngExt;
 
 use super::{
@@ -26,6 +26,8 @@ use crate::{ChunkSet, Effect, LinkId, context::Context};
 pub(super) struct FirstCopies {
     /// Determines this node's order of the payloads. It is odd.
     order_factor: u64,
+    /// This node's index among the stopping nodes that it knows, and their count.
+    rank: (u64, u64),
     start_time: Duration,
     /// By payload, the chunks that every report of a staying peer has listed as missing.
     missing_chunks: BTreeMap<PayloadId, ChunkSet>,
@@ -36,6 +38,7 @@ pub(super) struct FirstCopies {
     last_activity: Option<Duration>,
     /// When the first chunk was sent.
     first_send_time: Option<Duration>,
+    last_delivery: Option<Duration>,
     has_reset_links: bool,
     /// The peers that were told that this node lacks a payload.
     refusals: BTreeSet<(LinkId, PayloadId)>,
@@ -63,10 +66,31 @@ impl Receiver {
     }
 }
 
+/// Each stopping node selects at its own fraction of the list, so two meet only among the last chunks.
+/// A node that knows of no other selects at random, since there may be one.
+fn select_chunk(
+    context: &mut Context,
+    unsent: &ChunkSet,
+    (index, count): (u64, u64),
+) -> Option<u32> {
+    let last_position = unsent.len().checked_sub(1)?;
+    let position = match count {
+        1 => context.rng.random_range(0..=last_position),
+        _ => last_position * index / (count - 1),
+    };
+    unsent.select(position as u32)
+}
+
 impl FirstCopies {
     pub fn new(context: &mut Context) -> Self {
         let order_factor = context.rng.random::<u64>() | 1;
         Self { order_factor, start_time: context.now + FIRST_COPY_DELAY, ..Self::default() }
+    }
+
+    /// `stopping_ids` has the peers that are stopping.
+    pub fn set_rank(&mut self, own_id: &Hash, stopping_ids: &[&Hash]) {
+        let index = stopping_ids.iter().filter(|id| **id < own_id).count();
+        self.rank = (index as u64, stopping_ids.len() as u64 + 1);
     }
 
     /// Returns whether requests for owed payloads are refused, and if so notes this one.
@@ -118,7 +142,9 @@ impl FirstCopies {
         }));
         // A payload that no peer is fetching must not block the others.
         self.queue.sort_by_cached_key(|id| {
-            (!self.missing_chunks.contains_key(id), id.get_prefix().wrapping_mul(self.order_factor))
+            let is_assigned = id.get_prefix() % self.rank.1 == self.rank.0;
+            let order = id.get_prefix().wrapping_mul(self.order_factor);
+            (!self.missing_chunks.contains_key(id), !is_assigned, order)
         });
         self.receivers.retain(|link, _| links.contains(link));
         self.remove_finished_chunks(now, uncopied_ids);
@@ -156,16 +182,20 @@ impl FirstCopies {
         slow.map(|(link, _)| *link).collect()
     }
 
-    /// Removes the chunks in flight that have a copy now, or have timed out.
+    /// Removes the chunks in flight that have a copy now, or have timed out. A late chunk is usually
+    /// still in its link's queue, so none times out while every link has work and some link delivers.
     fn remove_finished_chunks(&mut self, now: Duration, uncopied_ids: &BTreeSet<PayloadId>) {
+        let is_busy = self.receivers.values().all(|receiver| !receiver.in_flight.is_empty())
+            && self.last_delivery.is_some_and(|time| now < time + FIRST_COPY_TIMEOUT);
         for Receiver { in_flight, deliveries, .. } in self.receivers.values_mut() {
             deliveries.retain(|(time, _)| now < *time + FIRST_COPY_WINDOW_DURATION);
             in_flight.retain(|(id, index), (sent_at, size)| {
                 let is_missing =
                     uncopied_ids.contains(id) && self.missing_chunks[id].contains(*index);
                 deliveries.extend((!is_missing).then_some((now, *size)));
-                is_missing && now < *sent_at + FIRST_COPY_TIMEOUT
+                is_missing && (is_busy || now < *sent_at + FIRST_COPY_TIMEOUT)
             });
+            self.last_delivery = self.last_delivery.max(deliveries.back().map(|(time, _)| *time));
         }
     }
 
@@ -189,8 +219,7 @@ impl FirstCopies {
                 while *free_size > 0
                     && receiver.in_flight.len() < MAX_FIRST_COPIES_PER_LINK
                     && receiver.payload_ids.contains(&id)
-                    && let Some(index) =
-                        unsent.select(context.rng.random_range(0..unsent.len().max(1)) as u32)
+                    && let Some(index) = select_chunk(context, &unsent, self.rank)
                 {
                     let range = get_chunk_range(file.blob.size, index);
                     let (size, requested_name) = (range.end - range.start, file.blob.get_name());

@@ -180,6 +180,9 @@ impl Handover {
             holder.is_some_and(|holder| holder.status == HolderStatus::Accepting)
         });
         let links = links.map(|(link, _)| *link).collect();
+        let stopping = self.holders.iter().filter(|(_, it)| it.status == HolderStatus::Stopping);
+        let stopping_ids = Vec::from_iter(stopping.map(|(node_id, _)| node_id));
+        self.first_copies.set_rank(&view.peers.get_identity().node_id, &stopping_ids);
         let uncopied_ids = self.list_uncopied_items().payload_ids;
         self.first_copies.handle_tick(context, view, &self.owed.payload_ids, &uncopied_ids, &links);
     }
