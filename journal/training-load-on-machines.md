@@ -25,3 +25,7 @@ So the stages did not scale, for four causes that `train-local` hides:
 - **Large payloads moved at about 60 MB/s.** A push of 770 MB uploaded for 13 s, against a floor of 2.5 s.
 - **A member of the far region fell out of step with its cell** in a sweep. One version took it 15 s and 174 stripes, against its usual 2 s and 35.
 - **In `storm-1gb` no node shared a merge.** Local merges took 3 of 8 cores, and two nodes in turn fell behind, to 12 to 16 s for a version while the median node took 2 s.
+
+## Second question
+
+What paces a large upload at 60 MB/s: the client, the connection or the entry node? The logs don't say, and links of 30 MB/s never reach that rate. Three nodes and one client's machine can answer it.
