@@ -13,7 +13,7 @@ use super::{
 
 /// The bracket's half-width in standard deviations. It misses about once in 16,000 tensors.
 const BRACKET_DEVIATIONS: f64 = 4.0;
-const PIECE_LENGTH: usize = 4096;
+const PIECE_LENGTH: usize = 2048;
 /// The vectors that are loaded before any is stored. A store's address depends on the previous
 /// vector, and a virtual machine may forbid a load to pass a store whose address is unknown.
 const GROUP_LENGTH: usize = 4;
@@ -70,7 +70,26 @@ impl Bracket {
     }
 
     pub fn add_values(&mut self, level: Level, values: &[f32]) {
-        dispatch!(level, simd => self.add_vectors(simd, values));
+        match self.high {
+            0 => dispatch!(level, _ => self.count_nonzero(values)),
+            _ => dispatch!(level, simd => self.add_vectors(simd, values)),
+        }
+    }
+
+    /// Both bounds are 0 if a tensor has fewer changes than it may keep.
+    #[inline(always)]
+    fn count_nonzero(&mut self, values: &[f32]) {
+        for piece in bytemuck::cast_slice::<f32, i32>(values).chunks(PIECE_LENGTH) {
+            let (mut count, mut max_magnitude) = (0u32, 0);
+            for bits in piece {
+                count = count.wrapping_add(u32::from(bits & i32::MAX > 0));
+                max_magnitude = max_magnitude.max(bits & i32::MAX);
+            }
+            self.above_count += u64::from(count);
+            self.max_magnitude = self.max_magnitude.max(max_magnitude as u32);
+        }
+        self.high_count += values.len() as u64;
+        self.low_count += values.len() as u64;
     }
 
     /// The first pass keeps the few magnitudes within the bounds, and the second drops the bounds.
@@ -85,8 +104,7 @@ impl Bracket {
             let second = filter_magnitudes(simd, within, (self.low as i32, high - 1), inside);
             let (above_count, length) = (first.above_count as u64, piece.len() as u64);
             self.above_count += above_count;
-            self.high_count +=
-                if high == 0 { length } else { above_count + second.above_count as u64 };
+            self.high_count += above_count + second.above_count as u64;
             self.low_count +=
                 if self.low == 0 { length } else { above_count + within.len() as u64 };
             self.max_magnitude = self.max_magnitude.max(first.max_magnitude as u32);
