@@ -199,7 +199,7 @@ impl<'a> Derivation<'a> {
                     tile,
                     mask: mask.as_ref(),
                     sums: sums.as_mut()?,
-                    stale_quads: &mut [],
+                    output: None,
                 })
             })
             .collect();

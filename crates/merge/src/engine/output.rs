@@ -3,7 +3,11 @@
 //! An output is only a cache. It stays beside the sums that it was computed from, and only while
 //! the memory budget has room to spare.
 
-use super::{Engine, options::Reservation, tile::Tile};
+use super::{
+    Engine,
+    options::Reservation,
+    tile::{Span, Tile},
+};
 use crate::{AlignedBuffer, plan::SetPlan};
 
 /// With more of the budget in use, the memory is left to sums, which save more. The second share is
@@ -12,12 +16,28 @@ const MAX_USED_BUDGET_SHARES: [f64; 2] = [0.75, 0.9];
 
 pub(super) struct TileOutput {
     /// The tile's bytes of the model. Only the quads that are not stale are defined.
-    pub bytes: AlignedBuffer,
+    bytes: AlignedBuffer,
     /// A bitmap of the quads whose sums have changed since `bytes` were computed.
-    pub stale_quads: Vec<u16>,
+    stale_quads: Vec<u16>,
     /// The bits of the finalizer's scale, which is all else that an element depends on.
     scale_bits: u64,
     _reservation: Reservation,
+}
+
+impl TileOutput {
+    /// Returns the bytes of `span`, and the bitmap of its stale quads.
+    pub fn get_span_parts(&mut self, span: &Span) -> (&mut [u8], &mut [u16]) {
+        let range = span.get_byte_range();
+        (&mut self.bytes.ensure_length(range.end)[range], &mut self.stale_quads[span.words.clone()])
+    }
+}
+
+/// The output of a tile whose sums are being updated, and what finalizes it.
+pub(super) struct OutputUpdate<'a> {
+    pub output: &'a mut TileOutput,
+    pub plan: &'a SetPlan,
+    /// The tile's bytes of the base.
+    pub base: &'a [u8],
 }
 
 impl Engine {
@@ -37,8 +57,10 @@ impl Engine {
             return None;
         }
         let Some(mut output) = previous else {
-            let (bytes, stale_quads) = (AlignedBuffer::default(), vec![u16::MAX; tile.word_count]);
             let _reservation = budget.reserve_memory(size)?;
+            let (mut bytes, stale_quads) =
+                (AlignedBuffer::default(), vec![u16::MAX; tile.word_count]);
+            bytes.ensure_length::<u8>(size);
             return Some(TileOutput { bytes, stale_quads, scale_bits, _reservation });
         };
         if std::mem::replace(&mut output.scale_bits, scale_bits) != scale_bits {

@@ -11,7 +11,7 @@ use super::{
     accumulators::ResidentTile,
     batch::BatchLength,
     options::Reservation,
-    output::TileOutput,
+    output::{OutputUpdate, TileOutput},
     selected::SelectedSums,
     snapshot::Snapshot,
     summed_set::Change,
@@ -337,7 +337,7 @@ impl<'a> Pass<'a> {
                 tile: &entry.tile,
                 mask: entry.mask.as_ref(),
                 sums,
-                stale_quads: &mut [],
+                output: None,
             })
             .collect();
         self.updater.apply_changes(&mut updates, self.updater.cancellation, scratch)?;
@@ -368,11 +368,12 @@ impl<'a> Pass<'a> {
             .map(|(entry, slot)| self.take_accumulators(entry, slot, scratch))
             .collect::<Result<Vec<_>, _>>()?;
         let mut updates: Vec<_> = (batch.iter_mut().zip(&mut taken_sums))
-            .filter_map(|(BatchTile { tile, mask, output, .. }, taken)| {
+            .filter_map(|(BatchTile { tile, mask, bytes, output, .. }, taken)| {
                 let TakenSums { sums, changes, rotating_mask, .. } = taken.as_mut()?;
                 let mask = rotating_mask.as_ref().or(mask.as_ref());
-                let stale_quads = output.as_mut().map_or(&mut [][..], |it| &mut it.stale_quads);
-                Some(TileUpdate { changes, tile, mask, sums, stale_quads })
+                let (plan, base) = (self.plan, &**bytes);
+                let output = output.as_mut().map(|output| OutputUpdate { output, plan, base });
+                Some(TileUpdate { changes, tile, mask, sums, output })
             })
             .collect();
         self.updater.apply_changes(&mut updates, cancellation, scratch)?;

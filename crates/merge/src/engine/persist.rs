@@ -40,7 +40,7 @@ fn write_batch(
             tile,
             mask: mask.as_ref(),
             sums,
-            stale_quads: &mut [],
+            output: None,
         })
         .collect();
     updater.apply_changes(&mut updates, CancellationFlag::get_unset(), scratch)?;

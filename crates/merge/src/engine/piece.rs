@@ -7,11 +7,14 @@ use fearless_simd::{Level, dispatch, prelude::*};
 use mergemesh_tensor::FloatDtype;
 
 use super::{
+    finalize::SpanBatch,
     kernels::{decode_values, find_max_magnitude},
+    output::OutputUpdate,
     planes::{MAX_NARROW_SUM, Planes},
     quads::{BATCH_LENGTH, TrimmedValues, WORD_LENGTH, find_changed_quads},
+    selected::SelectedSums,
     sums::{Addend, TileSums},
-    tile::Span,
+    tile::{Span, Tile},
     trim::Trim,
     workers::BatchScratch,
 };
@@ -89,15 +92,19 @@ impl Piece<'_> {
     }
 }
 
-pub(super) struct SumsUpdate<'a> {
+pub(super) struct SumsUpdate<'a, 'b> {
     pub level: Level,
+    pub tile: &'a Tile<'a>,
     pub sums: &'a mut TileSums,
-    /// Gains the quads whose sums change, unless it is empty.
-    pub stale_quads: &'a mut [u16],
+    /// The quads whose sums change become stale in it.
+    pub output: &'a mut Option<OutputUpdate<'b>>,
+    /// Whether no other update of the tile follows. Each batch is then finalized while the sums of the
+    /// next one load from memory. Any quad that stays stale is finalized with the tile.
+    pub is_last: bool,
     pub scratch: &'a mut BatchScratch,
 }
 
-impl SumsUpdate<'_> {
+impl SumsUpdate<'_, '_> {
     /// Two `deltas` are a removal and an addition of the same weight.
     pub fn add_deltas(&mut self, deltas: [Option<DeltaPieces<'_>>; 2]) {
         if let [Some(removal), Some(addition)] = &deltas
@@ -117,8 +124,8 @@ impl SumsUpdate<'_> {
                     continue;
                 }
                 dispatch!(level, simd => self.add_all_values(simd, piece, &addend));
-                if let Some(words) = self.stale_quads.get_mut(piece.span.words.clone()) {
-                    words.fill(u16::MAX);
+                if let Some(update) = self.output {
+                    update.output.get_span_parts(piece.span).1.fill(u16::MAX);
                 }
             }
         }
@@ -153,8 +160,11 @@ impl SumsUpdate<'_> {
         pieces: [&Piece<'_>; COUNT],
         addend: &Addend,
     ) {
-        let BatchScratch { decoded, second_decoded, quads, .. } = self.scratch;
+        let BatchScratch { decoded, second_decoded, quads, finalizer: scratch, .. } = self.scratch;
         let (span, largest_vanishing) = (pieces[0].span, addend.find_largest_vanishing());
+        let is_fused = self.is_last && !span.rule.is_statistic && self.sums.get_wide().is_empty();
+        let finalizer = (self.output.as_ref().filter(|_| is_fused))
+            .map(|update| self.tile.create_finalizer(span, update.plan));
         let mut words = [0; BATCH_LENGTH / WORD_LENGTH];
         for start in (0..pieces[0].count_elements()).step_by(BATCH_LENGTH) {
             let mut deltas = [pieces[0].load_batch(start, largest_vanishing, decoded); COUNT];
@@ -165,15 +175,20 @@ impl SumsUpdate<'_> {
             let bitmap = &mut words[..deltas[0].values.len() / WORD_LENGTH];
             find_changed_quads(simd, deltas, bitmap);
             quads.list_bitmap(simd, bitmap);
-            self.sums.add_quads(simd, span.sum_index + start, deltas, quads, addend);
-            if let Some(stale_words) =
-                self.stale_quads.get_mut(span.words.start + start / WORD_LENGTH..)
-            {
-                stale_words
-                    .iter_mut()
-                    .zip(bitmap)
-                    .for_each(|(stale_word, word)| *stale_word |= *word);
+            if let Some(OutputUpdate { output, base, .. }) = self.output {
+                let (output, stale_quads) = output.get_span_parts(span);
+                if let (Some(finalizer), Some(start)) =
+                    (&finalizer, start.checked_sub(BATCH_LENGTH))
+                {
+                    let sums = SelectedSums { sums: self.sums, rotations: &[] };
+                    let batch = SpanBatch { start, sums, next_quads: Some(quads) };
+                    let base = &base[span.get_byte_range()];
+                    finalizer.refresh_batch(batch, base, output, stale_quads, scratch);
+                }
+                let stale_words = stale_quads[start / WORD_LENGTH..].iter_mut();
+                stale_words.zip(bitmap).for_each(|(stale_word, word)| *stale_word |= *word);
             }
+            self.sums.add_quads(simd, span.sum_index + start, deltas, quads, addend);
         }
     }
 

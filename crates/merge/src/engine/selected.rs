@@ -6,9 +6,9 @@ use mergemesh_tensor::FloatDtype;
 
 use super::{
     planes::Planes,
-    quads::{QUAD_LENGTH, QuadList},
+    quads::QUAD_LENGTH,
     sums::{TileSums, dispatch_planes},
-    vector::{self, QuadSelection, UpdateFactors},
+    vector::{self, BatchQuads, QuadSelection, UpdateFactors},
 };
 use crate::arithmetic::Finalizer;
 
@@ -24,7 +24,7 @@ impl SelectedSums<'_> {
         !self.sums.get_wide().is_empty()
     }
 
-    /// Fills `values` with the model's, for the `base` values from index `start` on. With `quads`,
+    /// Fills `values` with the model's, for the `base` values from index `start` on. With listed `quads`,
     /// both are those of its pairs, and the sums have one group and no i128 parts.
     #[inline(always)]
     pub fn finalize_values<S: Simd>(
@@ -33,7 +33,7 @@ impl SelectedSums<'_> {
         finalizer: &Finalizer,
         dtype: FloatDtype,
         start: usize,
-        quads: Option<&QuadList>,
+        quads: BatchQuads<'_>,
         (base, values): (&[f32], &mut [f32]),
     ) {
         if self.is_wide() {
@@ -47,7 +47,7 @@ impl SelectedSums<'_> {
             shift: planes.get_shift(),
             largest: dtype.get_max(),
         };
-        let selection = match quads {
+        let selection = match quads.listed {
             Some(quads) => QuadSelection::Listed(quads),
             None if self.rotations.is_empty() => QuadSelection::Consecutive,
             None => QuadSelection::Rotated {
@@ -62,7 +62,7 @@ impl SelectedSums<'_> {
                 vector::finalize_values::<S, $plane_count, $is_inline>(
                     simd,
                     sums.as_chunks().0,
-                    selection,
+                    (selection, quads.next),
                     factors,
                     base,
                     values,

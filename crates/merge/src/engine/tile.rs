@@ -10,10 +10,10 @@ use super::{
     finalize::SpanFinalizer,
     index::PayloadIndex,
     output::TileOutput,
-    piece::{DeltaPieces, Piece, PieceMask, SumsUpdate},
+    piece::{DeltaPieces, Piece, PieceMask},
     quads::WORD_LENGTH,
     selected::SelectedSums,
-    sums::{Addend, TileSums},
+    sums::Addend,
     vector::MAX_LANE_COUNT,
     workers::BatchScratch,
 };
@@ -40,6 +40,11 @@ pub(super) struct Span {
 impl Span {
     fn count_elements(&self) -> usize {
         (self.elements.end - self.elements.start) as usize
+    }
+
+    /// Returns the range of its bytes in the tile.
+    pub fn get_byte_range(&self) -> Range<usize> {
+        self.byte_offset..self.byte_offset + self.count_elements() * self.dtype.get_size()
     }
 
     fn get_block_index(&self) -> u64 {
@@ -171,15 +176,11 @@ impl<'a> Tile<'a> {
         Ok(DeltaPieces { pieces, addend: delta.addend })
     }
 
-    /// Adds one delta to `sums`, or a removal and an addition of the same weight.
-    pub fn add_deltas(
-        &self,
-        deltas: [Option<DeltaPieces<'_>>; 2],
-        sums: &mut TileSums,
-        stale_quads: &mut [u16],
-        scratch: &mut BatchScratch,
-    ) {
-        SumsUpdate { level: self.level, sums, stale_quads, scratch }.add_deltas(deltas);
+    /// Returns the finalizer of one of its spans.
+    pub fn create_finalizer<'b>(&self, span: &'b Span, plan: &'b SetPlan) -> SpanFinalizer<'b> {
+        let dither = (plan.dither.as_ref().filter(|_| span.dtype != FloatDtype::F32))
+            .map(|dither| dither.derive_block(self.get_key_name(span), span.get_block_index()));
+        SpanFinalizer { level: self.level, span, plan, dither }
     }
 
     /// Replaces the base's elements in the tile's `bytes` with the model's, and updates `output`.
@@ -192,18 +193,10 @@ impl<'a> Tile<'a> {
         scratch: &mut BatchScratch,
     ) {
         for span in &self.spans {
-            let size = span.count_elements() * span.dtype.get_size();
-            let range = span.byte_offset..span.byte_offset + size;
-            let previous = output.as_mut().map(|output| {
-                let previous = &mut output.bytes.ensure_length(bytes.len())[range.clone()];
-                (previous, &output.stale_quads[span.words.clone()])
-            });
-            let dither = (plan.dither.as_ref().filter(|_| span.dtype != FloatDtype::F32))
-                .map(|dither| dither.derive_block(self.get_key_name(span), span.get_block_index()));
+            let previous = output.as_mut().map(|output| output.get_span_parts(span));
             let (finalizer, bytes) =
-                (SpanFinalizer { span, sums, plan, dither }, &mut bytes[range]);
-            dispatch!(self.level, simd => finalizer.finalize_bytes(simd, bytes, previous, scratch));
+                (self.create_finalizer(span, plan), &mut bytes[span.get_byte_range()]);
+            finalizer.finalize_bytes(sums, bytes, previous, &mut scratch.finalizer);
         }
-        output.into_iter().for_each(|output| output.stale_quads.fill(0));
     }
 }

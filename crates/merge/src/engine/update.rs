@@ -16,7 +16,9 @@ use super::{
     batch::BatchLength,
     cancellation::CancellationFlag,
     index::PayloadIndex,
+    output::OutputUpdate,
     pairs::{count_joined_changes, pair_changes},
+    piece::SumsUpdate,
     planes::WeightRange,
     scan::ScanOptions,
     summed_set::{Change, ChangeGroups, SummedSet, TensorIndexes},
@@ -67,8 +69,7 @@ pub(super) struct TileUpdate<'a> {
     pub tile: &'a Tile<'a>,
     pub mask: Option<&'a TileMask>,
     pub sums: &'a mut TileSums,
-    /// Gains the quads whose sums change, unless it is empty.
-    pub stale_quads: &'a mut [u16],
+    pub output: Option<OutputUpdate<'a>>,
 }
 
 struct OpenDelta {
@@ -378,7 +379,10 @@ impl<'a> Updater<'a> {
                         let result = update.tile.read_pieces(delta, update.mask, input);
                         *pieces = Some(result.map_err(|error| change.describe_failure(error))?);
                     }
-                    update.tile.add_deltas(pieces, update.sums, update.stale_quads, batch);
+                    let (tile, sums, output) = (update.tile, &mut *update.sums, &mut update.output);
+                    let is_last = changes.is_empty();
+                    SumsUpdate { level, tile, sums, output, is_last, scratch: batch }
+                        .add_deltas(pieces);
                 }
             }
         }

@@ -13,13 +13,18 @@ use fearless_simd::{f32x8, f64x4, f64x8, i64x4, i64x8, prelude::*, u32x8, u64x8}
 use super::{
     kernels::ROUNDING_BIAS,
     planes::{PACKED_WEIGHT_BIT_COUNT, WeightFactors},
-    quads::{PREFETCHED_QUAD_COUNT, QUAD_LENGTH, QuadList, TrimmedValues, prefetch_line},
+    quads::{
+        BATCH_LENGTH, PREFETCHED_QUAD_COUNT, QUAD_LENGTH, QuadList, TrimmedValues, prefetch_line,
+    },
 };
 
 /// The most f32 lanes of any level. A slice of sums is padded to a multiple of this.
 pub(super) const MAX_LANE_COUNT: usize = 16;
 /// In sums. The CPU's own prefetcher starts again at each page.
 const PREFETCH_DISTANCE: usize = 256;
+
+/// The pairs of quads that one loop of the finalizer takes before the other loop does.
+const GROUP_LENGTH: usize = 32;
 
 /// The sums of one quad, by plane.
 pub(super) type QuadSums<const N: usize> = [[i64; QUAD_LENGTH]; N];
@@ -221,6 +226,13 @@ pub(super) struct UpdateFactors {
     pub largest: f32,
 }
 
+/// The quads that one batch finalizes, unless it has all, and those to prefetch of the next batch.
+#[derive(Clone, Copy)]
+pub(super) struct BatchQuads<'a> {
+    pub listed: Option<&'a QuadList>,
+    pub next: Option<&'a QuadList>,
+}
+
 /// Which sums belong to consecutive values.
 #[derive(Clone, Copy)]
 pub(super) enum QuadSelection<'a> {
@@ -241,32 +253,37 @@ pub(super) enum QuadSelection<'a> {
 pub(super) fn finalize_values<S: Simd, const N: usize, const IS_INLINE: bool>(
     simd: S,
     sums: &[QuadSums<N>],
-    selection: QuadSelection<'_>,
+    (selection, next_quads): (QuadSelection<'_>, Option<&QuadList>),
     factors: UpdateFactors,
     base: &[f32],
     values: &mut [f32],
 ) {
+    // Without a next batch, the sums of this one may still be in memory.
+    let next_sums = sums.as_ptr().wrapping_add(BATCH_LENGTH / QUAD_LENGTH);
+    let prefetched = match (next_quads, selection) {
+        (Some(quads), _) => (next_sums, quads.get_pairs()),
+        (None, QuadSelection::Listed(quads)) => {
+            (sums.as_ptr(), quads.get_pairs().get(GROUP_LENGTH..).unwrap_or_default())
+        }
+        _ => (next_sums, &[][..]),
+    };
     match selection {
         QuadSelection::Listed(quads) => {
             let pairs = quads.get_pairs();
             factors.finalize_pairs::<S, N, IS_INLINE>(
                 simd,
-                base,
-                values,
+                (base, values),
+                prefetched,
                 #[inline(always)]
-                |index| {
-                    prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index));
-                    prefetch_quad(sums.as_ptr(), quads.get_prefetched_index(2 * index + 1));
-                    load_pair(simd, sums, pairs[index][0].into(), pairs[index][1].into())
-                },
+                |index| load_pair(simd, sums, pairs[index][0].into(), pairs[index][1].into()),
             );
         }
         QuadSelection::Rotated { rotations, group_count, group_length } if !IS_INLINE && N <= 2 => {
             let rotations = rotations.as_chunks().0;
             factors.finalize_pairs::<S, N, IS_INLINE>(
                 simd,
-                base,
-                values,
+                (base, values),
+                prefetched,
                 #[inline(always)]
                 |index| {
                     let (low, high) = u32x8::load_array_ref(simd, &rotations[index]).widen();
@@ -287,8 +304,8 @@ pub(super) fn finalize_values<S: Simd, const N: usize, const IS_INLINE: bool>(
         QuadSelection::Consecutive => {
             factors.finalize_pairs::<S, N, IS_INLINE>(
                 simd,
-                base,
-                values,
+                (base, values),
+                prefetched,
                 #[inline(always)]
                 |index| {
                     let address = sums.as_ptr().wrapping_add(2 * index).cast::<i64>();
@@ -319,75 +336,89 @@ fn load_pair<S: Simd, const N: usize>(
 }
 
 impl UpdateFactors {
-    /// `load_words` returns the sums of the pair of quads at an index.
+    /// `load_words` returns the sums of the pair of quads at an index. `prefetched` has the indexes of other
+    /// quads from an address.
+    ///
+    /// One loop would have a dependency chain of 60 cycles, of which a CPU overlaps less than two.
     #[inline(always)]
     fn finalize_pairs<S: Simd, const N: usize, const IS_INLINE: bool>(
         self,
         simd: S,
-        base: &[f32],
-        values: &mut [f32],
+        (base, values): (&[f32], &mut [f32]),
+        (address, prefetched): (*const QuadSums<N>, &[[u16; 2]]),
         load_words: impl Fn(usize) -> [i64x8<S>; 4],
     ) {
         let (base_vectors, remainder) = base.as_chunks();
         let (vectors, last_values) = values[..base.len()].as_chunks_mut();
-        for index in 0..vectors.len() {
-            vectors[index] = self.finalize_pair::<S, N, IS_INLINE>(
-                simd,
-                load_words(index),
-                &base_vectors[index],
-            );
+        let mut elected = [[f64x8::splat(simd, 0.0); 2]; GROUP_LENGTH];
+        for start in (0..vectors.len()).step_by(GROUP_LENGTH) {
+            let length = GROUP_LENGTH.min(vectors.len() - start);
+            for index in 0..length {
+                if let Some(pair) = prefetched.get(start + index) {
+                    prefetch_quad(address, pair[0]);
+                }
+                elected[index] =
+                    self.elect_sums::<S, N, IS_INLINE>(simd, load_words(start + index));
+            }
+            let (base_vectors, vectors) =
+                (&base_vectors[start..][..length], &mut vectors[start..][..length]);
+            for index in 0..length {
+                if let Some(pair) = prefetched.get(start + index) {
+                    prefetch_quad(address, pair[1]);
+                }
+                vectors[index] =
+                    self.add_update::<S, N, IS_INLINE>(simd, elected[index], &base_vectors[index]);
+            }
         }
         if !remainder.is_empty() {
             let mut base = [0.0; _];
             base[..remainder.len()].copy_from_slice(remainder);
-            let values =
-                self.finalize_pair::<S, N, IS_INLINE>(simd, load_words(vectors.len()), &base);
+            let elected = self.elect_sums::<S, N, IS_INLINE>(simd, load_words(vectors.len()));
+            let values = self.add_update::<S, N, IS_INLINE>(simd, elected, &base);
             last_values.copy_from_slice(&values[..remainder.len()]);
         }
     }
 
+    /// Returns the model's values, for a result of [`Self::elect_sums`].
     #[inline(always)]
-    fn finalize_pair<S: Simd, const N: usize, const IS_INLINE: bool>(
+    fn add_update<S: Simd, const N: usize, const IS_INLINE: bool>(
         self,
         simd: S,
-        words: [i64x8<S>; 4],
+        [sum, weight]: [f64x8<S>; 2],
         base: &[f32; 2 * QUAD_LENGTH],
     ) -> [f32; 2 * QUAD_LENGTH] {
-        let (sum, update) = self.compute_update::<S, N, IS_INLINE>(simd, words);
+        // A scale is far from the subnormal range, so dividing it by a power of two is exact.
+        let update = sum * (self.scale / (1u64 << self.shift) as f64);
+        let update = if IS_INLINE || N > 2 { update / weight } else { update };
         let base = f32x8::load_array_ref(simd, base);
         let ((low, high), (low_update, high_update)) = (base.widen(), update.split());
         // Rounding is monotonic and `largest` is an f32, so it commutes with the clamp.
         let value = (low + low_update).narrow(high + high_update);
         let (low_sum, high_sum) = sum.split();
-        let is_unchanged = low_sum.simd_eq(0).narrow(high_sum.simd_eq(0)) | !base.is_finite();
+        let is_unchanged = low_sum.simd_eq(0.0).narrow(high_sum.simd_eq(0.0)) | !base.is_finite();
         is_unchanged.select(base, value.max(-self.largest).min(self.largest)).to_array()
     }
 
-    /// Returns a multiple of the elected sums, and their updates.
+    /// Returns the elected sums times 2 to the power of `shift`, and their weights if the layout has any.
     #[inline(always)]
-    fn compute_update<S: Simd, const N: usize, const IS_INLINE: bool>(
+    fn elect_sums<S: Simd, const N: usize, const IS_INLINE: bool>(
         self,
         simd: S,
         [positive, negative, positive_weight, negative_weight]: [i64x8<S>; 4],
-    ) -> (i64x8<S>, f64x8<S>) {
+    ) -> [f64x8<S>; 2] {
         let weight_mask = if IS_INLINE { (1 << self.shift) - 1 } else { 0 };
         // One weight below the sum's last bit cannot change its sign.
         let is_negative = ((positive & !weight_mask) + negative).simd_lt(0);
         let word = if N == 1 { positive } else { is_negative.select(negative, positive) };
-        let sum = word & !weight_mask;
-        let unshift = if IS_INLINE { 1.0 / (1u64 << self.shift) as f64 } else { 1.0 };
-        let update = sum.to_float::<f64x8<S>>() * unshift * self.scale;
+        let sum: f64x8<S> = (word & !weight_mask).to_float();
         let code: u64x8<S> = match N {
             2 if IS_INLINE => (word & weight_mask).bitcast(),
             3 => {
                 let packed: u64x8<S> = positive_weight.bitcast();
                 is_negative.select(packed >> PACKED_WEIGHT_BIT_COUNT, packed & u64::from(u32::MAX))
             }
-            4 => {
-                let weight = is_negative.select(negative_weight, positive_weight);
-                return (sum, update / weight.to_float::<f64x8<S>>());
-            }
-            _ => return (sum, update),
+            4 => return [sum, is_negative.select(negative_weight, positive_weight).to_float()],
+            _ => return [sum; 2],
         };
         // The last bit of this number is worth 1.
         let bias = f64x8::splat(simd, (1u64 << 52) as f64);
@@ -402,6 +433,6 @@ impl UpdateFactors {
                 code * code_factor
             }
         };
-        (sum, update / weight)
+        [sum, weight]
     }
 }

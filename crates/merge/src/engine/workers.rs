@@ -4,6 +4,7 @@ use std::{num::NonZeroUsize, sync::Arc};
 
 use super::{
     EngineOptions, MemoryBudget,
+    finalize::FinalizerScratch,
     parallel::map_in_parallel,
     quads::QuadList,
     sums::{Shape, SumBuffers, TileSums},
@@ -47,9 +48,8 @@ pub(super) struct BatchScratch {
     pub decoded: Vec<f32>,
     pub second_decoded: Vec<f32>,
     pub quads: Box<QuadList>,
-    pub gathered: AlignedBuffer,
-    pub rounded: AlignedBuffer,
     pub positions: AlignedBuffer,
+    pub finalizer: FinalizerScratch,
 }
 
 pub(crate) struct Workers {
