@@ -15,6 +15,7 @@ use fearless_simd::Level;
 use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
 use mergemesh_types::{BlobRef, Hash};
+use parking_lot::Mutex;
 
 use self::factors::{FactorParts, FactorTensor};
 pub(crate) use self::window::ReadWindow;
@@ -29,6 +30,7 @@ use crate::{
     container::{Content, Section},
     error::add_context,
     frame::{Frame, FrameContext, FrameDecoder},
+    parallel::CORE_COUNT,
     reference::ReferenceTensor,
 };
 
@@ -47,15 +49,32 @@ struct CachedFrame {
     bytes: AlignedBuffer,
 }
 
+/// A stack, because reading a base or a reference payload that is itself encoded nests reads.
+#[derive(Default)]
+struct ScratchStack(Vec<(Scratch, CachedFrame)>);
+
+/// Those of threads that have ended, at most one for each core. Each parallel pass starts its own
+/// threads, and mapping and unmapping their buffers would stall all the others.
+static IDLE_SCRATCHES: Mutex<Vec<(Scratch, CachedFrame)>> = Mutex::new(Vec::new());
+
+impl Drop for ScratchStack {
+    fn drop(&mut self) {
+        let mut idle_scratches = IDLE_SCRATCHES.lock();
+        if idle_scratches.len() < *CORE_COUNT {
+            idle_scratches.extend(self.0.pop());
+        }
+    }
+}
+
 thread_local! {
-    /// A stack, because reading a base or a reference payload that is itself encoded nests reads.
-    static SCRATCHES: RefCell<Vec<(Scratch, CachedFrame)>> = RefCell::default();
+    static SCRATCHES: RefCell<ScratchStack> = RefCell::default();
 }
 
 fn with_scratch<T>(run: impl FnOnce(&mut Scratch, &mut CachedFrame) -> T) -> T {
-    let mut scratch = SCRATCHES.with_borrow_mut(Vec::pop).unwrap_or_default();
+    let scratch = SCRATCHES.with_borrow_mut(|stack| stack.0.pop());
+    let mut scratch = scratch.or_else(|| IDLE_SCRATCHES.lock().pop()).unwrap_or_default();
     let result = run(&mut scratch.0, &mut scratch.1);
-    SCRATCHES.with_borrow_mut(|scratches| scratches.push(scratch));
+    SCRATCHES.with_borrow_mut(|stack| stack.0.push(scratch));
     result
 }
 
