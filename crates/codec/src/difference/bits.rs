@@ -80,33 +80,40 @@ fn pack_with<const N: usize>(
 
 /// Unpacks `N` words from one load, unless they have too many bits.
 #[inline(always)]
+#[expect(clippy::needless_range_loop, reason = "without LTO, an iterator adapter is not inlined")]
 fn unpack_with<const N: usize>(
     deposit: impl Fn(u64, u64) -> u64,
     packed: &[u8],
     masks: &[u8],
     values: &mut [u8],
 ) -> usize {
-    let load_bits = |position: usize| {
-        u64::from_le_bytes(packed[position / 8..position / 8 + 8].as_chunks().0[0])
-            >> (position % 8)
-    };
-    let (mut position, groups) = (0, values.as_chunks_mut::<8>().0.as_chunks_mut::<N>().0);
-    for (values, masks) in groups.iter_mut().zip(as_groups::<N>(masks)) {
-        let (bits, mut count) = (load_bits(position), 0);
-        for (value, &mask) in values.iter_mut().zip(masks) {
-            let mask = u64::from_le_bytes(mask);
-            *value = deposit(bits.wrapping_shr(count), mask).to_le_bytes();
-            count += mask.count_ones();
+    let blocks = values.as_chunks_mut::<8>().0.as_chunks_mut::<8>().0;
+    let (mut position, masks) = (0, &as_groups::<8>(masks)[..blocks.len()]);
+    for block_index in 0..blocks.len() {
+        let (values, masks) = (&mut blocks[block_index], &masks[block_index]);
+        let load_mask = |index: usize| u64::from_le_bytes(masks[index]);
+        // One bounds check serves the block, which has at most 56 bytes.
+        let (window, mut offset) = (&packed[position / 8..][..PADDING_SIZE + 8], position % 8);
+        let load_bits = |offset: usize| {
+            let bytes = &window[offset / 8 % PADDING_SIZE..][..8];
+            u64::from_le_bytes(bytes.as_chunks().0[0]) >> (offset % 8)
+        };
+        for group in 0..8 / N {
+            let (bits, mut count) = (load_bits(offset), 0);
+            for index in N * group..N * group + N {
+                values[index] = deposit(bits.wrapping_shr(count), load_mask(index)).to_le_bytes();
+                count += load_mask(index).count_ones();
+            }
+            if N == 1 || count as usize <= WORD_BIT_COUNT {
+                offset += count as usize;
+                continue;
+            }
+            for index in N * group..N * group + N {
+                values[index] = deposit(load_bits(offset), load_mask(index)).to_le_bytes();
+                offset += load_mask(index).count_ones() as usize;
+            }
         }
-        if count as usize <= WORD_BIT_COUNT {
-            position += count as usize;
-            continue;
-        }
-        for (value, &mask) in values.iter_mut().zip(masks) {
-            let mask = u64::from_le_bytes(mask);
-            *value = deposit(load_bits(position), mask).to_le_bytes();
-            position += mask.count_ones() as usize;
-        }
+        position = position / 8 * 8 + offset;
     }
     position.div_ceil(8)
 }

@@ -4,7 +4,7 @@ use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x64};
 use mergemesh_tensor::FloatDtype;
 
 use super::{
-    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, CLASS_COUNT, Parameters, bit_stream::BitWriter,
+    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, Parameters, bit_stream::BitWriter,
     gaps::write_gaps, get_classes, list_ones, load_halves, parameters::Sample,
 };
 use crate::difference::bits::pack_bits;
@@ -101,11 +101,13 @@ impl BitmapCoder {
         let size = (residuals.len() + 1) * BLOCK_LENGTH * MAX_SIZE_PER_ELEMENT;
         let mut output = BitWriter::new(self.bytes.ensure_length(size));
         parameters.write_fields(&mut output);
-        for (index, flags) in self.streams[..CLASS_COUNT].iter_mut().enumerate() {
-            let get_class = |below: &[u64; 3]| get_classes(*below)[index];
-            flags.extract_flags(simd, changed, below.iter().map(get_class));
-        }
-        self.streams[CLASS_COUNT].extract_flags(simd, high, changed.iter().copied());
+        // With a variable class, the loop would select it in memory.
+        let [first, second, third, last, high_flags] = &mut self.streams;
+        first.extract_flags(simd, changed, |index| get_classes(below[index])[0]);
+        second.extract_flags(simd, changed, |index| get_classes(below[index])[1]);
+        third.extract_flags(simd, changed, |index| get_classes(below[index])[2]);
+        last.extract_flags(simd, changed, |index| get_classes(below[index])[3]);
+        high_flags.extract_flags(simd, high, |index| changed[index]);
         for flags in &mut self.streams {
             flags.write_flags(indexes, &mut output);
         }

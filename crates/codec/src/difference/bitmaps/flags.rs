@@ -120,16 +120,17 @@ impl Flags {
         FlagReader { words: &self.words, position: 0 }
     }
 
-    /// Replaces the flags with the bits of `bitmap` that `masks` select.
+    /// Replaces the flags with the bits of `bitmap` that `get_mask` selects in each word.
     #[inline(always)]
     pub fn extract_flags<S: Simd>(
         &mut self,
         simd: S,
         bitmap: &[u64],
-        masks: impl Iterator<Item = u64>,
+        get_mask: impl Fn(usize) -> u64,
     ) {
         let (mut position, mut pending) = (0, 0);
-        for (&word, mask) in bitmap.iter().zip(masks) {
+        for (block_index, &word) in bitmap.iter().enumerate().take(BLOCK_COUNT) {
+            let mask = get_mask(block_index);
             let (flags, shift) = (extract_bits(simd, word, mask), position % 64);
             let (index, end) = (position / 64 % WORD_COUNT, shift + mask.count_ones() as usize);
             pending |= flags << shift;

@@ -42,9 +42,9 @@ impl Step {
 }
 
 pub(super) struct TunstallCode {
-    /// Both are those of each code's word.
-    flags: [u64; 256],
-    lengths: [u8; 256],
+    /// Each code's flags, above a byte with their count.
+    words: [u64; 256],
+    max_length: usize,
     /// The steps of each state, which is a prefix of some words. Only an encoder needs them.
     steps: OnceLock<Vec<Step>>,
 }
@@ -99,8 +99,10 @@ impl TunstallCode {
             ));
         }
         Self {
-            flags: std::array::from_fn(|code| words[code].0.flags),
-            lengths: std::array::from_fn(|code| words[code].0.length as u8),
+            words: std::array::from_fn(|code| {
+                words[code].0.flags << 8 | words[code].0.length as u64
+            }),
+            max_length: words.iter().map(|(word, _)| word.length).fold(0, usize::max),
             steps: OnceLock::new(),
         }
     }
@@ -110,8 +112,8 @@ impl TunstallCode {
     pub fn write_words(&self, mut flags: BitReader<'_>, length: usize, output: &mut BitWriter<'_>) {
         let steps = self.steps.get_or_init(|| {
             let mut steps = Vec::new();
-            let create_word = |(&flags, &length)| Word { flags, length: usize::from(length) };
-            let words: Vec<_> = self.flags.iter().zip(&self.lengths).map(create_word).collect();
+            let words =
+                self.words.map(|word| Word { flags: word >> 8, length: usize::from(word as u8) });
             append_state(&words, Word::default(), &mut steps);
             steps
         });
@@ -148,30 +150,53 @@ impl TunstallCode {
         length: usize,
         flags: &mut [u8; N],
     ) {
-        const GROUP_LENGTH: usize = MAX_FIELD_LENGTH / 8;
+        match MAX_FIELD_LENGTH / self.max_length {
+            ..2 => self.read_groups::<N, 1>(input, length, flags),
+            2 => self.read_groups::<N, 2>(input, length, flags),
+            _ => self.read_groups::<N, 3>(input, length, flags),
+        }
+    }
+
+    /// Any `JOINED_COUNT` words fit one store.
+    #[inline(always)]
+    fn read_groups<const N: usize, const JOINED_COUNT: usize>(
+        &self,
+        input: &mut BitReader<'_>,
+        length: usize,
+        flags: &mut [u8; N],
+    ) {
+        const GROUP_LENGTH: usize = 6;
         let (mut bits, mut position, mut pending) = (*input, 0, 0);
         loop {
-            let codes = bits.peek_bits().to_le_bytes();
+            // A virtual machine may forbid a load to pass a store whose address is unknown.
+            let (codes, mut words) = (bits.peek_bits().to_le_bytes(), [0; GROUP_LENGTH]);
+            for index in 0..GROUP_LENGTH {
+                words[index] = self.words[usize::from(codes[index])];
+            }
             let start = position;
-            for &code in &codes[..GROUP_LENGTH] {
-                let used_count = position % 8;
-                pending |= self.flags[usize::from(code)] << used_count;
+            for store_index in 0..GROUP_LENGTH / JOINED_COUNT {
+                // The low byte of the sum is the count of flags in `pending`.
+                let mut sum = position as u64 % 8;
+                for index in 0..JOINED_COUNT {
+                    let word = words[store_index * JOINED_COUNT + index];
+                    pending |= (word >> 8).wrapping_shl(sum as u32);
+                    sum = sum.wrapping_add(word);
+                }
                 store_word(flags, position / 8 % (N - 8), pending);
-                let word_length = usize::from(self.lengths[usize::from(code)]);
-                pending >>= (used_count + word_length) & !7;
-                position += word_length;
+                pending >>= sum & 56;
+                position = position / 8 * 8 + usize::from(sum as u8);
             }
             if position >= length {
                 // Some of the group's codes may belong to the next field.
                 let (mut position, mut count) = (start, 0);
-                for &code in &codes[..GROUP_LENGTH] {
+                for index in 0..GROUP_LENGTH {
                     count += usize::from(position < length);
-                    position += usize::from(self.lengths[usize::from(code)]);
+                    position += usize::from(self.words[usize::from(codes[index])] as u8);
                 }
                 input.position = bits.position + 8 * count;
                 return;
             }
-            bits.position += MAX_FIELD_LENGTH;
+            bits.position += 8 * GROUP_LENGTH;
         }
     }
 }
