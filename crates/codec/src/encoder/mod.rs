@@ -22,8 +22,10 @@ use crate::{
     parallel::map_in_order,
 };
 
-/// The frames that a thread encodes at a time: enough to make passing them on negligible.
-const BATCH_FRAME_COUNT: usize = 16;
+/// The bounds of the frames that a thread encodes at a time. Passing a batch on wakes another thread.
+const BATCH_FRAME_COUNTS: [u64; 2] = [16, 64];
+/// A payload has this many batches before they grow, so that the threads end together.
+const MIN_BATCH_COUNT: u64 = 1024;
 
 /// How frames are coded. Every decoder reads all of them. `journal/payload-codecs.md` has figures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
@@ -220,6 +222,9 @@ impl Job {
 }
 
 fn list_jobs(source: &dyn PayloadSource, planner: &Planner) -> Vec<Job> {
+    let batch_length =
+        (source.get_size() / size_of::<f32>() as u64 / FRAME_LENGTH / MIN_BATCH_COUNT)
+            .clamp(BATCH_FRAME_COUNTS[0], BATCH_FRAME_COUNTS[1]) as usize;
     let mut jobs = Vec::new();
     for (tensor_index, tensor) in source.get_layout().get_tensors().iter().enumerate() {
         let rank = source.get_rank(tensor_index);
@@ -228,9 +233,9 @@ fn list_jobs(source: &dyn PayloadSource, planner: &Planner) -> Vec<Job> {
             continue;
         }
         let frame_count = planner.create_grid(tensor_index).count_frames();
-        jobs.extend((0..frame_count).step_by(BATCH_FRAME_COUNT).map(|start| Job::Elements {
+        jobs.extend((0..frame_count).step_by(batch_length).map(|start| Job::Elements {
             tensor_index,
-            frame_indexes: start..frame_count.min(start + BATCH_FRAME_COUNT),
+            frame_indexes: start..frame_count.min(start + batch_length),
         }));
     }
     jobs
