@@ -1,11 +1,11 @@
-//! Prints the size of a BF16 checkpoint's encodings, and the nanoseconds for each element that one core
+//! Prints the size of a BF16 checkpoint's encodings, and the nanoseconds for each element that it
 //! takes to encode, decode, verify and rebase them. The files are in the page cache.
 //!
-//! `cargo run --release --example time_chains -- [STEP [LEVEL [CASE]]]`, for the standard deviation of a
-//! training step, an index of [`list_simd_levels`], and a part of the names of the cases to run.
+//! `cargo run --release --example time_chains -- [NAME=VALUE]...`; see [`DEFAULT_OPTIONS`].
+
+mod options;
 
 use std::{
-    env,
     error::Error,
     io::{self, Write},
     ops::Range,
@@ -29,18 +29,26 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-const TENSOR_COUNT: usize = 4;
+/// `step` is the standard deviation of a training step, `level` an index of [`list_simd_levels`], and
+/// `case` selects the cases whose names contain it. `links` is the longest chain.
+const DEFAULT_OPTIONS: [(&str, &str); 7] = [
+    ("step", "1e-5"),
+    ("links", "8"),
+    ("tensors", "4"),
+    ("threads", "1"),
+    ("level", "0"),
+    ("rounds", "21"),
+    ("case", ""),
+];
 const TENSOR_LENGTH: usize = 1 << 21;
-const LINK_COUNT: usize = 8;
 /// The standard deviation of the first update, in steps.
 const START_RATIO: f32 = 5.0;
 const TILE_LENGTH: u64 = 1 << 16;
-const ROUND_COUNT: usize = 21;
 
-fn create_layout(dtype: Dtype) -> Result<Layout> {
+fn create_layout(tensor_count: usize, dtype: Dtype) -> Result<Layout> {
     let shape = vec![TENSOR_LENGTH as u64];
     let create_spec = |index| TensorSpec { name: format!("w{index}"), dtype, shape: shape.clone() };
-    Ok(Layout::new((0..TENSOR_COUNT).map(create_spec).collect())?)
+    Ok(Layout::new((0..tensor_count).map(create_spec).collect())?)
 }
 
 /// Adds almost normal values to `weights`, and returns them as BF16.
@@ -135,26 +143,30 @@ fn read_tiles(decoders: &[Arc<Decoder>], phase: u64) -> io::Result<()> {
 }
 
 fn main() -> Result<()> {
-    let get_argument = |index, default: &str| env::args().nth(index).unwrap_or(default.into());
-    let step: f32 = get_argument(1, "1e-5").parse()?;
-    let simd_level = list_simd_levels()[get_argument(2, "0").parse::<usize>()?];
-    let (element_count, case) = (TENSOR_COUNT * TENSOR_LENGTH, get_argument(3, ""));
+    let arguments = options::parse_options(&DEFAULT_OPTIONS)?;
+    let parse_count = |name| arguments[name].parse::<usize>();
+    let (step, simd_level) =
+        (arguments["step"].parse::<f32>()?, list_simd_levels()[parse_count("level")?]);
+    let (max_link_count, round_count) = (parse_count("links")?, parse_count("rounds")?);
+    let (tensor_count, thread_count) = (parse_count("tensors")?, parse_count("threads")?);
+    let element_count = tensor_count * TENSOR_LENGTH;
     let time_case = |name: &str, run_case: &dyn Fn() -> Result<()>| -> Result<()> {
-        if name.contains(&case) {
+        if name.contains(arguments["case"].as_str()) {
             let time_round = |_| {
                 let start = Instant::now();
                 run_case().map(|()| start.elapsed())
             };
-            let mut times = (0..ROUND_COUNT).map(time_round).collect::<Result<Vec<_>>>()?;
+            let mut times = (0..round_count).map(time_round).collect::<Result<Vec<_>>>()?;
             times.sort();
-            let time = times[ROUND_COUNT / 2].as_secs_f64() * 1e9 / element_count as f64;
+            let time = times[round_count / 2].as_secs_f64() * 1e9 / element_count as f64;
             print!(" {name} {time:.2};");
         }
         Ok(())
     };
 
     let (rng, mut weights) = (&mut SmallRng::seed_from_u64(1), vec![0.0; element_count]);
-    let (layout, elements) = (create_layout(Dtype::BF16)?, train_weights(rng, &mut weights, 0.03));
+    let (layout, elements) =
+        (create_layout(tensor_count, Dtype::BF16)?, train_weights(rng, &mut weights, 0.03));
     weights.iter_mut().for_each(|weight| *weight = bf16::from_f32(*weight).to_f32());
     let base = Base::open(Hash([1; 32]), store_file(&[layout.get_header(), &elements])?)?;
     let phase = (mergemesh_merge::compute_model_size(&layout)? / 2) % TILE_LENGTH;
@@ -162,16 +174,16 @@ fn main() -> Result<()> {
     let mut options = EncodeOptions {
         base: Some(base.clone()),
         trim_density: Density::from_percent(20),
-        thread_count: 1,
+        thread_count,
         simd_level,
         ..EncodeOptions::default()
     };
     let mut chain = Vec::new();
-    for link_count in 0..=LINK_COUNT {
+    for link_count in 0..=max_link_count {
         let deviation = if link_count == 0 { START_RATIO * step } else { step };
         let files =
             [store_file(&[&train_weights(rng, &mut weights, deviation)])?, base_elements.clone()];
-        let delta = Delta { layout: create_layout(Dtype::F32)?, files };
+        let delta = Delta { layout: create_layout(tensor_count, Dtype::F32)?, files };
         let hash = compute_payload_hash(&delta, 0)?;
         for is_fleet_finalized in [false, true].into_iter().skip(link_count.min(1)) {
             options.is_fleet_finalized = is_fleet_finalized;
@@ -181,7 +193,7 @@ fn main() -> Result<()> {
             let container = Container::read(&*file)?;
             let decoder = Decoder::with_reference(file, container, Some(base.clone()), reference)?;
             chain.push(Arc::new(decoder.with_simd_level(simd_level)));
-            if ![0, 1, LINK_COUNT].contains(&link_count) {
+            if ![0, 1, max_link_count].contains(&link_count) {
                 continue;
             }
             let (version, decoder) = (2 + u8::from(is_fleet_finalized), &chain[chain.len() - 1]);
@@ -190,11 +202,13 @@ fn main() -> Result<()> {
             time_case("encode", &|| Ok(encode_payload(&delta, hash, &options, io::sink())?))?;
             time_case("decode", &|| Ok(read_tiles(&chain[chain.len() - 1..], phase)?))?;
             time_case("verify", &|| {
-                Ok(decoder.verify_payload(Some(limits.clone()), 1).map(drop)?)
+                Ok(decoder.verify_payload(Some(limits.clone()), thread_count).map(drop)?)
             })?;
             if link_count > 0 {
                 time_case("replace", &|| Ok(read_tiles(&chain[chain.len() - 2..], phase)?))?;
-                time_case("rebase", &|| Ok(decoder.rebase_payload(hash, 1, io::sink())?))?;
+                time_case("rebase", &|| {
+                    Ok(decoder.rebase_payload(hash, thread_count, io::sink())?)
+                })?;
             }
             println!();
         }

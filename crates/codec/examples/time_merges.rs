@@ -3,9 +3,9 @@
 //!
 //! `cargo run --release --example time_merges -- [NAME=VALUE]...`; see [`DEFAULT_OPTIONS`].
 
+mod options;
+
 use std::{
-    collections::BTreeMap,
-    env,
     error::Error,
     io::{self, Write},
     sync::Arc,
@@ -203,15 +203,11 @@ fn create_contribution(slot: usize, step_count: u8) -> Contribution {
 }
 
 fn main() -> Result<()> {
-    let (mut options, arguments) = (BTreeMap::from(DEFAULT_OPTIONS), Vec::from_iter(env::args()));
-    for argument in &arguments[1..] {
-        let (name, value) = argument.split_once('=').ok_or("expected NAME=VALUE")?;
-        *options.get_mut(name).ok_or(format!("unknown option {name}"))? = value;
-    }
+    let options = options::parse_options(&DEFAULT_OPTIONS)?;
     let (layer_count, thread_count) = (options["layers"].parse()?, options["threads"].parse()?);
     let simd_level = list_simd_levels()[options["level"].parse::<usize>()?];
     let tile_size =
-        Some(options["tile"]).filter(|it| !it.is_empty()).map(str::parse).transpose()?;
+        Some(&options["tile"]).filter(|it| !it.is_empty()).map(|it| it.parse()).transpose()?;
     let layout = create_layout(layer_count, Dtype::BF16)?;
     let element_count = layout.get_tensors().iter().map(|it| it.count_elements() as usize).sum();
     let elements =
@@ -220,8 +216,8 @@ fn main() -> Result<()> {
     let (base_hash, base_file) = (Hash::hash_bytes(&base_bytes), store_bytes(&base_bytes)?);
     let base = Base::open(base_hash, base_file.clone())?;
     let recipe_options = RecipeOptions {
-        strategy: Some(options["strategy"].into()),
-        density: Some(options["density"].into()),
+        strategy: Some(options["strategy"].clone()),
+        density: Some(options["density"].clone()),
         ..RecipeOptions::default()
     };
     let recipe = Recipe::new(base_hash, &recipe_options, TieGroups::default())?;
@@ -229,7 +225,7 @@ fn main() -> Result<()> {
         let mut times = Vec::new();
         // Each odd round returns to the first set, and is not timed.
         for round in
-            (0..2 * options["rounds"].parse::<usize>()?).filter(|_| name.contains(options["case"]))
+            (0..2 * options["rounds"].parse::<usize>()?).filter(|_| name.contains(&options["case"]))
         {
             let start = Instant::now();
             run_case(round)?;
