@@ -61,7 +61,7 @@ Those four changes were timed together. A replacement reads the old and then the
 
 So a link's time does not follow its changes: classifying the references and placing the flags is half of a sparse link, whatever changed. Only the last step visits just the changed elements, below one in 24.
 The encoder misses its goal threefold. It copies two files from the page cache, decodes its reference, computes and hashes the F32 deltas, and writes the flags, of which none is much over a quarter.
-Mapping the base instead of copying it is the largest step left for every reader. Without BMI2, a link took 2.9 ns, before the portable loops skipped zeros.
+Mapping the base instead of copying it [would gain little](kernel-limits.md#what-failed). Without BMI2, a link took 2.9 ns, before the portable loops skipped zeros.
 
 ## Adapters are not chained
 

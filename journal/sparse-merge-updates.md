@@ -85,7 +85,6 @@ BLAKE3's time (loaded, AVX-512 for both), so it is not yet a small fraction. Its
 My first profiles were of a build without LTO, in which `zip` over an array of vectors is a call inside the loop. I took that for the cost of the kernels. The
 inner loops now use indexes, which do not depend on it.
 
-## What remains
+## Since then
 
-In a checkpoint's replacement (loaded), the update is 18% and finalizing 16%, BLAKE3 8%, and reading and decoding the rest. About half of the update
-waits for memory, and finalizing is bound by arithmetic. Prefetching a batch's sums while the previous batch is finalized would overlap them, for up to 8%.
+[A later round](kernel-limits.md) has quieter times. It found the cause of the loss on 8 threads, and overlaps the update with finalizing.
