@@ -103,7 +103,7 @@ impl SpanFinalizer<'_> {
         let stale_length = quads.get_indexes().len() * QUAD_LENGTH;
         if is_dense
             || 100 * stale_length > MAX_GATHERED_PERCENT * length
-            || length % QUAD_LENGTH > 0
+            || !length.is_multiple_of(QUAD_LENGTH)
         {
             output.copy_from_slice(base);
             return self.finalize_elements(batch, None, output, buffers);

@@ -387,7 +387,7 @@ impl UpdateFactors {
         [sum, weight]: [f64x8<S>; 2],
         base: &[f32; 2 * QUAD_LENGTH],
     ) -> [f32; 2 * QUAD_LENGTH] {
-        // A scale is far from the subnormal range, so dividing it by a power of two is exact.
+        // The division is exact: with weights, the last factor of `scale` is 2^33, and `shift` is at most 32.
         let update = sum * (self.scale / (1u64 << self.shift) as f64);
         let update = if IS_INLINE || N > 2 { update / weight } else { update };
         let base = f32x8::load_array_ref(simd, base);

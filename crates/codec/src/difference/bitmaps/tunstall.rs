@@ -189,9 +189,9 @@ impl TunstallCode {
             if position >= length {
                 // Some of the group's codes may belong to the next field.
                 let (mut position, mut count) = (start, 0);
-                for index in 0..GROUP_LENGTH {
+                for &code in &codes[..GROUP_LENGTH] {
                     count += usize::from(position < length);
-                    position += usize::from(self.words[usize::from(codes[index])] as u8);
+                    position += usize::from(self.words[usize::from(code)] as u8);
                 }
                 input.position = bits.position + 8 * count;
                 return;
