@@ -26,7 +26,8 @@ The rules for failover and removals are in `pull/follower.rs`, for files and ten
 
 - The first version called `os.memfd_create`, which conda's Python lacks. The binary now creates the file.
 - transformers can reverse its conversions, but copies the parts of a fused tensor. Under a torch function mode in which `contiguous` does nothing, the same code returns views.
-  A result that has its own storage was concatenated or permuted, and is refused.
+  A result that has its own storage was concatenated or permuted, and is refused. In a trial with small models of transformers 5.27.1, 180 causal architectures
+  equalled a fresh load after a write, 4 were refused, and 6 could not be built.
 - If the file has both copies of a tied tensor, writing the first would change the reference of the second. Only the last copy is written, after a check that all are equal.
 - The model hash does not cover the extra bits of a wider dtype, so the first version is always written. That also takes the page faults of a mapped file before any request.
 

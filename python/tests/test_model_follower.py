@@ -238,6 +238,18 @@ def test_writes_no_tensor_of_a_version_whose_tied_copies_differ(create_pool):
             assert_equal_models(model, expected)
 
 
+def test_keeps_the_digest_of_a_model_whose_tensors_were_replaced(create_pool):
+    pool = create_pool()
+    model, set_digest = pool.load_model(), pool.get_digest()
+    with pool.client.follow_model(pool.name, model) as follower:
+        model.float()
+        pool.push_delta(0)
+        with pytest.raises(mergemesh.InvalidInputError, match="moved, converted or added"):
+            pool.wait_for_latest(follower)
+        with follower.hold_version() as version:
+            assert version.set_digest == set_digest
+
+
 def test_follows_a_channel_and_reports_its_retraction(create_pool):
     pool = create_pool()
     model, pushed = pool.load_model(), pool.push_delta(0)

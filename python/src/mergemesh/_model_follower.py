@@ -1,12 +1,13 @@
 """Keeps a loaded model at a version. The binary selects, downloads and verifies each one."""
 
+import atexit
 import json
 import logging
 import os
 import subprocess
 import threading
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any, Self
@@ -39,6 +40,8 @@ class ModelFollower:
             target=self._run_updates, args=(environment, channel), name="mergemesh", daemon=True
         )
         self._thread.start()
+        # A thread that is inside torch when the interpreter exits would abort the process.
+        atexit.register(self.close)
         try:
             self.wait_for_version()
         except BaseException:
@@ -101,6 +104,7 @@ class ModelFollower:
             if self._process is not None:
                 self._process.terminate()
         self._thread.join()
+        atexit.unregister(self.close)
 
     def __enter__(self) -> Self:
         return self
@@ -114,12 +118,13 @@ class ModelFollower:
             if self._is_closed:
                 process.terminate()
 
-    def _pause_requests(self) -> bool:
+    def _pause_requests(self, check_model: Callable[[], None]) -> bool:
         """Wait until no request is open. Returns `False` if the follower is closed first."""
         with self._condition:
             self._is_switching = True
             self._condition.wait_for(lambda: self._is_closed or not self._request_counts)
             if not self._is_closed:
+                check_model()
                 self._version = None
             return not self._is_closed
 
@@ -158,7 +163,7 @@ class ModelFollower:
                 elif request["request"] == "resume":
                     tensors.synchronize_devices()
                     self._resume_requests(LoadedVersion.from_json(request))
-                elif self._pause_requests():
+                elif self._pause_requests(tensors.check_addresses):
                     tensors.synchronize_devices()
                 else:
                     return

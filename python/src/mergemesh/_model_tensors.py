@@ -77,9 +77,11 @@ def _read_state(model: Any) -> dict[str, Any]:
     return state
 
 
-def _find_views(model: Any, specs: Sequence[Mapping[str, Any]]) -> list[Any | None]:
+def _find_views(
+    model: Any, state: dict[str, Any], specs: Sequence[Mapping[str, Any]]
+) -> list[Any | None]:
     """Return the model's view of each stored tensor, or `None` for one that it has not loaded."""
-    state, prefix = _read_state(model), getattr(model, "base_model_prefix", "") + "."
+    prefix = getattr(model, "base_model_prefix", "") + "."
     with _ViewMode():
         candidates = state | convert_to_stored_form(model, state)
     storage_keys = set(map(_get_storage_key, state.values()))
@@ -169,7 +171,8 @@ class ModelTensors:
     def __init__(
         self, model: Any, specs: Sequence[Mapping[str, Any]], path: Path, window_size: int
     ) -> None:
-        views = _find_views(model, specs)
+        self._model, self._state = model, _read_state(model)
+        views = _find_views(model, self._state, specs)
         bindings, groups = _bind_tensors(specs, views), defaultdict(list)
         for index, view in enumerate(views):
             if view is not None and view.numel():
@@ -211,6 +214,12 @@ class ModelTensors:
         for pairs in self._writes[write_index], self._reads[read_index]:
             if pairs:
                 torch._foreach_copy_(*zip(*pairs, strict=True))
+
+    def check_addresses(self) -> None:
+        """Refuse a model that no longer uses the tensors which an update would write."""
+        for name, value in _read_state(self._model).items():
+            if name not in self._state or _get_view_key(value) != _get_view_key(self._state[name]):
+                raise _create_refusal(f"{name} was moved, converted or added after follow_model")
 
     def synchronize_devices(self) -> None:
         """Wait for the kernels of all streams, which may still use the tensors."""
