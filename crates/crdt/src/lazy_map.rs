@@ -8,6 +8,7 @@ use std::{fmt, sync::Arc};
 use elsa::FrozenMap;
 use foldhash::fast::RandomState;
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
@@ -46,14 +47,20 @@ impl<V> Group<V> {
     }
 }
 
+/// Its encoding omits the values, so the archive must have all their records.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
 pub(crate) struct LazyMap<V> {
     postings: Postings,
     key_count: usize,
     /// It grows through a shared reference, so a value stays until the map is borrowed mutably.
+    #[serde(skip)]
     groups: FrozenMap<ShortId, Box<Group<V>>, RandomState>,
     /// The length of `groups` after the last eviction.
+    #[serde(skip)]
     retained_count: usize,
     /// Without one, nothing is evicted.
+    #[serde(skip)]
     archive: Option<SharedArchive>,
 }
 

@@ -39,12 +39,12 @@ pub use or_set::{
 };
 pub use pins::{Pin, PinElement, PinOwner, PinSet, PinnedVersion};
 pub use policy::{ExtendedRules, PolicyDetails, PolicyRegister, PolicyWrite};
-pub use pools::{Change, Pool, Pools};
+pub use pools::{Change, Pool, Pools, PoolsSnapshot};
 pub use record::{
     ADMIN_SEQUENCE, Add, AddDetails, MAX_ATTRIBUTED_RECORD_SIZE, MAX_RECORD_SIZE, Operation,
     PoolDefinition, Record, RetractionDetails,
 };
-pub use record_set::{RecordRoot, RecordSet, SortKey};
+pub use record_set::{RecordRoot, RecordSet, RecordSetSnapshot, SortKey};
 pub use retention::BlobUse;
 pub use revocations::{Revocation, Revocations, RevokedTokens};
 pub use slots::{

@@ -20,6 +20,7 @@ use std::{
 };
 
 use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
+use serde::{Deserialize, Serialize};
 
 pub use self::{
     assignment::{Assignment, AssignmentError},
@@ -45,7 +46,7 @@ const SUPERSEDED_REVISION_COUNT: u32 = 64;
 
 /// One pool's observed-remove set. The element is a payload hash, and its tags are its revisions.
 /// A contribution that is not retracted is **saved**, and one that a slot also selects is **live**.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OrSet {
     tags: LazyMap<Tag>,
     /// By payload hash. Most payloads have only an unretracted revision 0, and so need no entry.

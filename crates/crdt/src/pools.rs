@@ -1,13 +1,15 @@
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+mod storage;
+
+use std::collections::BTreeMap;
 
 use mergemesh_types::{BlobRef, Hash};
 
+pub use self::storage::PoolsSnapshot;
+use self::storage::Storage;
+pub(crate) use self::storage::Uncompared;
 use crate::{
     AnnotationSet, ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
-    PolicyRegister, PoolDefinition, PoolFiles, Record, SharedArchive, Stage,
+    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage,
 };
 
 /// The state that a set of records describes.
@@ -16,27 +18,7 @@ pub struct Pools {
     pools: BTreeMap<Hash, Pool>,
     /// The highest generation of each name and recipe hash, and its pool id.
     newest_generations: BTreeMap<(String, Hash), (u32, Hash)>,
-    eviction: Eviction,
-}
-
-/// Does not affect the state that the records describe.
-#[derive(Clone, Default)]
-struct Eviction {
-    archive: Option<SharedArchive>,
-    /// The records that were applied since the cache's size was checked.
-    record_count: usize,
-}
-
-impl PartialEq for Eviction {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl fmt::Debug for Eviction {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Eviction").finish_non_exhaustive()
-    }
+    storage: Uncompared<Storage>,
 }
 
 /// The records of one pool id, which may arrive before the pool's definition.
@@ -46,9 +28,9 @@ pub struct Pool {
     /// The earliest record of each distinct bundle, in ascending sort key order.
     files: Vec<(Record, PoolFiles)>,
     has_unknown_record: bool,
-    /// While a purge is in effect, the payloads of the writes that it has not observed.
-    pub(crate) unpurged_payloads: BTreeSet<Hash>,
-    /// The same for pins, channels and config files.
+    /// While a purge is in effect, the payload of any one write that it has not observed.
+    pub(crate) unpurged_payload: Uncompared<Option<Hash>>,
+    /// Whether it has not observed a pin, a channel or config files.
     pub(crate) has_unpurged_files: bool,
     pub lifecycle: Lifecycle,
     pub contributions: OrSet,
@@ -214,36 +196,10 @@ impl Pool {
 }
 
 impl Pools {
-    /// Returns pools that keep the old contributions out of memory. They must get the records that
-    /// [`RecordSet::insert`](crate::RecordSet::insert) returns for a set with `archive`.
-    pub fn new(archive: SharedArchive) -> Self {
-        Self { eviction: Eviction { archive: Some(archive), record_count: 0 }, ..Self::default() }
-    }
-
-    /// Drops what was derived for annotations and for old contributions, if that exceeds the archive's
-    /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
-    pub fn limit_cache(&mut self) {
-        let Some(archive) = &self.eviction.archive else { return };
-        self.eviction.record_count = 0;
-        let counts = self.pools.values_mut().map(|pool| {
-            pool.contributions.count_cached_entries()
-                + pool.annotations.get_cache().count_new_groups()
-        });
-        if counts.sum::<usize>() > archive.get_cache_capacity() {
-            for pool in self.pools.values_mut() {
-                pool.contributions.evict_entries();
-                pool.annotations.get_cache().evict_values(&|_| false);
-            }
-        }
-    }
-
     pub fn apply(&mut self, record: &Record) -> Vec<Change> {
-        // A check visits every pool.
-        self.eviction.record_count += 1;
-        if self.eviction.record_count >= self.pools.len() {
-            self.limit_cache();
-        }
-        let Some(operation) = record.decode_operation() else {
+        let operation = record.decode_operation();
+        self.count_record(record, operation.as_ref());
+        let Some(operation) = operation else {
             return record.decode_envelope().map_or_else(Vec::new, |id| self.require_upgrade(id));
         };
         let Some(pool_id) = operation.get_pool_id() else { return Vec::new() };
@@ -286,14 +242,7 @@ impl Pools {
         pool_id: Hash,
         update: impl FnOnce(&mut Pool) -> Option<Change>,
     ) -> Vec<Change> {
-        let pool = self.pools.entry(pool_id).or_insert_with(|| {
-            let mut pool = Pool::default();
-            if let Some(archive) = &self.eviction.archive {
-                pool.contributions.set_archive(archive);
-                pool.annotations.get_cache().set_archive(archive);
-            }
-            pool
-        });
+        let pool = self.pools.entry(pool_id).or_insert_with(|| self.storage.0.create_pool());
         let (existed, was_purged) = (pool.get_definition().is_some(), pool.lifecycle.is_purged());
         let was_deleted = pool.is_deleted();
         let purge_record_count = pool.lifecycle.get_purges().len();

@@ -4,6 +4,11 @@ use mergemesh_types::Hash;
 
 use crate::{Change, PinnedVersion, Pool, Purge, Record};
 
+/// More than one write can name.
+const MAX_REPLACED_RECORD_COUNT: usize = 1 << 19;
+/// A search evicts what it has derived after this many contributions.
+const SEARCH_PAGE_LENGTH: usize = 8192;
+
 impl Pool {
     /// Lists the records of the writes for which the pool needs or retains the payload.
     fn list_payload_records(&self, payload_hash: &Hash) -> Vec<&Record> {
@@ -31,7 +36,8 @@ impl Pool {
             self.iter_payload_hashes().flat_map(|hash| self.list_payload_records(&hash));
         let replaced_records = (self.iter_replaced_hashes())
             .flat_map(|hash| self.list_payload_records(&hash))
-            .filter(|record| !self.lifecycle.has_purged(record));
+            .filter(|record| !self.lifecycle.has_purged(record))
+            .take(MAX_REPLACED_RECORD_COUNT);
         let records = payload_records.chain(self.iter_file_records());
         let deletions = self.lifecycle.create_deletions(pool_id, records).into_iter();
         // These come last, since a write that is too large omits its last records. The next purge
@@ -59,39 +65,53 @@ impl Pool {
                 || set.has_spared_push(blob_hash)
                 || set.get_saved(blob_hash).is_some())
             && !self.is_base_or_bundle(blob_hash)
-            && !self.unpurged_payloads.contains(blob_hash)
+            && !self.has_unpurged_write(blob_hash)
             && pins.all(|(record, ..)| self.lifecycle.has_purged(record))
     }
 
-    /// Must follow every record. After one that has changed only contributions, it visits only those.
+    fn has_unpurged_write(&self, payload_hash: &Hash) -> bool {
+        self.list_payload_records(payload_hash).iter().any(|it| !self.lifecycle.has_purged(it))
+    }
+
+    /// It reads every contribution that a purge has observed, in the worst case.
+    fn find_unpurged_payload(&mut self) -> Option<Hash> {
+        let mut cursor = None;
+        loop {
+            let mut count = 0;
+            for (id, tag) in self.contributions.iter_tags(cursor).take(SEARCH_PAGE_LENGTH) {
+                if self.has_unpurged_write(&tag.payload_hash) {
+                    return Some(tag.payload_hash);
+                }
+                (cursor, count) = (Some(*id), count + 1);
+            }
+            if count < SEARCH_PAGE_LENGTH {
+                return None;
+            }
+            self.contributions.evict_entries();
+        }
+    }
+
+    /// Must follow every record. It searches the pool only after a purge, or if the known unpurged
+    /// payload is one no longer.
     pub(crate) fn update_spared_writes(&mut self, change: Option<&Change>, has_new_purge: bool) {
         if self.lifecycle.get_purge_count() == 0 {
-            self.unpurged_payloads.clear();
+            self.unpurged_payload.0 = None;
             (self.has_unpurged_files, self.lifecycle.has_spared_writes) = (false, false);
             return;
         }
-        let payload_hashes: Vec<_> = match change {
-            _ if has_new_purge => {
-                self.unpurged_payloads.clear();
-                self.iter_payload_hashes().chain(self.iter_replaced_hashes()).collect()
-            }
-            Some(Change::Contributions(_, change)) => (change.contribution_ids.iter())
+        self.unpurged_payload.0 = match (self.unpurged_payload.0, change) {
+            (Some(hash), _) if self.has_unpurged_write(&hash) => Some(hash),
+            (known, _) if known.is_some() || has_new_purge => self.find_unpurged_payload(),
+            (_, Some(Change::Contributions(_, change))) => (change.contribution_ids.iter())
                 .filter_map(|id| Some(self.contributions.get_tag(id)?.payload_hash))
-                .collect(),
-            _ => Vec::new(),
+                .find(|hash| self.has_unpurged_write(hash)),
+            _ => None,
         };
-        for hash in payload_hashes {
-            let records = self.list_payload_records(&hash);
-            match records.iter().all(|record| self.lifecycle.has_purged(record)) {
-                true => self.unpurged_payloads.remove(&hash),
-                false => self.unpurged_payloads.insert(hash),
-            };
-        }
         if !matches!(change, Some(Change::Contributions(..))) {
             let is_purged = self.iter_file_records().all(|it| self.lifecycle.has_purged(it));
             self.has_unpurged_files = !is_purged;
         }
         self.lifecycle.has_spared_writes =
-            self.has_unpurged_files || !self.unpurged_payloads.is_empty();
+            self.has_unpurged_files || self.unpurged_payload.0.is_some();
     }
 }

@@ -6,6 +6,8 @@ use std::{
     time::Duration,
 };
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Add, Pool, Record};
 
 /// A team may be ahead of its rate by this time, and by one delta of any size.
@@ -16,7 +18,7 @@ const MAX_PUSH_COUNT: usize = 256;
 const MAX_CLOCK_OFFSET_MS: u64 = 60_000;
 
 /// By team, the timestamp, the payload's hash prefix and the size of its latest pushes.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RecentPushes(BTreeMap<String, BTreeSet<(u64, u64, u64)>>);
 
 impl RecentPushes {

@@ -7,11 +7,12 @@ use std::{
 };
 
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 use self::timeline::{KeyTable, Timeline, toggle_id};
 use crate::{
     MemoryArchive, Record, SharedArchive,
-    sorted_set::{Postings, get_short_id},
+    sorted_set::{Postings, ShortId, get_short_id},
 };
 
 /// The XOR of all record ids: it identifies a set and is updated in constant time. Nodes are
@@ -40,6 +41,16 @@ pub struct RecordSet {
     pool_timelines: HashMap<Hash, Timeline>,
 }
 
+/// A [`RecordSet`] without its archive. It shares the set's memory until the set changes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RecordSetSnapshot {
+    timestamps_ms: Arc<Vec<u64>>,
+    short_ids: Arc<Vec<ShortId>>,
+    indexes_by_id: Postings,
+    timeline: Timeline,
+    pool_timelines: HashMap<Hash, Timeline>,
+}
+
 impl Default for RecordSet {
     fn default() -> Self {
         Self::new(Arc::new(MemoryArchive::default()))
@@ -49,11 +60,28 @@ impl Default for RecordSet {
 impl RecordSet {
     /// `archive` must be empty.
     pub fn new(archive: SharedArchive) -> Self {
+        Self::from_snapshot(archive, RecordSetSnapshot::default())
+    }
+
+    /// `archive` must have exactly the snapshot's records.
+    pub fn from_snapshot(archive: SharedArchive, snapshot: RecordSetSnapshot) -> Self {
+        let RecordSetSnapshot { timestamps_ms, short_ids, indexes_by_id, timeline, pool_timelines } =
+            snapshot;
         Self {
-            keys: KeyTable { timestamps_ms: Vec::new(), short_ids: Vec::new(), archive },
-            indexes_by_id: Postings::default(),
-            timeline: Timeline::default(),
-            pool_timelines: HashMap::new(),
+            keys: KeyTable { timestamps_ms, short_ids, archive },
+            indexes_by_id,
+            timeline,
+            pool_timelines,
+        }
+    }
+
+    pub fn create_snapshot(&self) -> RecordSetSnapshot {
+        RecordSetSnapshot {
+            timestamps_ms: self.keys.timestamps_ms.clone(),
+            short_ids: self.keys.short_ids.clone(),
+            indexes_by_id: self.indexes_by_id.clone(),
+            timeline: self.timeline.clone(),
+            pool_timelines: self.pool_timelines.clone(),
         }
     }
 

@@ -1,25 +1,31 @@
 //! Sets of integers that take little more memory than their values. A `BTreeSet` takes twice as much.
 
+use std::sync::Arc;
+
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 const MAX_CHUNK_LENGTH: usize = 256;
 /// Bounds a chunk's spare capacity.
 const GROWTH_LENGTH: usize = 32;
 
-/// A grow-only set in sorted chunks.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct SortedSet<T> {
+/// A grow-only set in sorted chunks. A clone copies nothing until either set changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SortedSet<T>(Arc<Chunks<T>>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Chunks<T> {
     /// The lowest value of each chunk but the first.
     separators: Vec<T>,
     chunks: Vec<Vec<T>>,
 }
 
-impl<T: Copy + Ord> SortedSet<T> {
+impl<T: Copy + Ord> Chunks<T> {
     fn find_chunk_index(&self, value: T) -> usize {
         self.separators.partition_point(|separator| *separator <= value)
     }
 
-    pub fn insert(&mut self, value: T) {
+    fn insert(&mut self, value: T) {
         if self.chunks.is_empty() {
             self.chunks.push(vec![value]);
         }
@@ -37,18 +43,24 @@ impl<T: Copy + Ord> SortedSet<T> {
             self.chunks.insert(chunk_index + 1, upper_half);
         }
     }
+}
+
+impl<T: Copy + Ord> SortedSet<T> {
+    pub fn insert(&mut self, value: T) {
+        Arc::make_mut(&mut self.0).insert(value);
+    }
 
     pub fn contains(&self, value: T) -> bool {
         self.iter_from(value).next() == Some(value)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = T> {
-        self.chunks.iter().flatten().copied()
+        self.0.chunks.iter().flatten().copied()
     }
 
     /// Iterates in ascending order over the values that are not below `start`.
     pub fn iter_from(&self, start: T) -> impl Iterator<Item = T> {
-        let mut chunks = self.chunks[self.find_chunk_index(start)..].iter();
+        let mut chunks = self.0.chunks[self.0.find_chunk_index(start)..].iter();
         let first = chunks.next().map(|it| &it[it.partition_point(|value| *value < start)..]);
         first.unwrap_or_default().iter().chain(chunks.flatten()).copied()
     }
@@ -68,7 +80,7 @@ pub(crate) fn get_short_id(hash: &Hash) -> ShortId {
 }
 
 /// Maps short ids to record indexes, in 8 bytes for each pair.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Postings(SortedSet<u64>);
 
 impl Postings {
@@ -106,7 +118,7 @@ mod tests {
             set.insert(value);
             expected.insert(value);
         }
-        assert!(set.chunks.len() > 10 && set.iter().eq(expected.iter().copied()));
+        assert!(set.0.chunks.len() > 10 && set.iter().eq(expected.iter().copied()));
         for start in 0..4001 {
             assert!(set.iter_from(start).take(3).eq(expected.range(start..).take(3).copied()));
         }

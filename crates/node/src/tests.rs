@@ -106,6 +106,9 @@ impl StorageHost for RecordingHost {
     fn get_file(&self, _: &PayloadId) -> Option<BlobFile> {
         None
     }
+    fn create_record_snapshot(&self) -> Option<mergemesh_protocol::RecordSnapshot> {
+        None
+    }
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
         (Vec::new(), records)
     }

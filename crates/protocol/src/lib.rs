@@ -71,7 +71,7 @@ pub use self::{
     peers::{MemberSelection, RemovalError, SilentMember},
     query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},
-    records::{RefreshOutcome, ReplayedRecords},
+    records::{RecordSnapshot, RefreshOutcome, ReplayedRecords},
     replication::SingleRegionCounts,
     share::{
         BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode,

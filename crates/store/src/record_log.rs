@@ -5,6 +5,7 @@
 
 mod archive;
 mod frames;
+mod snapshot;
 
 use std::{
     collections::HashMap,
@@ -16,10 +17,11 @@ use std::{
 };
 
 use mergemesh_crdt::{Record, RecordArchive, SharedArchive};
+use serde::de::DeserializeOwned;
 
 use self::{
     archive::{LogArchive, create_location, exit_after_loss},
-    frames::{Frame, PART_SIZE, Scan, get_frame_size, write_frame},
+    frames::{Frame, PART_SIZE, Prefix, Scan, get_frame_size, write_frame},
 };
 use crate::{
     Purpose, Reserve,
@@ -37,9 +39,10 @@ pub struct RecordLog {
     path: PathBuf,
     /// `None` after a failed write or fsync, which may have lost earlier frames of the same page.
     file: Option<File>,
-    end: u64,
+    prefix: Prefix,
     file_size: u64,
-    frame_count: usize,
+    /// The frame count from which a snapshot is due.
+    next_snapshot_count: usize,
     is_damaged: bool,
     verification: Scan,
     /// The records that the state machine has, each of which it got right after it was read or appended.
@@ -58,11 +61,15 @@ fn open_uncached_file(path: &Path) -> io::Result<File> {
 }
 
 /// Calls `visit` for the valid frames of each part, while another thread reads the next parts.
-fn scan_file(file: &File, visit: impl FnMut(Vec<Frame>)) -> io::Result<Scan> {
+fn scan_file(
+    file: &File,
+    mut scan: Scan,
+    max_offset: u64,
+    visit: impl FnMut(Vec<Frame>),
+) -> io::Result<Scan> {
     let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_PART_COUNT);
     let read_parts = move || {
-        let mut scan = Scan::default();
-        while let Some(frames) = scan.read_part(file)? {
+        while let Some(frames) = scan.read_part(file, max_offset)? {
             sender.send(frames).map_err(io::Error::other)?;
         }
         Ok(scan)
@@ -77,24 +84,50 @@ fn scan_file(file: &File, visit: impl FnMut(Vec<Frame>)) -> io::Result<Scan> {
 impl RecordLog {
     /// Returns the log and its valid records, some of which may be repeated. It is for tools that append.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<Record>)> {
-        Self::replay(path, |_| Vec::new(), |all, records| all.extend(records))
+        Self::replay_after::<(), _>(
+            path,
+            None,
+            |_, _| Vec::new(),
+            |all, records| all.extend(records),
+        )
     }
 
-    /// Gives the valid records in parts to the state that `create_state` returns. That state adds each
-    /// new record to the archive, also after an append.
-    pub fn replay<T>(
+    /// Gives the valid records in parts to the state that `create_state` returns, except those that
+    /// its snapshot covers. That state adds each new record to the archive, also after an append.
+    pub fn replay<S: DeserializeOwned, T>(
         path: &Path,
-        create_state: impl FnOnce(SharedArchive) -> T,
+        create_state: impl FnOnce(SharedArchive, Option<S>) -> T,
+        apply_records: impl FnMut(&mut T, Vec<Record>),
+    ) -> io::Result<(Self, T)> {
+        let snapshot_bytes = std::fs::read(path.with_extension(snapshot::EXTENSION)).ok();
+        Self::replay_after(path, snapshot_bytes, create_state, apply_records)
+    }
+
+    fn replay_after<S: DeserializeOwned, T>(
+        path: &Path,
+        snapshot_bytes: Option<Vec<u8>>,
+        create_state: impl FnOnce(SharedArchive, Option<S>) -> T,
         mut apply_records: impl FnMut(&mut T, Vec<Record>),
     ) -> io::Result<(Self, T)> {
         let read_log = || {
-            let archive = Arc::new(LogArchive::new(open_uncached_file(path)?));
-            let mut state = create_state(archive.clone());
-            let scan = scan_file(&archive.get_file(), |frames| {
+            let file = open_uncached_file(path)?;
+            let restored =
+                snapshot_bytes.map(|bytes| snapshot::restore_snapshot(&file, bytes)).transpose();
+            let restored = restored.inspect_err(
+                |error| tracing::info!(%error, "ignoring the snapshot of the records"),
+            );
+            let (archive, snapshot, start) = match restored {
+                Ok(Some((archive, snapshot, scan))) => (Arc::new(archive), Some(snapshot), scan),
+                _ => (Arc::new(LogArchive::new(file)), None, Scan::default()),
+            };
+            let mut state = create_state(archive.clone(), snapshot);
+            let scan = scan_file(&archive.get_file(), start, u64::MAX, |frames| {
                 archive.set_pending_frames(&frames);
                 apply_records(&mut state, frames.into_iter().map(|(_, record)| record).collect());
             })?;
-            Ok((Self::continue_scan(path, scan, archive)?, state))
+            let mut log = Self::continue_scan(path, scan, archive)?;
+            log.next_snapshot_count += start.prefix.frame_count;
+            Ok((log, state))
         };
         read_log().map_err(|error: io::Error| {
             io::Error::new(error.kind(), format!("cannot read {path:?}: {error}"))
@@ -103,7 +136,7 @@ impl RecordLog {
 
     /// Returns the log that appends after the frames of a complete `scan`.
     fn continue_scan(path: &Path, scan: Scan, archive: Arc<LogArchive>) -> io::Result<Self> {
-        let Scan { offset: file_size, end, frame_count, is_damaged } = scan;
+        let Scan { offset: file_size, prefix, is_damaged } = scan;
         if is_damaged {
             tracing::warn!(
                 "the record log has damaged frames; anti-entropy will restore their records"
@@ -113,13 +146,24 @@ impl RecordLog {
         let file =
             Some(File::options().write(true).open(path)?).filter(|it| it.sync_data().is_ok());
         let (path, verification) = (path.to_owned(), Scan::default());
-        Ok(Self { path, file, end, file_size, frame_count, is_damaged, verification, archive })
+        let next_snapshot_count = snapshot::draw_interval();
+        Ok(Self {
+            path,
+            file,
+            prefix,
+            file_size,
+            next_snapshot_count,
+            is_damaged,
+            verification,
+            archive,
+        })
     }
 
     /// Returns whether [`Self::append`] fails until [`Self::rewrite`] has succeeded.
     pub fn has_failed(&self) -> bool {
         self.file.as_ref().is_none_or(|file| {
-            let is_truncated = file.metadata().is_ok_and(|metadata| metadata.len() < self.end);
+            let is_truncated =
+                file.metadata().is_ok_and(|metadata| metadata.len() < self.prefix.end);
             is_truncated || !is_file_at_path(file, &self.path).unwrap_or(true)
         })
     }
@@ -151,10 +195,10 @@ impl RecordLog {
             .ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
         let (mut bytes, mut frames) = (Vec::new(), Vec::new());
         for record in records {
-            frames.push((self.end + bytes.len() as u64, record.clone()));
+            frames.push((self.prefix.end + bytes.len() as u64, record.clone()));
             write_frame(&mut bytes, record)?;
         }
-        let end = self.end + bytes.len() as u64;
+        let end = self.prefix.end + bytes.len() as u64;
         if end > self.file_size {
             let zeros = vec![0; (end.next_multiple_of(GROWTH_STEP) - self.file_size) as usize];
             let write_zeros = || file.write_all_at(&zeros, self.file_size);
@@ -162,7 +206,7 @@ impl RecordLog {
             self.file_size += zeros.len() as u64;
         }
         let write_frames = || {
-            file.write_all_at(&bytes, self.end)?;
+            file.write_all_at(&bytes, self.prefix.end)?;
             file.sync_data()?;
             let describe_absence = || io::Error::other("the record log was deleted or replaced");
             is_file_at_path(file, &self.path)?.then_some(()).ok_or_else(describe_absence)
@@ -171,8 +215,7 @@ impl RecordLog {
             self.file = None;
             return Err(error);
         }
-        self.end = end;
-        self.frame_count += frames.len();
+        frames.iter().for_each(|(offset, record)| self.prefix.add_frame(*offset, record));
         self.archive.set_pending_frames(&frames);
         Ok(())
     }
@@ -184,17 +227,17 @@ impl RecordLog {
         let result = File::open(&self.path).and_then(|file| {
             let start = scan.offset - scan.offset % PART_SIZE;
             crate::evict_stale_pages(&file, start..start + 2 * PART_SIZE);
-            let has_part = scan.read_part(&file)?.is_some();
+            let has_part = scan.read_part(&file, u64::MAX)?.is_some();
             // An append before the next part would write where the scan has seen zeros.
-            while scan.offset >= self.end && scan.read_part(&file)?.is_some() {}
-            Ok(has_part && scan.offset < self.end)
+            while scan.offset >= self.prefix.end && scan.read_part(&file, u64::MAX)?.is_some() {}
+            Ok(has_part && scan.offset < self.prefix.end)
         });
         if matches!(result, Ok(true)) {
             return None;
         }
         let scan = std::mem::take(scan);
         if !result.as_ref().is_err_and(is_resource_shortage) {
-            self.is_damaged = scan.is_damaged || scan.frame_count != self.frame_count;
+            self.is_damaged = scan.is_damaged || scan.prefix != self.prefix;
         }
         Some(!self.is_damaged)
     }
@@ -214,18 +257,18 @@ impl RecordLog {
     /// Returns the error for a lost record, after which the archive's locations are invalid.
     fn write_archive(&mut self, reserve: &Reserve) -> io::Result<Option<io::Error>> {
         let (archive, mut locations, mut loss) = (self.archive.clone(), Vec::new(), None);
-        let size = archive.get_total_size();
+        let (size, mut prefix) = (archive.get_total_size(), Prefix::default());
         // Until it succeeds, a failed log stores no removal either.
         let replace_log = || {
             replace_file_with(&self.path, |file| {
-                let (mut output, mut offset) = (BufWriter::new(file), 0);
-                locations.clear();
+                let mut output = BufWriter::new(file);
+                (locations, prefix) = Default::default();
                 for index in 0..archive.get_count() {
                     let record = archive.try_read_record(index).map_err(|error| loss = Some(error));
                     let Ok(record) = record else { continue };
                     write_frame(&mut output, &record)?;
-                    locations.push(create_location(offset, record.get_id()));
-                    offset += get_frame_size(&record);
+                    locations.push(create_location(prefix.end, record.get_id()));
+                    prefix.add_frame(prefix.end, &record);
                 }
                 output.flush()
             })
@@ -239,9 +282,9 @@ impl RecordLog {
         }
         result?;
         let file = File::options().read(true).write(true).open(&self.path)?;
-        (self.frame_count, self.is_damaged) = (locations.len(), false);
+        (self.is_damaged, self.next_snapshot_count) = (false, snapshot::draw_interval());
         archive.replace_file(file.try_clone()?, locations);
-        (self.file, self.end, self.file_size) = (Some(file), size, size);
+        (self.file, self.prefix, self.file_size) = (Some(file), prefix, size);
         self.verification = Scan::default();
         Ok(None)
     }
@@ -249,13 +292,13 @@ impl RecordLog {
     /// Reads the device as a start does, and appends those of the archive's records that it lacks.
     fn repair_in_place(&mut self, reserve: &Reserve) -> io::Result<()> {
         let (file, mut offsets) = (open_uncached_file(&self.path)?, HashMap::new());
-        let scan = scan_file(&file, |frames| {
+        let scan = scan_file(&file, Scan::default(), u64::MAX, |frames| {
             offsets.extend(frames.iter().map(|(offset, record)| (*record.get_id(), *offset)));
         })?;
         let mut log = Self::continue_scan(&self.path, scan, self.archive.clone())?;
         // The failure may have followed the rename of an earlier rewrite.
         sync_directory(self.path.parent().unwrap_or(Path::new(".")))?;
-        let (mut end, mut missing, mut locations) = (log.end, Vec::new(), Vec::new());
+        let (mut end, mut missing, mut locations) = (log.prefix.end, Vec::new(), Vec::new());
         for index in 0..self.archive.get_count() {
             let record = self.archive.read_record(index);
             let offset = offsets.get(record.get_id()).copied();
@@ -314,7 +357,7 @@ mod tests {
             (1..100).map(|it| Record::from_bytes(&vec![it; 7 * usize::from(it).pow(2) % 65_000])),
         );
         records.chunks(7).for_each(|batch| store_records(&mut log, batch, &reserve));
-        assert!(log.end > 2 * PART_SIZE);
+        assert!(log.prefix.end > 2 * PART_SIZE);
         (log, records, reserve)
     }
 
@@ -340,6 +383,40 @@ mod tests {
     }
 
     #[test]
+    fn a_start_uses_only_an_intact_snapshot_of_the_same_frames() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, records, reserve) = create_log(directory.path(), 5);
+        log.write_snapshot(&"state", &reserve).unwrap();
+        log.append(&records[..1], &reserve).unwrap();
+        let replay_log = || {
+            let create_state = |archive, snapshot: Option<String>| (archive, snapshot, 0);
+            RecordLog::replay(&log.path, create_state, |state, part| state.2 += part.len()).unwrap()
+        };
+        let (mut reopened, (archive, snapshot, count)) = replay_log();
+        assert_eq!(
+            (snapshot.as_deref(), count, &archive.read_record(4)),
+            (Some("state"), 1, &records[4])
+        );
+        assert!(verify_log(&mut reopened));
+        let snapshot_path = log.path.with_extension(snapshot::EXTENSION);
+        for (path, expected_count) in [(&snapshot_path, 6), (&log.path, 5)] {
+            let original = fs::read(path).unwrap();
+            for index in 0..original.len().min(5 * (HEADER_SIZE + 20)) {
+                let mut bytes = original.clone();
+                bytes[index] ^= 1;
+                fs::write(path, bytes).unwrap();
+                let (_, (_, snapshot, count)) = replay_log();
+                assert_eq!((snapshot, count), (None, expected_count), "byte {index} of {path:?}");
+            }
+            fs::write(path, original).unwrap();
+        }
+        let mut reordered = fs::read(&log.path).unwrap();
+        reordered[..2 * (HEADER_SIZE + 20)].rotate_left(HEADER_SIZE + 20);
+        fs::write(&log.path, reordered).unwrap();
+        assert_eq!(replay_log().1.1, None);
+    }
+
+    #[test]
     fn appends_between_the_parts_of_a_verification_are_no_damage() {
         let directory = tempfile::tempdir().unwrap();
         let (mut log, records, reserve) = create_long_log(directory.path());
@@ -354,7 +431,7 @@ mod tests {
     fn a_damaged_old_record_is_an_error_and_a_rewrite_saves_the_others() {
         let directory = tempfile::tempdir().unwrap();
         let (mut log, records, reserve) = create_long_log(directory.path());
-        for offset in [HEADER_SIZE as u64, log.end - 1] {
+        for offset in [HEADER_SIZE as u64, log.prefix.end - 1] {
             log.file.as_ref().unwrap().write_all_at(&[0], offset).unwrap();
         }
         assert!(!verify_log(&mut log) && log.archive.try_read_record(0).is_err());
@@ -366,15 +443,15 @@ mod tests {
     fn any_flipped_bit_loses_exactly_one_record() {
         let directory = tempfile::tempdir().unwrap();
         let (log, records, _) = create_log(directory.path(), 3);
-        let original = fs::read(&log.path).unwrap()[..log.end as usize + 50].to_vec();
+        let original = fs::read(&log.path).unwrap()[..log.prefix.end as usize + 50].to_vec();
         log.file.as_ref().unwrap().set_len(original.len() as u64).unwrap();
-        for bit in 0..log.end as usize * 8 {
+        for bit in 0..log.prefix.end as usize * 8 {
             let mut bytes = original.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             let (mut scan, mut expected) = (Scan::default(), records.clone());
             expected.remove(bit / 8 / (HEADER_SIZE + 20));
             log.file.as_ref().unwrap().write_all_at(&bytes, 0).unwrap();
-            let frames = scan.read_part(&log.archive.get_file()).unwrap().unwrap();
+            let frames = scan.read_part(&log.archive.get_file(), u64::MAX).unwrap().unwrap();
             let found = Vec::from_iter(frames.into_iter().map(|(_, record)| record));
             assert!(scan.is_damaged);
             assert_eq!(found, expected, "bit {bit}");
@@ -385,7 +462,7 @@ mod tests {
     fn appends_after_a_torn_frame() {
         let directory = tempfile::tempdir().unwrap();
         let (log, records, reserve) = create_log(directory.path(), 3);
-        log.file.unwrap().set_len(log.end - 5).unwrap();
+        log.file.unwrap().set_len(log.prefix.end - 5).unwrap();
         let (mut reopened, found) = RecordLog::open(&log.path).unwrap();
         assert_eq!(found, records[..2]);
         reopened.append(&records[2..], &reserve).unwrap();
@@ -434,9 +511,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (mut log, records, reserve) = create_log(directory.path(), 5);
         let frame_size = HEADER_SIZE + 20;
-        log.file.take().unwrap().write_all_at(&[0; 40], log.end - frame_size as u64 - 4).unwrap();
+        log.file
+            .take()
+            .unwrap()
+            .write_all_at(&[0; 40], log.prefix.end - frame_size as u64 - 4)
+            .unwrap();
         log.repair_in_place(&reserve).unwrap();
-        assert!(!log.has_failed() && log.end == 5 * frame_size as u64);
+        assert!(!log.has_failed() && log.prefix.end == 5 * frame_size as u64);
         assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 use super::OrSet;
 use crate::{SlotAction, SlotKey, SlotWrite};
@@ -15,7 +16,7 @@ const DIGEST_OFFSET: usize = 24;
 const DEACTIVATION_LIST_MARKER: Hash = Hash([0xff; 32]);
 
 /// The requests that have deactivated any contribution of the pool.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Deactivations {
     write_id_prefixes: HashSet<u64>,
     /// The XOR of `write_id_prefixes`.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 use super::rollback_prerequisites::MAX_NAMED_WRITE_COUNT;
 use crate::{
@@ -13,7 +14,7 @@ use crate::{
 /// The count of the latest adds that a pool remembers.
 const RECENT_ADD_COUNT: usize = 32;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContributionCounts {
     pub live: usize,
     pub inactive: usize,
@@ -22,14 +23,14 @@ pub struct ContributionCounts {
 }
 
 /// The contributions that one team has pushed first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TeamSummary {
     pub counts: ContributionCounts,
     /// The sum of the live payloads' sizes.
     pub live_size: u128,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Index {
     pub counts: ContributionCounts,
     pub live_ids: BTreeSet<Hash>,

@@ -20,7 +20,7 @@ pub enum RestrictionId {
     Request(u64),
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Restrictions {
     active_ids: BTreeSet<RestrictionId>,
     lifted_ids: BTreeSet<RestrictionId>,

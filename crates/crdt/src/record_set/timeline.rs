@@ -3,9 +3,11 @@
 use std::{
     cmp::Ordering,
     ops::{Bound, Range},
+    sync::Arc,
 };
 
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 use super::{RecordRoot, SortKey};
 use crate::{
@@ -19,15 +21,15 @@ const BLOCK_LENGTH: usize = 64;
 
 /// By record index, enough of each sort key to decide almost every comparison.
 pub(super) struct KeyTable {
-    pub timestamps_ms: Vec<u64>,
-    pub short_ids: Vec<ShortId>,
+    pub timestamps_ms: Arc<Vec<u64>>,
+    pub short_ids: Arc<Vec<ShortId>>,
     pub archive: SharedArchive,
 }
 
 impl KeyTable {
     pub fn append_record(&mut self, record: &Record) {
-        self.timestamps_ms.push(record.get_timestamp_ms());
-        self.short_ids.push(get_short_id(record.get_id()));
+        Arc::make_mut(&mut self.timestamps_ms).push(record.get_timestamp_ms());
+        Arc::make_mut(&mut self.short_ids).push(get_short_id(record.get_id()));
         self.archive.append_record(record);
     }
 
@@ -43,7 +45,7 @@ impl KeyTable {
 }
 
 /// Summarizes a set of record ids.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct IdDigest {
     pub root: RecordRoot,
     /// The sum of the ids as little-endian integers, modulo 2^256.
@@ -78,6 +80,7 @@ pub(super) fn toggle_id(root: RecordRoot, id: Hash) -> RecordRoot {
     Hash(std::array::from_fn(|index| root.0[index] ^ id.0[index]))
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Block {
     /// The position of its first record.
     start: usize,
@@ -87,9 +90,9 @@ struct Block {
 }
 
 /// A record's **position** is the count of those with a lower sort key.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Timeline {
-    blocks: Vec<Block>,
+    blocks: Arc<Vec<Block>>,
     root: RecordRoot,
 }
 
@@ -131,11 +134,16 @@ impl Timeline {
             && self.blocks.last().is_none_or(|block| block.indexes.len() >= BLOCK_LENGTH)
         {
             let digest = IdDigest::from_id(key.1);
-            return self.blocks.push(Block { start: position, indexes: vec![index], digest });
+            return Arc::make_mut(&mut self.blocks).push(Block {
+                start: position,
+                indexes: vec![index],
+                digest,
+            });
         }
         let block_index = self.find_block_index(position);
-        self.blocks[block_index + 1..].iter_mut().for_each(|block| block.start += 1);
-        let block = &mut self.blocks[block_index];
+        let blocks = Arc::make_mut(&mut self.blocks);
+        blocks[block_index + 1..].iter_mut().for_each(|block| block.start += 1);
+        let block = &mut blocks[block_index];
         block.indexes.insert(position - block.start, index);
         block.digest = block.digest.add_digest(IdDigest::from_id(key.1));
         if block.indexes.len() >= 2 * BLOCK_LENGTH {
@@ -144,7 +152,7 @@ impl Timeline {
             block.digest = IdDigest::from_records(keys, &block.indexes);
             let (start, digest) =
                 (block.start + BLOCK_LENGTH, IdDigest::from_records(keys, &indexes));
-            self.blocks.insert(block_index + 1, Block { start, indexes, digest });
+            blocks.insert(block_index + 1, Block { start, indexes, digest });
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Identifies the writes that take effect together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BatchKey {
     pub write_id: Hash,
     batch_id: Hash,
@@ -41,7 +41,7 @@ pub fn derive_rollback_id(mut request_hash: Hash) -> Hash {
     request_hash
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batches {
     /// By [`create_request_key`].
     requests: LazyMap<Request>,

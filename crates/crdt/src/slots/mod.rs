@@ -11,6 +11,7 @@ mod write;
 use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_types::{Hash, Weight};
+use serde::{Deserialize, Serialize};
 pub use write::{
     Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite, Stage, split_batch,
 };
@@ -28,7 +29,7 @@ use crate::{
 const RECENT_WRITE_COUNT: usize = 64;
 
 /// A write whose batch is complete.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppliedWrite {
     pub order: SlotOrder,
     pub batch: BatchKey,
@@ -43,7 +44,7 @@ pub struct Selection {
     pub order: SlotOrder,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Slots {
     /// In descending order: each slot's [`RECENT_WRITE_COUNT`] highest writes, of which the first is
     /// the head, and the highest one that emptied the slot.

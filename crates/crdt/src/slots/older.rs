@@ -1,6 +1,8 @@
 //! The selections of a slot that are no longer among its recent writes. Every replacement adds one
 //! for good, so each is only an integer here.
 
+use serde::{Deserialize, Serialize};
+
 use super::{AppliedWrite, derive_rollback_id};
 use crate::sorted_set::{ShortId, SortedSet, get_short_id};
 
@@ -9,7 +11,7 @@ pub(crate) fn get_rank(major: u64) -> u32 {
     u32::MAX - u32::try_from(major).unwrap_or(u32::MAX)
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OlderSelections {
     /// The rank of each write, above its contribution's short id.
     entries: SortedSet<u64>,

@@ -67,7 +67,7 @@ pub struct SlotWrite {
 }
 
 /// The total order of a slot's writes. The default precedes every write.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SlotOrder {
     pub major: u64,
     pub minor: u64,

@@ -228,6 +228,10 @@ impl StorageHost for DriverHandle {
         self.call_driver(|driver| Some(driver.read_state().core.is_caught_up())).unwrap_or(true)
     }
 
+    fn create_record_snapshot(&self) -> Option<mergemesh_protocol::RecordSnapshot> {
+        self.call_driver(|driver| Some(driver.lock_state().core.create_record_snapshot()))
+    }
+
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>) {
         self.read_core(|core| core.partition_removals(records))
     }

@@ -68,7 +68,7 @@ impl Node {
             disk.directory.bind_cluster_key(
                 &config.cluster_key.compute_fingerprint(),
                 config.previous_key_fingerprint.as_deref(),
-                !records.is_empty() || !restored.members.is_empty(),
+                records.get_records().get_count() > 0 || !restored.members.is_empty(),
             )?;
             restored.former_addresses = record_address(&disk.directory, &address)?;
             anyhow::Ok((disk, record_log, records, restored))

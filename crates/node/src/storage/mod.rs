@@ -61,6 +61,8 @@ pub(crate) trait StorageHost: EventSink {
     /// Makes the blob held, or returns it if it is held already.
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
     fn is_caught_up(&self) -> bool;
+    /// Returns `None` once the node is dropped.
+    fn create_record_snapshot(&self) -> Option<mergemesh_protocol::RecordSnapshot>;
     /// Returns the records that may use the reserve, and the others.
     fn partition_removals(&self, records: Vec<Record>) -> (Vec<Record>, Vec<Record>);
     /// Updates the reserve's target, and returns `None` if `file` must leave the space to a write.

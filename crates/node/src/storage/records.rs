@@ -13,6 +13,9 @@ use mergemesh_store::RecordLog;
 use super::{Storage, pace_commits, report_result};
 use crate::space::lacks_space;
 
+const SNAPSHOT_IDLE_TIME: Duration = Duration::from_secs(2);
+const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
+
 impl Storage {
     pub fn start_record_log(
         self: &Arc<Self>,
@@ -76,10 +79,13 @@ impl Storage {
             self.log_damage_count.fetch_add(1, Relaxed);
             rewrite_log(&mut log);
         }
-        let mut last_scrub = Instant::now();
+        let [mut last_scrub, mut last_append, mut snapshot_due_time] = [Instant::now(); 3];
         while !self.tasks.is_shut_down() {
-            let first_batch =
-                batches.recv_timeout(scrub_interval.saturating_sub(last_scrub.elapsed()));
+            let mut timeout = scrub_interval.saturating_sub(last_scrub.elapsed());
+            if log.is_snapshot_due() {
+                timeout = timeout.min(SNAPSHOT_IDLE_TIME);
+            }
+            let first_batch = batches.recv_timeout(timeout);
             let records: Vec<_> =
                 first_batch.into_iter().chain(batches.try_iter()).flatten().collect();
             if !records.is_empty() {
@@ -92,6 +98,19 @@ impl Storage {
                 self.append_records(&mut log, records);
                 self.space.request_maintenance();
                 pace_commits(start, record_count);
+                last_append = Instant::now();
+            }
+            // Appends wait for a snapshot, so it is written in a pause, or after long without one.
+            if !log.is_snapshot_due() || !self.host.is_caught_up() {
+                snapshot_due_time = Instant::now();
+            } else if (last_append.elapsed() >= SNAPSHOT_IDLE_TIME
+                || snapshot_due_time.elapsed() >= MAX_SNAPSHOT_DELAY)
+                && let Some(snapshot) = self.host.create_record_snapshot()
+            {
+                report_result(
+                    "write a snapshot of the records",
+                    log.write_snapshot(&snapshot, &self.disk.reserve),
+                );
             }
             if last_scrub.elapsed() >= scrub_interval
                 && let Some(is_intact) = log.verify_next_part()

@@ -7,7 +7,7 @@ use mergemesh_types::{Contribution, Hash};
 
 use super::Core;
 use crate::{
-    Effect, LinkId, REPLICA_COUNT, RefreshOutcome, RequestId,
+    Effect, LinkId, REPLICA_COUNT, RecordSnapshot, RefreshOutcome, RequestId,
     peers::MemberFilter,
     records::{CatchUpOutput, IsPresent, RefreshPurpose, SessionStatus, Urgency},
 };
@@ -142,6 +142,11 @@ impl Core {
         self.refreshes.start_refresh(self.context.now, self.peers.get_links(), request_id, purpose);
         self.peers.probe_links(&mut self.context);
         self.advance_refreshes();
+    }
+
+    /// It copies little. The next stored record copies what the snapshot still shares then.
+    pub fn create_record_snapshot(&mut self) -> RecordSnapshot {
+        self.records.create_snapshot()
     }
 
     /// Evicts what reads have derived from old records, if that exceeds the cache. Each tick does too.

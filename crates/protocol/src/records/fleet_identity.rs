@@ -7,7 +7,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 /// One record that a peer has is enough. The others cover records that never left this node.
-const OLDEST_RECORD_COUNT: usize = 8;
+pub(super) const OLDEST_RECORD_COUNT: usize = 8;
 
 /// It follows from every record that the node has received, stored or not, and never becomes empty again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ mod gossip;
 mod new_pools;
 mod reconciliation;
 mod refresh;
+mod replay;
 mod response;
 mod slow_stores;
 #[cfg(test)]
@@ -27,7 +28,6 @@ use mergemesh_crdt::{
 use mergemesh_types::Hash;
 use roaring::RoaringBitmap;
 
-pub use self::refresh::RefreshOutcome;
 pub(crate) use self::{
     anti_entropy::{AntiEntropy, SessionStatus},
     backlog::{IsPresent, Urgency},
@@ -38,6 +38,10 @@ pub(crate) use self::{
     refresh::{RefreshPurpose, Refreshes},
 };
 use self::{backlog::Backlog, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT};
+pub use self::{
+    refresh::RefreshOutcome,
+    replay::{RecordSnapshot, ReplayedRecords},
+};
 use crate::{LinkId, Message, context::Context, peers::Links};
 
 pub(crate) struct Records {
@@ -61,31 +65,6 @@ pub(crate) struct Records {
 impl Default for Records {
     fn default() -> Self {
         Self::new(Arc::new(MemoryArchive::default()))
-    }
-}
-
-/// The records that a driver has read from its disk so far. It takes them in parts, so that they need
-/// not be in memory together.
-#[derive(Default)]
-pub struct ReplayedRecords(pub(crate) Records);
-
-impl ReplayedRecords {
-    /// `archive` must be empty.
-    pub fn new(archive: SharedArchive) -> Self {
-        Self(Records::new(archive))
-    }
-
-    pub fn apply_records(&mut self, records: Vec<Record>) {
-        self.0.replay_records(&records);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.stored.get_count() == 0
-    }
-
-    /// Returns whether a record is [`is_finalization`](crate::is_finalization).
-    pub fn is_finalized(&self) -> bool {
-        self.0.fleet_facts.is_finalized(crate::PROTOCOL_VERSION)
     }
 }
 
@@ -165,17 +144,6 @@ impl Records {
             gossip: Gossip::default(),
             backlog: Backlog::default(),
             slow_stores: SlowStores::default(),
-        }
-    }
-
-    fn replay_records(&mut self, records: &[Record]) {
-        for record in records {
-            if let Some(record) = &self.stored.insert(record) {
-                self.pools.apply(record);
-                self.revocations.apply(record);
-                self.fleet_facts.apply(record);
-                self.fleet_identity.apply(record);
-            }
         }
     }
 

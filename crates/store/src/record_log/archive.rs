@@ -10,6 +10,7 @@ use std::{
 use mergemesh_crdt::{Record, RecordArchive};
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::frames::{Frame, get_frame_size, read_frame};
 
@@ -34,7 +35,7 @@ pub struct LogArchive {
 struct State {
     file: Arc<File>,
     /// By record index.
-    locations: Vec<u64>,
+    locations: Arc<Vec<u64>>,
     /// The records with the last indexes.
     recent_records: VecDeque<Record>,
     /// By index, the records whose frame is unknown.
@@ -42,6 +43,12 @@ struct State {
     /// The offsets of the frames that were last read or written, whose records the state machine gets next.
     pending_offsets: HashMap<Hash, u64>,
     /// The size of one frame for each record.
+    total_size: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchiveSnapshot {
+    locations: Arc<Vec<u64>>,
     total_size: u64,
 }
 
@@ -59,7 +66,7 @@ impl LogArchive {
     pub(super) fn new(file: File) -> Self {
         let state = State {
             file: Arc::new(file),
-            locations: Vec::new(),
+            locations: Arc::default(),
             recent_records: VecDeque::new(),
             unlocated_records: BTreeMap::new(),
             pending_offsets: HashMap::new(),
@@ -91,10 +98,31 @@ impl LogArchive {
         self.state.lock().pending_offsets = offsets;
     }
 
+    /// Returns `None` if a record has no known frame.
+    pub(super) fn create_snapshot(&self) -> Option<ArchiveSnapshot> {
+        let State { locations, total_size, unlocated_records, .. } = &*self.state.lock();
+        unlocated_records
+            .is_empty()
+            .then(|| ArchiveSnapshot { locations: locations.clone(), total_size: *total_size })
+    }
+
+    /// Returns the archive of `file` that has the snapshot's records.
+    pub(super) fn from_snapshot(file: File, snapshot: ArchiveSnapshot) -> io::Result<Self> {
+        let mut archive = Self::new(file);
+        let state = archive.state.get_mut();
+        (state.locations, state.total_size) = (snapshot.locations, snapshot.total_size);
+        let indexes =
+            archive.get_count().saturating_sub(archive.recent_count as u32)..archive.get_count();
+        let recent_records =
+            indexes.map(|index| archive.try_read_record(index)).collect::<io::Result<_>>()?;
+        archive.state.get_mut().recent_records = recent_records;
+        Ok(archive)
+    }
+
     /// `locations` must have every record.
     pub(super) fn replace_file(&self, file: File, locations: Vec<u64>) {
         let state = &mut *self.state.lock();
-        (state.file, state.locations) = (Arc::new(file), locations);
+        (state.file, state.locations) = (Arc::new(file), Arc::new(locations));
         state.unlocated_records.clear();
         state.pending_offsets.clear();
     }
@@ -125,7 +153,8 @@ impl RecordArchive for LogArchive {
         if offset.is_none() {
             state.unlocated_records.insert(state.locations.len() as u32, record.clone());
         }
-        state.locations.push(create_location(offset.unwrap_or(0), record.get_id()));
+        Arc::make_mut(&mut state.locations)
+            .push(create_location(offset.unwrap_or(0), record.get_id()));
         state.total_size += get_frame_size(record);
         if state.recent_records.len() == self.recent_count {
             state.recent_records.pop_front();

@@ -6,6 +6,7 @@
 use std::{fs::File, io, os::unix::fs::FileExt};
 
 use mergemesh_crdt::{MAX_ATTRIBUTED_RECORD_SIZE, Record};
+use serde::{Deserialize, Serialize};
 
 use crate::read_errors::{BLOCK_SIZE, read_blocks};
 
@@ -62,21 +63,38 @@ pub(super) fn read_frame(file: &File, offset: u64) -> io::Result<Option<Record>>
     file.read_exact_at(&mut bytes, offset).map(|()| decode_frame(&bytes))
 }
 
+/// Identifies the valid frames from a file's start on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Prefix {
+    /// The end of the last one.
+    pub end: u64,
+    pub frame_count: usize,
+    /// Covers each frame's offset and checksum.
+    digest: u64,
+}
+
+impl Prefix {
+    pub fn add_frame(&mut self, offset: u64, record: &Record) {
+        let checksum = record.get_id().get_prefix();
+        self.digest = self.digest.wrapping_add(checksum.wrapping_mul(2 * offset + 1));
+        (self.end, self.frame_count) = (offset + get_frame_size(record), self.frame_count + 1);
+    }
+}
+
 /// The progress of reading a file from its start.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Scan {
     pub offset: u64,
-    /// The end of the last valid frame.
-    pub end: u64,
-    pub frame_count: usize,
+    pub prefix: Prefix,
     /// Whether a block was unreadable, or nonzero bytes were outside the valid frames.
     pub is_damaged: bool,
 }
 
 impl Scan {
-    /// Returns the valid frames that start in the next [`PART_SIZE`] bytes, or `None` at the file's end.
-    pub fn read_part(&mut self, file: &File) -> io::Result<Option<Vec<Frame>>> {
-        let file_size = file.metadata()?.len();
+    /// Returns the valid frames that start in the next [`PART_SIZE`] bytes, or `None` at the file's
+    /// end or at `max_offset`.
+    pub fn read_part(&mut self, file: &File, max_offset: u64) -> io::Result<Option<Vec<Frame>>> {
+        let file_size = file.metadata()?.len().min(max_offset);
         if self.offset >= file_size {
             return Ok(None);
         }
@@ -88,14 +106,13 @@ impl Scan {
         while self.offset < part_end {
             let rest = &bytes[(self.offset - start) as usize..];
             if let Some(record) = decode_frame(rest) {
-                self.end = self.offset + get_frame_size(&record);
-                frames.push((std::mem::replace(&mut self.offset, self.end), record));
+                self.prefix.add_frame(self.offset, &record);
+                frames.push((std::mem::replace(&mut self.offset, self.prefix.end), record));
             } else {
                 self.is_damaged |= rest[0] != 0;
                 self.offset += 1;
             }
         }
-        self.frame_count += frames.len();
         Ok(Some(frames))
     }
 }

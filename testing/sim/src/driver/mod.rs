@@ -11,6 +11,7 @@ mod retraction_defects;
 mod sharing;
 mod shutdown;
 mod slot_defects;
+mod snapshots;
 mod storage;
 mod transport;
 mod upgrade;
@@ -135,7 +136,9 @@ impl World {
         let mut restored = self.hosts[node].disk.open_directory();
         restored.damaged_files.retain(|_| self.scenario.defect != Some(Defect::SkipStartCheck));
         let observation = self.observe_start(&restored.records);
-        let mut core = Core::new(config, restored, self.read_clocks(node, self.now));
+        let records = snapshots::replay_through_snapshot(&std::mem::take(&mut restored.records));
+        let mut core =
+            Core::with_records(config, records, restored, self.read_clocks(node, self.now));
         let host = &mut self.hosts[node];
         if host.start_count == 0 {
             core.declare_whole_fleet_start();

@@ -1,0 +1,149 @@
+//! Keeps the pools' old contributions out of memory, and saves their indexes for the next start.
+
+use std::{fmt, sync::Arc};
+
+use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{Pool, Pools};
+use crate::{Operation, OrSet, Record, SharedArchive, push_rate::RecentPushes};
+
+/// A value that depends on the order of records, and changes no answer.
+#[derive(Clone, Default)]
+pub(crate) struct Uncompared<T>(pub T);
+
+impl<T> PartialEq for Uncompared<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl<T> fmt::Debug for Uncompared<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("..")
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Storage {
+    archive: Option<SharedArchive>,
+    /// The records that were applied since the cache's size was checked.
+    unchecked_count: usize,
+    /// See [`PoolsSnapshot::get_replayed_indexes`].
+    replayed_indexes: Arc<Vec<u32>>,
+}
+
+impl Storage {
+    pub fn create_pool(&self) -> Pool {
+        let mut pool = Pool::default();
+        self.archive.iter().for_each(|archive| pool.contributions.set_archive(archive));
+        pool
+    }
+}
+
+/// What the records of contributions have given the pools. It shares their memory until they change.
+#[derive(Serialize, Deserialize)]
+pub struct PoolsSnapshot {
+    replayed_indexes: Arc<Vec<u32>>,
+    pools: Vec<PoolSnapshot>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PoolSnapshot {
+    pool_id: Hash,
+    contributions: OrSet,
+    recent_pushes: RecentPushes,
+    unpurged_payload: Option<Hash>,
+}
+
+impl PoolsSnapshot {
+    /// Returns the indexes of the other records. They are few, so a start applies them again, and
+    /// their state needs no encoding.
+    pub fn get_replayed_indexes(&self) -> &[u32] {
+        &self.replayed_indexes
+    }
+}
+
+/// Returns whether the operation changes only what a [`PoolSnapshot`] has.
+fn is_in_snapshot(operation: &Operation) -> bool {
+    use Operation::{
+        Add, Keep, RestrictActivation, RestrictResubmission, Retract, Stage, WriteSlots,
+    };
+
+    matches!(
+        operation,
+        Add(_)
+            | Stage(_)
+            | WriteSlots(_)
+            | Keep(_)
+            | Retract { .. }
+            | RestrictActivation { .. }
+            | RestrictResubmission { .. }
+    )
+}
+
+impl Pools {
+    /// Returns pools that keep the old contributions out of memory. They must get the records that
+    /// [`RecordSet::insert`](crate::RecordSet::insert) returns for a set with `archive`.
+    pub fn new(archive: SharedArchive) -> Self {
+        let storage = Uncompared(Storage { archive: Some(archive), ..Storage::default() });
+        Self { storage, ..Self::default() }
+    }
+
+    /// Drops what was derived for replaced and retracted contributions, if that exceeds the archive's
+    /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
+    pub fn limit_cache(&mut self) {
+        let Some(archive) = &self.storage.0.archive else { return };
+        self.storage.0.unchecked_count = 0;
+        let counts = self.pools.values_mut().map(|pool| pool.contributions.count_cached_entries());
+        if counts.sum::<usize>() > archive.get_cache_capacity() {
+            self.pools.values_mut().for_each(|pool| pool.contributions.evict_entries());
+        }
+    }
+
+    /// Must precede the record's changes.
+    pub(super) fn count_record(&mut self, record: &Record, operation: Option<&Operation>) {
+        let storage = &mut self.storage.0;
+        if !operation.is_some_and(is_in_snapshot) {
+            Arc::make_mut(&mut storage.replayed_indexes).extend(record.get_index());
+        }
+        // A check visits every pool.
+        storage.unchecked_count += 1;
+        if storage.unchecked_count >= self.pools.len() {
+            self.limit_cache();
+        }
+    }
+
+    pub fn create_snapshot(&mut self) -> PoolsSnapshot {
+        let pools = self.pools.iter_mut().map(|(pool_id, pool)| {
+            pool.contributions.evict_entries();
+            PoolSnapshot {
+                pool_id: *pool_id,
+                contributions: pool.contributions.clone(),
+                recent_pushes: pool.recent_pushes.clone(),
+                unpurged_payload: pool.unpurged_payload.0,
+            }
+        });
+        PoolsSnapshot {
+            pools: pools.collect(),
+            replayed_indexes: self.storage.0.replayed_indexes.clone(),
+        }
+    }
+
+    /// The pools must have had exactly the records of [`PoolsSnapshot::get_replayed_indexes`].
+    pub fn restore_snapshot(&mut self, snapshot: PoolsSnapshot) {
+        for PoolSnapshot { pool_id, contributions, recent_pushes, unpurged_payload } in
+            snapshot.pools
+        {
+            let pool = self.pools.entry(pool_id).or_default();
+            (pool.contributions, pool.recent_pushes) = (contributions, recent_pushes);
+            self.storage
+                .0
+                .archive
+                .iter()
+                .for_each(|archive| pool.contributions.set_archive(archive));
+            pool.unpurged_payload.0 = unpurged_payload;
+            pool.update_spared_writes(None, false);
+        }
+    }
+}

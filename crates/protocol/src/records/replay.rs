@@ -1,0 +1,79 @@
+//! Derives the state of the records that the disk holds at the start, from a snapshot if there is one.
+
+use mergemesh_crdt::{Pools, PoolsSnapshot, Record, RecordSet, RecordSetSnapshot, SharedArchive};
+use serde::{Deserialize, Serialize};
+
+use super::{Records, fleet_identity::OLDEST_RECORD_COUNT};
+use crate::PROTOCOL_VERSION;
+
+/// The indexes of the stored records. Only the build that has encoded them may decode them.
+#[derive(Serialize, Deserialize)]
+pub struct RecordSnapshot {
+    stored: RecordSetSnapshot,
+    pools: PoolsSnapshot,
+}
+
+/// The records that a driver has read from its disk so far. It takes them in parts, so that they need
+/// not be in memory together.
+#[derive(Default)]
+pub struct ReplayedRecords(pub(crate) Records);
+
+impl ReplayedRecords {
+    /// `archive` must have exactly the records of `snapshot`.
+    pub fn new(archive: SharedArchive, snapshot: Option<RecordSnapshot>) -> Self {
+        let mut records = Records::new(archive.clone());
+        if let Some(RecordSnapshot { stored, pools }) = snapshot {
+            for index in pools.get_replayed_indexes() {
+                records.replay_record(&archive.read_record(*index));
+            }
+            records.pools.restore_snapshot(pools);
+            records.stored = RecordSet::from_snapshot(archive, stored);
+            let oldest = records.stored.iter().take(OLDEST_RECORD_COUNT);
+            oldest.for_each(|record| records.fleet_identity.apply(&record));
+        }
+        Self(records)
+    }
+
+    pub fn apply_records(&mut self, records: Vec<Record>) {
+        self.0.replay_records(&records);
+    }
+
+    pub fn create_snapshot(&mut self) -> RecordSnapshot {
+        self.0.create_snapshot()
+    }
+
+    pub fn get_records(&self) -> &RecordSet {
+        &self.0.stored
+    }
+
+    pub fn get_pools(&self) -> &Pools {
+        &self.0.pools
+    }
+
+    /// Returns whether a record is [`is_finalization`](crate::is_finalization).
+    pub fn is_finalized(&self) -> bool {
+        self.0.fleet_facts.is_finalized(PROTOCOL_VERSION)
+    }
+}
+
+impl Records {
+    fn replay_record(&mut self, record: &Record) {
+        self.pools.apply(record);
+        self.revocations.apply(record);
+        self.fleet_facts.apply(record);
+        self.fleet_identity.apply(record);
+    }
+
+    pub(super) fn replay_records(&mut self, records: &[Record]) {
+        for record in records {
+            self.stored.insert(record).inspect(|indexed| self.replay_record(indexed));
+        }
+    }
+
+    pub fn create_snapshot(&mut self) -> RecordSnapshot {
+        RecordSnapshot {
+            stored: self.stored.create_snapshot(),
+            pools: self.pools.create_snapshot(),
+        }
+    }
+}
