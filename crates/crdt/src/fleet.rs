@@ -34,7 +34,8 @@ pub struct FleetFacts(BTreeMap<FleetFact, Record>);
 impl FleetFacts {
     /// Ignores a record of another kind.
     pub fn apply(&mut self, record: &Record) {
-        if let Some(Operation::Fleet { fact, .. }) = record.decode_operation()
+        if !record.is_frequent_kind()
+            && let Some(Operation::Fleet { fact, .. }) = record.decode_operation()
             && self.get_record(&fact).is_none_or(|own| record.get_sort_key() < own.get_sort_key())
         {
             self.0.insert(fact, record.clone());

@@ -15,10 +15,11 @@ mod staging;
 mod weight_conflicts;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
+use foldhash::fast::RandomState;
 use mergemesh_types::{BlobRef, Contribution, Hash, derive_contribution_id};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,9 @@ pub struct OrSet {
     spared_payloads: BTreeMap<Hash, BlobRef>,
     slots: Slots,
     index: Index,
+    /// During [`Pools::apply_batch`](crate::Pools::apply_batch), the contributions that `index` omits.
+    #[serde(skip)]
+    unindexed_ids: Option<HashSet<Hash, RandomState>>,
 }
 
 /// What one record did to the contributions.
@@ -244,8 +248,12 @@ impl OrSet {
                 contribution_ids.insert(id);
             }
             let order = head.map_or_else(SlotOrder::default, |head| head.order);
-            previous_values
-                .insert(&write.slot, (self.get_previous_selection(write, &part.write_id), order));
+            if self.unindexed_ids.is_none() {
+                previous_values.insert(
+                    &write.slot,
+                    (self.get_previous_selection(write, &part.write_id), order),
+                );
+            }
         }
         let mut change = self.update_contributions(contribution_ids, |set| {
             writes.iter().for_each(|(write, record)| set.slots.apply_write(write, record));
@@ -284,8 +292,12 @@ impl OrSet {
         update: impl FnOnce(&mut Self, Hash),
     ) -> ContributionChange {
         let id = derive_contribution_id(&payload_hash, revision);
-        let ids = [self.derive_last_id(&payload_hash), id];
+        let is_first_revision = revision == 0 && self.elements.get(&payload_hash).is_none();
+        let ids = [if is_first_revision { id } else { self.derive_last_id(&payload_hash) }, id];
         let change = self.update_contributions(ids.into(), |set| update(set, id));
+        if self.elements.get(&payload_hash).is_none() {
+            return change;
+        }
         for id in &change.contribution_ids {
             if self.get_tag(id).is_some() && self.is_retracted(id) {
                 self.index.retracted_ids.insert(get_short_id(id));
@@ -307,22 +319,42 @@ impl OrSet {
         contribution_ids: BTreeSet<Hash>,
         update: impl FnOnce(&mut Self),
     ) -> ContributionChange {
-        let list_entries = |set: &Self| {
-            Vec::from_iter(contribution_ids.iter().filter_map(|&id| {
-                let add = set.get_tag(&id)?.decode_adds().next().map(|(_, add)| add);
-                let status = set.get_status(&id)?;
-                let mut live_slots = Vec::new();
-                if status == Status::Live {
-                    let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
-                    live_slots.extend(live.map(|membership| membership.slot));
-                }
-                Some(IndexEntry { id, status, add, live_slots })
-            }))
-        };
-        list_entries(self).into_iter().for_each(|entry| self.index.remove_entry(entry));
+        for id in &contribution_ids {
+            if self.unindexed_ids.as_mut().is_none_or(|ids| ids.insert(*id)) {
+                self.create_index_entry(*id).into_iter().for_each(|it| self.index.remove_entry(it));
+            }
+        }
         update(self);
-        list_entries(self).into_iter().for_each(|entry| self.index.insert_entry(entry));
+        if self.unindexed_ids.is_none() {
+            self.index_contributions(&contribution_ids);
+        }
         ContributionChange { contribution_ids, slots: Vec::new() }
+    }
+
+    fn create_index_entry(&self, id: Hash) -> Option<IndexEntry> {
+        let add = self.get_tag(&id)?.decode_adds().next().map(|(_, add)| add);
+        let (status, mut live_slots) = (self.get_status(&id)?, Vec::new());
+        if status == Status::Live {
+            let live = self.list_memberships(&id).into_iter().filter(Membership::is_live);
+            live_slots.extend(live.map(|membership| membership.slot));
+        }
+        Some(IndexEntry { id, status, add, live_slots })
+    }
+
+    fn index_contributions<'a>(&mut self, ids: impl IntoIterator<Item = &'a Hash>) {
+        for id in ids {
+            self.create_index_entry(*id).into_iter().for_each(|it| self.index.insert_entry(it));
+        }
+    }
+
+    /// Until [`Self::finish_batch`], the index is incomplete, and no change lists slots.
+    pub(crate) fn start_batch(&mut self) {
+        self.unindexed_ids.get_or_insert_default();
+    }
+
+    pub(crate) fn finish_batch(&mut self) {
+        let ids = self.unindexed_ids.take();
+        self.index_contributions(ids.iter().flatten());
     }
 
     pub fn get_tag(&self, contribution_id: &Hash) -> Option<&Tag> {

@@ -242,7 +242,7 @@ impl Pools {
         pool_id: Hash,
         update: impl FnOnce(&mut Pool) -> Option<Change>,
     ) -> Vec<Change> {
-        let pool = self.pools.entry(pool_id).or_insert_with(|| self.storage.0.create_pool());
+        let pool = self.get_or_create_pool(pool_id);
         let (existed, was_purged) = (pool.get_definition().is_some(), pool.lifecycle.is_purged());
         let was_deleted = pool.is_deleted();
         let purge_record_count = pool.lifecycle.get_purges().len();

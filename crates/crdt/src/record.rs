@@ -24,6 +24,9 @@ pub const ADMIN_SEQUENCE: u32 = u32::MAX;
 
 /// The index of the first [`Operation`] variant whose first field must be the pool id.
 const FIRST_ENVELOPED_KIND: u32 = 8;
+const UNLEASED_KIND: u32 = 19;
+/// `Add`, `Retract`, `Stage` and `WriteSlots`.
+const FREQUENT_KINDS: [u32; 4] = [2, 3, 11, 12];
 
 /// The encoding is positional: append variants, and never change an existing one. The first field
 /// of every appended variant is the pool id, so that an older node knows which pool to stop. A kind
@@ -302,8 +305,14 @@ impl Record {
 
     /// Returns whether the record's kind is [`Operation::WriteUnleasedSlots`].
     pub fn is_unleased(&self) -> bool {
-        let decoded = postcard::from_bytes::<Operation>(self.get_operation_bytes());
-        matches!(decoded, Ok(Operation::WriteUnleasedSlots(_)))
+        postcard::from_bytes(self.get_operation_bytes()) == Ok(UNLEASED_KIND)
+    }
+
+    /// Returns whether the record's kind is one of a push or a retraction, which most records are. It
+    /// decodes nothing else.
+    pub fn is_frequent_kind(&self) -> bool {
+        postcard::from_bytes(self.get_operation_bytes())
+            .is_ok_and(|kind| FREQUENT_KINDS.contains(&kind))
     }
 
     /// Returns whether any bytes follow the operation.

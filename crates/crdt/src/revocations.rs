@@ -26,8 +26,9 @@ pub struct Revocations(BTreeMap<RevokedTokens, (Record, String)>);
 impl Revocations {
     /// Ignores a record that is not a revocation.
     pub fn apply(&mut self, record: &Record) {
-        if let Some(Operation::Revoke(Revocation { tokens, revoked_by })) =
-            record.decode_operation()
+        if !record.is_frequent_kind()
+            && let Some(Operation::Revoke(Revocation { tokens, revoked_by })) =
+                record.decode_operation()
             && self.get_record(&tokens).is_none_or(|own| record.get_sort_key() < own.get_sort_key())
         {
             self.0.insert(tokens, (record.clone(), revoked_by));

@@ -20,6 +20,14 @@ struct Chunks<T> {
     chunks: Vec<Vec<T>>,
 }
 
+/// A chunk is rarely in the processor's cache. These reads do not wait for each other, unlike those of a
+/// binary search.
+fn count_lower_values<T: Copy + Ord>(chunk: &[T], value: T) -> usize {
+    const STRIDE: usize = 16;
+    let start = STRIDE * chunk.iter().step_by(STRIDE).skip(1).filter(|it| **it < value).count();
+    start + chunk[start..].iter().take(STRIDE).filter(|it| **it < value).count()
+}
+
 impl<T: Copy + Ord> Chunks<T> {
     fn find_chunk_index(&self, value: T) -> usize {
         self.separators.partition_point(|separator| *separator <= value)
@@ -31,7 +39,10 @@ impl<T: Copy + Ord> Chunks<T> {
         }
         let chunk_index = self.find_chunk_index(value);
         let chunk = &mut self.chunks[chunk_index];
-        let Err(index) = chunk.binary_search(&value) else { return };
+        let index = count_lower_values(chunk, value);
+        if chunk.get(index) == Some(&value) {
+            return;
+        }
         if chunk.len() == chunk.capacity() {
             chunk.reserve_exact(GROWTH_LENGTH.min(chunk.len()));
         }
@@ -61,7 +72,7 @@ impl<T: Copy + Ord> SortedSet<T> {
     /// Iterates in ascending order over the values that are not below `start`.
     pub fn iter_from(&self, start: T) -> impl Iterator<Item = T> {
         let mut chunks = self.0.chunks[self.0.find_chunk_index(start)..].iter();
-        let first = chunks.next().map(|it| &it[it.partition_point(|value| *value < start)..]);
+        let first = chunks.next().map(|it| &it[count_lower_values(it, start)..]);
         first.unwrap_or_default().iter().chain(chunks.flatten()).copied()
     }
 }

@@ -10,7 +10,6 @@ The exit status is 1 if a figure misses its target, and 2 if a command fails or 
 """
 
 import argparse
-import itertools
 import json
 import math
 import re
@@ -61,32 +60,40 @@ def measure_start(loader):
         "first_start_seconds": get_time() - start_time,
         "first_start_cpu_seconds": loader.cluster.get_cpu_seconds(0),
     }
+    # A node writes its snapshot after 2 s without a write.
+    time.sleep(10)
     for slot in range(loader.arguments.slot_count):
         loader.push_delta(slot)
     return figures
 
 
-def measure_rollback(loader):
-    """Rolls every slot back, while another pool takes pushes at another node."""
-    cluster, restored_ids, delta_indexes = loader.cluster, dict(loader.live_ids), itertools.count(1 << 20)
+def time_rollback(loader, slots):
+    """Returns the command's ms, and those of the slowest push to another pool at another node before and during it."""
+    cluster, restored_ids = loader.cluster, dict(loader.live_ids)
     cluster.run_client(0, "promote", POOL_NAME, "production")
-    for slot in restored_ids:
+    for slot in slots:
         loader.push_delta(slot)
     verify_served_sets(loader)
 
     def push_to_other_pool():
-        cluster.fetch_json(1, "POST", f"{OTHER_POOL_PATH}/contributions?slot=run", create_delta(next(delta_indexes)))
+        delta = create_delta(next(loader.delta_indexes))
+        cluster.fetch_json(1, "POST", f"{OTHER_POOL_PATH}/contributions?slot=run", delta)
 
     with LatencyProbe(push_to_other_pool, interval=0.005) as idle_probe:
         time.sleep(1)
     with LatencyProbe(push_to_other_pool, interval=0.005) as probe:
         duration_ms = cluster.run_client(0, "rollback", POOL_NAME, "production", "--wait=fleet")[0]
     loader.live_ids = restored_ids
-    return {
-        "rollback_wait_ms": duration_ms,
-        "idle_max_push_ms": idle_probe.max_ms,
-        "rollback_max_push_ms": probe.max_ms,
-    }
+    verify_served_sets(loader)
+    return duration_ms, idle_probe.max_ms, probe.max_ms
+
+
+def measure_rollback(loader):
+    """Rolls back the slot with the longest history, and then every slot."""
+    names = ["rollback_wait_ms", "idle_max_push_ms", "rollback_max_push_ms"]
+    figures = dict(zip(names, time_rollback(loader, [0])))
+    duration_ms, _, max_push_ms = time_rollback(loader, range(loader.arguments.slot_count))
+    return figures | {"all_slots_wait_ms": duration_ms, "all_slots_max_push_ms": max_push_ms}
 
 
 def measure_listings(loader):
@@ -111,6 +118,7 @@ def measure_node(loader):
     return {
         "record_count": cluster.fetch_json(0, "GET", "/v1/status")["record_count"],
         "record_log_mib": cluster.get_disk_mib(0, "records.log"),
+        "disk_mib": cluster.get_disk_mib(0),
         "resident_mib": max(map(cluster.get_memory_mib, range(NODE_COUNT))),
         "peak_resident_mib": cluster.get_memory_mib(0, "VmHWM"),
         "lock_hold_bound_ms": next(1000 * float(bound) for bound, count in buckets if count == buckets[-1][1]),

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{Pool, Pools};
 use crate::{Operation, OrSet, Record, SharedArchive, push_rate::RecentPushes};
 
+const BATCH_LENGTH: usize = 2048;
+const BATCH_CAPACITY_DIVISOR: usize = 16;
+
 /// A value that depends on the order of records, and changes no answer.
 #[derive(Clone, Default)]
 pub(crate) struct Uncompared<T>(pub T);
@@ -29,16 +32,9 @@ pub(super) struct Storage {
     archive: Option<SharedArchive>,
     /// The records that were applied since the cache's size was checked.
     unchecked_count: usize,
+    is_in_batch: bool,
     /// See [`PoolsSnapshot::get_replayed_indexes`].
     replayed_indexes: Arc<Vec<u32>>,
-}
-
-impl Storage {
-    pub fn create_pool(&self) -> Pool {
-        let mut pool = Pool::default();
-        self.archive.iter().for_each(|archive| pool.contributions.set_archive(archive));
-        pool
-    }
 }
 
 /// What the records of contributions have given the pools. It shares their memory until they change.
@@ -93,12 +89,39 @@ impl Pools {
     /// Drops what was derived for replaced and retracted contributions, if that exceeds the archive's
     /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
     pub fn limit_cache(&mut self) {
+        self.evict_above(1);
+    }
+
+    fn evict_above(&mut self, capacity_divisor: usize) {
         let Some(archive) = &self.storage.0.archive else { return };
         self.storage.0.unchecked_count = 0;
         let counts = self.pools.values_mut().map(|pool| pool.contributions.count_cached_entries());
-        if counts.sum::<usize>() > archive.get_cache_capacity() {
+        if counts.sum::<usize>() > archive.get_cache_capacity() / capacity_divisor {
             self.pools.values_mut().for_each(|pool| pool.contributions.evict_entries());
         }
+    }
+
+    /// Applies records whose changes nobody needs. It derives a contribution's status once for several
+    /// of its records, and keeps the cache small enough for the processor's.
+    pub fn apply_batch(&mut self, records: &[Record]) {
+        for batch in records.chunks(BATCH_LENGTH) {
+            self.storage.0.is_in_batch = true;
+            batch.iter().for_each(|record| drop(self.apply(record)));
+            self.storage.0.is_in_batch = false;
+            self.pools.values_mut().for_each(|pool| pool.contributions.finish_batch());
+            self.evict_above(BATCH_CAPACITY_DIVISOR);
+        }
+    }
+
+    pub(super) fn get_or_create_pool(&mut self, pool_id: Hash) -> &mut Pool {
+        let Storage { archive, is_in_batch, .. } = &self.storage.0;
+        let pool = self.pools.entry(pool_id).or_insert_with(|| {
+            let mut pool = Pool::default();
+            archive.iter().for_each(|archive| pool.contributions.set_archive(archive));
+            pool
+        });
+        is_in_batch.then(|| pool.contributions.start_batch());
+        pool
     }
 
     /// Must precede the record's changes.
@@ -109,7 +132,7 @@ impl Pools {
         }
         // A check visits every pool.
         storage.unchecked_count += 1;
-        if storage.unchecked_count >= self.pools.len() {
+        if !storage.is_in_batch && storage.unchecked_count >= self.pools.len() {
             self.limit_cache();
         }
     }

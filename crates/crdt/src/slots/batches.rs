@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::AppliedWrite;
 use crate::{
-    Operation, Record, SlotAction, SlotBatchPart,
+    Operation, Record, SlotAction, SlotBatchPart, SlotWrite,
     lazy_map::{Cache, DerivedValue, Group, LazyMap},
 };
 
@@ -96,10 +96,11 @@ fn decode_writes(batch: BatchKey, record: &Record) -> impl Iterator<Item = Arc<A
         Some(Operation::WriteSlots(part)) => part.writes,
         _ => Vec::new(),
     };
-    writes.into_iter().map(move |write| {
-        let order = write.compute_order(&batch.write_id);
-        Arc::new(AppliedWrite { order, batch, write })
-    })
+    writes.into_iter().map(move |write| apply_order(batch, write))
+}
+
+fn apply_order(batch: BatchKey, write: SlotWrite) -> Arc<AppliedWrite> {
+    Arc::new(AppliedWrite { order: write.compute_order(&batch.write_id), batch, write })
 }
 
 impl Batches {
@@ -125,16 +126,16 @@ impl Batches {
         {
             return Vec::new();
         }
-        let is_complete = was_complete || self.is_complete(key);
+        let is_sufficient = was_complete || part.part_count == 1;
+        let is_complete = is_sufficient || self.is_complete(key);
         if is_complete {
             self.missing_prerequisites.remove(&BatchPrefix::from_write_id(&key.write_id));
         }
-        let new_records = match was_complete {
-            true => std::slice::from_ref(record),
-            false if is_complete => self.get_attempts(key),
-            false => &[],
-        };
-        (new_records.iter())
+        if is_sufficient {
+            let writes = part.writes.iter().cloned().map(|write| apply_order(key, write));
+            return writes.map(|write| (write, record.clone())).collect();
+        }
+        (self.get_attempts(key).iter().filter(|_| is_complete))
             .flat_map(|record| decode_writes(key, record).map(|write| (write, record.clone())))
             .collect()
     }

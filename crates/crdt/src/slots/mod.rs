@@ -73,13 +73,18 @@ fn insert_recent_write(
     writes: &mut Vec<Arc<AppliedWrite>>,
     applied: &Arc<AppliedWrite>,
 ) -> Option<Arc<AppliedWrite>> {
-    let index = writes.partition_point(|other| other.is_higher_than(Some(applied)));
+    // Most writes are the highest, and each other comparison is a cache miss.
+    let index = match applied.is_higher_than(writes.first()) {
+        true => 0,
+        false => writes.partition_point(|other| other.is_higher_than(Some(applied))),
+    };
     if applied.is_higher_than(writes.get(index)) {
         writes.reserve_exact(1);
         writes.insert(index, applied.clone());
     }
-    let emptying_index = writes.iter().position(|write| write.get_selection().is_none());
-    let older_index = (RECENT_WRITE_COUNT..writes.len()).find(|it| Some(*it) != emptying_index)?;
+    let is_emptying = |write: &Arc<AppliedWrite>| write.get_selection().is_none();
+    let older_index = (RECENT_WRITE_COUNT..writes.len())
+        .find(|index| !is_emptying(&writes[*index]) || writes[..*index].iter().any(is_emptying))?;
     Some(writes.remove(older_index))
 }
 

@@ -89,7 +89,7 @@ pub struct SlotBatchPart {
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("slot records are serializable")
+    postcard::to_extend(value, Vec::with_capacity(256)).expect("slot records are serializable")
 }
 
 impl SlotKey {

@@ -26,4 +26,7 @@ pub fn check_eviction(records: &[Record]) {
         // The comparison derives every entry.
         assert_eq!(evicting.clone(), plain);
     }
+    let mut batched = Pools::new(stored.get_archive().clone());
+    Vec::from_iter(stored.iter()).chunks(7).for_each(|batch| batched.apply_batch(batch));
+    assert_eq!(batched, plain);
 }

@@ -124,7 +124,7 @@ impl Fixture {
     }
 
     fn store_records(&mut self, records: &[Record]) {
-        for change in records.iter().flat_map(|record| self.records.apply_record(record, true)) {
+        for change in records.iter().flat_map(|record| self.records.apply_record(record)) {
             self.collector.observe_change(&change);
         }
         assert_eq!(self.collector.release_all_blobs(create_view!(self), [].into_iter()), []);
@@ -672,7 +672,7 @@ fn a_blocked_catch_up_deletes_purged_blobs_at_once_and_unknown_ones_later() {
     fixture.start_process(Vec::new());
     let pool = fixture.records.get_pools().get_pool(&fixture.pool_id).unwrap();
     for purge in pool.create_purges(fixture.pool_id) {
-        fixture.records.apply_record(&Record::new(5, &Operation::PurgeObserved(purge)), false);
+        fixture.records.apply_record(&Record::new(5, &Operation::PurgeObserved(purge)));
     }
     assert_eq!(fixture.block_catch_up(&[2]), [1, BASE]);
     fixture.context.now += super::tuning::ORPHAN_RETENTION;

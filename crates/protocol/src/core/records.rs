@@ -39,13 +39,15 @@ impl Core {
 
     pub(super) fn handle_records_stored(&mut self, records: &[Record]) {
         let is_caught_up = self.catch_up.is_complete();
-        for record in records {
-            let changes = self.records.apply_record(record, is_caught_up);
-            // The publishers start from the state at the catch-up.
-            if is_caught_up {
+        if is_caught_up {
+            for record in records {
+                let changes = self.records.apply_record(record);
                 changes.iter().for_each(|change| self.collector.observe_change(change));
                 changes.into_iter().for_each(|change| self.route_change(change));
             }
+        } else {
+            // The publishers start from the state at the catch-up.
+            self.records.apply_fetched_records(records);
         }
         self.close_outdated_links();
         self.peers.apply_removals(&mut self.context, self.records.get_fleet_facts(), is_caught_up);

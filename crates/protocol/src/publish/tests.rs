@@ -85,7 +85,7 @@ impl Node {
     }
 
     fn apply_record(&mut self, record: &Record) {
-        for change in self.records.apply_record(record, true) {
+        for change in self.records.apply_record(record) {
             if let Change::Contributions(pool_id, change) = change {
                 let view = get_view!(self);
                 self.publishers.apply_change(self.context.now, view, &pool_id, change);

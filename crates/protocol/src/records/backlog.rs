@@ -253,7 +253,7 @@ mod tests {
         let retraction = create_retraction_record(pool_id, create_payload(1)).decode_operation();
         let prerequisites = vec![BatchPrefix::from_write_id(&Hash::default())];
         let details = RetractionDetails { prerequisites, observed_prefixes: Vec::new() };
-        records.apply_record(&Record::with_details(9, &retraction.unwrap(), details), true);
+        records.apply_record(&Record::with_details(9, &retraction.unwrap(), details));
         assert_eq!(list_urgent(records.get_pools()), push[1..]);
     }
 }

@@ -43,8 +43,9 @@ impl FleetIdentity {
     }
 
     pub(super) fn apply(&mut self, record: &Record) {
-        if let Some(Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. }) =
-            record.decode_operation()
+        if !record.is_frequent_kind()
+            && let Some(Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. }) =
+                record.decode_operation()
         {
             self.fleet_ids.insert(fleet_id);
             self.oldest_keys.clear();

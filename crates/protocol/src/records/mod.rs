@@ -230,17 +230,25 @@ impl Records {
     }
 
     /// Applies a record that the disk has stored, and returns what it changes.
-    pub fn apply_record(&mut self, record: &Record, is_caught_up: bool) -> Vec<Change> {
+    pub fn apply_record(&mut self, record: &Record) -> Vec<Change> {
         self.gossip.finish_storing(record.get_id());
         let inserted = self.stored.insert(record);
-        if is_caught_up {
-            self.synced_indexes.extend(self.find_index(record.get_id()));
-        }
+        self.synced_indexes.extend(self.find_index(record.get_id()));
         let Some(record) = &inserted else { return Vec::new() };
         self.record_own_root();
         self.revocations.apply(record);
         self.fleet_facts.apply(record);
         self.pools.apply(record)
+    }
+
+    /// Applies records that the disk has stored before the catch-up is complete.
+    pub fn apply_fetched_records(&mut self, records: &[Record]) {
+        let mut indexed = Vec::new();
+        for record in records {
+            self.gossip.finish_storing(record.get_id());
+            indexed.extend(self.stored.insert(record).inspect(|_| self.record_own_root()));
+        }
+        self.apply_batch(&indexed);
     }
 
     /// Keeps records that the disk has refused.

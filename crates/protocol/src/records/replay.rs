@@ -23,8 +23,9 @@ impl ReplayedRecords {
     pub fn new(archive: SharedArchive, snapshot: Option<RecordSnapshot>) -> Self {
         let mut records = Records::new(archive.clone());
         if let Some(RecordSnapshot { stored, pools }) = snapshot {
-            for index in pools.get_replayed_indexes() {
-                records.replay_record(&archive.read_record(*index));
+            for record in pools.get_replayed_indexes().iter().map(|it| archive.read_record(*it)) {
+                records.apply_batch(std::slice::from_ref(&record));
+                records.fleet_identity.apply(&record);
             }
             records.pools.restore_snapshot(pools);
             records.stored = RecordSet::from_snapshot(archive, stored);
@@ -57,17 +58,19 @@ impl ReplayedRecords {
 }
 
 impl Records {
-    fn replay_record(&mut self, record: &Record) {
-        self.pools.apply(record);
-        self.revocations.apply(record);
-        self.fleet_facts.apply(record);
-        self.fleet_identity.apply(record);
+    /// `records` must come from `stored`, or from its archive.
+    pub(super) fn apply_batch(&mut self, records: &[Record]) {
+        self.pools.apply_batch(records);
+        for record in records {
+            self.revocations.apply(record);
+            self.fleet_facts.apply(record);
+        }
     }
 
     pub(super) fn replay_records(&mut self, records: &[Record]) {
-        for record in records {
-            self.stored.insert(record).inspect(|indexed| self.replay_record(indexed));
-        }
+        let indexed = Vec::from_iter(records.iter().filter_map(|it| self.stored.insert(it)));
+        self.apply_batch(&indexed);
+        indexed.iter().for_each(|record| self.fleet_identity.apply(record));
     }
 
     pub fn create_snapshot(&mut self) -> RecordSnapshot {

@@ -46,9 +46,9 @@ fn forwards_a_record_once_and_applies_it_only_after_it_is_stored() {
     assert_effects!(context, [Effect::Send { link: LinkId(2), .. }, Effect::StoreRecords(_)]);
     assert!(records.get_pools().get_pool(&pool_id).is_none());
     assert!(
-        matches!(records.apply_record(&record, true)[..], [Change::PoolCreated(id)] if id == pool_id)
+        matches!(records.apply_record(&record)[..], [Change::PoolCreated(id)] if id == pool_id)
     );
-    assert!(records.apply_record(&record, true).is_empty());
+    assert!(records.apply_record(&record).is_empty());
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn a_replica_syncs_a_record_again_that_it_read_at_the_start() {
     let adds = create_adds(1);
     let mut records = create_records(&adds);
     assert_eq!(records.list_unsynced(&adds), adds);
-    records.apply_record(&adds[0], true);
+    records.apply_record(&adds[0]);
     assert_eq!(records.list_unsynced(&adds), []);
 }
 

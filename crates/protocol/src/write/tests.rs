@@ -352,7 +352,7 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
     assert_eq!(leases.list_preparing(LinkId(1)), []);
     node.records.store_records(context, records.to_vec());
     assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Prepared, 0));
-    node.records.apply_record(&records[0], true);
+    node.records.apply_record(&records[0]);
     assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Committed, 1));
 }
 

@@ -56,7 +56,7 @@ mod tests {
         let [replaced, successor, live, model, manifest] = [1, 2, 3, 4, 5].map(create_payload);
         for selection in [("run", replaced), ("run", successor), ("other", live)] {
             for record in create_slot_records(records.get_pools(), pool_id, &[selection]) {
-                records.apply_record(&record, true);
+                records.apply_record(&record);
             }
         }
         let contributions = [replaced, live].map(|payload| Contribution {
@@ -78,7 +78,7 @@ mod tests {
                 |blob| plan.blobs.iter().find(|it| it.blob == blob).map(|it| it.is_awaited);
             let expected = [Some(is_awaited), Some(false), None];
             assert_eq!([replaced, live, successor].map(find_lease), expected);
-            plan.records.iter().for_each(|record| _ = records.apply_record(record, true));
+            plan.records.iter().for_each(|record| _ = records.apply_record(record));
         }
     }
 }

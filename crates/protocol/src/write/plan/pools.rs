@@ -235,11 +235,11 @@ mod tests {
         let mut records = create_records(&[creation]);
         for payload in [pinned, unpinned, live] {
             for record in create_slot_records(records.get_pools(), pool_id, &[("run", payload)]) {
-                records.apply_record(&record, true);
+                records.apply_record(&record);
             }
         }
         for record in Planner::new(&records, 0).plan_deletion(pool_id, 0).unwrap().records {
-            records.apply_record(&record, true);
+            records.apply_record(&record);
         }
         let pinned_ids = [pinned, live].map(|it| derive_contribution_id(&it.hash, 0)).into();
         let list_leased = |skipped_blobs| {

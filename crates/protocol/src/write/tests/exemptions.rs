@@ -15,7 +15,7 @@ fn run_deactivation(
 ) -> (Node, Coordinator, BTreeSet<u64>) {
     let (mut node, mut coordinator) = (Node::new(&[1, 2, 3]), Coordinator::default());
     let (pool_id, payload) = (node.pool_id, create_payload(2));
-    _ = node.records.apply_record(&create_add_record(pool_id, payload), true);
+    _ = node.records.apply_record(&create_add_record(pool_id, payload));
     let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
     let contribution_id =
         set.get_live(&payload.get_payload_id()).unwrap().contribution.contribution_id;

@@ -128,7 +128,7 @@ fn assert_write_fails(
 ) {
     assert!(node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared).is_none());
     assert!(!has_sent_commit(context), "{records:?}");
-    records.iter().for_each(|record| _ = node.records.apply_record(record, true));
+    records.iter().for_each(|record| _ = node.records.apply_record(record));
     let output = match coordinator.advance_write(context, node.get_view(), WRITE_ID) {
         Some(WriteOutput::NeedsRefresh) => {
             coordinator.resume_write(context, node.get_view(), WRITE_ID, 2)
@@ -174,7 +174,7 @@ fn a_write_is_planned_again_with_the_records_that_a_replica_has_or_is_storing() 
             let (coordinator, mut replica) = (&mut Coordinator::default(), Node::new(&[1]));
             replica.records.store_records(context, records.clone());
             for record in records.iter().filter(|_| is_stored) {
-                replica.records.apply_record(record, true);
+                replica.records.apply_record(record);
             }
             start_write(&node, coordinator, context, WRITE_ID, request);
             let reported = answer_prepare(&replica, context);
@@ -197,13 +197,13 @@ fn max_live_counts_the_slots_that_only_a_replica_has() {
         policy,
     };
     for record in plan_records(&node, &limit) {
-        node.records.apply_record(&record, true);
-        replica.records.apply_record(&record, true);
+        node.records.apply_record(&record);
+        replica.records.apply_record(&record);
     }
     for record in
         create_slot_records(node.records.get_pools(), pool_id, &[("other", create_payload(3))])
     {
-        replica.records.apply_record(&record, true);
+        replica.records.apply_record(&record);
     }
     let coordinator = &mut Coordinator::default();
     start_write(&node, coordinator, context, WRITE_ID, create_slot_push(pool_id));
