@@ -19,6 +19,9 @@ use crate::{
 /// Stands for a record that no archive has.
 const NO_INDEX: u32 = u32::MAX;
 
+/// After an eviction, a table keeps room for this many groups at most.
+const MAX_SPARE_CAPACITY: usize = 4096;
+
 pub(crate) trait DerivedValue: Sized {
     /// Repeats on `group` the updates that followed [`LazyMap::get_or_insert`] with `record`.
     fn replay_record(record: &Record, group: &mut Group<Self>);
@@ -93,11 +96,12 @@ impl<V> Cache for LazyMap<V> {
 
     fn evict_values(&mut self, is_retained: &dyn Fn(&Hash) -> bool) {
         let (groups, has_archive) = (self.groups.as_mut(), self.archive.is_some());
+        let previous_count = groups.len();
         groups.retain(|_, group| {
             !(has_archive && group.is_evictable)
                 || group.entries.iter().any(|it| is_retained(&it.0))
         });
-        groups.shrink_to_fit();
+        groups.shrink_to(previous_count.min(MAX_SPARE_CAPACITY));
         self.retained_count = groups.len();
     }
 }
