@@ -3,7 +3,7 @@
 //! Only the indexes of those records stay in memory. Every update of a value is idempotent and
 //! commutative, so replaying them gives the value that was evicted.
 
-use std::{fmt, sync::Arc};
+use std::{cell::Cell, fmt, sync::Arc};
 
 use elsa::FrozenMap;
 use foldhash::fast::RandomState;
@@ -62,6 +62,9 @@ pub(crate) struct LazyMap<V> {
     /// The length of `groups` after the last eviction.
     #[serde(skip)]
     retained_count: usize,
+    /// The short id that the last lookup of `postings` did not find. One record repeats such a lookup often.
+    #[serde(skip)]
+    missing_id: Cell<Option<ShortId>>,
     /// Without one, nothing is evicted.
     #[serde(skip)]
     archive: Option<SharedArchive>,
@@ -69,8 +72,8 @@ pub(crate) struct LazyMap<V> {
 
 impl<V> Default for LazyMap<V> {
     fn default() -> Self {
-        let (postings, groups) = Default::default();
-        Self { postings, key_count: 0, groups, retained_count: 0, archive: None }
+        let (postings, groups, missing_id) = Default::default();
+        Self { postings, key_count: 0, groups, missing_id, retained_count: 0, archive: None }
     }
 }
 
@@ -109,9 +112,15 @@ impl<V> Cache for LazyMap<V> {
 impl<V: DerivedValue> LazyMap<V> {
     fn derive_group(&self, short_id: ShortId) -> Group<V> {
         let mut group = Group { short_id, entries: SmallVec::new(), is_evictable: true };
+        if self.missing_id.get() == Some(short_id) {
+            return group;
+        }
         for index in self.postings.iter_record_indexes(short_id) {
             let archive = self.archive.as_ref().expect("only a map with an archive evicts");
             V::replay_record(&archive.read_record(index), &mut group);
+        }
+        if group.entries.is_empty() {
+            self.missing_id.set(Some(short_id));
         }
         group
     }
@@ -141,6 +150,7 @@ impl<V: DerivedValue> LazyMap<V> {
         if self.groups.get(&short_id).is_none() {
             self.groups.insert(short_id, Box::new(self.derive_group(short_id)));
         }
+        self.missing_id.set(None);
         self.postings.insert(short_id, record.get_index().unwrap_or(NO_INDEX));
         let group = self.groups.as_mut().get_mut(&short_id).expect("the group was inserted");
         group.is_evictable &= record.get_index().is_some();
@@ -167,7 +177,13 @@ impl<V: DerivedValue> LazyMap<V> {
 impl<V: Clone> Clone for LazyMap<V> {
     fn clone(&self) -> Self {
         let (postings, groups) = (self.postings.clone(), self.groups.clone());
-        Self { postings, groups, archive: self.archive.clone(), ..*self }
+        Self {
+            postings,
+            groups,
+            missing_id: Cell::default(),
+            archive: self.archive.clone(),
+            ..*self
+        }
     }
 }
 

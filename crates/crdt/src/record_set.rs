@@ -9,10 +9,10 @@ use std::{
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use self::timeline::{KeyTable, Timeline, toggle_id};
+use self::timeline::{Timeline, toggle_id};
 use crate::{
     MemoryArchive, Record, SharedArchive,
-    sorted_set::{Postings, ShortId, get_short_id},
+    sorted_set::{Postings, get_short_id},
 };
 
 /// The XOR of all record ids: it identifies a set and is updated in constant time. Nodes are
@@ -34,7 +34,7 @@ fn decode_first_hash(record: &Record) -> Option<Hash> {
 /// A record's **index** counts those that were inserted earlier, and its **position** those with a
 /// lower sort key.
 pub struct RecordSet {
-    keys: KeyTable,
+    archive: SharedArchive,
     indexes_by_id: Postings,
     timeline: Timeline,
     /// The records by [`decode_first_hash`].
@@ -44,8 +44,6 @@ pub struct RecordSet {
 /// A [`RecordSet`] without its archive. It shares the set's memory until the set changes.
 #[derive(Default, Serialize, Deserialize)]
 pub struct RecordSetSnapshot {
-    timestamps_ms: Arc<Vec<u64>>,
-    short_ids: Arc<Vec<ShortId>>,
     indexes_by_id: Postings,
     timeline: Timeline,
     pool_timelines: HashMap<Hash, Timeline>,
@@ -65,20 +63,12 @@ impl RecordSet {
 
     /// `archive` must have exactly the snapshot's records.
     pub fn from_snapshot(archive: SharedArchive, snapshot: RecordSetSnapshot) -> Self {
-        let RecordSetSnapshot { timestamps_ms, short_ids, indexes_by_id, timeline, pool_timelines } =
-            snapshot;
-        Self {
-            keys: KeyTable { timestamps_ms, short_ids, archive },
-            indexes_by_id,
-            timeline,
-            pool_timelines,
-        }
+        let RecordSetSnapshot { indexes_by_id, timeline, pool_timelines } = snapshot;
+        Self { archive, indexes_by_id, timeline, pool_timelines }
     }
 
     pub fn create_snapshot(&self) -> RecordSetSnapshot {
         RecordSetSnapshot {
-            timestamps_ms: self.keys.timestamps_ms.clone(),
-            short_ids: self.keys.short_ids.clone(),
             indexes_by_id: self.indexes_by_id.clone(),
             timeline: self.timeline.clone(),
             pool_timelines: self.pool_timelines.clone(),
@@ -86,7 +76,7 @@ impl RecordSet {
     }
 
     pub fn get_archive(&self) -> &SharedArchive {
-        &self.keys.archive
+        &self.archive
     }
 
     /// Returns the record with its [`Record::get_index`], if it is new.
@@ -96,11 +86,15 @@ impl RecordSet {
         }
         let (index, key) = (self.get_count() as u32, record.get_sort_key());
         let record = record.with_index(index);
-        self.keys.append_record(&record);
+        self.archive.append_record(&record);
         self.indexes_by_id.insert(get_short_id(&key.1), index);
-        self.timeline.insert_record(&self.keys, &key, index);
+        self.timeline.insert_record(&*self.archive, &key, index);
         if let Some(pool_id) = decode_first_hash(&record) {
-            self.pool_timelines.entry(pool_id).or_default().insert_record(&self.keys, &key, index);
+            self.pool_timelines.entry(pool_id).or_default().insert_record(
+                &*self.archive,
+                &key,
+                index,
+            );
         }
         Some(record)
     }
@@ -108,7 +102,7 @@ impl RecordSet {
     /// Iterates over the records whose id starts with the same 4 bytes as `id`.
     fn iter_candidates(&self, id: &Hash) -> impl Iterator<Item = Record> {
         let indexes = self.indexes_by_id.iter_record_indexes(get_short_id(id));
-        indexes.map(|index| self.keys.archive.read_record(index))
+        indexes.map(|index| self.archive.read_record(index))
     }
 
     pub fn get_record(&self, id: &Hash) -> Option<Record> {
@@ -127,7 +121,7 @@ impl RecordSet {
     }
 
     pub fn get_id_by_index(&self, index: u32) -> Option<Hash> {
-        ((index as usize) < self.get_count()).then(|| self.keys.read_id(index))
+        ((index as usize) < self.get_count()).then(|| *self.archive.read_record(index).get_id())
     }
 
     pub fn get_count(&self) -> usize {
@@ -139,8 +133,9 @@ impl RecordSet {
     }
 
     fn compute_timeline_root(&self, timeline: &Timeline, end_ms: u64) -> RecordRoot {
-        let end = timeline.find_position(&self.keys, Bound::Included(&(end_ms, Hash::default())));
-        timeline.compute_root_before(&self.keys, end)
+        let end =
+            timeline.find_position(&*self.archive, Bound::Included(&(end_ms, Hash::default())));
+        timeline.compute_root_before(&*self.archive, end)
     }
 
     /// Returns the root of the records whose timestamp is below `timestamp_ms`. It omits those with the
@@ -161,7 +156,7 @@ impl RecordSet {
 
     /// Returns the greatest sort key of a pool's records other than its creation.
     pub fn get_max_pool_sort_key(&self, pool_id: &Hash) -> Option<SortKey> {
-        self.iter_pool_records(pool_id, ..).next_back().map(|record| record.get_sort_key())
+        self.pool_timelines.get(pool_id)?.get_max_key()
     }
 
     /// Iterates in ascending order over the records in `range` whose first field is `pool_id`. Each may
@@ -172,7 +167,7 @@ impl RecordSet {
         range: R,
     ) -> impl DoubleEndedIterator<Item = Record> + use<'_, R> {
         let records = self.pool_timelines.get(pool_id).map(|timeline| {
-            let find_position = |start| timeline.find_position(&self.keys, start);
+            let find_position = |start| timeline.find_position(&*self.archive, start);
             let end = match range.end_bound() {
                 Bound::Included(key) => find_position(Bound::Excluded(key)),
                 Bound::Excluded(key) => find_position(Bound::Included(key)),
@@ -188,12 +183,12 @@ impl RecordSet {
         timeline: &Timeline,
         positions: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = Record> + ExactSizeIterator {
-        positions.map(|position| self.keys.archive.read_record(timeline.get_record_index(position)))
+        positions.map(|position| self.archive.read_record(timeline.get_record_index(position)))
     }
 
     /// Returns the count of the records whose sort key is below `key`.
     pub fn find_position(&self, key: &SortKey) -> usize {
-        self.timeline.find_position(&self.keys, Bound::Included(key))
+        self.timeline.find_position(&*self.archive, Bound::Included(key))
     }
 
     pub fn iter_sort_keys(&self, positions: Range<usize>) -> impl Iterator<Item = SortKey> {
@@ -201,12 +196,12 @@ impl RecordSet {
     }
 
     pub fn get_max_sort_key(&self) -> Option<SortKey> {
-        self.iter_sort_keys(self.get_count().checked_sub(1)?..self.get_count()).next()
+        self.timeline.get_max_key()
     }
 
     /// Returns the sum of the ids at `positions` as little-endian integers, modulo 2^256.
     pub fn compute_id_sum(&self, positions: Range<usize>) -> Hash {
-        self.timeline.compute_digest(&self.keys, positions).sum
+        self.timeline.compute_digest(&*self.archive, positions).sum
     }
 
     /// Iterates in ascending order over the records whose sort key exceeds `key`, provided that the
@@ -217,8 +212,8 @@ impl RecordSet {
         root: RecordRoot,
     ) -> Option<impl ExactSizeIterator<Item = Record>> {
         let bound = key.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-        let start = self.timeline.find_position(&self.keys, bound);
-        (self.timeline.compute_root_before(&self.keys, start) == root)
+        let start = self.timeline.find_position(&*self.archive, bound);
+        (self.timeline.compute_root_before(&*self.archive, start) == root)
             .then(|| self.iter_timeline(&self.timeline, start..self.get_count()))
     }
 

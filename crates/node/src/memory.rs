@@ -51,7 +51,7 @@ fn set_arena_limit(thread_count: usize) {
     }
 }
 
-fn release_free_memory() {
+pub(crate) fn release_free_memory() {
     #[cfg(target_env = "gnu")]
     // SAFETY: the function has no precondition, and is thread-safe.
     unsafe {

@@ -71,9 +71,7 @@ impl OrSet {
         });
         let has_older_retractions = self.index.counts.retracted > MAX_NAMED_WRITE_COUNT;
         let mut ids = self.index.live_ids.clone();
-        if has_older_retractions {
-            ids.extend(self.index.recent_retractions.iter().map(|(_, id)| id));
-        } else {
+        if !has_older_retractions {
             ids.extend(self.iter_retracted_ids());
         }
         let tags = ids.iter().filter_map(|id| {
@@ -97,8 +95,15 @@ impl OrSet {
             (!self.is_retracted(&id) && self.list_slots(&id).iter().any(is_cancelled))
                 .then(|| (self.iter_restriction_records(payload_hash).next(), prerequisite))
         });
-        let mut writes = Vec::from_iter(batches.chain(tags).chain(restrictions));
-        writes.sort_by_cached_key(|(record, _)| Reverse(record.map(Record::get_timestamp_ms)));
+        let latest = self.index.recent_retractions.iter().filter(|_| has_older_retractions);
+        let latest = latest.map(|(time_ms, id)| {
+            (Some(*time_ms), RollbackPrerequisite::Retraction(get_id_prefix(id)))
+        });
+        let writes = batches.chain(tags).chain(restrictions);
+        let writes = writes
+            .map(|(record, prerequisite)| (record.map(Record::get_timestamp_ms), prerequisite));
+        let mut writes = Vec::from_iter(writes.chain(latest));
+        writes.sort_by_key(|(time_ms, _)| Reverse(*time_ms));
         let counts = (has_older_retractions || writes.len() > MAX_NAMED_WRITE_COUNT).then(|| {
             RollbackPrerequisite::MinCounts {
                 request_count: self.slots.batches.count_requests(),

@@ -86,7 +86,7 @@ impl Pools {
         Self { storage, ..Self::default() }
     }
 
-    /// Drops what was derived for replaced and retracted contributions, if that exceeds the archive's
+    /// Drops what was derived for annotations and old contributions, if that exceeds the archive's
     /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
     pub fn limit_cache(&mut self) {
         self.evict_above(1);
@@ -95,9 +95,15 @@ impl Pools {
     fn evict_above(&mut self, capacity_divisor: usize) {
         let Some(archive) = &self.storage.0.archive else { return };
         self.storage.0.unchecked_count = 0;
-        let counts = self.pools.values_mut().map(|pool| pool.contributions.count_cached_entries());
+        let counts = self.pools.values_mut().map(|pool| {
+            pool.contributions.count_cached_entries()
+                + pool.annotations.get_cache().count_new_groups()
+        });
         if counts.sum::<usize>() > archive.get_cache_capacity() / capacity_divisor {
-            self.pools.values_mut().for_each(|pool| pool.contributions.evict_entries());
+            for pool in self.pools.values_mut() {
+                pool.contributions.evict_entries();
+                pool.annotations.get_cache().evict_values(&|_| false);
+            }
         }
     }
 
@@ -117,7 +123,10 @@ impl Pools {
         let Storage { archive, is_in_batch, .. } = &self.storage.0;
         let pool = self.pools.entry(pool_id).or_insert_with(|| {
             let mut pool = Pool::default();
-            archive.iter().for_each(|archive| pool.contributions.set_archive(archive));
+            if let Some(archive) = archive {
+                pool.contributions.set_archive(archive);
+                pool.annotations.get_cache().set_archive(archive);
+            }
             pool
         });
         is_in_batch.then(|| pool.contributions.start_batch());
@@ -158,13 +167,10 @@ impl Pools {
         for PoolSnapshot { pool_id, contributions, recent_pushes, unpurged_payload } in
             snapshot.pools
         {
-            let pool = self.pools.entry(pool_id).or_default();
+            let archive = self.storage.0.archive.clone();
+            let pool = self.get_or_create_pool(pool_id);
             (pool.contributions, pool.recent_pushes) = (contributions, recent_pushes);
-            self.storage
-                .0
-                .archive
-                .iter()
-                .for_each(|archive| pool.contributions.set_archive(archive));
+            archive.iter().for_each(|archive| pool.contributions.set_archive(archive));
             pool.unpurged_payload.0 = unpurged_payload;
             pool.update_spared_writes(None, false);
         }

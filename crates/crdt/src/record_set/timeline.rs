@@ -1,8 +1,7 @@
 //! Records in the order of their sort keys, without their ids in memory.
 
 use std::{
-    cmp::Ordering,
-    ops::{Bound, Range},
+    ops::{Bound, Range, RangeBounds},
     sync::Arc,
 };
 
@@ -10,39 +9,11 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{RecordRoot, SortKey};
-use crate::{
-    Record, SharedArchive,
-    sorted_set::{ShortId, get_short_id},
-};
+use crate::RecordArchive;
 
 /// The length of a block that appends have filled. Late records may double it before it is split.
 /// A digest reads the records of the two blocks that its range covers in part.
 const BLOCK_LENGTH: usize = 64;
-
-/// By record index, enough of each sort key to decide almost every comparison.
-pub(super) struct KeyTable {
-    pub timestamps_ms: Arc<Vec<u64>>,
-    pub short_ids: Arc<Vec<ShortId>>,
-    pub archive: SharedArchive,
-}
-
-impl KeyTable {
-    pub fn append_record(&mut self, record: &Record) {
-        Arc::make_mut(&mut self.timestamps_ms).push(record.get_timestamp_ms());
-        Arc::make_mut(&mut self.short_ids).push(get_short_id(record.get_id()));
-        self.archive.append_record(record);
-    }
-
-    pub fn read_id(&self, index: u32) -> Hash {
-        *self.archive.read_record(index).get_id()
-    }
-
-    fn compare_key(&self, index: u32, (timestamp_ms, id): &SortKey) -> Ordering {
-        (self.timestamps_ms[index as usize].cmp(timestamp_ms))
-            .then_with(|| self.short_ids[index as usize].cmp(&get_short_id(id)))
-            .then_with(|| self.read_id(index).cmp(id))
-    }
-}
 
 /// Summarizes a set of record ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,8 +41,9 @@ impl IdDigest {
         }
     }
 
-    fn from_records(keys: &KeyTable, indexes: &[u32]) -> Self {
-        let digests = indexes.iter().map(|index| Self::from_id(keys.read_id(*index)));
+    fn from_records(archive: &dyn RecordArchive, indexes: &[u32]) -> Self {
+        let digests =
+            indexes.iter().map(|index| Self::from_id(*archive.read_record(*index).get_id()));
         digests.fold(Self::default(), Self::add_digest)
     }
 }
@@ -84,6 +56,8 @@ pub(super) fn toggle_id(root: RecordRoot, id: Hash) -> RecordRoot {
 struct Block {
     /// The position of its first record.
     start: usize,
+    /// That record's timestamp.
+    start_ms: u64,
     /// Never empty.
     indexes: Vec<u32>,
     digest: IdDigest,
@@ -94,9 +68,14 @@ struct Block {
 pub(super) struct Timeline {
     blocks: Arc<Vec<Block>>,
     root: RecordRoot,
+    max_key: Option<SortKey>,
 }
 
 impl Timeline {
+    pub fn get_max_key(&self) -> Option<SortKey> {
+        self.max_key
+    }
+
     pub fn get_count(&self) -> usize {
         self.blocks.last().map_or(0, |block| block.start + block.indexes.len())
     }
@@ -111,31 +90,43 @@ impl Timeline {
     }
 
     /// Returns the position of the first record that is within the lower bound `start`.
-    pub fn find_position(&self, keys: &KeyTable, start: Bound<&SortKey>) -> usize {
-        let is_before = |index: &u32| match start {
-            Bound::Included(key) => keys.compare_key(*index, key).is_lt(),
-            Bound::Excluded(key) => keys.compare_key(*index, key).is_le(),
-            Bound::Unbounded => false,
+    pub fn find_position(&self, archive: &dyn RecordArchive, start: Bound<&SortKey>) -> usize {
+        let start_key = match start {
+            Bound::Included(key) | Bound::Excluded(key) => key,
+            Bound::Unbounded => return 0,
         };
+        let is_key_before = |key: SortKey| !(start, Bound::Unbounded).contains(&key);
         // Most records are the newest.
-        if self.blocks.last().and_then(|block| block.indexes.last()).is_none_or(is_before) {
+        if self.max_key.is_none_or(is_key_before) {
             return self.get_count();
         }
-        let block_count = self.blocks.partition_point(|block| is_before(&block.indexes[0]));
-        let block = self.blocks[..block_count].last();
-        block.map_or(0, |block| block.start + block.indexes.partition_point(is_before))
+        let is_before = |index: &u32| is_key_before(archive.read_record(*index).get_sort_key());
+        let block_count = self.blocks.partition_point(|block| {
+            block.start_ms < start_key.0
+                || block.start_ms == start_key.0 && is_before(&block.indexes[0])
+        });
+        let Some(Block { start, indexes, .. }) = self.blocks[..block_count].last() else {
+            return 0;
+        };
+        // The records of one write have one timestamp, so most others precede only the last few.
+        let (head, tail) = indexes.split_at(indexes.len().saturating_sub(2));
+        match tail.iter().rposition(is_before) {
+            Some(index) => start + head.len() + index + 1,
+            None => start + head.partition_point(is_before),
+        }
     }
 
-    /// `keys` must have the record, and this timeline must not.
-    pub fn insert_record(&mut self, keys: &KeyTable, key: &SortKey, index: u32) {
-        let position = self.find_position(keys, Bound::Included(key));
-        self.root = toggle_id(self.root, key.1);
+    /// `archive` must have the record, and this timeline must not.
+    pub fn insert_record(&mut self, archive: &dyn RecordArchive, key: &SortKey, index: u32) {
+        let position = self.find_position(archive, Bound::Included(key));
+        (self.root, self.max_key) = (toggle_id(self.root, key.1), self.max_key.max(Some(*key)));
         if position == self.get_count()
             && self.blocks.last().is_none_or(|block| block.indexes.len() >= BLOCK_LENGTH)
         {
             let digest = IdDigest::from_id(key.1);
             return Arc::make_mut(&mut self.blocks).push(Block {
                 start: position,
+                start_ms: key.0,
                 indexes: vec![index],
                 digest,
             });
@@ -145,14 +136,16 @@ impl Timeline {
         blocks[block_index + 1..].iter_mut().for_each(|block| block.start += 1);
         let block = &mut blocks[block_index];
         block.indexes.insert(position - block.start, index);
+        block.start_ms = block.start_ms.min(key.0);
         block.digest = block.digest.add_digest(IdDigest::from_id(key.1));
         if block.indexes.len() >= 2 * BLOCK_LENGTH {
             let indexes = block.indexes.split_off(BLOCK_LENGTH);
             block.indexes.shrink_to_fit();
-            block.digest = IdDigest::from_records(keys, &block.indexes);
+            block.digest = IdDigest::from_records(archive, &block.indexes);
             let (start, digest) =
-                (block.start + BLOCK_LENGTH, IdDigest::from_records(keys, &indexes));
-            blocks.insert(block_index + 1, Block { start, indexes, digest });
+                (block.start + BLOCK_LENGTH, IdDigest::from_records(archive, &indexes));
+            let start_ms = archive.read_record(indexes[0]).get_timestamp_ms();
+            blocks.insert(block_index + 1, Block { start, start_ms, indexes, digest });
         }
     }
 
@@ -161,24 +154,24 @@ impl Timeline {
         block.indexes[position - block.start]
     }
 
-    pub fn compute_digest(&self, keys: &KeyTable, positions: Range<usize>) -> IdDigest {
+    pub fn compute_digest(&self, archive: &dyn RecordArchive, positions: Range<usize>) -> IdDigest {
         let blocks = self.blocks[self.find_block_index(positions.start)..].iter();
         let digests = blocks.take_while(|block| block.start < positions.end).map(|block| {
             let start = positions.start.saturating_sub(block.start);
             let end = block.indexes.len().min(positions.end - block.start);
             match &block.indexes[start..end] {
                 indexes if indexes.len() == block.indexes.len() => block.digest,
-                indexes => IdDigest::from_records(keys, indexes),
+                indexes => IdDigest::from_records(archive, indexes),
             }
         });
         digests.fold(IdDigest::default(), IdDigest::add_digest)
     }
 
     /// Returns the root of the records before `position`. It visits the shorter side.
-    pub fn compute_root_before(&self, keys: &KeyTable, position: usize) -> RecordRoot {
+    pub fn compute_root_before(&self, archive: &dyn RecordArchive, position: usize) -> RecordRoot {
         match self.get_count() {
-            count if position < count / 2 => self.compute_digest(keys, 0..position).root,
-            count => toggle_id(self.root, self.compute_digest(keys, position..count).root),
+            count if position < count / 2 => self.compute_digest(archive, 0..position).root,
+            count => toggle_id(self.root, self.compute_digest(archive, position..count).root),
         }
     }
 }

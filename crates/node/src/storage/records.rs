@@ -11,7 +11,7 @@ use mergemesh_protocol::Event;
 use mergemesh_store::RecordLog;
 
 use super::{Storage, pace_commits, report_result};
-use crate::space::lacks_space;
+use crate::{memory::release_free_memory, space::lacks_space};
 
 const SNAPSHOT_IDLE_TIME: Duration = Duration::from_secs(2);
 const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
@@ -79,6 +79,8 @@ impl Storage {
             self.log_damage_count.fetch_add(1, Relaxed);
             rewrite_log(&mut log);
         }
+        // The replay has left free memory between the indexes.
+        release_free_memory();
         let [mut last_scrub, mut last_append, mut snapshot_due_time] = [Instant::now(); 3];
         while !self.tasks.is_shut_down() {
             let mut timeout = scrub_interval.saturating_sub(last_scrub.elapsed());

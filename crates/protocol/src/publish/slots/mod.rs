@@ -458,11 +458,17 @@ impl Slots {
         let is_winner_unavailable = winner_id.is_some_and(|id| {
             view.get_state(&id, Some(slot.start_time)) == ContributionState::Unavailable
         });
-        let history = view.list_values(key, slot.iter_known_values(), || {
+        let mut history = view.list_values(key, slot.iter_known_values(), || {
             let older = slot.older_values.get_or_insert_with(|| OlderValues::new(view, key).into());
             let tracked_orders = slot.missing.iter().map(|it| it.order).chain(slot.initial_order);
             older.list_values(view, key, tracked_orders, is_winner_unavailable)
         });
+        // The states of the earlier values would be derived from old records.
+        let emptied_order = self.emptied_orders.get(key).copied().unwrap_or_default();
+        let bound_index = history
+            .iter()
+            .position(|it| it.0.order >= emptied_order && view.is_lower_bound(key, *it));
+        history.truncate(bound_index.map_or(usize::MAX, |index| index + 1));
         let slot = &self.unsettled[key];
         // A deactivation after a replacement keeps a payload, so it ends no wait for the successor.
         let mut depends_on_publication = false;
@@ -490,7 +496,7 @@ impl Slots {
             }));
         let input = SlotInput {
             values: &values,
-            emptied_order: self.emptied_orders.get(key).copied().unwrap_or_default(),
+            emptied_order,
             last_version: self.get_last_version(slot),
             is_rollback_blocked,
         };
