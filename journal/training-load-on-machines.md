@@ -29,3 +29,6 @@ So the stages did not scale, for four causes that `train-local` hides:
 ## Second question
 
 What paces a large upload at 60 MB/s: the client, the connection or the entry node? The logs don't say, and links of 30 MB/s never reach that rate. Three nodes and one client's machine can answer it.
+
+Isolated pushes of 900 MB took 3.1 to 4.4 s there, with the client's send buffers full and 5% of the bytes retransmitted. So the network limited them, at 200 to 290 MB/s, and neither the
+encoder nor the validation explains 60 MB/s.

@@ -194,9 +194,7 @@ fn a_slow_handover_sends_each_chunk_before_it_repeats_any() {
     }
 }
 
-/// The README's known issues describe this.
 #[test]
-#[should_panic(expected = "lost payloads")]
 fn a_slow_handover_of_20_payloads_loses_none_in_any_seed() {
     let counts = Vec::from_iter((0..40).map(|seed| run_slow_handover(seed, 20, 300_000)));
     assert!(counts.iter().all(|count| *count == 0), "lost payloads by seed: {counts:?}");
