@@ -10,12 +10,14 @@ use std::{
 use mergemesh_auth::ClusterKey;
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
-    DiskUsage, Event, EvictionScope, Identity, LinkId, NotReady, StripeReply, StripeRequest,
+    Cell, DiskUsage, Event, EvictionScope, Identity, LinkId, NotReady, StripeReply, StripeRequest,
     StripeTask,
 };
-use mergemesh_store::{DataDirectory, MAX_PACKED_SIZE};
+use mergemesh_store::{DataDirectory, EntrySlots, MAX_PACKED_SIZE};
 use mergemesh_tensor::chunk::hash_chunk;
-use mergemesh_types::{BlobFile, BlobName, BlobRef, Hash, PayloadId, StoredBlob};
+use mergemesh_types::{
+    BlobFile, BlobName, BlobRef, Contribution, Hash, PayloadId, StoredBlob, Weight,
+};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -23,12 +25,14 @@ use crate::{
     config::NodeConfig,
     disk::{Disk, open_disk},
     events::EventSink,
+    merger::{MergeReport, Merger, MergerHost},
     space::{Demand, Space, SpaceHost},
     storage::{StagedBlob, Storage, StorageHost},
     threads::Tasks,
     transport::{
         self, LinkHandle, OutgoingChunk, ReplyHandler, StripeSession, Transport, TransportHost,
     },
+    versions::PublishedVersion,
 };
 
 /// Only a failing test waits this long.
@@ -154,6 +158,32 @@ impl TransportHost for RecordingHost {
     }
     fn send_chunk_events(&self, events: Vec<Event>) {
         self.send_events(&mut events.into_iter());
+    }
+}
+
+impl MergerHost for RecordingHost {
+    fn finish_merge(&self, _: Hash, _: &mut dyn FnMut() -> Option<MergeReport>) {}
+    fn sync_held_blobs(&self) -> bool {
+        true
+    }
+    fn read_last_sequence(&self, _: Hash) -> u64 {
+        0
+    }
+    fn store_merged_version(&self, _: Hash, _: &PublishedVersion, _: EntrySlots) -> io::Result<()> {
+        Ok(())
+    }
+    fn record_rebuild(&self, _: Hash) {}
+    fn get_served_version(&self, _: &Hash) -> Option<Arc<PublishedVersion>> {
+        None
+    }
+    fn is_contribution_obsolete(&self, _: &Hash, _: &Hash) -> bool {
+        false
+    }
+    fn find_cell(&self, _: &Identity) -> Option<Cell> {
+        None
+    }
+    fn get_first_base_hash(&self) -> Option<Hash> {
+        None
     }
 }
 
@@ -418,4 +448,31 @@ fn transport_opens_a_stripe_session_only_between_members_of_one_fleet() {
         }));
         assert_eq!(replies.recv_timeout(EVENT_TIMEOUT), Ok(expected));
     }
+}
+
+#[test]
+fn the_stripe_session_of_a_peer_holds_the_payloads_of_its_set_until_it_ends() {
+    let (fixture, key, hash) = (Fixture::new(true), ClusterKey::generate(), Hash([1; 32]));
+    let merger = Merger::new(
+        &create_config(fixture.directory.path(), key.clone()),
+        fixture.disk.clone(),
+        fixture.space.clone(),
+        fixture.storage.clone(),
+        fixture.create_transport(hash, "node:1", &key),
+        fixture.tasks.clone(),
+        Box::new(fixture.host.clone()),
+    );
+    let entry = Contribution { contribution_id: hash, payload_hash: hash, weight: Weight::ONE };
+    let contributions = [entry].into_iter().collect();
+    let mut session = merger.accept_stripe_session(Box::new(drop));
+    let task = StripeTask { pool_id: hash, contributions, reference_digest: None };
+    session.send_request(StripeRequest::Open(task));
+    let events = Vec::from_iter(fixture.events.try_iter());
+    let [Event::OperationStarted { request_id: started_id, payload_ids }] = &events[..] else {
+        panic!("the session holds no payload: {events:?}");
+    };
+    assert_eq!(Vec::from_iter(payload_ids), [&PayloadId(hash)]);
+    drop(session);
+    let event = fixture.receive_event();
+    assert!(matches!(event, Event::OperationFinished { request_id } if request_id == *started_id));
 }

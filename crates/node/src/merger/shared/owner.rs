@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     merger::{Merger, PoolMerger, describe_failure},
+    storage::PayloadHold,
     threads::spawn_thread,
     transport::{ReplyHandler, StripeSession},
 };
@@ -113,6 +114,9 @@ pub(crate) struct OwnerSession {
     /// Until the session is open.
     handler: Option<ReplyHandler>,
     open: Option<(Arc<PoolMerger>, Arc<Session>)>,
+    /// Keeps the set of a peer, which may be behind this node, from eviction while its requests wait.
+    /// It is not in [`Session`], which may be dropped under the lock of the queue.
+    payload_hold: Option<PayloadHold>,
 }
 
 impl OwnerSession {
@@ -134,6 +138,11 @@ impl OwnerSession {
     }
 
     fn open_session(&mut self, task: StripeTask, handler: ReplyHandler) {
+        // The publisher holds the set of this node's own job.
+        if self.stripe_handler.is_none() {
+            let payload_ids = task.contributions.iter().map(Contribution::get_payload_id);
+            self.payload_hold = Some(self.merger.storage.hold_payloads(payload_ids));
+        }
         let pool = self.merger.pools.lock().get(&task.pool_id).cloned();
         // A node without an engine has just started, and would have to read every delta.
         let Some((engine, pool)) = pool.and_then(|pool| Some((pool.get_engine()?, pool))) else {
@@ -189,7 +198,7 @@ impl StripeSession for OwnerSession {
                     }
                 });
             }
-            _ => self.open = None,
+            _ => (self.open, self.payload_hold) = (None, None),
         }
     }
 }
@@ -253,6 +262,7 @@ impl Merger {
             stripe_handler: None,
             handler: Some(handler),
             open: None,
+            payload_hold: None,
         }
     }
 
