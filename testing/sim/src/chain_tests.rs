@@ -34,13 +34,17 @@ impl Fleet {
     }
 
     fn start_with_period(seed: u64, replaced_period: Duration) -> Self {
+        Self::start_with_retention(seed, RetentionConfig { replaced_period, ..Default::default() })
+    }
+
+    fn start_with_retention(seed: u64, retention: RetentionConfig) -> Self {
         let scenario = Scenario {
             region_count: 2,
             disk_stall_probability: 0.0,
             segment_size: 64 << 10,
             scrub_interval: Duration::from_secs(10),
             chained_upload_share: 1.0,
-            retention: RetentionConfig { replaced_period, ..Default::default() },
+            retention,
             ..Scenario::create_scale_test(seed, NODE_COUNT)
         };
         let mut world = World::new(scenario, None);
@@ -72,9 +76,12 @@ impl Fleet {
     }
 
     fn replace_slot(&mut self) {
+        self.replace_team_slot(TEAM);
+    }
+
+    fn replace_team_slot(&mut self, team: u32) {
         let payload = BlobRef { hash: Hash(self.world.rng.random()), size: PAYLOAD_SIZE };
-        let push =
-            Push { pool_id: self.pool_id, payload, revision: 0, weight: Weight::ONE, team: TEAM };
+        let push = Push { pool_id: self.pool_id, payload, revision: 0, weight: Weight::ONE, team };
         self.pushes.push(push);
         self.world.workload.add_push(push);
         self.write_request(WriteRequest::SlotPush(SlotPush {
@@ -84,7 +91,7 @@ impl Fleet {
             weight: None,
             label: None,
             details: describe_payload(payload),
-            requester: create_requester(TEAM),
+            requester: create_requester(team),
             target: SlotTarget::Named("run".into()),
             is_staged: false,
             guard: SlotGuard::default(),
@@ -323,6 +330,64 @@ fn a_write_that_lacks_space_has_the_links_rebased_away() {
     fleet.replace_slot();
     fleet.wait_for_cleanup();
     assert_eq!([0, 5].map(|node| fleet.list_stored_steps(node).len()), [5, 2]);
+}
+
+/// Runs the checkpoints of the benchmark `train` at 1/128 of their size: 24 slots of 10 GB in all, and
+/// 55 pushes in 510 s, half of them in bursts. The disks have `spare_size` bytes beside their headroom.
+/// Returns the counts of a node's rebases and of chained pushes.
+fn run_training(max_size: u64, spare_size: Option<u64>) -> (u64, u64) {
+    const SLOT_COUNT: u32 = 24;
+    let fleet =
+        &mut Fleet::start_with_retention(0, RetentionConfig { max_size, ..Default::default() });
+    fleet.world.scenario.encoded_upload_share = 1.0;
+    (0..SLOT_COUNT).for_each(|team| fleet.replace_team_slot(team));
+    fleet.wait_for_convergence();
+    let capacity =
+        spare_size.map(|size| (fleet.world.hosts[0].disk.get_used_size() + size) * 4 / 3);
+    for (node, capacity) in (0..NODE_COUNT).zip(capacity.iter().cycle()) {
+        fleet.world.hosts[node].disk.capacity = *capacity;
+        fleet.world.measure_disk(node);
+    }
+    for step in 0..55 {
+        fleet.run_for(if step % 14 < 7 { 17 } else { 1 });
+        fleet.replace_team_slot(step * 7 % SLOT_COUNT);
+    }
+    fleet.run_for(120);
+    fleet.wait_for_cleanup();
+    for (node, process) in fleet.world.iter_processes() {
+        let disk = &fleet.world.hosts[node].disk;
+        assert!(process.core.get_retained_size() <= max_size);
+        assert!(disk.capacity - disk.get_used_size() >= process.core.compute_headroom());
+    }
+    let report = &fleet.world.report;
+    (report.rebase_count.div_ceil(NODE_COUNT as u64), report.chained_upload_count)
+}
+
+#[test]
+fn a_fleet_at_its_retention_limit_or_headroom_ends_chains_without_rebases() {
+    let limits = [(50_000_000, None), (u64::MAX, Some(10_000_000)), (u64::MAX, Some(30_000_000))];
+    let counts = limits.map(|(max_size, spare_size)| run_training(max_size, spare_size));
+    let is_expected = |(rebase_count, chained_count)| rebase_count <= 4 && chained_count > 0;
+    assert!(counts.into_iter().all(is_expected), "{counts:?}");
+}
+
+#[test]
+fn a_node_with_a_smaller_limit_rebases_the_chain_that_frees_the_most_after_a_delay() {
+    let mut fleet = Fleet::start_with_period(0, Duration::MAX);
+    [1, 1, 2, 2, 2, 2, 3, 3].into_iter().for_each(|team| fleet.replace_team_slot(team));
+    fleet.run_for(5);
+    let max_size = fleet.world.get_process(5).unwrap().core.get_retained_size() - 1;
+    // The oracle checks each eviction against the limit of the scenario.
+    fleet.world.scenario.retention.max_size = max_size;
+    fleet.world.deliver_event(5, Event::RetentionLimitChanged { max_size });
+    fleet.run_for(50);
+    assert_eq!(fleet.world.report.rebase_count, 0);
+    fleet.run_for(70);
+    let is_chained = |step| fleet.get_blob(5, step).unwrap().get_reference_id().is_some();
+    assert_eq!(
+        (fleet.world.report.rebase_count, [1, 5, 7].map(is_chained)),
+        (1, [true, false, true])
+    );
 }
 
 /// A chained payload takes 3 push intervals on the slow link, and the first of a chain 25.

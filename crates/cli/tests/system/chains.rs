@@ -260,8 +260,14 @@ fn a_chain_of_eight_links_is_rebased() {
 }
 
 #[test]
-fn links_beyond_the_retention_size_are_rebased_away() {
-    let run = Run::start(2, &[("MERGEMESH_RETENTION_PERCENT", "0")]);
+fn links_beyond_the_retention_size_are_rebased_away_and_new_ones_are_refused() {
+    let run = Run::start(3, &[]);
     run.push_steps(2);
+    let run = Run { variables: &[("MERGEMESH_RETENTION_PERCENT", "0")], ..run };
+    let run = run.restart_cluster(|_| {});
     run.wait_for_files(&[(1, None)]);
+    run.wait_for_step("chat", 1);
+    run.assert_refusal(run.cluster.get_admin_token(), 2, 1, "no disk space for another link");
+    push_body(&run.cluster, 0, PUSH, run.encode_step(2, None));
+    run.wait_for_files(&[(2, None)]);
 }

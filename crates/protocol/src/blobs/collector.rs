@@ -15,6 +15,7 @@ use super::{
     backfill_search::BackfillSearch,
     headroom::Headroom,
     hold::{BlobUsers, CollectorView, Hold},
+    link_space::Shortages,
     pins::{PinIndex, RollbackGaps},
     prefetch::Prefetch,
     rebases::Rebases,
@@ -49,6 +50,7 @@ pub(crate) struct Collector {
     are_pins_outdated: bool,
     pub(super) prefetch: Prefetch,
     pub(super) rebases: Rebases,
+    pub(super) shortages: Shortages,
     pub(super) backfill: Backfill,
     pub(super) backfill_search: BackfillSearch,
 }
@@ -86,6 +88,7 @@ impl Collector {
             are_pins_outdated: true,
             prefetch: Prefetch::default(),
             rebases: Rebases::default(),
+            shortages: Shortages::default(),
             backfill: Backfill::default(),
             backfill_search,
         }
@@ -273,7 +276,8 @@ impl Collector {
     }
 
     /// Notes that the blob has a new file, whose form may have another size.
-    pub fn observe_new_file(&mut self, pools: &Pools, payload_id: PayloadId) {
+    pub fn observe_new_file(&mut self, now: Duration, pools: &Pools, payload_id: PayloadId) {
+        self.shortages.observe_new_file(now);
         self.headroom.is_restoration_due |= pools.is_referenced(&payload_id);
         self.resized_ids.insert(payload_id);
         self.rebases.schedule_review();
@@ -313,7 +317,7 @@ impl Collector {
             }
         }
         self.requests.retain(|_, end_time| *end_time > now);
-        garbage.extend(self.evict_excess(context, view, 0));
+        garbage.extend(self.evict_excess(context, view, 0, false));
         self.save_ages(context);
         garbage
     }

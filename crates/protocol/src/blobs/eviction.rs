@@ -8,6 +8,7 @@ use mergemesh_types::{PayloadId, StoredBlob};
 use super::{
     Collector, DiskUsage,
     hold::{BlobUsers, CollectorView, Hold},
+    link_space::SpaceLimit,
     retention::Rank,
 };
 use crate::context::Context;
@@ -37,19 +38,24 @@ impl Collector {
         usage: DiskUsage,
     ) -> Vec<PayloadId> {
         let shortfall = self.record_disk_usage(view, usage);
+        let headroom = self.compute_headroom(view);
+        let may_rebase =
+            self.shortages.update_excess(view.now, SpaceLimit::Headroom, headroom, shortfall);
         if shortfall == 0 {
             return Vec::new();
         }
         self.update_pins(context, view);
-        self.evict_excess(context, view, shortfall)
+        self.evict_excess(context, view, shortfall, may_rebase)
     }
 
     /// Returns the blobs that have expired, exceed the size limit, or make up `shortfall` bytes.
+    /// `may_rebase` is whether `shortfall` justifies a rebase.
     pub(super) fn evict_excess(
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
         shortfall: u64,
+        mut may_rebase: bool,
     ) -> Vec<PayloadId> {
         let mut evicted = self.retention.list_expired(view.now);
         // Another pool may have used a blob since its entry was made, which restarts its period.
@@ -59,7 +65,15 @@ impl Collector {
         self.record_evictions(context, &evicted);
 
         self.update_sizes(view);
-        let excess_size = self.compute_excess_size(view).max(shortfall);
+        let (max_size, excess_size) = (self.config.max_size, self.compute_excess_size(view));
+        may_rebase &= shortfall > 0;
+        may_rebase |= self.shortages.update_excess(
+            view.now,
+            SpaceLimit::RetentionSize,
+            max_size,
+            excess_size,
+        );
+        let excess_size = excess_size.max(shortfall);
         let (mut excess, mut outdated_ids) = (Selection::default(), Vec::new());
         for (payload_id, blob) in self.retention.iter_in_eviction_order() {
             if excess.size >= excess_size || blob.rank >= Rank::Pin {
@@ -71,7 +85,7 @@ impl Collector {
                 excess.size += blob.size;
             }
         }
-        if excess_size > 0 && excess.payload_ids.is_empty() && outdated_ids.is_empty() {
+        if may_rebase && excess.payload_ids.is_empty() && outdated_ids.is_empty() {
             self.rebases.record_space_shortage();
         }
         outdated_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));

@@ -75,8 +75,16 @@ impl Collector {
 
     /// Returns how many more bytes of blobs fit beside the headroom.
     pub(super) fn compute_spare_size(&self, view: &CollectorView<impl BlobUsers>) -> u64 {
+        self.compute_spare_size_after_eviction(view, 0)
+    }
+
+    pub(super) fn compute_spare_size_after_eviction(
+        &self,
+        view: &CollectorView<impl BlobUsers>,
+        evicted_size: u64,
+    ) -> u64 {
         let Some((usage, held_size)) = self.headroom.measurement else { return u64::MAX };
         let needed_size = view.blobs.get_held_size() + self.compute_headroom(view);
-        usage.free_size.saturating_add(held_size).saturating_sub(needed_size)
+        usage.free_size.saturating_add(held_size + evicted_size).saturating_sub(needed_size)
     }
 }

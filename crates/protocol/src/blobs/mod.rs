@@ -14,6 +14,7 @@ mod durability;
 mod eviction;
 mod headroom;
 mod hold;
+mod link_space;
 mod pins;
 mod prefetch;
 mod rebases;

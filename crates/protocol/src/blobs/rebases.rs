@@ -4,6 +4,7 @@
 //! period causes none. The old file, and with it its links, stays until the new one is durable.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     iter::once,
     time::Duration,
@@ -73,7 +74,7 @@ impl Rebases {
 
 /// Returns the size of the blob and its links, and the largest of them. The latter estimates the blob's
 /// size after a rebase, since the oldest link is encoded against the base.
-fn measure_chain(blobs: &Blobs, blob: &StoredBlob) -> (u64, u64) {
+pub(super) fn measure_chain(blobs: &Blobs, blob: &StoredBlob) -> (u64, u64) {
     let sizes = once(*blob).chain(blobs.iter_links(blob)).map(|blob| blob.size);
     sizes.fold((0, 0), |(total, max), size| (total + size, size.max(max)))
 }
@@ -126,12 +127,12 @@ impl Collector {
         self.rebases.is_review_due
     }
 
-    /// Returns whether the links that only `file` keeps are larger than what a rebase would add to it.
-    fn frees_space(&self, view: &CollectorView<impl BlobUsers>, file: BlobFile) -> bool {
+    /// Returns by how much the links that only `file` keeps exceed what a rebase would add to it.
+    fn compute_freed_size(&self, view: &CollectorView<impl BlobUsers>, file: BlobFile) -> u64 {
         let (mut dependent_id, mut freed_size) = (file.get_payload_id(), file.blob.size);
         // Such a file is evicted itself.
         if self.find_hold(view, &dependent_id, |_| true) <= Some(Hold::Retention) {
-            return false;
+            return 0;
         }
         for link in view.blobs.iter_links(&file.blob) {
             let link_id = link.get_payload_id();
@@ -140,7 +141,7 @@ impl Collector {
             }
             (dependent_id, freed_size) = (link_id, freed_size + link.size);
         }
-        freed_size > measure_chain(view.blobs, &file.blob).1
+        freed_size.saturating_sub(measure_chain(view.blobs, &file.blob).1)
     }
 
     /// Lists the files to rebase, the most urgent first.
@@ -154,9 +155,15 @@ impl Collector {
                 false => (RebaseCause::RemovedReference, file),
             }
         }));
+        if self.rebases.lacks_space {
+            // Each rebase decodes a whole payload, so the one that frees the most goes first.
+            let files = view.blobs.iter_chained_files();
+            let mut gains = Vec::from_iter(files.map(|it| (self.compute_freed_size(view, it), it)));
+            gains.retain(|(freed_size, _)| *freed_size > 0);
+            gains.sort_by_key(|(freed_size, _)| Reverse(*freed_size));
+            rebases.extend(gains.into_iter().map(|(_, file)| (RebaseCause::Space, file)));
+        }
         for file in view.blobs.iter_chained_files() {
-            let frees_space = self.rebases.lacks_space && self.frees_space(view, file);
-            rebases.extend(frees_space.then_some((RebaseCause::Space, file)));
             rebases.extend(view.find_length_cause(&file.blob).map(|cause| (cause, file)));
         }
         rebases.sort_by_key(|(cause, _)| *cause);
@@ -189,6 +196,7 @@ impl Collector {
     }
 
     pub fn finish_rebase(&mut self, now: Duration, cause: RebaseCause, is_success: bool) {
+        self.shortages.observe_rebase(now);
         let state = &mut self.rebases;
         if let Some(file) = state.running.remove(&cause.is_urgent()).filter(|_| !is_success) {
             let (min_delay, max_delay) = REBASE_RETRY_DELAYS;

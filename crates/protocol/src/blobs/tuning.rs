@@ -72,6 +72,14 @@ pub const REBASE_LINK_COUNT: usize = 8;
 pub const CHAIN_SIZE_FACTOR: u64 = 4;
 /// Such a rebase waits this long, since a new form restarts the transfers of slower nodes.
 pub const LONG_CHAIN_DELAY: Duration = Duration::from_secs(15);
+/// A small shortage of space causes no rebase for this long, since a push against the base may end it.
+pub const SHORTAGE_DELAY: Duration = Duration::from_secs(60);
+/// A shortage is large above the exceeded limit divided by this.
+pub const LARGE_SHORTAGE_DIVISOR: u64 = 2;
+/// A burst has ended when no file has arrived for this long.
+pub const BURST_GAP: Duration = Duration::from_secs(5);
+/// The rebase for a small shortage waits at most this long for the end of a burst.
+pub const MAX_BURST_POSTPONEMENT: Duration = Duration::from_secs(20);
 /// The most links of a pushed payload. Pushes that outpace the rebases then start a new chain.
 pub const MAX_PUSHED_LINK_COUNT: usize = 16;
 /// The most links of a held file, which the codec's limit must cover. A longer chain waits for a rebase.

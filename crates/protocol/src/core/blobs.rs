@@ -46,7 +46,7 @@ impl Core {
         if let Some(other) = self.blobs.hold_file(context, file, is_durable, partial_file) {
             self.transfers.add_alternate_copy(other);
         }
-        self.collector.observe_new_file(self.records.get_pools(), payload_id);
+        self.collector.observe_new_file(context.now, self.records.get_pools(), payload_id);
         self.replication.observe_new_file(context.now, payload_id);
         self.transfers.finish_transfer(context, transfer_view!(self), file);
         self.update_held_binding(&file.blob);

@@ -18,6 +18,8 @@ pub enum ReferenceProblem {
     Unknown,
     #[error("its chain has the most links that a push may extend")]
     ChainTooLong,
+    #[error("this node has no disk space for another link of a chain")]
+    NoSpaceForLink,
 }
 
 impl Core {
@@ -47,10 +49,13 @@ impl Core {
         {
             return Err(ReferenceProblem::Unknown);
         }
-        self.blobs
-            .can_extend_chain(&reference_id)
-            .then_some(())
-            .ok_or(ReferenceProblem::ChainTooLong)
+        if !self.blobs.can_extend_chain(&reference_id) {
+            return Err(ReferenceProblem::ChainTooLong);
+        }
+        let has_space =
+            |file: &BlobFile| self.collector.has_space_for_link(collector_view!(self), &file.blob);
+        let file = self.blobs.get_file(&reference_id).filter(has_space);
+        file.map(drop).ok_or(ReferenceProblem::NoSpaceForLink)
     }
 
     /// Checks that the dependencies of an uploaded `blob` allow the node to hold and to spread it.
