@@ -24,6 +24,8 @@ same index, hold and wait. The rest is new:
 | What does a node without the links get? | A rebase on request; the links | The links. A rebase on request would let one slow node spend its peers' CPU, and give the fleet two forms of most payloads |
 | Where does a rebase get space? | A share of its own in the reserve; a loan | A loan of the next model's space, chunk by chunk. A share would idle on every disk. A merge may wait for that space until the links are deleted |
 
+A node without space for a link [refuses the reference](chains-on-a-full-disk.md).
+
 The size bound compares a chain with its largest file, since a node does not know the size of the rebased file before it has written it.
 
 Four hexadecimal hashes with their sizes need up to 332 bytes, and a file name has 255. So the payload, the base and the reference of a chained file are in base64.

@@ -365,7 +365,7 @@ fn run_training(max_size: u64, spare_size: Option<u64>) -> (u64, u64) {
 
 #[test]
 fn a_fleet_at_its_retention_limit_or_headroom_ends_chains_without_rebases() {
-    let limits = [(50_000_000, None), (u64::MAX, Some(10_000_000)), (u64::MAX, Some(30_000_000))];
+    let limits = [(50_000_000, None), (u64::MAX, Some(2_000_000)), (u64::MAX, Some(10_000_000))];
     let counts = limits.map(|(max_size, spare_size)| run_training(max_size, spare_size));
     let is_expected = |(rebase_count, chained_count)| rebase_count <= 4 && chained_count > 0;
     assert!(counts.into_iter().all(is_expected), "{counts:?}");
