@@ -37,6 +37,8 @@ pub(super) struct Deletion {
     /// The highest count of content records that a purge's entry node had.
     purged_record_count: Option<usize>,
     content_record_count: usize,
+    /// Whether an entry node has created a record that lists observed writes.
+    has_observing_record: bool,
     /// How many records of each live or inactive contribution the first entry node had.
     record_counts: BTreeMap<Tag, usize>,
     /// By contribution id, how many repeated records of its writes that node had.
@@ -93,7 +95,8 @@ fn count_records(ledger: &Ledger, tag: Tag) -> usize {
 }
 
 impl World {
-    pub(super) fn observe_deletion(&mut self, node: usize, pool_id: Hash, revision: u32) {
+    pub(super) fn observe_deletion(&mut self, node: usize, record: &mergemesh_crdt::Deletion) {
+        let (pool_id, revision) = (record.pool_id, record.revision);
         let Some(process) = &self.hosts[node].process else { return };
         let ledger = &process.observation.ledger;
         let record_counts =
@@ -107,20 +110,23 @@ impl World {
             purged_record_counts: BTreeMap::new(),
             purged_record_count: None,
             content_record_count: 0,
+            has_observing_record: false,
             record_counts,
             repeat_counts: (ledger.get_slots(&pool_id))
                 .map_or_else(BTreeMap::new, |slots| slots.get_repeat_counts().clone()),
         };
         let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new);
         deletion.observed.extend(Subject::list_content(ledger, pool_id));
+        deletion.has_observing_record |= !record.observed_prefixes.is_empty();
         deletion.observed_pins.push(ledger.pins.clone());
         let count = ledger.count_content_records(&pool_id);
         deletion.content_record_count = deletion.content_record_count.max(count);
     }
 
     /// A purge is a deletion whose observed writes have no retention period.
-    pub(super) fn observe_purge(&mut self, node: usize, pool_id: Hash, revision: u32) {
-        self.observe_deletion(node, pool_id, revision);
+    pub(super) fn observe_purge(&mut self, node: usize, record: &mergemesh_crdt::Deletion) {
+        self.observe_deletion(node, record);
+        let (pool_id, revision) = (record.pool_id, record.revision);
         let Some(process) = &self.hosts[node].process else { return };
         let ledger = &process.observation.ledger;
         let Some(deletion) = self.oracle.deletions.get_mut(&(pool_id, revision)) else { return };
@@ -297,7 +303,13 @@ impl World {
             if !ledger.is_pool_deleted(&pool_id) {
                 continue;
             }
-            let deletion = self.get_deletion(ledger, pool_id);
+            // A crash during its write may have left only the deletion's first record.
+            let lifecycle = ledger.get_lifecycle(&pool_id);
+            let deletion = self.get_deletion(ledger, pool_id).filter(|deletion| {
+                lifecycle.observing_revision == lifecycle.deleted_revision
+                    || lifecycle.get_purge_count() > 0
+                    || !deletion.has_observing_record
+            });
             let is_pool_observed = deletion.map(|it| it.content_record_count)
                 == Some(ledger.count_content_records(&pool_id));
             for subject in Subject::list_content(ledger, pool_id) {

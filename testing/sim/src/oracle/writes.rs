@@ -375,10 +375,10 @@ impl World {
         operation: &Operation,
     ) {
         if let Operation::SoftDeletePool(deletion) = operation {
-            self.observe_deletion(node, deletion.pool_id, deletion.revision);
+            self.observe_deletion(node, deletion);
         }
         if let Operation::PurgeObserved(Purge { deletion, .. }) = operation {
-            self.observe_purge(node, deletion.pool_id, deletion.revision);
+            self.observe_purge(node, deletion);
         }
         if let Operation::WriteSlots(part) = operation {
             for write in &part.writes {

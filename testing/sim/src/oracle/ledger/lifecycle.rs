@@ -8,6 +8,8 @@ pub(crate) struct Lifecycle {
     pub last_purge: Option<(u32, u32)>,
     /// The highest revision of a reversible deletion.
     pub deleted_revision: Option<u32>,
+    /// The highest revision of a deletion's record that lists observed writes. Its first lists none.
+    pub observing_revision: Option<u32>,
     /// The highest revision of a restore, which undoes the deletions up to that revision.
     pub restored_revision: Option<u32>,
     /// Whether the same name and recipe have a later generation, which implies a deletion.

@@ -151,6 +151,9 @@ impl Ledger {
                 let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
                 lifecycle.deleted_revision =
                     lifecycle.deleted_revision.max(Some(deletion.revision));
+                let revision =
+                    (!deletion.observed_prefixes.is_empty()).then_some(deletion.revision);
+                lifecycle.observing_revision = lifecycle.observing_revision.max(revision);
             }
             Some(Operation::PurgeObserved(Purge { deletion, sequence })) => {
                 let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
