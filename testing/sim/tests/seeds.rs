@@ -388,10 +388,17 @@ fn generate_scenario(seed: u64, is_sharing: bool) -> Scenario {
     scenario
 }
 
+/// A crash leaves only the first record of a deletion, which observes no write.
+#[test]
+fn a_deletion_without_its_list_of_writes_keeps_the_files_of_its_pool() {
+    let scenario = Scenario { has_annotations: false, ..generate_scenario(742_000_039, false) };
+    run_scenario(scenario, None).unwrap();
+}
+
 /// The README's known issues describe these.
 #[test]
 fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [(840_090, Check::Convergence), (742_000_039, Check::NoLeak)];
+    let cases = [(840_090, Check::Convergence)];
     cases.into_par_iter().for_each(|(seed, check)| {
         let mut scenario = Scenario { has_annotations: false, ..generate_scenario(seed, false) };
         scenario.faults.retain(|fault| *fault != Fault::Termination);
