@@ -32,6 +32,8 @@ up to 20 s for a gap between payloads. A write that lacks space starts a rebase 
 | A retained share of 6.4 GB | 16 | 0 | 32 |
 | 1.3 GB beside the headroom | 10 | 0 | 43 |
 
+On three real nodes with 4 MiB beside their headroom, 30 checkpoints caused 7 rebases on each node before, and none after (`full_disks_rebase_chained_checkpoints`).
+
 ## Cost
 
 A refused push is as large as a rebased file on every link, which delays its version. With enough space nothing is refused, but a slot's chain is still rebased for its length
