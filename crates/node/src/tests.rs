@@ -179,7 +179,7 @@ impl MergerHost for RecordingHost {
     fn is_contribution_obsolete(&self, _: &Hash, _: &Hash) -> bool {
         false
     }
-    fn find_cell(&self, _: &Identity) -> Option<Cell> {
+    fn find_cell(&self, _: &Identity, _: u64) -> Option<Cell> {
         None
     }
     fn get_first_base_hash(&self) -> Option<Hash> {
