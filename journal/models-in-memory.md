@@ -72,3 +72,7 @@ for peers stayed as it is. The likely difference is a snapshot of the sums that 
 
 A snapshot no longer counts. In a cell of more than 4, a first version that needs sums is shared whatever the estimate says, and that
 merge deletes the snapshot. A set that needs no sums fills no new memory, so the estimate still decides for it.
+
+## Later
+
+[Blocks that versions share](model-blocks.md) replaced the two files.
