@@ -16,7 +16,7 @@ use super::{
     Cell, StripeLayout, StripeQuery, StripeReply, StripeRequest,
     stripe::{Candidate, Content, Fetch, Stripe},
     tuning::{
-        FETCH_TIMEOUT, MAX_ASKED_COUNT, MAX_FETCH_SIZE, MIN_FALLBACK_DELAY, MIN_HEDGE_DELAY,
+        FETCH_TIMEOUT, MAX_ASKED_COUNT, MIN_FALLBACK_DELAY, MIN_FETCH_LIMIT, MIN_HEDGE_DELAY,
         MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, MIN_SUSPECT_LIMIT, OPEN_TIMEOUT, OWNER_COUNT,
         PATCH_SIZE_DIVISOR, STALL_TIMEOUT, STRAGGLER_DIVISOR,
     },
@@ -85,6 +85,8 @@ pub struct SharedMerge {
     fetch_time: Duration,
     fetched_size: u64,
     fetched_count: u32,
+    /// The bytes of patches that may be in flight or wait for a thread.
+    fetch_limit: u64,
 }
 
 impl SharedMerge {
@@ -101,6 +103,7 @@ impl SharedMerge {
             answer_time: now,
             is_straggler: false,
         });
+        let patch_size = layout.get_size(0) / PATCH_SIZE_DIVISOR;
         let rankings = cell.rank_members(layout.count_stripes());
         Self {
             layout,
@@ -118,6 +121,7 @@ impl SharedMerge {
             fetch_time: Duration::ZERO,
             fetched_size: 0,
             fetched_count: 0,
+            fetch_limit: MIN_FETCH_LIMIT.max(patch_size * u64::from(layout.count_stripes())),
         }
     }
 
@@ -228,7 +232,14 @@ impl SharedMerge {
                 |(stripe_index, needs_patch)| StripeQuery { stripe_index, needs_patch };
             let mut queries = Vec::from_iter(queries.into_iter().map(create_query));
             // An owner's link carries its patches while it computes the stripes that it only confirms.
-            queries.sort_by_key(|query| self.find_sender(query.stripe_index) != Some(member));
+            // The whole cell needs its own stripes, and perhaps only this node those of a replaced owner.
+            queries.sort_by_key(|&StripeQuery { stripe_index, .. }| {
+                let owners = self.stripes[stripe_index as usize].ranking.iter().take(OWNER_COUNT);
+                (
+                    self.find_sender(stripe_index) != Some(member),
+                    owners.copied().all(|it| it != member),
+                )
+            });
             (member, StripeRequest::Compute(queries))
         };
         queries.into_iter().map(create_request).collect()
@@ -393,7 +404,7 @@ impl SharedMerge {
             };
             stripe.candidates.iter().enumerate().filter(has_patch).count() as u64
         };
-        let max_count = MAX_FETCH_SIZE.div_ceil(size.max(1));
+        let max_count = self.fetch_limit.div_ceil(size.max(1));
         max_count.saturating_sub(self.stripes.iter().map(count_patches).sum())
     }
 

@@ -391,7 +391,7 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
                 merge.handle_reply(Duration::ZERO, member, &reply);
             }
         }
-        !merge.poll_requests(now).is_empty()
+        merge.poll_requests(now).iter().any(|(member, _)| *member == cell.get_own_index())
     };
     assert!(!has_fallback(Duration::ZERO, local_time / 2 + TICK));
     assert!(has_fallback(local_time, local_time / 2 + TICK));
@@ -485,6 +485,37 @@ fn the_first_requests_ask_each_owner_for_the_patches_of_the_first_half_of_its_st
     }
     patch_stripes.sort_unstable();
     assert_eq!(patch_stripes, Vec::from_iter(0..64));
+}
+
+#[test]
+fn the_first_requests_ask_for_every_patch_of_a_large_model() {
+    let (fleet, layout) = (create_fleet(&[16]), StripeLayout::new(4 * GB));
+    let cell = Cell::new(&fleet[0], fleet.iter(), 4 * GB);
+    let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO);
+    let count_patches = |(_, request)| match request {
+        StripeRequest::Compute(queries) => queries.iter().filter(|it| it.needs_patch).count(),
+        _ => 0,
+    };
+    let patch_count: usize =
+        merge.poll_requests(Duration::ZERO).into_iter().map(count_patches).sum();
+    assert_eq!(patch_count, layout.count_stripes() as usize);
+}
+
+#[test]
+fn an_owner_is_asked_for_its_own_stripes_before_those_of_a_suspect() {
+    let (fleet, layout) = (create_fleet(&[16]), StripeLayout::new(MODEL_SIZE));
+    let cell = Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE);
+    let (rankings, suspects) = (cell.rank_members(64), ["host3:1".into()].into());
+    let mut merge = SharedMerge::new(&cell, layout, &suspects, Duration::ZERO);
+    let mut replacement_count = 0;
+    for (member, request) in merge.poll_requests(Duration::ZERO) {
+        let StripeRequest::Compute(queries) = request else { panic!("{request:?}") };
+        let is_replacement =
+            |query: &&StripeQuery| !rankings[query.stripe_index as usize][..2].contains(&member);
+        assert!(queries.iter().is_sorted_by_key(|query| is_replacement(&query)), "{queries:?}");
+        replacement_count += queries.iter().filter(is_replacement).count();
+    }
+    assert_eq!(replacement_count, 8);
 }
 
 #[test]

@@ -56,10 +56,11 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node waits this long for its peers even if a local merge is faster. It covers new connections,
 /// the requests and the patches over a round trip of 200 ms.
 pub const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(2);
-/// Bounds the memory of patches that are in flight or wait for a thread.
-pub const MAX_FETCH_SIZE: u64 = 64 << 20;
-/// Until a patch has arrived, each counts as its stripe's size divided by this.
-pub const PATCH_SIZE_DIVISOR: u64 = 8;
+/// Patches that are in flight or wait for a thread may take this fraction of the model, so those of one
+/// write need one round trip. Until a patch has arrived, each counts as this fraction of its stripe.
+pub const PATCH_SIZE_DIVISOR: u64 = 16;
+/// They may always take this many bytes.
+pub const MIN_FETCH_LIMIT: u64 = 64 << 20;
 
 // The choice between a local and a shared merge
 
