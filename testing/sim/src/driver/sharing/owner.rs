@@ -146,23 +146,31 @@ impl World {
         });
         let process = self.hosts[node].process.as_ref()?;
         let cache = &process.pools[pool_id].sharing.owner.cache;
-        let find_missing = |session: &Session| {
-            let mut entries = session.job.contributions.iter().copied();
-            entries.find(|entry| process.get_file(entry.payload_hash).is_none())
-        };
+        // Most sessions have one set, so its missing payload and cached stripes are found once.
+        let mut sets = BTreeMap::new();
+        for (session, _) in &requests {
+            let (digest, mut entries) = (session.set_digest, session.job.contributions.iter());
+            sets.entry(digest).or_insert_with(|| {
+                let missing = entries.find(|entry| process.get_file(entry.payload_hash).is_none());
+                let cached = cache.range((digest, 0)..=(digest, u32::MAX)).map(|(key, _)| key.1);
+                (missing.copied(), Vec::from_iter(cached))
+            });
+        }
+        let find_missing = |session: &Session| sets[&session.set_digest].0;
         let is_futile = |(session, stripes): &&(Rc<Session>, VecDeque<StripeQuery>)| {
-            let is_cached = cache.contains_key(&(session.set_digest, stripes[0].stripe_index));
+            let is_cached = || cache.contains_key(&(session.set_digest, stripes[0].stripe_index));
             let is_obsolete = |id| process.core.is_contribution_obsolete(pool_id, &id);
             let is_expired = self.now > session.open_time + PAYLOAD_TIMEOUT;
             session.is_open.get()
                 && find_missing(session)
-                    .is_some_and(|it| is_expired || !is_cached && is_obsolete(it.contribution_id))
+                    .is_some_and(|it| is_expired || !is_cached() && is_obsolete(it.contribution_id))
         };
         let futile_sessions =
             Vec::from_iter(requests.iter().filter(is_futile).map(|it| it.0.clone()));
         let cached = requests.iter_mut().find_map(|(session, stripes)| {
+            let (_, indexes) = &sets[&session.set_digest];
             let is_cached =
-                |query: &StripeQuery| cache.contains_key(&(session.set_digest, query.stripe_index));
+                |query: &StripeQuery| indexes.binary_search(&query.stripe_index).is_ok();
             Some((session.clone(), stripes.remove(stripes.iter().position(is_cached)?)?))
         });
         let request = cached.or_else(|| {
