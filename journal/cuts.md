@@ -67,3 +67,4 @@ its end, promise 32 forbids every version. Without the exclusion, 1 of 150 seeds
   its wait for peers. A job now keeps half of the time of a local merge.
 - A proposer that resumed after a pause was its only reporter, and cut each missed payload as it arrived. Owners computed 6 sets for it alone, and 16 or 17 for
   14 writes. A write that only stragglers have ready now waits while they receive other payloads, up to the cut timeout. That gave 13 sets instead of 16.
+  That wait, and one for a cut's missing payload, broke promise 25. [Both are now pauses](version-latency.md#changes).
