@@ -55,8 +55,6 @@ The large patches, which have most of the bytes, could shrink by 13%. That is 0.
 A region is divided only while a member owns at most 500 MB of the model, as in `train`. So 150 nodes are 8 cells at 4 GB, and 2 at 16 GB. Small regions are still combined only up to 16 nodes,
 since a larger cell would send patches across borders. A report carries the model's size, so a proposer that has just started selects the same cell. An eighth of any cell may be suspects.
 
-SIMULATION
-
 ## What remains
 
 - **Bytes.** Patches are as large as the payloads, so a burst needs 2.2 times its floor on every link.
