@@ -99,20 +99,20 @@ impl RecordLog {
         create_state: impl FnOnce(SharedArchive, Option<S>) -> T,
         apply_records: impl FnMut(&mut T, Vec<Record>),
     ) -> io::Result<(Self, T)> {
-        let snapshot_bytes = std::fs::read(path.with_extension(snapshot::EXTENSION)).ok();
-        Self::replay_after(path, snapshot_bytes, create_state, apply_records)
+        let snapshot_file = File::open(path.with_extension(snapshot::EXTENSION)).ok();
+        Self::replay_after(path, snapshot_file, create_state, apply_records)
     }
 
     fn replay_after<S: DeserializeOwned, T>(
         path: &Path,
-        snapshot_bytes: Option<Vec<u8>>,
+        snapshot_file: Option<File>,
         create_state: impl FnOnce(SharedArchive, Option<S>) -> T,
         mut apply_records: impl FnMut(&mut T, Vec<Record>),
     ) -> io::Result<(Self, T)> {
         let read_log = || {
             let file = open_uncached_file(path)?;
             let restored =
-                snapshot_bytes.map(|bytes| snapshot::restore_snapshot(&file, bytes)).transpose();
+                snapshot_file.map(|it| snapshot::restore_snapshot(&file, it)).transpose();
             let restored = restored.inspect_err(
                 |error| tracing::info!(%error, "ignoring the snapshot of the records"),
             );
@@ -386,16 +386,16 @@ mod tests {
     fn a_start_uses_only_an_intact_snapshot_of_the_same_frames() {
         let directory = tempfile::tempdir().unwrap();
         let (mut log, records, reserve) = create_log(directory.path(), 5);
-        log.write_snapshot(&"state", &reserve).unwrap();
+        log.write_snapshot(&("state", &records[0]), &reserve).unwrap();
         log.append(&records[..1], &reserve).unwrap();
         let replay_log = || {
-            let create_state = |archive, snapshot: Option<String>| (archive, snapshot, 0);
+            let create_state = |archive, snapshot: Option<(String, Record)>| (archive, snapshot, 0);
             RecordLog::replay(&log.path, create_state, |state, part| state.2 += part.len()).unwrap()
         };
         let (mut reopened, (archive, snapshot, count)) = replay_log();
         assert_eq!(
-            (snapshot.as_deref(), count, &archive.read_record(4)),
-            (Some("state"), 1, &records[4])
+            (snapshot, count, &archive.read_record(4)),
+            (Some(("state".to_owned(), records[0].clone())), 1, &records[4])
         );
         assert!(verify_log(&mut reopened));
         let snapshot_path = log.path.with_extension(snapshot::EXTENSION);

@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufWriter, Write},
+    io::{self, BufReader, BufWriter, Read, Seek, Write},
     sync::LazyLock,
 };
 
@@ -53,20 +53,27 @@ impl Write for HashingWriter {
     }
 }
 
-/// Returns the archive and the state of the snapshot in `bytes`, and the scan of the frames that it covers.
+/// It reads the file twice, so that its bytes are not in memory beside the result.
+fn decode_file<T: DeserializeOwned>(mut file: File) -> io::Result<T> {
+    let size = file.metadata()?.len().saturating_sub(blake3::OUT_LEN as u64);
+    let (hash, mut checksum) =
+        (create_hasher()?.update_reader((&file).take(size))?.finalize(), [0; blake3::OUT_LEN]);
+    if file.read_exact(&mut checksum).is_err() || hash != checksum {
+        return Err(io::Error::other("it is damaged, or from another build"));
+    }
+    file.rewind()?;
+    // Only the few strings and records pass through it, and an untouched page takes no memory.
+    let mut scratch = vec![0; size as usize];
+    let decoded = postcard::from_io((BufReader::with_capacity(BUFFER_SIZE, file), &mut scratch));
+    decoded.map(|(value, _)| value).map_err(io::Error::other)
+}
+
+/// Returns the archive and the state of the snapshot in `file`, and the scan of the frames that it covers.
 pub(super) fn restore_snapshot<S: DeserializeOwned>(
     log_file: &File,
-    bytes: Vec<u8>,
+    file: File,
 ) -> io::Result<(LogArchive, S, Scan)> {
-    let hasher = &mut create_hasher()?;
-    let checked = bytes
-        .split_last_chunk()
-        .filter(|(content, sum)| hasher.update(content).finalize() == **sum);
-    let (content, _) =
-        checked.ok_or_else(|| io::Error::other("it is damaged, or from another build"))?;
-    let (prefix, archive, state): (Prefix, ArchiveSnapshot, S) =
-        postcard::from_bytes(content).map_err(io::Error::other)?;
-    drop(bytes);
+    let (prefix, archive, state): (Prefix, ArchiveSnapshot, S) = decode_file(file)?;
     let scan = scan_file(log_file, Scan::default(), prefix.end, drop)?;
     if scan.prefix != prefix {
         return Err(io::Error::other("the record log has other frames"));
