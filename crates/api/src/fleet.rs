@@ -44,6 +44,9 @@ pub struct FleetNode {
     #[serde(flatten)]
     pub identity: NodeIdentity,
     pub state: NodeState,
+    /// Whether the node runs with `--ephemeral`, and so counts as no replica.
+    #[serde(default)]
+    pub ephemeral: bool,
     /// The version that the node's `mergemesh --version` prints. Null if it is unknown.
     #[serde(default)]
     pub release: Option<String>,

@@ -15,6 +15,9 @@ pub struct NodeStatus {
     /// Whether the node has stored its fleet's finalization.
     #[serde(default)]
     pub finalized: bool,
+    /// Whether the node runs with `--ephemeral`, and so counts as no replica.
+    #[serde(default)]
+    pub ephemeral: bool,
     /// The addresses of the peers that the node has refused in the last 2 minutes for their release.
     #[serde(default)]
     pub outdated_peers: Vec<String>,

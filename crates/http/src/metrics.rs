@@ -198,6 +198,12 @@ impl Metrics {
                 "Other fleets with this cluster key that were recently refused",
                 status.foreign_fleets.len() as u64,
             ),
+            ("ephemeral", "1 if the node counts as no replica", status.ephemeral.into()),
+            (
+                "ephemeral_members",
+                "Those of the members that are ephemeral",
+                internals.ephemeral_member_count as u64,
+            ),
             ("records", "Stored records", status.record_count),
             (
                 "finalized",

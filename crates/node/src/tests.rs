@@ -267,6 +267,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         advertise: None,
         region: "region".to_owned(),
         seeds: Vec::new(),
+        is_ephemeral: false,
         is_whole_fleet_start: true,
         merge_threads: 1,
         io_threads: 1,

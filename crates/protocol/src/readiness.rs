@@ -18,6 +18,11 @@ pub enum NotReady {
          are gone for good or their /readyz says so, restart one node with --whole-fleet-start"
     )]
     NewInStoppedFleet,
+    #[error(
+        "this ephemeral node has reached no finalized fleet; check --seed, and give a new fleet its \
+         first write, or end an upgrade with `mergemesh fleet finalize`"
+    )]
+    NoFinalizedFleet,
     #[error("this node is fetching or merging the first version of a pool")]
     PublishingFirstVersions,
     #[error("this node is fetching or fsyncing the payloads that it lacked at its start")]

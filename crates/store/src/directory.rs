@@ -129,6 +129,11 @@ fn append_checksum(bytes: &[u8]) -> Vec<u8> {
 impl DataDirectory {
     /// Opens the directory and migrates its format, or creates it with a new node id.
     pub fn open(path: &Path) -> io::Result<Self> {
+        Self::open_with_default_id(path, Hash(rand::random()))
+    }
+
+    /// Like [`Self::open`]. A directory without a node id gets `default_id`.
+    pub fn open_with_default_id(path: &Path, default_id: Hash) -> io::Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let path = path.canonicalize()?;
         let lock = File::open(&path)?;
@@ -146,7 +151,7 @@ impl DataDirectory {
             Some(version) => directory.migrate_format(version)?,
             None => directory.initialize_format()?,
         }
-        directory.node_id = directory.load_node_id()?;
+        directory.node_id = directory.load_node_id(default_id)?;
         directory.create_subdirectories()?;
         // Models are recomputed, since a node catches up before it serves one.
         let models_path = directory.get_path("models");
@@ -182,14 +187,13 @@ impl DataDirectory {
         self.write_format(FORMAT_VERSION)
     }
 
-    fn load_node_id(&self) -> io::Result<Hash> {
+    fn load_node_id(&self, default_id: Hash) -> io::Result<Hash> {
         let stored = self.read_checked_file("node-id")?.and_then(|bytes| bytes.try_into().ok());
         if let Some(bytes) = stored {
             return Ok(Hash(bytes));
         }
-        let node_id = Hash(rand::random());
-        self.write_checked_file("node-id", &node_id.0)?;
-        Ok(node_id)
+        self.write_checked_file("node-id", &default_id.0)?;
+        Ok(default_id)
     }
 
     pub fn get_node_id(&self) -> Hash {

@@ -6,6 +6,7 @@ mod contribution;
 mod contribution_set;
 pub mod defects;
 mod hash;
+mod node_id;
 mod payload;
 mod policy;
 mod version_slots;
@@ -22,6 +23,7 @@ pub use blob::{
 pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
 pub use contribution_set::{ContributionSet, SetDifference};
 pub use hash::{Hash, ParseHashError};
+pub use node_id::{create_ephemeral_node_id, is_ephemeral_node_id};
 pub use payload::{BlobRef, PayloadId, UploadKey};
 pub use policy::{Norm, NormError, Policy};
 pub use version_slots::{SlotAssignment, SlotPrefix, VersionSlots};

@@ -129,7 +129,7 @@ impl World {
     /// it, and does so after the faults have ended.
     pub(crate) fn is_waiting_for_operator(&self, node: usize) -> bool {
         let members = &self.hosts[node].disk.members;
-        let is_declared = self.hosts[node].start_count == 1;
+        let is_declared = self.hosts[node].start_count == 1 && !self.is_ephemeral(node);
         !self.faults.has_ended
             && !is_declared
             && !self.iter_fleet_cores(node).any(Core::is_caught_up)
@@ -139,22 +139,24 @@ impl World {
 
     fn iter_fleet_cores(&self, node: usize) -> impl Iterator<Item = &Core> {
         let processes = self.iter_processes();
-        let peers = processes.filter(move |(peer, _)| !self.are_in_separate_fleets(node, *peer));
+        let peers = processes.filter(move |(peer, _)| {
+            !self.are_in_separate_fleets(node, *peer) && !self.is_ephemeral(*peer)
+        });
         peers.map(|(_, process)| &process.core)
     }
 
-    /// Returns `None` if the host at `address` is destroyed, or not in the fleet of `node`.
+    /// Returns `None` if the host at `address` is destroyed, ephemeral, or not in the fleet of `node`.
     fn find_surviving_node_id(&self, node: usize, address: &str) -> Option<Hash> {
         let peer = self.find_node(address).filter(|it| !self.are_in_separate_fleets(node, *it))?;
         let host = &self.hosts[peer];
-        (!host.is_destroyed).then_some(host.disk.node_id)
+        (!host.is_destroyed && !self.is_ephemeral(peer)).then_some(host.disk.node_id)
     }
 
     /// Acts as the operator whom `/readyz` tells that most of the known nodes are gone for good, or
     /// the last that remembered the fleet. Each separate fleet has a cold start of its own.
     pub(crate) fn declare_start_of_shrunken_fleet(&mut self) {
         let mut first_nodes = vec![0];
-        for node in self.list_nodes() {
+        for node in self.list_persistent_nodes() {
             if first_nodes.iter().all(|first| self.are_in_separate_fleets(*first, node)) {
                 first_nodes.push(node);
             }
@@ -178,15 +180,20 @@ impl World {
             find_node_id(address).is_some()
                 && self.find_node(address).is_some_and(|it| self.hosts[it].disk.members.len() <= 1)
         };
-        let remaining = members.iter().filter(|member| !is_replaced(&member.identity.address));
+        let remaining = members.iter().filter(|member| {
+            !is_replaced(&member.identity.address) && !member.identity.is_ephemeral()
+        });
         let known_ids = remaining.map(|it| it.identity.node_id).chain(running_ids.iter().copied());
         2 * running_ids.len() <= BTreeSet::from_iter(known_ids).len()
     }
 
     /// Returns whether only the operator can end the cold start of the fleet of `node`.
     fn needs_declared_start(&self, node: usize) -> bool {
-        let destroyed_count = self.hosts.iter().filter(|host| host.is_destroyed).count();
-        let remaining = self.list_nodes().filter(|peer| !self.hosts[*peer].is_destroyed);
+        let destroyed_count = self.hosts[self.list_persistent_nodes()]
+            .iter()
+            .filter(|host| host.is_destroyed)
+            .count();
+        let remaining = self.list_persistent_nodes().filter(|peer| !self.hosts[*peer].is_destroyed);
         let node_ids =
             BTreeSet::from_iter(remaining.clone().map(|peer| self.hosts[peer].disk.node_id));
         let has_only_new_nodes = self
@@ -223,9 +230,14 @@ fn merge_directories(directories: &[&[Arc<Member>]]) -> Vec<Arc<Member>> {
 
 /// A directory may list only some hosts, as in a fleet's first seconds, and clones count as one node.
 /// A member counts if it runs, or if its address has a node that the directory does not list. A
-/// superseded entry is no member.
+/// superseded or ephemeral entry does not count.
 fn lacks_majority(members: &[Arc<Member>], find_node_id: impl Fn(&str) -> Option<Hash>) -> bool {
-    let identities = || members.iter().filter(|it| !it.is_superseded).map(|it| &it.identity);
+    let identities = || {
+        members
+            .iter()
+            .filter(|it| !it.is_superseded && !it.identity.is_ephemeral())
+            .map(|it| &it.identity)
+    };
     let known_ids = BTreeSet::from_iter(identities().map(|it| it.node_id));
     let running_ids = BTreeSet::from_iter(identities().filter_map(|it| find_node_id(&it.address)));
     let counted = identities().filter(|it| {

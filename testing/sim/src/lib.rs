@@ -28,6 +28,8 @@ mod cold_start;
 mod control_plane;
 mod disk;
 mod driver;
+#[cfg(test)]
+mod ephemeral_tests;
 mod faults;
 mod fleet;
 #[cfg(test)]

@@ -87,6 +87,9 @@ struct Overrides {
     /// Chain most pushes, with payloads that are large enough for that
     #[arg(long)]
     chains: bool,
+    /// Make some nodes ephemeral, whether or not the seed does
+    #[arg(long)]
+    ephemeral: bool,
     /// Add a deliberate bug, which the oracle must report
     #[arg(long)]
     defect: Option<Defect>,
@@ -99,6 +102,7 @@ impl Overrides {
             None => Scenario::generate_from_seed(seed),
         };
         let scenario = if self.chains { scenario.with_chains() } else { scenario };
+        let scenario = if self.ephemeral { scenario.with_ephemeral_nodes() } else { scenario };
         let faults = self.faults.clone().unwrap_or(scenario.faults);
         let sharing = self.sharing.then(|| Sharing::generate_from_seed(seed, scenario.merge_time));
         Scenario { faults, sharing: sharing.or(scenario.sharing), defect: self.defect, ..scenario }

@@ -40,14 +40,18 @@ impl World {
             }
         }
         hashes.retain(|hash| {
-            self.hosts.iter().filter(|host| host.disk.has_intact_copy(*hash)).count() >= copy_count
+            self.hosts[self.list_persistent_nodes()]
+                .iter()
+                .filter(|host| host.disk.has_intact_copy(*hash))
+                .count()
+                >= copy_count
         });
         hashes
     }
 
     fn replace_node(&mut self, node: usize) -> Result<(), Violation> {
         self.stop_process(node, false);
-        let disk = Disk::new(Hash(self.rng.random()));
+        let disk = Disk::new(self.scenario.create_node_id(node, Hash(self.rng.random())));
         self.damage_disk(node, |world| world.hosts[node].disk = disk);
         self.start_process(node);
         let deadline = self.now + READINESS_TIMEOUT;

@@ -26,7 +26,7 @@ fn start_fleet(seed: u64, node_count: usize, region_count: usize) -> (World, Has
 }
 
 impl World {
-    fn push_through_node(&mut self, node: usize, pool_id: Hash, size: u64) -> Hash {
+    pub fn push_through_node(&mut self, node: usize, pool_id: Hash, size: u64) -> Hash {
         let payload = BlobRef { hash: Hash(self.rng.random()), size };
         let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 };
         self.workload.acks.clear();
@@ -34,7 +34,7 @@ impl World {
         payload.hash
     }
 
-    fn wait_for_ack(&mut self) {
+    pub fn wait_for_ack(&mut self) {
         let deadline = self.now + GRACE_PERIOD;
         while self.workload.acks.is_empty() {
             assert!(self.now < deadline, "the push is not acknowledged");
@@ -42,7 +42,7 @@ impl World {
         }
     }
 
-    fn list_durable_holders(&self, payload_hash: Hash) -> Vec<usize> {
+    pub fn list_durable_holders(&self, payload_hash: Hash) -> Vec<usize> {
         let is_holder = |node: &usize| {
             self.hosts[*node].disk.iter_copies(payload_hash).any(|file| file.is_durable())
         };
@@ -50,7 +50,11 @@ impl World {
     }
 
     /// Starts the handovers at once, and calls `stop_node` at the end of each. Returns the longest duration.
-    fn terminate_nodes(&mut self, nodes: &[usize], stop_node: fn(&mut Self, usize)) -> Duration {
+    pub fn terminate_nodes(
+        &mut self,
+        nodes: &[usize],
+        stop_node: fn(&mut Self, usize),
+    ) -> Duration {
         self.observe_disturbance();
         nodes.iter().for_each(|node| self.deliver_event(*node, Event::HandoverStarted));
         let start_time = self.now;
@@ -75,7 +79,7 @@ impl World {
         counts.map(|counts| (counts.record_count, counts.payload_count)).collect()
     }
 
-    fn set_download_rates(&mut self, nodes: Range<usize>, rate: f64) {
+    pub fn set_download_rates(&mut self, nodes: Range<usize>, rate: f64) {
         self.network.interfaces[nodes]
             .iter_mut()
             .for_each(|interface| interface.download_rate = rate);

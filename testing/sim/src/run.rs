@@ -179,6 +179,12 @@ impl World {
         if self.scenario.is_scale_test {
             self.start_scale_test()?;
         } else {
+            if self.list_persistent_nodes() != self.list_nodes() {
+                self.list_persistent_nodes().for_each(|node| self.start_process(node));
+                self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_readiness)?;
+                self.create_pool_everywhere("founding")?;
+                self.observe_disturbance();
+            }
             for node in self.list_nodes() {
                 let delay = self.draw_duration(0.001..2.0);
                 self.schedule_task(delay, move |world| world.start_process(node));
@@ -249,6 +255,9 @@ impl World {
         let (pool_id, PoolDefinition { name, recipe, .. }) =
             (definition.compute_pool_id(), definition);
         let node = self.draw_node();
+        // An ephemeral node joins only after the first write.
+        let node =
+            if self.hosts[node].start_count == 0 && self.is_ephemeral(node) { 0 } else { node };
 
         self.send_request(
             node,

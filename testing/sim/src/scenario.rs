@@ -2,8 +2,8 @@
 
 use std::{ops::Range, time::Duration};
 
-use mergemesh_protocol::RetentionConfig;
-use mergemesh_types::CHUNK_SIZE;
+use mergemesh_protocol::{REPLICA_COUNT, RetentionConfig};
+use mergemesh_types::{CHUNK_SIZE, Hash, create_ephemeral_node_id};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 
 use crate::Fault;
@@ -20,6 +20,8 @@ pub struct Scenario {
     pub has_uneven_regions: bool,
     /// The first `seed_count` nodes are every node's `--seed`.
     pub seed_count: usize,
+    /// See [`Self::count_persistent_nodes`].
+    pub ephemeral_share: f64,
 
     /// Each node's upload and download rates are drawn from this range, in bytes per second.
     pub link_rates: Range<f64>,
@@ -130,6 +132,8 @@ pub enum Defect {
     DeleteWrongFile,
     /// Gives a cloned directory's node a different id on the wire.
     DisguiseClone,
+    /// Starts the ephemeral nodes as persistent ones.
+    DisguiseEphemeralNodes,
     /// Stops publishing after a process's first few versions.
     StopPublishing,
     /// Makes the model hash depend on the node.
@@ -268,6 +272,11 @@ impl Scenario {
             region_count: rng.random_range(1..=node_count.min(4)),
             has_uneven_regions: false,
             seed_count: rng.random_range(1..=3),
+            ephemeral_share: match seed % 11 {
+                9 => 0.4,
+                10 => 0.8,
+                _ => 0.0,
+            },
             link_rates: min_rate..min_rate * choose_option(rng, &[1.1, 4.0, 30.0]),
             segment_size: 256 << 10,
             is_decoding: true,
@@ -303,6 +312,27 @@ impl Scenario {
         }
     }
 
+    /// The nodes from this index on are ephemeral. They need a fleet that its first write finalizes.
+    pub fn count_persistent_nodes(&self) -> usize {
+        let is_finalized = self.history_size == 0 && !self.has_upgrade;
+        let share = if is_finalized { self.ephemeral_share } else { 0.0 };
+        let ephemeral_count = (self.node_count as f64 * share) as usize;
+        (self.node_count - ephemeral_count).max(REPLICA_COUNT).min(self.node_count)
+    }
+
+    pub(crate) fn create_node_id(&self, node: usize, random_id: Hash) -> Hash {
+        let is_disguised = self.defect == Some(Defect::DisguiseEphemeralNodes);
+        match node < self.count_persistent_nodes() || is_disguised {
+            true => random_id,
+            false => create_ephemeral_node_id(random_id),
+        }
+    }
+
+    pub fn with_ephemeral_nodes(self) -> Self {
+        let ephemeral_share = [0.4, 0.8][(self.seed % 2) as usize];
+        Self { ephemeral_share, history_size: 0, has_upgrade: false, ..self }
+    }
+
     /// Chains most pushes, with payloads that are large enough for that, and many replacements.
     /// In half of the seeds, they are also large enough for a binding.
     pub fn with_chains(self) -> Self {
@@ -324,6 +354,7 @@ impl Scenario {
             region_count: node_count.min(4),
             has_uneven_regions: false,
             seed_count: 1,
+            ephemeral_share: 0.0,
             link_rates: 35e6..120e6,
             segment_size: 256 << 10,
             is_decoding: node_count <= 200,

@@ -107,7 +107,7 @@ impl World {
             address: format!("node{node}").into(),
             region: regions[network.get_region(node)].clone(),
             seed_nodes: 0..scenario.seed_count,
-            disk: Disk::new(Hash(rng.random())),
+            disk: Disk::new(scenario.create_node_id(node, Hash(rng.random()))),
             process: None,
             start_count: 0,
             is_powered: true,
@@ -140,6 +140,14 @@ impl World {
 
     pub fn list_nodes(&self) -> Range<usize> {
         0..self.hosts.len()
+    }
+
+    pub fn list_persistent_nodes(&self) -> Range<usize> {
+        0..self.scenario.count_persistent_nodes()
+    }
+
+    pub fn is_ephemeral(&self, node: usize) -> bool {
+        !self.list_persistent_nodes().contains(&node)
     }
 
     pub fn find_node(&self, address: &str) -> Option<usize> {

@@ -207,6 +207,7 @@ async fn show_status(client: &Client, output: Output) -> Result<()> {
         "region" => status.region,
         "release" => status.release.as_deref().unwrap_or("unknown"),
         "finalized" => status.finalized,
+        "ephemeral" => status.ephemeral,
         "ready" => status.ready,
         "members" => status.member_count,
         "records" => status.record_count,

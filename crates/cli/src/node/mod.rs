@@ -162,6 +162,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
         region,
         seeds: seeds.map(|text| parse_host_and_port("--seed", text)).collect::<Result<_>>()?,
         is_whole_fleet_start,
+        is_ephemeral: settings.ephemeral == Some(true),
         io_threads: get_io_thread_count(settings),
         merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
         max_bandwidth: settings.max_bandwidth.as_deref().map(parse_bandwidth).transpose()?,

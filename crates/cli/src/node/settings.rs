@@ -47,6 +47,11 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
     #[serde(alias = "seeds")]
     pub seed: Vec<String>,
+    /// For autoscaled and preemptible machines: the node serves, but counts as no replica, copies no
+    /// retained files, and leaves the fleet at SIGTERM. It is fixed when --data-dir is created
+    #[arg(long, env = "MERGEMESH_EPHEMERAL", value_name = "BOOL", num_args = 0..=1)]
+    #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    pub ephemeral: Option<bool>,
     /// Threads that compute merges [default: the core count]
     #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
     pub merge_threads: Option<NonZeroUsize>,
@@ -141,6 +146,7 @@ impl NodeSettings {
             advertise: self.advertise.or(file.advertise),
             region: self.region.or(file.region),
             seed: if self.seed.is_empty() { file.seed } else { self.seed },
+            ephemeral: self.ephemeral.or(file.ephemeral),
             merge_threads: self.merge_threads.or(file.merge_threads),
             memory_limit: self.memory_limit.or(file.memory_limit),
             merge_memory: self.merge_memory.or(file.merge_memory),

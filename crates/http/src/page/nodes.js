@@ -21,6 +21,7 @@ const IDENTITY_COLUMNS = [
   ),
   defineColumn("Region", (node) => node.region),
   defineColumn("Node id", (node) => createHash(node.node_id)),
+  defineColumn("Role", (node) => (node.ephemeral ? "ephemeral" : "persistent")),
   defineColumn("Release", (node) => node.release ?? "unknown"),
   defineColumn("State", (node) => node.stateText),
 ];

@@ -51,8 +51,9 @@ impl Node {
     /// refuses, since the client would then send its stale view to another node.
     pub async fn refresh_heads(&self) -> Result<(), ApiError> {
         check_caught_up(&self.read_state().core)?;
-        self.refresh_with_answers(REPLICA_COUNT - 1).await.map_err(|outcome| {
-            let available_count = outcome.answer_count + 1;
+        let own_count = self.0.identity.count_own_replicas();
+        self.refresh_with_answers(REPLICA_COUNT - own_count).await.map_err(|outcome| {
+            let available_count = outcome.answer_count + own_count;
             if outcome.lacks_space {
                 let message = "this node's disk is full, so it cannot store its peers' records; nothing was changed";
                 ApiError::new(ErrorCode::DiskFull, message)

@@ -7,6 +7,7 @@ use mergemesh_api::TokenClaims;
 use mergemesh_protocol::Identity;
 use mergemesh_quota::Account;
 use mergemesh_store::DataDirectory;
+use mergemesh_types::{Hash, create_ephemeral_node_id, is_ephemeral_node_id};
 
 use super::{
     channels::reads::RetractionCache, contributions::lineage::DownloadedVersions,
@@ -45,6 +46,20 @@ pub(super) struct ClientRequest {
     pub start_time: Instant,
 }
 
+/// The fleet relies on a persistent node's copies, and has never checked an ephemeral node's.
+fn open_directory_for_role(config: &NodeConfig) -> Result<DataDirectory> {
+    let random_id = Hash(rand::random());
+    let default_id =
+        if config.is_ephemeral { create_ephemeral_node_id(random_id) } else { random_id };
+    let directory = DataDirectory::open_with_default_id(&config.data_directory, default_id)?;
+    ensure!(
+        is_ephemeral_node_id(&directory.get_node_id()) == config.is_ephemeral,
+        "it was created {} --ephemeral, which a node cannot change; keep that setting, or use an empty directory",
+        if config.is_ephemeral { "without" } else { "with" }
+    );
+    Ok(directory)
+}
+
 impl Node {
     /// Opens the data directory and starts the node on the current runtime. It returns before the
     /// node has caught up.
@@ -62,7 +77,7 @@ impl Node {
             "--advertise {address} is a wildcard; it must give the HOST:PORT that peers dial"
         );
         let open_data_directory = || {
-            let directory = DataDirectory::open(&config.data_directory)?;
+            let directory = open_directory_for_role(&config)?;
             merger::delete_incomplete_snapshots(&directory)?;
             let (disk, record_log, records, mut restored) = open_disk(directory)?;
             disk.directory.bind_cluster_key(

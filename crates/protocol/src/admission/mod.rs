@@ -6,6 +6,8 @@
 //! | Empty | Of a fleet | Is admitted if the seeds let this node adopt that fleet. Its other links then close |
 //! | Of a fleet | Empty | Waits until the peer has adopted this fleet |
 //! | Of a fleet | Of a fleet | Is admitted if either has an id, or most of the members, that the other names, and else raises an alarm |
+//!
+//! A link with an ephemeral node waits until the fleet is finalized, since the previous release would count that node.
 
 mod foreign_fleets;
 mod seeds;
@@ -237,12 +239,17 @@ impl Admission {
     ) -> Option<Decision> {
         let PendingLink { peer, dialed_address, .. } = self.pending_links.get(&link)?;
         let is_empty = records.get_fleet_identity().is_empty();
+        let awaits_finalization = (peer.is_ephemeral() || peers.get_identity().is_ephemeral())
+            && !hello.identity.is_identified()
+            && !records.get_fleet_identity().is_identified();
         let Some(fleet_id) = hello.identity.get_fleet_id() else {
             let address = dialed_address.as_ref().unwrap_or(&peer.address);
             self.seeds.record_status(address, SeedStatus::Empty);
-            return is_empty.then_some(Decision::Admit);
+            return (is_empty && !awaits_finalization).then_some(Decision::Admit);
         };
-        if find_shared_id(peers, records, hello).is_some() {
+        if awaits_finalization {
+            return None;
+        } else if find_shared_id(peers, records, hello).is_some() {
             return Some(Decision::Admit);
         } else if !is_empty {
             // Only a reply shows that the peer has none of this node's ids either.

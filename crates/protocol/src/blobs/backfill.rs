@@ -3,6 +3,7 @@
 //!
 //! The records name every blob that was ever removed, so only the peers know which still exist. A
 //! copy continues the peer's period. The node is not ready until each copy is durable.
+//! An ephemeral node copies nothing, so its list says nothing about the fleet.
 
 use std::{
     cmp::Reverse,
@@ -74,6 +75,11 @@ impl Collector {
         matches!(self.backfill, Backfill::Complete)
     }
 
+    /// Ends the listing without a copy.
+    pub fn skip_backfill(&mut self, view: &CollectorView<impl BlobUsers>) {
+        self.start_fetching(view, Vec::new());
+    }
+
     /// Repeats the backfill if this node lacks a blob that may still be retained at `unix_ms`.
     pub fn restart_backfill(&mut self, view: &CollectorView<impl BlobUsers>, unix_ms: u64) {
         let is_missing = |id: &PayloadId| !view.blobs.is_held(id);
@@ -128,7 +134,7 @@ impl Collector {
 
     pub fn observe_links(&mut self, links: &Links) {
         if let Backfill::Listing { had_peer, .. } = &mut self.backfill {
-            *had_peer |= links.iter().any(|(_, state)| state.is_peer_caught_up());
+            *had_peer |= links.iter().any(|(_, state)| state.can_peer_be_replica());
         }
     }
 
@@ -149,7 +155,7 @@ impl Collector {
         let now = context.now;
         let awaits_catch_ups = now < *start_time.get_or_insert(now) + PEER_CATCH_UP_TIMEOUT;
         let mut is_waiting = self.pins.has_any_readable_manifest(view.blobs);
-        for (&link, state) in links.iter().filter(|(_, state)| !state.is_quiet(now)) {
+        for (&link, state) in links.iter_persistent().filter(|(_, state)| !state.is_quiet(now)) {
             if !state.is_peer_caught_up() {
                 is_waiting |= awaits_catch_ups;
             } else if let Some(request) = requests.entry(link).or_insert(Some(Default::default())) {
@@ -168,7 +174,9 @@ impl Collector {
         } else if matches!(self.backfill_search, BackfillSearch::NotStarted) {
             // A peer that is silent or still catching up may be the only survivor of its fleet.
             let has_unasked_members = has_unlinked_members
-                || links.iter().any(|(link, _)| !matches!(requests.get(link), Some(None)));
+                || links
+                    .iter_persistent()
+                    .any(|(link, _)| !matches!(requests.get(link), Some(None)));
             let is_unlisted = |id: &PayloadId| {
                 has_unasked_members && !entries.contains_key(id) && !view.blobs.is_held(id)
             };

@@ -27,6 +27,10 @@ impl Core {
         } else if self.refuses_previous_release() {
             self.refuse_outdated_link(link, &peer);
             dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
+        } else if self.get_identity().is_ephemeral() {
+            // The fleet may not be finalized, so the peer must not be stopped.
+            self.close_link(link);
+            dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
         } else {
             self.context.has_seen_previous_release = true;
             self.admit_link(link, peer, dialed_address);

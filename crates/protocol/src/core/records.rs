@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, Hash, is_ephemeral_node_id};
 
 use super::Core;
 use crate::{
@@ -164,8 +164,9 @@ impl Core {
     /// Returns the outcome of the refreshes that started after `previous_probe_number`.
     pub fn get_refresh_outcome(&self, previous_probe_number: u64) -> RefreshOutcome {
         let answered_ids = self.anti_entropy.list_answered_ids(&self.peers, previous_probe_number);
-        let has_enough_answers =
-            answered_ids.len() + 1 >= REPLICA_COUNT || self.covers_every_write(&answered_ids);
+        let has_enough_answers = answered_ids.len() + self.get_identity().count_own_replicas()
+            >= REPLICA_COUNT
+            || self.covers_every_write(&answered_ids);
         RefreshOutcome {
             answer_count: answered_ids.len(),
             is_conclusive: has_enough_answers
@@ -178,24 +179,23 @@ impl Core {
     }
 
     /// Returns whether each acknowledged write has a replica among this node and `answered_ids`.
-    /// That needs a peer, since a node that is cut off does not learn of new members.
+    /// That needs a persistent peer, since a node that is cut off does not learn of new members.
     pub fn covers_every_write(&self, answered_ids: &BTreeSet<Hash>) -> bool {
-        answered_ids.iter().any(|node_id| *node_id != self.peers.get_identity().node_id)
-            && self.peers.get_membership().count_silent_nodes(answered_ids) < REPLICA_COUNT
+        answered_ids.iter().any(|node_id| {
+            *node_id != self.peers.get_identity().node_id && !is_ephemeral_node_id(node_id)
+        }) && self.peers.get_membership().count_silent_nodes(answered_ids) < REPLICA_COUNT
     }
 
     fn advance_refreshes(&mut self) {
-        for refresh in self.refreshes.take_finished(
-            self.context.now,
-            self.peers.get_links(),
-            &self.anti_entropy,
-        ) {
+        for refresh in
+            self.refreshes.take_finished(self.context.now, &self.peers, &self.anti_entropy)
+        {
             let request_id = refresh.request_id;
             match refresh.purpose {
                 RefreshPurpose::Read => {
                     self.context.emit_effect(Effect::RefreshFinished { request_id })
                 }
-                RefreshPurpose::Write => self.resume_write(request_id, refresh.answer_count),
+                RefreshPurpose::Write => self.resume_write(request_id, refresh.available_count),
             }
         }
     }
@@ -205,9 +205,8 @@ impl Core {
         self.records.limit_cache();
         self.anti_entropy.abort_late_sessions(now);
         self.advance_anti_entropy();
-        for _ in 0..self.refreshes.take_dial_count(now, self.peers.get_links(), &self.anti_entropy)
-        {
-            self.peers.dial_random_member(&mut self.context, &MemberFilter::Live);
+        for _ in 0..self.refreshes.take_dial_count(now, &self.peers, &self.anti_entropy) {
+            self.peers.dial_random_member(&mut self.context, &MemberFilter::Persistent);
         }
         if self.admission.is_adoption_deferred(&self.records, now) {
             return;

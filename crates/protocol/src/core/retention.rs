@@ -30,11 +30,16 @@ impl Core {
         self.collector.observe_links(self.peers.get_links());
         if !self.collector.is_backfill_complete() && self.may_prefetch() {
             let view = collector_view!(self);
+            if self.peers.get_identity().is_ephemeral() {
+                return self.collector.skip_backfill(view);
+            }
             let (links, members) = (self.peers.get_links(), self.peers.get_membership());
             // The members include this node.
-            let has_unlinked_members =
-                members.iter_members().filter(|(.., is_live)| *is_live).count()
-                    > links.iter().count() + 1;
+            let has_unlinked_members = members
+                .iter_members()
+                .filter(|(_, it, is_live)| *is_live && !it.is_ephemeral())
+                .count()
+                > links.iter_persistent().count() + 1;
             let query = self.collector.advance_listing(
                 &mut self.context,
                 view,

@@ -37,6 +37,13 @@ impl Core {
         self.peers.get_membership().count_members()
     }
 
+    /// Returns how many of [`Self::count_members`] are ephemeral.
+    pub fn count_ephemeral_members(&self) -> usize {
+        let members = self.peers.get_membership().iter_live_entries().map(|(_, it)| &it.identity);
+        let node_ids = members.filter(|it| it.is_ephemeral()).map(|it| it.node_id);
+        std::collections::BTreeSet::from_iter(node_ids).len()
+    }
+
     /// Iterates over one member for each address, with whether it is believed to be up.
     pub fn iter_members(&self) -> impl Iterator<Item = (&Identity, bool)> {
         self.peers.get_membership().iter_members().map(|(_, identity, is_live)| (identity, is_live))
@@ -107,6 +114,10 @@ impl Core {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         self.records.get_backlog().check_readiness()?;
         self.records.get_slow_stores().check_readiness()?;
+        if self.get_identity().is_ephemeral() && !self.records.get_fleet_identity().is_identified()
+        {
+            return Err(NotReady::NoFinalizedFleet);
+        }
         self.catch_up.check_readiness(self.context.now, &self.peers)?;
         if !self.publishers.has_published_initial_pools() {
             Err(NotReady::PublishingFirstVersions)

@@ -39,12 +39,12 @@ impl Core {
         }
     }
 
-    pub(super) fn resume_write(&mut self, write_id: RequestId, answer_count: usize) {
+    pub(super) fn resume_write(&mut self, write_id: RequestId, available_count: usize) {
         let output = self.coordinator.resume_write(
             &mut self.context,
             write_view!(self),
             write_id,
-            answer_count,
+            available_count,
         );
         self.route_write_output(write_id, output);
     }
@@ -113,7 +113,7 @@ impl Core {
     ) {
         if let Err(status) = self.leases.check_prepare(write_view!(self), blobs) {
             return self.end_lease(key, status);
-        } else if self.replication.declines_lease(key.0) {
+        } else if self.replication.declines_lease(self.get_identity(), key.0) {
             return self.end_lease(key, ReplicaStatus::Failed);
         }
         self.leases.handle_prepare(&mut self.context, key, poll_ms, blobs);

@@ -21,9 +21,16 @@ pub(super) struct Target {
 pub(super) struct Region {
     pub live_keys: Vec<u64>,
     pub down_keys: Vec<u64>,
+    /// How many of `live_keys` are of ephemeral members.
+    pub ephemeral_count: usize,
 }
 
 impl Region {
+    /// Counts the live members that are not ephemeral.
+    pub fn count_persistent_members(&self) -> usize {
+        self.live_keys.len() - self.ephemeral_count
+    }
+
     fn get_keys(&mut self, is_live: bool) -> &mut Vec<u64> {
         if is_live { &mut self.live_keys } else { &mut self.down_keys }
     }
@@ -50,6 +57,11 @@ impl DialTable {
         &self.regions
     }
 
+    /// Counts the live members that are ephemeral.
+    pub fn count_ephemeral_members(&self) -> usize {
+        self.regions.values().map(|region| region.ephemeral_count).sum()
+    }
+
     pub fn count_targets(&self) -> usize {
         self.targets.len()
     }
@@ -61,6 +73,7 @@ impl DialTable {
     pub fn insert_target(&mut self, key: u64, member: Arc<Member>, is_live: bool) {
         self.remove_target(key);
         let region = self.regions.entry(member.identity.region.clone()).or_default();
+        region.ephemeral_count += usize::from(is_live && member.identity.is_ephemeral());
         let keys = region.get_keys(is_live);
         self.targets.insert(key, Target { member, is_live, region_index: keys.len() as u32 });
         keys.push(key);
@@ -71,6 +84,7 @@ impl DialTable {
             return;
         };
         let Some(region) = self.regions.get_mut(&member.identity.region) else { return };
+        region.ephemeral_count -= usize::from(is_live && member.identity.is_ephemeral());
         let keys = region.get_keys(is_live);
         keys.swap_remove(region_index as usize);
         if let Some(moved_key) = keys.get(region_index as usize) {
@@ -119,7 +133,7 @@ mod tests {
                 table.insert_target(key, Arc::new(Member::new(identity, incarnation)), is_live);
             }
             let mut actual = BTreeMap::new();
-            for (name, Region { live_keys, down_keys }) in table.get_regions() {
+            for (name, Region { live_keys, down_keys, .. }) in table.get_regions() {
                 assert!(live_keys.len() + down_keys.len() > 0);
                 for (keys, is_live) in [(live_keys, true), (down_keys, false)] {
                     for &key in keys {

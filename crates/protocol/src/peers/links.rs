@@ -56,6 +56,14 @@ impl Link {
         self.is_peer_caught_up
     }
 
+    pub fn is_peer_persistent(&self) -> bool {
+        !self.peer.is_ephemeral()
+    }
+
+    pub fn can_peer_be_replica(&self) -> bool {
+        self.is_peer_caught_up && self.is_peer_persistent()
+    }
+
     /// Returns whether the peer receives payloads more slowly than its neighbors, so that others should
     /// be preferred.
     pub fn is_peer_slow(&self) -> bool {
@@ -106,6 +114,11 @@ impl Links {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&LinkId, &Link)> + Clone {
         self.open.iter()
+    }
+
+    /// Iterates over the links whose peers are not ephemeral.
+    pub fn iter_persistent(&self) -> impl Iterator<Item = (&LinkId, &Link)> + Clone {
+        self.open.iter().filter(|(_, link)| link.is_peer_persistent())
     }
 
     pub fn get_link(&self, link: LinkId) -> Option<&Link> {

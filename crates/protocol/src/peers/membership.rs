@@ -72,8 +72,10 @@ pub(crate) struct Membership {
     next_save: Duration,
 }
 
+/// Counts the node ids that count toward a majority.
 fn count_node_ids<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
-    BTreeSet::from_iter(members.map(|member| member.identity.node_id)).len()
+    let persistent = members.filter(|member| !member.identity.is_ephemeral());
+    BTreeSet::from_iter(persistent.map(|member| member.identity.node_id)).len()
 }
 
 impl Membership {
@@ -106,6 +108,7 @@ impl Membership {
             if member.has_stopped
                 && member.remembered_count.is_none()
                 && !member.is_superseded
+                && !member.has_left_fleet()
                 && member.identity.node_id != identity.node_id
             {
                 Arc::make_mut(&mut member).has_stopped = false;
@@ -304,6 +307,11 @@ impl Membership {
         entries.map(|(_, entry)| &*entry.member)
     }
 
+    /// Iterates over those of [`Self::iter_entries`] that are not ephemeral.
+    pub fn iter_persistent_entries(&self) -> impl Iterator<Item = &Member> {
+        self.iter_entries().filter(|member| !member.identity.is_ephemeral())
+    }
+
     /// Iterates over those of [`Self::iter_entries`] that are not known to be down, with their address keys.
     pub fn iter_live_entries(&self) -> impl Iterator<Item = (u64, &Member)> {
         let entries = self.directory.iter_entries().filter(|(_, entry)| entry.state == State::Live);
@@ -336,9 +344,9 @@ impl Membership {
         BTreeSet::from_iter(node_ids).len() - self.count_members()
     }
 
-    /// Counts the other node ids that are not in `answered_ids`, whether they are marked down or not.
+    /// Counts the other persistent node ids that are not in `answered_ids`, whether they are marked down or not.
     pub fn count_silent_nodes(&self, answered_ids: &BTreeSet<Hash>) -> usize {
-        let node_ids = self.iter_entries().map(|member| member.identity.node_id);
+        let node_ids = self.iter_persistent_entries().map(|member| member.identity.node_id);
         let silent =
             node_ids.filter(|id| *id != self.identity.node_id && !answered_ids.contains(id));
         silent.collect::<BTreeSet<_>>().len()
@@ -392,9 +400,9 @@ impl Membership {
         self.find_dial_target(address).map(|member| member.incarnation)
     }
 
-    pub fn has_live_member_outside(&self, region: &str) -> bool {
+    pub fn has_possible_replica_outside(&self, region: &str) -> bool {
         let mut regions = self.get_dial_table().get_regions().iter();
-        regions.any(|(name, other)| **name != *region && !other.live_keys.is_empty())
+        regions.any(|(name, other)| **name != *region && other.count_persistent_members() > 0)
     }
 
     /// Omits the members that have stopped, whose member counts a sample cannot carry.

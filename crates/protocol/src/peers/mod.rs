@@ -89,14 +89,14 @@ impl Peers {
         self.links.get_silence_start(self.overlay.get_predecessor_key(self.get_own_key()), now)
     }
 
-    /// Returns the last time at which two other nodes that can be replicas had been heard.
+    /// Returns the last time at which enough other nodes for a write's replicas had been heard.
     pub fn get_quorum_contact(&self) -> Duration {
-        self.reachability.get_quorum_contact(&self.links, self.get_identity().node_id)
+        self.reachability.get_quorum_contact(&self.links, self.get_identity())
     }
 
-    /// Returns how long this node has run without hearing from two possible replicas.
+    /// Returns how long this node has run without hearing from enough possible replicas.
     pub fn get_quorum_silence(&self) -> Duration {
-        self.reachability.get_quorum_silence(&self.links, self.get_identity().node_id)
+        self.reachability.get_quorum_silence(&self.links, self.get_identity())
     }
 
     /// Returns whether no other region answers, although it has members that are not marked down.
@@ -290,7 +290,7 @@ impl Peers {
     /// Spreads changes of the members and dials the neighbors. Returns the links to close.
     pub fn update_overlay(&mut self, context: &mut Context, tick_delay: Duration) -> Vec<LinkId> {
         if self.reachability.handle_tick(context.now, tick_delay, &self.membership, &self.links) {
-            let filter = MemberFilter::LiveOutsideRegion(self.get_identity().region.clone());
+            let filter = MemberFilter::PersistentOutsideRegion(self.get_identity().region.clone());
             (0..REMOTE_PROBE_COUNT).for_each(|_| self.dial_random_member(context, &filter));
         }
         self.membership.handle_tick(context, &self.links);

@@ -79,7 +79,10 @@ struct DialFailure {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum MemberFilter {
     Live,
-    LiveOutsideRegion(Arc<str>),
+    /// These three match only live members that are not ephemeral.
+    Persistent,
+    PersistentOutsideRegion(Arc<str>),
+    PersistentExceptNodeIds(BTreeSet<Hash>),
     LiveExceptNodeIds(BTreeSet<Hash>),
     NodeIds(BTreeSet<Hash>),
     Down,
@@ -87,9 +90,14 @@ pub(crate) enum MemberFilter {
 
 impl MemberFilter {
     fn matches_member(&self, identity: &Identity, is_live: bool) -> bool {
+        let is_persistent = is_live && !identity.is_ephemeral();
         match self {
             Self::Live => is_live,
-            Self::LiveOutsideRegion(region) => is_live && identity.region != *region,
+            Self::Persistent => is_persistent,
+            Self::PersistentOutsideRegion(region) => is_persistent && identity.region != *region,
+            Self::PersistentExceptNodeIds(node_ids) => {
+                is_persistent && !node_ids.contains(&identity.node_id)
+            }
             Self::LiveExceptNodeIds(node_ids) => is_live && !node_ids.contains(&identity.node_id),
             Self::NodeIds(node_ids) => node_ids.contains(&identity.node_id),
             Self::Down => !is_live,
@@ -106,22 +114,28 @@ fn measure_distance(left: u64, right: u64) -> u64 {
 ///
 /// Each member of the other regions needs links into this one for its writes, so a small region accepts
 /// more. The factor of two allows for members that have failed, and for uneven distances between keys.
+/// A persistent node also accepts its share of the links that ephemeral members need to replicas.
 pub(super) fn compute_inbound_limit(membership: &Membership, is_remote_region: bool) -> usize {
     let regions = membership.get_dial_table().get_regions();
     let local_count = regions[&membership.identity.region].live_keys.len();
     let live_count: usize = regions.values().map(|region| region.live_keys.len()).sum();
     let dialer_count = if is_remote_region { live_count - local_count } else { 0 };
+    let persistent_count = regions[&membership.identity.region].count_persistent_members();
+    let replica_link_count =
+        2 * REPLICA_COUNT * membership.get_dial_table().count_ephemeral_members();
     MAX_INBOUND_LINKS.max(2 * MIN_REMOTE_LINKS * dialer_count / local_count.max(1))
+        + membership.identity.count_own_replicas() * replica_link_count / persistent_count.max(1)
 }
 
-/// Lists the node ids of this node and of the peers of all links but `excluded_links`.
+/// Lists the persistent node ids among this node and the peers of all links but `excluded_links`.
 fn list_reached_ids(
     membership: &Membership,
     links: &Links,
     excluded_links: &[LinkId],
 ) -> BTreeSet<Hash> {
     let included = links.open.iter().filter(|(id, _)| !excluded_links.contains(id));
-    included.map(|(_, link)| link.peer.node_id).chain([membership.identity.node_id]).collect()
+    let identities = included.map(|(_, link)| &link.peer).chain([&membership.identity]);
+    identities.filter(|it| !it.is_ephemeral()).map(|it| it.node_id).collect()
 }
 
 impl Overlay {
@@ -364,6 +378,7 @@ impl Overlay {
         let cursor = self.quorum_cursor.unwrap_or(membership.own_key);
         let mut members = Vec::from_iter(membership.iter_members().filter(|(key, identity, _)| {
             *key != membership.own_key
+                && !identity.is_ephemeral()
                 && !node_ids.contains(&identity.node_id)
                 && !self.dialing.contains_key(&identity.address)
         }));
@@ -426,6 +441,35 @@ impl Overlay {
             for _ in 0..links_per_region {
                 self.add_nearest_neighbor(membership, &mut neighbors, &region.live_keys, |key| {
                     measure_distance(key, own_key)
+                });
+            }
+        }
+        if membership.get_dial_table().count_ephemeral_members() > 0 {
+            neighbors.extend(self.select_persistent_neighbors(membership));
+        }
+        neighbors
+    }
+
+    /// The other neighbors may all be ephemeral. These give each node the replicas of its writes, and
+    /// connect the persistent nodes with each other, which a cold start and a second region need.
+    fn select_persistent_neighbors(&self, membership: &Membership) -> BTreeSet<Arc<str>> {
+        let (table, own_key) = (membership.get_dial_table(), membership.own_key);
+        let (own_region, mut neighbors) = (&membership.identity.region, BTreeSet::new());
+        let local_count = table.get_regions()[own_region].count_persistent_members();
+        let (earlier, later): (Vec<_>, Vec<_>) = (table.get_regions().iter())
+            .filter(|(name, region)| *name == own_region || region.count_persistent_members() > 0)
+            .partition(|(name, _)| *name < own_region);
+        for (name, region) in later.into_iter().chain(earlier).take(1 + MAX_REMOTE_REGIONS) {
+            let is_persistent =
+                |key: &u64| table.get_member(*key).is_some_and(|it| !it.identity.is_ephemeral());
+            let keys = Vec::from_iter(region.live_keys.iter().copied().filter(is_persistent));
+            let link_count = match name == own_region {
+                true => REPLICA_COUNT,
+                false => REPLICA_COUNT.saturating_sub(local_count).max(1),
+            };
+            for _ in 0..link_count {
+                self.add_nearest_neighbor(membership, &mut neighbors, &keys, |key| {
+                    key.wrapping_sub(own_key)
                 });
             }
         }
@@ -555,7 +599,7 @@ impl Overlay {
         // Probing the nearest key restores the overlay's link as soon as the path works.
         for region in unlinked_regions.into_iter().sample(&mut context.rng, MAX_REMOTE_REGIONS) {
             let (table, own_key) = (membership.get_dial_table(), membership.own_key);
-            let Region { live_keys, down_keys } = &table.get_regions()[&region];
+            let Region { live_keys, down_keys, .. } = &table.get_regions()[&region];
             let keys = live_keys.iter().chain(down_keys);
             let nearest = keys.min_by_key(|key| measure_distance(**key, own_key));
             if let Some(address) = nearest.map(|key| table.get_address(*key).clone()) {

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use mergemesh_types::Hash;
-
 use super::{
     links::Links,
     membership::Membership,
     tuning::{REMOTE_PROBE_TIMEOUT, REMOTE_SILENCE_TIMEOUT},
 };
+use crate::{Identity, REPLICA_COUNT};
 
 #[derive(Default)]
 pub(super) struct Reachability {
@@ -17,7 +16,7 @@ pub(super) struct Reachability {
     remote_contact: Duration,
     /// When other regions were dialed because of their silence since `remote_contact`.
     remote_probe_time: Option<Duration>,
-    /// As of the last tick, the last time at which two possible replicas had been heard.
+    /// As of the last tick, the last time at which enough possible replicas had been heard.
     quorum_contact: Duration,
 }
 
@@ -33,40 +32,44 @@ impl Reachability {
     ) -> bool {
         self.last_tick = now;
         self.quorum_contact += tick_delay;
-        self.quorum_contact = self.get_quorum_contact(links, membership.identity.node_id).min(now);
+        self.quorum_contact = self.get_quorum_contact(links, &membership.identity).min(now);
         self.remote_contact += tick_delay;
-        self.remote_contact = if membership.has_live_member_outside(&membership.identity.region) {
-            self.get_remote_contact(links).min(now)
-        } else {
-            now
-        };
+        self.remote_contact =
+            if membership.has_possible_replica_outside(&membership.identity.region) {
+                self.get_remote_contact(links).min(now)
+            } else {
+                now
+            };
         let is_silent = now >= self.remote_contact + REMOTE_SILENCE_TIMEOUT;
         let must_probe = is_silent && self.remote_probe_time.is_none();
         self.remote_probe_time = is_silent.then(|| self.remote_probe_time.unwrap_or(now));
         must_probe
     }
 
-    /// Returns the last time at which two other nodes that can be replicas had been heard.
-    pub fn get_quorum_contact(&self, links: &Links, own_id: Hash) -> Duration {
-        let find_latest = |excluded_id| {
-            let links = links.open.values().filter(|link| {
-                link.is_peer_caught_up && ![own_id, excluded_id].contains(&link.peer.node_id)
+    /// Returns the last time at which enough other nodes for a write's replicas had been heard.
+    pub fn get_quorum_contact(&self, links: &Links, own: &Identity) -> Duration {
+        let (mut counted_ids, mut contact) = ([own.node_id; REPLICA_COUNT], Duration::ZERO);
+        for index in own.count_own_replicas()..REPLICA_COUNT {
+            let links = (links.open.values()).filter(|link| {
+                link.can_peer_be_replica() && !counted_ids.contains(&link.peer.node_id)
             });
-            links.max_by_key(|link| link.last_received)
-        };
-        let latest = find_latest(own_id);
-        let second = latest.and_then(|link| find_latest(link.peer.node_id));
-        second.map_or(Duration::ZERO, |link| link.last_received).max(self.quorum_contact)
+            let Some(latest) = links.max_by_key(|link| link.last_received) else {
+                return self.quorum_contact;
+            };
+            (counted_ids[index], contact) = (latest.peer.node_id, latest.last_received);
+        }
+        contact.max(self.quorum_contact)
     }
 
     fn get_remote_contact(&self, links: &Links) -> Duration {
-        let links = links.open.values().filter(|link| link.is_remote_region);
+        let links =
+            links.open.values().filter(|link| link.is_remote_region && link.is_peer_persistent());
         links.map(|link| link.last_received).fold(self.remote_contact, Duration::max)
     }
 
     /// The silence counts until the last tick, which discounts this node's own stalls.
-    pub fn get_quorum_silence(&self, links: &Links, own_id: Hash) -> Duration {
-        self.last_tick.saturating_sub(self.get_quorum_contact(links, own_id))
+    pub fn get_quorum_silence(&self, links: &Links, own: &Identity) -> Duration {
+        self.last_tick.saturating_sub(self.get_quorum_contact(links, own))
     }
 
     pub fn is_region_isolated(&self, links: &Links, now: Duration) -> bool {

@@ -1,4 +1,7 @@
 //! The wait for anti-entropy after a start, since the disk may be old.
+//!
+//! Only persistent nodes are evidence. An ephemeral node takes no part in a cold start: it waits for a
+//! persistent peer that has caught up, and only relays that such a node exists.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -19,8 +22,9 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct CatchUp {
     is_complete: bool,
+    is_ephemeral: bool,
     is_whole_fleet_start: bool,
-    /// The nodes whose records this node has stored since its start.
+    /// The persistent nodes whose records this node has stored since its start.
     synced_nodes: BTreeSet<Hash>,
     has_synced_with_caught_up_node: bool,
     /// When `synced_nodes` became large enough.
@@ -47,7 +51,8 @@ fn list_starting_ids<'a>(links: impl Iterator<Item = &'a Link>) -> Vec<u64> {
 
 impl CatchUp {
     pub fn new(peers: &Peers) -> Self {
-        Self { cold_start: ColdStart::new(peers), ..Self::default() }
+        let is_ephemeral = peers.get_identity().is_ephemeral();
+        Self { cold_start: ColdStart::new(peers), is_ephemeral, ..Self::default() }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -60,7 +65,7 @@ impl CatchUp {
 
     /// Returns whether this node has heard of no node that has caught up, itself included.
     fn is_cold_start(&self, now: Duration) -> bool {
-        !self.is_complete && now >= self.caught_up_report_expiry
+        !self.is_complete && !self.is_ephemeral && now >= self.caught_up_report_expiry
     }
 
     fn needs_majority(&self, now: Duration) -> bool {
@@ -110,7 +115,11 @@ impl CatchUp {
             let mut known_ids = self.synced_nodes.clone();
             known_ids.insert(peers.get_identity().node_id);
             // After the loss of a large fleet, almost every other member is dead.
-            let member_ids = peers.get_membership().iter_members().map(|member| member.1.node_id);
+            let member_ids = peers
+                .get_membership()
+                .iter_members()
+                .filter(|member| !member.1.is_ephemeral())
+                .map(|member| member.1.node_id);
             let heard_ids = BTreeSet::from_iter(member_ids.filter(|node_id| {
                 self.cold_start.has_heard_node(*node_id) && !known_ids.contains(node_id)
             }));
@@ -118,7 +127,7 @@ impl CatchUp {
             self.was_last_dial_heard = !self.was_last_dial_heard && !heard_ids.is_empty();
             Some(CatchUpOutput::Dial(match self.was_last_dial_heard {
                 true => MemberFilter::NodeIds(heard_ids),
-                false => MemberFilter::LiveExceptNodeIds(known_ids),
+                false => MemberFilter::PersistentExceptNodeIds(known_ids),
             }))
         } else {
             None
@@ -135,6 +144,8 @@ impl CatchUp {
             let coverage = anti_entropy.get_coverage(*id);
             if coverage.probe_number == 0 || link.is_peer_caught_up() && !coverage.was_caught_up {
                 are_all_links_synced = false;
+                continue;
+            } else if !link.is_peer_persistent() {
                 continue;
             }
             // A clone of this node is no further replica, but its records are as good as any.
@@ -177,13 +188,15 @@ impl CatchUp {
         let is_new_cluster = record_count == 0 && wait >= NEW_FLEET_DELAY;
         let has_synced_with_all =
             peers.get_membership().iter_members().all(|(key, identity, _)| {
-                key == peers.get_own_key() || self.synced_nodes.contains(&identity.node_id)
+                key == peers.get_own_key()
+                    || identity.is_ephemeral()
+                    || self.synced_nodes.contains(&identity.node_id)
             });
         is_cold_start && (has_timed_out || has_asked_all && (is_new_cluster || has_synced_with_all))
     }
 
     pub fn get_caught_up_age_ms(&self, now: Duration) -> Option<u32> {
-        if self.is_complete {
+        if self.is_complete && !self.is_ephemeral {
             return Some(0);
         }
         let validity = self.caught_up_report_expiry.checked_sub(now)?;

@@ -130,16 +130,19 @@ impl ColdStart {
         is_due
     }
 
-    /// Fails unless more than half of the directory's nodes run. Those that are marked down count too,
+    /// Fails unless more than half of the directory's persistent nodes run. Those that are marked down count too,
     /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
     /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
     pub fn check_majority(&self, membership: &Membership) -> Result<(), NotReady> {
         // A node that was heard may have stopped since.
-        let live = membership.iter_live_entries().map(|(key, it)| (key, it.identity.node_id));
+        let live = membership
+            .iter_live_entries()
+            .filter(|(_, it)| !it.identity.is_ephemeral())
+            .map(|(key, it)| (key, it.identity.node_id));
         let running = Vec::from_iter(live.filter(|(_, node_id)| self.has_heard_node(*node_id)));
         let running_ids = BTreeSet::from_iter(running.iter().map(|(_, node_id)| node_id));
         let is_running = |member: &Member| running_ids.contains(&member.identity.node_id);
-        check_running_count(membership.iter_entries(), is_running)?;
+        check_running_count(membership.iter_persistent_entries(), is_running)?;
         let remembered = membership.get_remembered_members();
         let remembered_ids = BTreeSet::from_iter(remembered.iter().map(|it| it.identity.node_id));
         let new_nodes = running.iter().filter(|(_, node_id)| !remembered_ids.contains(node_id));
@@ -151,12 +154,15 @@ impl ColdStart {
                     || self.remembering_ids.contains(&compute_withdrawal(member))
             };
             // An outdated peer may belong to a fleet of any size, until this release runs at its address.
-            let are_all_new =
-                membership.iter_entries().all(is_new) && self.outdated_keys.is_subset(&new_keys);
+            let are_all_new = membership.iter_persistent_entries().all(is_new)
+                && self.outdated_keys.is_subset(&new_keys);
             return are_all_new.then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
         // A removed node that has started again lacks the later writes, so it must not add to a majority.
-        let members = remembered.iter().map(|it| &**it).filter(|it| !membership.is_removed(it));
+        let members = remembered
+            .iter()
+            .map(|it| &**it)
+            .filter(|it| !membership.is_removed(it) && !it.identity.is_ephemeral());
         // A member whose address has a new node is gone, and so cannot be a part of a later fleet.
         let is_replaced =
             |member: &Member| new_keys.contains(&hash_address(&member.identity.address));

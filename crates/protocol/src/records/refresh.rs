@@ -41,14 +41,14 @@ struct Refresh {
 pub(crate) struct FinishedRefresh {
     pub request_id: RequestId,
     pub purpose: RefreshPurpose,
-    /// The peers whose records this node has stored.
-    pub answer_count: usize,
+    /// The persistent nodes whose records this node has stored, itself included.
+    pub available_count: usize,
 }
 
 /// What the peers' answers to a refresh show.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RefreshOutcome {
-    /// The other node ids whose records this node has stored.
+    /// The other persistent node ids whose records this node has stored.
     pub answer_count: usize,
     /// Whether the stored records may stand for those of the reachable fleet.
     pub is_conclusive: bool,
@@ -57,9 +57,9 @@ pub struct RefreshOutcome {
 }
 
 impl AntiEntropy {
-    /// Returns the other node ids whose records, as of a probe after `previous_probe_number`, are stored.
+    /// Returns the other persistent node ids whose records, as of a probe after `previous_probe_number`, are stored.
     pub fn list_answered_ids(&self, peers: &Peers, previous_probe_number: u64) -> BTreeSet<Hash> {
-        let links = peers.get_links().iter();
+        let links = peers.get_links().iter_persistent();
         let answered =
             links.filter(|(id, _)| self.get_coverage(**id).probe_number > previous_probe_number);
         let node_ids = answered.map(|(_, link)| link.get_peer().node_id);
@@ -75,10 +75,13 @@ impl AntiEntropy {
         })
     }
 
-    /// Counts the peers whose records, as of a probe after `previous_probe_number`, are stored.
-    fn count_answers(&self, links: &Links, previous_probe_number: u64) -> usize {
-        let coverages = links.iter().map(|(link, _)| self.get_coverage(*link));
+    /// Counts the persistent nodes whose records, as of a probe after `previous_probe_number`, are
+    /// stored. It includes this node.
+    fn count_available_nodes(&self, peers: &Peers, previous_probe_number: u64) -> usize {
+        let coverages =
+            peers.get_links().iter_persistent().map(|(link, _)| self.get_coverage(*link));
         coverages.filter(|coverage| coverage.probe_number > previous_probe_number).count()
+            + peers.get_identity().count_own_replicas()
     }
 }
 
@@ -103,12 +106,12 @@ impl Refreshes {
     pub fn take_dial_count(
         &mut self,
         now: Duration,
-        links: &Links,
+        peers: &Peers,
         anti_entropy: &AntiEntropy,
     ) -> usize {
         let lacks_quorum = |refresh: &Refresh| {
             now >= refresh.start_time + REFRESH_DIAL_DELAY
-                && anti_entropy.count_answers(links, refresh.previous_probe_number) + 1
+                && anti_entropy.count_available_nodes(peers, refresh.previous_probe_number)
                     < REPLICA_COUNT
         };
         if now < self.next_dial || !self.pending.iter().any(lacks_quorum) {
@@ -122,23 +125,26 @@ impl Refreshes {
     pub fn take_finished(
         &mut self,
         now: Duration,
-        links: &Links,
+        peers: &Peers,
         anti_entropy: &AntiEntropy,
     ) -> Vec<FinishedRefresh> {
         let mut finished = Vec::new();
         self.pending.retain(
             |&Refresh { request_id, purpose, previous_probe_number, start_time }| {
-                let answer_count = anti_entropy.count_answers(links, previous_probe_number);
+                let available_count =
+                    anti_entropy.count_available_nodes(peers, previous_probe_number);
+                let has_silent_peer = (peers.get_links().iter()).any(|(link, _)| {
+                    anti_entropy.get_coverage(*link).probe_number <= previous_probe_number
+                });
                 // A write with too few answers would be refused, although peers may only be slow or unlinked.
                 let lacks_quorum =
-                    purpose == RefreshPurpose::Write && answer_count + 1 < REPLICA_COUNT;
+                    purpose == RefreshPurpose::Write && available_count < REPLICA_COUNT;
                 let timeout = if lacks_quorum { MAX_REFRESH_TIMEOUT } else { REFRESH_TIMEOUT };
-                let is_pending = (lacks_quorum || answer_count < links.iter().len())
-                    && now < start_time + timeout;
+                let is_pending = (lacks_quorum || has_silent_peer) && now < start_time + timeout;
                 finished.extend((!is_pending).then_some(FinishedRefresh {
                     request_id,
                     purpose,
-                    answer_count,
+                    available_count,
                 }));
                 is_pending
             },

@@ -138,7 +138,7 @@ fn the_catch_up_needs_two_other_nodes_and_asks_for_a_link_to_a_further_one() {
     anti_entropy.compare_record_roots(context, &records, LinkId(1), &create_summary(&records, 1));
     let known_ids = [0, 1].map(|index| create_identity(index).node_id).into();
     let output = catch_up.handle_tick(Duration::ZERO, &create_peers(&[1]), &anti_entropy, 0);
-    assert_eq!(output, Some(CatchUpOutput::Dial(MemberFilter::LiveExceptNodeIds(known_ids))));
+    assert_eq!(output, Some(CatchUpOutput::Dial(MemberFilter::PersistentExceptNodeIds(known_ids))));
 
     let peers = create_peers(&[1, 2, 3]);
     anti_entropy.compare_record_roots(context, &records, LinkId(2), &create_summary(&records, 2));
@@ -166,12 +166,12 @@ fn a_refresh_counts_only_later_answers_and_a_write_waits_longer_for_a_quorum() {
         );
     }
     let mut take_finished = |now| {
-        let finished = refreshes.take_finished(now, links, &anti_entropy);
-        Vec::from_iter(finished.iter().map(|refresh| (refresh.request_id, refresh.answer_count)))
+        let finished = refreshes.take_finished(now, &peers, &anti_entropy);
+        Vec::from_iter(finished.iter().map(|refresh| (refresh.request_id, refresh.available_count)))
     };
     assert_eq!(take_finished(Duration::ZERO), []);
-    assert_eq!(take_finished(REFRESH_TIMEOUT), [(1, 1)]);
-    assert_eq!(take_finished(MAX_REFRESH_TIMEOUT), [(2, 1)]);
+    assert_eq!(take_finished(REFRESH_TIMEOUT), [(1, 2)]);
+    assert_eq!(take_finished(MAX_REFRESH_TIMEOUT), [(2, 2)]);
 }
 
 #[test]
@@ -179,9 +179,9 @@ fn the_refresh_of_a_write_without_links_lasts_until_it_has_dialed() {
     let (peers, mut refreshes) = (create_peers(&[]), Refreshes::default());
     let (links, anti_entropy) = (peers.get_links(), &AntiEntropy::default());
     refreshes.start_refresh(Duration::ZERO, links, 1, RefreshPurpose::Write);
-    assert_eq!(refreshes.take_finished(REFRESH_TIMEOUT, links, anti_entropy), []);
-    assert_eq!(refreshes.take_dial_count(REFRESH_TIMEOUT, links, anti_entropy), 4);
-    assert_eq!(refreshes.take_finished(MAX_REFRESH_TIMEOUT, links, anti_entropy).len(), 1);
+    assert_eq!(refreshes.take_finished(REFRESH_TIMEOUT, &peers, anti_entropy), []);
+    assert_eq!(refreshes.take_dial_count(REFRESH_TIMEOUT, &peers, anti_entropy), 4);
+    assert_eq!(refreshes.take_finished(MAX_REFRESH_TIMEOUT, &peers, anti_entropy).len(), 1);
 }
 
 #[test]
@@ -190,7 +190,7 @@ fn a_refresh_whose_peers_are_silent_dials_other_members() {
     refreshes.start_refresh(Duration::ZERO, peers.get_links(), 1, RefreshPurpose::Read);
     let dial_counts = [0, 500, 1000, 1500].map(|time_ms| {
         let now = Duration::from_millis(time_ms);
-        refreshes.take_dial_count(now, peers.get_links(), &AntiEntropy::default())
+        refreshes.take_dial_count(now, &peers, &AntiEntropy::default())
     });
     assert_eq!(dial_counts, [0, 4, 0, 4]);
 }

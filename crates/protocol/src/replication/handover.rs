@@ -1,4 +1,4 @@
-//! A stopping node waits until 3 nodes that stay have each of its records and needed blobs durably.
+//! A stopping node waits until 3 persistent nodes that stay have each of its records and needed blobs durably.
 //!
 //! It owes what it had when it began to stop, and the writes that it has confirmed as a replica since.
 //! A peer that confirms an item and stops later owes that item itself. Once [`FirstCopies`] has sent
@@ -152,7 +152,9 @@ impl Handover {
         view: ReplicationView,
     ) -> Option<MemberFilter> {
         self.update_suspects(context.now, view);
-        if self.is_outdated {
+        if view.peers.get_identity().is_ephemeral() {
+            self.is_outdated = false;
+        } else if self.is_outdated {
             self.is_outdated = view.leases.iter_commits().next().is_some();
             self.owed.record_indexes.insert_range(..view.count_records());
             self.owed.payload_ids = view.blobs.iter_payload_ids().collect();
@@ -190,8 +192,11 @@ impl Handover {
     /// Asks each linked peer about the items that it lacks, and returns how many accept copies.
     fn ask_peers(&mut self, context: &mut Context, view: ReplicationView) -> usize {
         let (own_id, mut accepting_ids) = (view.peers.get_identity().node_id, BTreeSet::new());
-        for (&link, state) in
-            view.peers.get_links().iter().filter(|(_, it)| it.get_peer().node_id != own_id)
+        for (&link, state) in view
+            .peers
+            .get_links()
+            .iter_persistent()
+            .filter(|(_, it)| it.get_peer().node_id != own_id)
         {
             let holder = self.holders.entry(state.get_peer().node_id).or_default();
             let missing = holder.list_missing_items(&self.owed);
@@ -276,7 +281,7 @@ impl Handover {
         self.search_start.take_if(|_| self.is_waiting);
         let is_searching = now < *self.search_start.get_or_insert(now) + HANDOVER_SEARCH_TIMEOUT;
         let awaits_heal = view.is_caught_up && !self.list_uncopied_items().is_empty();
-        let members = (view.peers.get_membership().iter_entries())
+        let members = (view.peers.get_membership().iter_persistent_entries())
             .filter(|it| is_searching && it.is_up() || awaits_heal && self.may_be_cut_off(it));
         let candidate_ids =
             BTreeSet::from_iter(members.map(|member| member.identity.node_id).filter(is_candidate));

@@ -2,6 +2,7 @@
 //!
 //! [`Handover`] delays a stopping node until 3 others have each item, and [`RegionGaps`] lists the items
 //! that no other region is known to have. Nothing is saved: after a start, every item is unconfirmed.
+//! An ephemeral node owes nothing, and is never asked.
 
 mod first_copies;
 mod handover;
@@ -21,7 +22,7 @@ use self::{
     tuning::{MAX_PAGE_LENGTH, REGION_CHECK_INTERVAL, RETRY_PAGE_LENGTH},
 };
 use crate::{
-    ChunkSet, LinkId, Message, PROTOCOL_VERSION,
+    ChunkSet, Identity, LinkId, Message, PROTOCOL_VERSION,
     blobs::{Blobs, Collector},
     context::Context,
     peers::{Links, MemberFilter, Peers},
@@ -104,9 +105,9 @@ impl Replication {
         self.handover.is_some()
     }
 
-    /// A stopping node is a replica only of the writes that its own clients have in progress.
-    pub fn declines_lease(&self, coordinator_link: LinkId) -> bool {
-        self.is_stopping() && coordinator_link != LinkId::LOCAL
+    /// A stopping or ephemeral node takes part only in the writes that its own clients have in progress.
+    pub fn declines_lease(&self, own: &Identity, coordinator_link: LinkId) -> bool {
+        (self.is_stopping() || own.is_ephemeral()) && coordinator_link != LinkId::LOCAL
     }
 
     /// Returns whether the node is stopping, and waiting would give no item another copy that it needs.
@@ -222,7 +223,8 @@ impl Replication {
         link: LinkId,
         root: RecordRoot,
     ) {
-        let Some(state) = view.peers.get_links().get_link(link) else { return };
+        let state = view.peers.get_links().get_link(link);
+        let Some(state) = state.filter(|state| state.is_peer_persistent()) else { return };
         let gaps = self.region_gaps.as_mut().filter(|_| state.is_remote_region());
         if (gaps.is_some() || self.handover.is_some())
             && let Some(record_count) = view.records.find_count_at_root(root)
@@ -260,9 +262,9 @@ impl Replication {
         context: &mut Context,
         view: ReplicationView,
     ) -> Option<MemberFilter> {
-        if context.now >= self.next_region_check {
+        if context.now >= self.next_region_check && !view.peers.get_identity().is_ephemeral() {
             self.next_region_check = context.now + REGION_CHECK_INTERVAL;
-            let remote_members = (view.peers.get_membership().iter_entries())
+            let remote_members = (view.peers.get_membership().iter_persistent_entries())
                 .filter(|member| member.identity.region != view.peers.get_identity().region);
             if let Some(wire_version) = remote_members.map(|member| member.wire_version).max() {
                 let gaps =

@@ -117,7 +117,7 @@ impl RegionGaps {
         if items.is_empty() || !view.is_caught_up {
             return;
         }
-        let links = view.peers.get_links().iter().filter(|(link, state)| {
+        let links = view.peers.get_links().iter_persistent().filter(|(link, state)| {
             !state.is_quiet(now) && !context.previous_wire_links.contains_link(**link)
         });
         // The neighbors in other regions may lack an item that others there have confirmed to this region.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, is_ephemeral_node_id};
 use serde::{Deserialize, Serialize};
 
 use super::PROTOCOL_VERSION;
@@ -15,6 +15,19 @@ pub struct Identity {
     /// The advertised `HOST:PORT`.
     pub address: Arc<str>,
     pub region: Arc<str>,
+}
+
+impl Identity {
+    /// An ephemeral node serves, but its disk may vanish at any time, so no quorum counts it. The
+    /// other nodes are persistent.
+    pub fn is_ephemeral(&self) -> bool {
+        is_ephemeral_node_id(&self.node_id)
+    }
+
+    /// Returns how many replicas of a write this node can be itself: 1, or 0 if it is ephemeral.
+    pub fn count_own_replicas(&self) -> usize {
+        usize::from(!self.is_ephemeral())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +69,11 @@ impl Member {
 
     pub(crate) fn is_up(&self) -> bool {
         self.down_at_ms.is_none()
+    }
+
+    /// An ephemeral node holds no counted copy, so the announcement of its shutdown removes it.
+    pub(crate) fn has_left_fleet(&self) -> bool {
+        self.has_stopped && self.identity.is_ephemeral()
     }
 
     pub(crate) fn into_superseded(self, unix_ms: u64) -> Self {

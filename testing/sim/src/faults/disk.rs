@@ -38,7 +38,9 @@ impl World {
             }
             Fault::ClonedDirectory => {
                 let source = self.draw_node();
-                if !self.hosts[source].is_destroyed {
+                if !self.hosts[source].is_destroyed
+                    && self.is_ephemeral(source) == self.is_ephemeral(node)
+                {
                     let copy = self.copy_disk(source);
                     self.replace_disk(node, copy, duration / 4);
                 }
@@ -194,7 +196,7 @@ impl World {
     }
 
     pub fn wipe_disk(&mut self, node: usize, downtime: Duration) {
-        let disk = Disk::new(Hash(self.rng.random()));
+        let disk = Disk::new(self.scenario.create_node_id(node, Hash(self.rng.random())));
         self.replace_disk(node, disk, downtime);
     }
 

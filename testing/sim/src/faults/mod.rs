@@ -232,7 +232,7 @@ impl World {
 
     fn is_fault_possible(&self, fault: Fault, node: usize) -> bool {
         let count_other_ids = || {
-            let others = self.list_nodes().filter(|other| *other != node);
+            let others = self.list_persistent_nodes().filter(|other| *other != node);
             let hosts = others.map(|other| &self.hosts[other]).filter(|host| !host.is_destroyed);
             hosts.map(|host| host.disk.node_id).collect::<BTreeSet<_>>().len()
         };

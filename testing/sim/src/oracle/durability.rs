@@ -311,6 +311,10 @@ impl World {
         }
         let is_named = |node: &usize| ack.replicas.contains(&self.hosts[*node].disk.node_id);
         let named_nodes: Vec<_> = self.list_nodes().filter(is_named).collect();
+        if let Some(node) = named_nodes.iter().find(|node| self.is_ephemeral(**node)) {
+            let message = format!("the ephemeral node{node} is a replica of {subject:?}");
+            return self.report_violation(Check::ThreeReplicas, message);
+        }
         for node_id in ack.replicas {
             // A replica may have been damaged since it answered.
             let snapshots = self.oracle.durability.snapshots.iter();
@@ -463,7 +467,7 @@ impl World {
             subjects.extend(Subject::list_content(ledger, pool_id));
         }
         subjects.iter().all(|subject| {
-            let mut others = self.list_nodes().filter(|other| *other != node);
+            let mut others = self.list_persistent_nodes().filter(|other| *other != node);
             let destroyed_blobs = &self.oracle.durability.destroyed_blobs;
             others.any(|other| subject.is_intact_except(&self.hosts[other].disk, destroyed_blobs))
         })

@@ -53,7 +53,7 @@ impl World {
             || (0..self.scenario.seed_count).any(|seed| self.is_reachable_since(node, seed, time))
     }
 
-    /// Returns whether `node` and 2 other node ids had recovered from their faults by `time`, and
+    /// Returns whether `node` and 3 persistent node ids, perhaps its own among them, had recovered from their faults by `time`, and
     /// have reached each other since. Clones count as one node, which is full if any of them is.
     pub(super) fn has_healthy_quorum_since(
         &self,
@@ -70,7 +70,7 @@ impl World {
                 && !self.has_link_fault_since(*other, time)
                 && !full_node_ids.contains(&self.hosts[*other].disk.node_id)
         };
-        let nodes = self.list_nodes().filter(is_working);
+        let nodes = self.list_persistent_nodes().filter(is_working);
         let node_ids = BTreeSet::from_iter(nodes.map(|other| self.hosts[other].disk.node_id));
         is_working(&node) && node_ids.len() >= REPLICA_COUNT
     }

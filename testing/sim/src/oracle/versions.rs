@@ -147,8 +147,10 @@ impl World {
             if write.time >= process.start_time || is_known(&observation.ledger) {
                 return None;
             }
-            let stale_contacts =
-                observation.contacts.iter().filter(|contact| !is_known(&contact.ledger));
+            let stale_contacts = observation
+                .contacts
+                .iter()
+                .filter(|contact| !is_known(&contact.ledger) && !self.is_ephemeral(contact.node));
             let stale_count =
                 stale_contacts.map(|contact| contact.node_id).collect::<BTreeSet<_>>().len();
             // A peer that was linked throughout and answered promptly must have been asked.

@@ -600,13 +600,19 @@ impl World {
             .filter(|_| needs_base)
             .map(|it| it.base.hash)
             .filter(|hash| !self.hosts.iter().any(|it| it.disk.has_intact_copy(*hash)));
-        let has_remote_node = self.hosts.iter().enumerate().any(|(node, host)| {
-            host.region != entry.region
+        let candidates = &self.hosts[self.list_persistent_nodes()];
+        // The replicas of an ephemeral entry node may all be outside its region.
+        let own_region = match self.is_ephemeral(write.attempt.node) {
+            true => regions.first().copied().unwrap_or(&entry.region),
+            false => &entry.region,
+        };
+        let has_remote_node = candidates.iter().enumerate().any(|(node, host)| {
+            *host.region != *own_region
                 && host.disk.node_id != entry.disk.node_id
                 && !lost_hash.is_some_and(|hash| self.lacks_payload(node, hash))
         });
-        let has_unused_remote_node = self.hosts.iter().any(|host| {
-            host.region != entry.region
+        let has_unused_remote_node = candidates.iter().any(|host| {
+            *host.region != *own_region
                 && !host.is_destroyed
                 && !ack.replicas.contains(&host.disk.node_id)
         });
@@ -735,7 +741,10 @@ impl World {
             if !self.network.is_blocked(node, other) {
                 loss.polled_nodes.insert(other);
             }
-            if loss.polled_nodes.contains(&other) && !self.network.is_blocked(other, node) {
+            if loss.polled_nodes.contains(&other)
+                && !self.network.is_blocked(other, node)
+                && !self.is_ephemeral(other)
+            {
                 loss.reached_ids.insert(self.hosts[other].disk.node_id);
             }
         }
@@ -772,10 +781,11 @@ impl World {
 
     /// Notes that a partition has ended for the messages from `peer`, which may have stopped since.
     pub fn observe_retransmission(&mut self, peer: usize, node: usize) {
+        let is_replica = !self.is_ephemeral(peer);
         let writes = self.oracle.writes.pending.values_mut();
         let losses =
             writes.filter(|it| it.attempt.node == node).filter_map(|it| it.quorum_loss.as_mut());
-        for loss in losses.filter(|loss| loss.polled_nodes.contains(&peer)) {
+        for loss in losses.filter(|loss| is_replica && loss.polled_nodes.contains(&peer)) {
             loss.reached_ids.insert(self.hosts[peer].disk.node_id);
         }
         self.observe_disturbance();

@@ -46,8 +46,16 @@ fn count_pending_payloads(node: &FleetNode) -> u64 {
 }
 
 fn format_regions(status: &FleetStatus) -> Rows {
-    let mut rows =
-        vec![format_row!["REGION", "READY", "NOT READY", "SILENT", "DOWN", "MAX LAG", "PENDING"]];
+    let mut rows = vec![format_row![
+        "REGION",
+        "READY",
+        "NOT READY",
+        "SILENT",
+        "DOWN",
+        "MAX LAG",
+        "PENDING",
+        "EPHEMERAL"
+    ]];
     for nodes in status.nodes.chunk_by(|left, right| left.identity.region == right.identity.region)
     {
         let count_nodes = |state| nodes.iter().filter(|node| node.state == state).count();
@@ -59,6 +67,7 @@ fn format_regions(status: &FleetStatus) -> Rows {
             count_nodes(NodeState::Down),
             format!("{:.1} s", nodes.iter().map(get_lag_seconds).fold(0.0, f64::max)),
             nodes.iter().map(count_pending_payloads).sum::<u64>(),
+            nodes.iter().filter(|node| node.ephemeral).count(),
         ]);
     }
     rows
@@ -112,6 +121,9 @@ fn describe_problems(status: &FleetStatus, node: &FleetNode) -> Vec<String> {
     let cause = node.unready_cause.as_ref().map(|cause| format!("not ready: {cause}"));
     let state = (node.state != NodeState::Ready).then(|| node.state.to_string());
     let mut problems = Vec::from_iter(cause.or(state));
+    if node.ephemeral && !problems.is_empty() {
+        problems.push("ephemeral".into());
+    }
     if node.divergence_alarm_count > 0 {
         problems.push(format!("{} divergence alarms", node.divergence_alarm_count));
     }

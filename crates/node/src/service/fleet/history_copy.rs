@@ -103,10 +103,15 @@ impl Node {
         self.clone_for_account(Account { team: "version history".into(), ..Account::default() })
     }
 
-    /// Returns the node ids of the linked peers, in random order.
+    /// Returns the node ids of the linked persistent peers, in random order.
     fn list_peer_ids(&self) -> Vec<Hash> {
-        let node_ids: HashSet<_> =
-            self.read_state().core.iter_linked_peers().map(|peer| peer.node_id).collect();
+        let node_ids: HashSet<_> = self
+            .read_state()
+            .core
+            .iter_linked_peers()
+            .filter(|peer| !peer.is_ephemeral())
+            .map(|peer| peer.node_id)
+            .collect();
         let mut node_ids = Vec::from_iter(node_ids);
         node_ids.shuffle(&mut rand::rng());
         node_ids

@@ -68,6 +68,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
         } else {
             NodeState::CatchingUp
         },
+        ephemeral: report.identity.is_ephemeral(),
         release: None,
         unready_cause: report.unready_cause.clone(),
         record_count: Some(report.record_count),
@@ -82,6 +83,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
     });
     let silent_nodes =
         fleet.silent.into_iter().map(|SilentMember { identity, is_live, .. }| FleetNode {
+            ephemeral: identity.is_ephemeral(),
             identity: convert_identity(identity),
             state: if is_live { NodeState::Silent } else { NodeState::Down },
             release: None,

@@ -1,7 +1,7 @@
 //! An admin's removal of members: which ones a request selects, and what its records change.
 //!
 //! A record removes a node's incarnations up to one value. A later incarnation is a member again, so a
-//! node that runs rejoins as it refutes a mark.
+//! node that runs rejoins as it refutes a mark. An ephemeral node's shutdown has the same effect without a record.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,7 +56,8 @@ fn create_removal_facts(members: &[Arc<Member>]) -> Vec<FleetFact> {
 
 impl Membership {
     pub fn is_removed(&self, member: &Member) -> bool {
-        self.removed_incarnations.get(&member.identity.node_id) >= Some(&member.incarnation)
+        member.has_left_fleet()
+            || self.removed_incarnations.get(&member.identity.node_id) >= Some(&member.incarnation)
     }
 
     /// Returns whether `member` has announced its shutdown, and no removal has revoked that.
@@ -131,6 +132,7 @@ impl Membership {
     pub(in crate::peers) fn iter_removed_addresses(&self) -> impl Iterator<Item = &Arc<str>> {
         let entries = self.directory.iter_entries().filter(|(key, entry)| {
             entry.state == State::Removed
+                && !entry.member.has_left_fleet()
                 && self.get_dial_table().get_member(key.address_key).is_none()
         });
         entries.map(|(_, entry)| &entry.member.identity.address)

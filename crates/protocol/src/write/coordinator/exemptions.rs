@@ -23,7 +23,7 @@ impl Write {
             |it: &Replica| it.holds_blobs() && self.is_replica_on_schedule(context, view, it);
         if !self.request.allows_lost_base()
             || !self.replicas.first().is_some_and(is_overdue)
-            || !self.replicas.iter().any(is_holder)
+            || !self.iter_counted_replicas().any(is_holder)
         {
             return;
         }

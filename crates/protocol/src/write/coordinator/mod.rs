@@ -16,7 +16,7 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobRef, Hash, PayloadId};
+use mergemesh_types::{BlobRef, Hash, PayloadId, is_ephemeral_node_id};
 
 pub(crate) use self::selection::select_intended_replicas;
 use self::{
@@ -76,6 +76,8 @@ struct Write {
     token: Option<WriteToken>,
     phase: Phase,
     plan: Plan,
+    /// The first is this node. If that is ephemeral, it leases the blobs and stores the records like the
+    /// others, but [`Self::iter_counted_replicas`] omits it.
     replicas: Vec<Replica>,
     /// The replicas that have failed because their disks are full.
     full_node_ids: BTreeSet<Hash>,
@@ -120,6 +122,12 @@ struct Replica {
     answered_poll: Option<Duration>,
 }
 
+impl Replica {
+    fn is_counted(&self) -> bool {
+        !is_ephemeral_node_id(&self.node_id)
+    }
+}
+
 impl Write {
     fn new(
         id: RequestId,
@@ -142,6 +150,11 @@ impl Write {
             next_dial: now,
             last_progress: now,
         }
+    }
+
+    /// Iterates over the replicas that count toward the quorum and the second region.
+    fn iter_counted_replicas(&self) -> impl Iterator<Item = &Replica> + Clone {
+        self.replicas.iter().filter(|replica| replica.is_counted())
     }
 
     fn has_finished_phase(&self, replica: &Replica) -> bool {
@@ -260,13 +273,13 @@ impl Coordinator {
         }
     }
 
-    /// Continues a write after `answer_count` peers have answered its refresh.
+    /// Continues a write after its refresh, which has the records of `available_count` persistent nodes.
     pub fn resume_write(
         &mut self,
         context: &mut Context,
         view: WriteView,
         write_id: RequestId,
-        answer_count: usize,
+        available_count: usize,
     ) -> Option<WriteOutput> {
         let validation = &mut self.writes.get_mut(&write_id)?.validation;
         if validation.refresh == RefreshState::Running {
@@ -276,12 +289,8 @@ impl Coordinator {
         let write = self.writes.remove(&write_id)?;
         let plan = Planner::new(view.records, context.unix_ms).plan_write(&write.request);
         let plan = plan.map_err(|error| {
-            let is_isolated = error.may_be_stale() && answer_count + 1 < REPLICA_COUNT;
-            if is_isolated {
-                WriteError::Refused { available_count: answer_count + 1 }
-            } else {
-                error
-            }
+            let is_isolated = error.may_be_stale() && available_count < REPLICA_COUNT;
+            if is_isolated { WriteError::Refused { available_count } } else { error }
         });
         Some(self.start_preparing(context, view, write, plan))
     }
@@ -386,8 +395,8 @@ pub(crate) fn check_upload(
         return Ok(());
     }
     let links = peers.get_links().iter().map(|(_, link)| link);
-    let available = links.filter(|link| link.is_peer_caught_up() && !link.is_quiet(now));
-    let node_ids =
-        available.map(|link| link.get_peer().node_id).chain([peers.get_identity().node_id]);
+    let available = links.filter(|link| link.can_peer_be_replica() && !link.is_quiet(now));
+    let own = Some(peers.get_identity()).filter(|own| !own.is_ephemeral());
+    let node_ids = available.map(|link| link.get_peer()).chain(own).map(|it| it.node_id);
     Err(WriteError::Refused { available_count: node_ids.collect::<BTreeSet<_>>().len() })
 }

@@ -38,7 +38,7 @@ impl Write {
             return false;
         }
         let is_full = status == ReplicaStatus::DiskFull;
-        self.full_node_ids.extend(is_full.then_some(replica.node_id));
+        self.full_node_ids.extend((is_full && replica.is_counted()).then_some(replica.node_id));
         let (status, is_queued) = match status {
             ReplicaStatus::DiskFull => (ReplicaStatus::Failed, false),
             ReplicaStatus::Backlogged { progress } => (ReplicaStatus::Preparing { progress }, true),
@@ -141,7 +141,7 @@ impl Write {
     /// unpin or a deactivation can still succeed with exempt replicas.
     fn are_too_many_disks_full(&self, now: Duration, view: WriteView) -> bool {
         let is_candidate = |(_, identity, is_live): &(u64, &Identity, bool)| {
-            *is_live && !self.full_node_ids.contains(&identity.node_id)
+            *is_live && !identity.is_ephemeral() && !self.full_node_ids.contains(&identity.node_id)
         };
         let members = view.peers.get_membership().iter_members();
         self.phase == Phase::Preparing
@@ -200,7 +200,7 @@ impl Write {
         if self.phase != Phase::Preparing || !self.replicas.first().is_some_and(is_overdue) {
             return false;
         }
-        let remaining = self.replicas.iter().filter(|replica| {
+        let remaining = self.iter_counted_replicas().filter(|replica| {
             replica.status != ReplicaStatus::Failed
                 || replica.last_answer.is_some_and(|time| now < time + REPLACEMENT_TIMEOUT)
         });
@@ -210,7 +210,7 @@ impl Write {
     /// Returns whether the write would have had a quorum with the nodes whose disks are full, and has
     /// none without them.
     fn is_space_the_cause(&self, now: Duration) -> bool {
-        let working = self.replicas.iter().filter(|replica| {
+        let working = self.iter_counted_replicas().filter(|replica| {
             replica.status != ReplicaStatus::Failed && replica.last_answer.is_some()
         });
         let mut node_ids = self.full_node_ids.clone();
@@ -228,7 +228,8 @@ impl Write {
     /// Returns the distinct nodes that have finished the phase, and whether they span regions. The first
     /// holds the blobs, and without such a node they are no quorum.
     fn list_finished_nodes(&self) -> (Vec<Hash>, bool) {
-        let finished = || self.replicas.iter().filter(|replica| self.has_finished_phase(replica));
+        let finished =
+            || self.iter_counted_replicas().filter(|replica| self.has_finished_phase(replica));
         let holder = finished().find(|replica| replica.holds_blobs());
         let first_region = holder.map(|replica| &replica.region);
         let remote = finished().find(|replica| Some(&replica.region) != first_region);
@@ -260,8 +261,7 @@ impl Write {
             _ => replica.answered_poll,
         };
         let mut answers: Vec<_> = self
-            .replicas
-            .iter()
+            .iter_counted_replicas()
             .filter_map(|replica| Some((get_time(replica)?, replica.node_id)))
             .collect();
         answers.sort_unstable_by(|left, right| right.cmp(left));

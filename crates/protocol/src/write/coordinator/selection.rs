@@ -44,9 +44,10 @@ impl Write {
         view: WriteView,
         quorum_time: Duration,
     ) -> bool {
-        let finished = self.replicas.iter().find(|replica| self.has_finished_phase(replica));
+        let finished =
+            self.iter_counted_replicas().find(|replica| self.has_finished_phase(replica));
         let Some(region) = finished.map(|replica| &replica.region) else { return false };
-        let others = || self.replicas.iter().filter(|replica| replica.region != *region);
+        let others = || self.iter_counted_replicas().filter(|replica| replica.region != *region);
         let is_working = others().any(|replica| {
             let progress_timeout = match replica.status {
                 ReplicaStatus::Failed => return false,
@@ -66,7 +67,7 @@ impl Write {
         let search_start =
             failed.map(|replica| replica.last_acceptance).fold(quorum_time, Duration::max);
         let may_answer = context.now < search_start + SECOND_REGION_TIMEOUT
-            && view.peers.get_membership().has_live_member_outside(region)
+            && view.peers.get_membership().has_possible_replica_outside(region)
             && !(*region == view.peers.get_identity().region
                 && view.peers.is_region_isolated(context.now));
         is_working || may_answer
@@ -122,8 +123,7 @@ impl Write {
         let now = context.now;
         loop {
             let on_schedule = || {
-                self.replicas
-                    .iter()
+                self.iter_counted_replicas()
                     .filter(|replica| self.is_replica_on_schedule(context, view, replica))
             };
             let node_count =
@@ -138,7 +138,8 @@ impl Write {
             let is_local = |replica: &&Replica| !replica.is_remote_region;
             let is_reliable =
                 |replica: &&Replica| is_local(replica) || replica.last_answer.is_some();
-            let lacks_local_nodes = self.replicas.iter().filter(is_local).count() < REPLICA_COUNT
+            let lacks_local_nodes = self.iter_counted_replicas().filter(is_local).count()
+                < REPLICA_COUNT
                 && self.phase == Phase::Preparing
                 || on_schedule().filter(is_reliable).count() < REPLICA_COUNT;
             if !lacks_nodes && !lacks_region && !lacks_local_nodes
@@ -164,11 +165,14 @@ impl Write {
                 self.next_dial = now + DIAL_INTERVAL;
                 let excluded_region = first_region.filter(|_| !lacks_nodes);
                 return Some(
-                    excluded_region.map_or(MemberFilter::Live, MemberFilter::LiveOutsideRegion),
+                    excluded_region
+                        .map_or(MemberFilter::Persistent, MemberFilter::PersistentOutsideRegion),
                 );
             };
-            let is_hedge =
-                self.replicas.get(REPLICA_COUNT - 1).is_some_and(|third| now > third.selected_at);
+            let is_hedge = self
+                .iter_counted_replicas()
+                .nth(REPLICA_COUNT - 1)
+                .is_some_and(|third| now > third.selected_at);
             context.counters.hedged_replicas += u64::from(is_hedge);
             let state = view.links.get_link(link);
             let identity = state.map_or(view.peers.get_identity(), Link::get_peer);
@@ -219,7 +223,7 @@ impl Write {
             // A clone may be the only node of a second region.
             let is_superseded = |replica: &Replica| {
                 replica.link != LinkId::LOCAL
-                    && self.replicas.iter().all(|it| it.region != link.get_peer().region)
+                    && self.iter_counted_replicas().all(|it| it.region != link.get_peer().region)
             };
             let is_used = self.replicas.iter().any(|replica| {
                 replica.link == id
@@ -277,7 +281,9 @@ fn select_peer(
             context.rng.random::<u32>(),
             *id,
         );
-        if link.is_peer_caught_up() && is_eligible(*id, link) && best.is_none_or(|best| rank < best)
+        if link.can_peer_be_replica()
+            && is_eligible(*id, link)
+            && best.is_none_or(|best| rank < best)
         {
             best = Some(rank);
         }

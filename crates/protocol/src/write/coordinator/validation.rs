@@ -57,7 +57,7 @@ impl Write {
     /// An answer that has waited in a socket says nothing about the records that have arrived since.
     fn has_current_quorum(&self, now: Duration) -> bool {
         let min_time = self.validation.min_poll_time.max(now.saturating_sub(QUORUM_TIMEOUT));
-        let current = (self.replicas.iter()).filter(|replica| {
+        let current = self.iter_counted_replicas().filter(|replica| {
             self.has_finished_phase(replica) && replica.answered_poll >= Some(min_time)
         });
         current.map(|replica| replica.node_id).collect::<BTreeSet<_>>().len() >= REPLICA_COUNT
