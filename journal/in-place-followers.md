@@ -31,6 +31,11 @@ The rules for failover and removals are in `pull/follower.rs`, for files and ten
 - If the file has both copies of a tied tensor, writing the first would change the reference of the second. Only the last copy is written, after a check that all are equal.
 - The model hash does not cover the extra bits of a wider dtype, so the first version is always written. That also takes the page faults of a mapped file before any request.
 
+## The result
+
+[The measurements](../docs/serving.md#a-loaded-torch-model) meet the goals for the pause and the memory. The delay was over 1 s for one of 12 pushes, and for both failovers. It includes
+the running request, the node's encoding and both passes, and was not profiled. The pause writes 6.4 GB of model a second. The window's size and the thread count were not tuned.
+
 ## Files
 
 `pull --follow` reflinks the old file, and writes only the chunks that differ. A merge changes some element of nearly every 4 KiB block of a tensor that it touches, so smaller
