@@ -150,6 +150,8 @@ fn a_restore_brings_back_contributions_retractions_pins_and_history() {
             cluster.run_json(&arguments)
         };
         let models = ["latest", "stable", get_text(&old_digest)].map(pull_version);
+        // Otherwise the next call would start with a patch from the last of these versions.
+        std::fs::remove_file(cluster.get_path("model.safetensors")).unwrap();
         (models, cluster.run_json("list chat"))
     };
     let expected_state = get_state(&cluster);
