@@ -14,6 +14,7 @@ use serde::{
     },
 };
 
+const COLLECTION_LENGTHS: [usize; 7] = [0, 1, 1, 1, 2, 3, 8];
 const BOUNDARIES: [u64; 10] = [
     0,
     CHUNK_SIZE as u64,
@@ -87,7 +88,7 @@ impl<'de> de::Deserializer<'de> for &mut Generator<'_, '_, 'de> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 f64 char unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i32 i64 f64 char unit unit_struct tuple_struct identifier ignored_any
     }
 
     fn is_human_readable(&self) -> bool {
@@ -131,8 +132,13 @@ impl<'de> de::Deserializer<'de> for &mut Generator<'_, '_, 'de> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        let remaining_count = *self.choose(&[0, 1, 1, 1, 2, 3, 8])?;
+        let remaining_count = *self.choose(&COLLECTION_LENGTHS)?;
         visitor.visit_seq(Elements { generator: self, remaining_count })
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        let remaining_count = *self.choose(&COLLECTION_LENGTHS)?;
+        visitor.visit_map(Elements { generator: self, remaining_count })
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(
@@ -182,6 +188,21 @@ impl<'de> de::SeqAccess<'de> for Elements<&mut Generator<'_, '_, 'de>> {
         let Some(remaining_count) = self.remaining_count.checked_sub(1) else { return Ok(None) };
         self.remaining_count = remaining_count;
         seed.deserialize(&mut *self.generator).map(Some)
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Elements<&mut Generator<'_, '_, 'de>> {
+    type Error = Error;
+
+    fn next_key_seed<T: DeserializeSeed<'de>>(
+        &mut self,
+        seed: T,
+    ) -> Result<Option<T::Value>, Error> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    fn next_value_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<T::Value, Error> {
+        seed.deserialize(&mut *self.generator)
     }
 }
 
