@@ -310,6 +310,20 @@ tests:
           - exp_labels: {severity: critical, pool: chat, channel: production}
             exp_annotations:
               summary: No node has every payload of this channel's version, so a rollback to it may fail.
+  - name: a retraction in a base fires once for the fleet
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_base_retracted{instance="a",pool="chat"}', values: _ _ 1x3}
+      - {series: 'mergemesh_base_retracted{instance="b",pool="chat"}', values: _ _ 1x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MergemeshBaseRetracted, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MergemeshBaseRetracted
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: chat}
+            exp_annotations:
+              summary: A retracted contribution is folded into this pool's base.
+
   - name: a retraction in a channel fires once for the fleet, until the channel moves
     interval: 1m
     input_series:

@@ -91,6 +91,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: This channel serves a contribution that was retracted after its promotion.
+      - alert: MergemeshBaseRetracted
+        expr: max by (pool) (mergemesh_base_retracted) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A retracted contribution is folded into this pool's base.
       - alert: MergemeshChannelRollbackLost
         expr: min by (fleet, pool, channel) (fleet:mergemesh_channel_missing_payloads) > 0
         for: 10m

@@ -163,6 +163,9 @@ pub struct RetractResponse {
     /// The other pools, such as forks, in which the payload is live. It is not retracted there.
     #[serde(default)]
     pub live_in: Vec<String>,
+    /// The pools whose bases contain it. They raise an alarm and refuse promotions.
+    #[serde(default)]
+    pub folded_into: Vec<String>,
     /// The channels and pins that still have it.
     #[serde(default)]
     pub kept_in: Vec<crate::KeptVersion>,

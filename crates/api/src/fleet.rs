@@ -90,6 +90,8 @@ pub struct FleetPool {
     pub teams: Vec<TeamContributions>,
     /// The latest pushes, latest first.
     pub recent_pushes: Vec<RecentPush>,
+    #[serde(default)]
+    pub ancestors: Vec<crate::Ancestor>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

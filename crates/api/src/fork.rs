@@ -19,6 +19,14 @@ pub struct ForkParameters {
     /// From `GET fork`, so that a digest as `version` keeps the slots of the pin or the channel.
     #[param(value_type = Option<String>)]
     pub manifest_hash: Option<Hash>,
+    /// Make the version's model the base of a pool without contributions.
+    pub fold: Option<bool>,
+    /// Carry the contributions onto the base of this pool.
+    pub base_pool: Option<String>,
+    /// Leave the source's config and tokenizer files out, so that `PUT files` can store others.
+    pub omit_files: Option<bool>,
+    /// With another base, instead of `generation`: as in the creation of a pool.
+    pub deletion_count: Option<u64>,
     #[serde(flatten)]
     #[param(ignore, value_type = Object)]
     pub recipe: RecipeParameters,

@@ -1,5 +1,6 @@
 //! Requests, responses and errors of the HTTP API, shared by the node, the server and the client.
 
+mod ancestry;
 mod annotation;
 mod audit;
 mod base;
@@ -28,6 +29,7 @@ mod token;
 mod version;
 mod wait;
 
+pub use ancestry::{Ancestor, BaseParameters};
 pub use annotation::{
     AnnotateParameters, AnnotateResponse, AnnotatedVersion, AnnotatedVersionPage,
     AnnotatedVersionParameters, AnnotationParameters, VersionAnnotations, format_annotations,

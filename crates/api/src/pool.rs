@@ -70,6 +70,13 @@ pub struct PoolSummary {
     /// Whether the fleet is finalized, so that a push may use container 3.
     #[serde(default)]
     pub finalized: bool,
+    /// The pools whose versions were folded or copied into this one, the nearest first.
+    #[serde(default)]
+    pub ancestors: Vec<crate::Ancestor>,
+    /// The retracted contributions that were folded into the base. They prevent promotions.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub base_retracted: Vec<Hash>,
 }
 
 impl PoolSummary {

@@ -63,6 +63,9 @@ pub struct TeamResponse {
     pub live_count: u64,
     /// The other pools in which one of the retracted payloads is live.
     pub live_in: Vec<String>,
+    /// The pools whose bases contain one of them. They raise an alarm and refuse promotions.
+    #[serde(default)]
+    pub folded_into: Vec<String>,
     /// The channels and pins that still have one of the retracted contributions.
     #[serde(default)]
     pub kept_in: Vec<crate::KeptVersion>,
@@ -84,9 +87,13 @@ impl TeamResponse {
     pub fn append_response(&mut self, next: Self) {
         self.contribution_ids.extend(next.contribution_ids);
         self.kept_ids.extend(next.kept_ids);
-        self.live_in.extend(next.live_in);
-        self.live_in.sort();
-        self.live_in.dedup();
+        for (pools, next_pools) in
+            [(&mut self.live_in, next.live_in), (&mut self.folded_into, next.folded_into)]
+        {
+            pools.extend(next_pools);
+            pools.sort();
+            pools.dedup();
+        }
         self.kept_in.extend(next.kept_in);
         self.kept_in.sort();
         self.kept_in.dedup();

@@ -191,7 +191,7 @@ pub struct Manifest {
     /// `{contribution_id, payload_hash, weight}`, ordered by id.
     #[schema(value_type = Vec<Object>)]
     pub contributions: Vec<Contribution>,
-    /// The ids that have since been retracted. Absent if there are none, and for `latest`.
+    /// The ids that have since been retracted. For `latest` they are those in the base. Absent if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub retracted: Vec<Hash>,
@@ -215,8 +215,8 @@ pub struct VersionEvent {
     pub added: Vec<Hash>,
     #[schema(value_type = Vec<String>)]
     pub removed: Vec<Hash>,
-    /// All contributions of a channel's version that have since been retracted. A further retraction
-    /// repeats the version's event, with nothing added or removed.
+    /// All contributions of a channel's version or of the base that have since been retracted. A
+    /// further retraction repeats the version's event, with nothing added or removed.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub retracted: Vec<Hash>,

@@ -12,7 +12,8 @@ use std::{
 
 use futures::TryStreamExt;
 use mergemesh_api::{
-    BaseSample, FileEntry, FileList, FileListParameters, FilesStored, PoolAddress, PoolSummary,
+    BaseParameters, BaseSample, FileEntry, FileList, FileListParameters, FilesStored, PoolAddress,
+    PoolSummary,
 };
 use mergemesh_merge::{Density, Recipe};
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE};
@@ -58,8 +59,12 @@ impl BaseReference {
 
     /// Returns where [`Client::fetch_base`] keeps its copy.
     pub fn get_cache_path(&self, cache_directory: &Path) -> PathBuf {
-        cache_directory.join(format!("{}.safetensors", self.hash))
+        get_cache_path(cache_directory, self.hash)
     }
+}
+
+fn get_cache_path(cache_directory: &Path, base_hash: Hash) -> PathBuf {
+    cache_directory.join(format!("{base_hash}.safetensors"))
 }
 
 fn create_archive(paths: &BTreeMap<String, PathBuf>) -> Result<NamedTempFile, ClientError> {
@@ -94,7 +99,21 @@ impl Client {
     ) -> Result<PathBuf, ClientError> {
         let path = base.get_cache_path(cache_directory);
         let segments = ["pools", &base.pool.to_string(), "base"];
-        persist_download(self.stage_file(&segments, base.hash, &path).await?, &path)?;
+        persist_download(self.stage_file(&segments, NO_QUERY, base.hash, &path).await?, &path)?;
+        Ok(path)
+    }
+
+    /// Like [`Self::fetch_base`], for the base of one of the ancestors of `pool`.
+    pub async fn fetch_ancestor_base(
+        &self,
+        pool: &PoolAddress,
+        base_hash: Hash,
+        cache_directory: &Path,
+    ) -> Result<PathBuf, ClientError> {
+        let path = get_cache_path(cache_directory, base_hash);
+        let (segments, query) =
+            (["pools", &pool.to_string(), "base"], BaseParameters { ancestor: Some(base_hash) });
+        persist_download(self.stage_file(&segments, &query, base_hash, &path).await?, &path)?;
         Ok(path)
     }
 

@@ -77,17 +77,26 @@ impl Client {
         self.send_json(Operation::Read, Method::POST, &segments, NO_QUERY, query).await
     }
 
+    /// `base_path` is a safetensors file that replaces the base.
     pub async fn fork_pool(
         &self,
         pool: &PoolAddress,
         mut parameters: ForkParameters,
+        base_path: Option<&std::path::Path>,
     ) -> Result<ForkResponse, ClientError> {
         let segments = ["pools", &pool.to_string(), "fork"];
+        let query = ForkParameters { fold: None, ..parameters.clone() };
         let plan: ForkPlan =
-            self.call_json(Operation::Read, Method::GET, &segments, &parameters, None).await?;
-        (parameters.version, parameters.generation) =
-            (Some(plan.source_digest.to_string()), Some(plan.generation));
-        parameters.manifest_hash = plan.manifest_hash;
-        self.call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None).await
+            self.call_json(Operation::Read, Method::GET, &segments, &query, None).await?;
+        (parameters.version, parameters.manifest_hash) =
+            (Some(plan.source_digest.to_string()), plan.manifest_hash);
+        // The generation depends on the recipe, and so on the hash of a new base.
+        if parameters.fold == Some(true) || base_path.is_some() {
+            parameters.deletion_count = self.get_deletion_count(&parameters.name).await?;
+        } else {
+            parameters.generation = Some(plan.generation);
+        }
+        let method = if base_path.is_some() { Method::PUT } else { Method::POST };
+        self.call_json(Operation::IdempotentWrite, method, &segments, &parameters, base_path).await
     }
 }

@@ -84,11 +84,15 @@ impl Client {
         base_path: &Path,
     ) -> Result<PoolCreated, ClientError> {
         validate_pool_name(name)?;
-        let counts = self.list_deleted_pools().await?.deletion_counts;
-        let deletion_count = counts.map(|counts| counts.get(name).copied().unwrap_or(0));
+        let deletion_count = self.get_deletion_count(name).await?;
         let parameters = CreationParameters { deletion_count, recipe: recipe.clone() };
         let (operation, segments) = (Operation::IdempotentWrite, ["pools", name]);
         self.call_json(operation, Method::PUT, &segments, &parameters, Some(base_path)).await
+    }
+
+    pub(crate) async fn get_deletion_count(&self, name: &str) -> Result<Option<u64>, ClientError> {
+        let counts = self.list_deleted_pools().await?.deletion_counts;
+        Ok(counts.map(|counts| counts.get(name).copied().unwrap_or(0)))
     }
 
     pub async fn list_pools(&self) -> Result<PoolList, ClientError> {

@@ -151,6 +151,7 @@ impl Client {
     pub(crate) async fn stage_file(
         &self,
         segments: &[&str],
+        query: &(impl serde::Serialize + Sync + ?Sized),
         hash: Hash,
         path: &Path,
     ) -> Result<Option<StagedFile>, ClientError> {
@@ -158,7 +159,7 @@ impl Client {
             return Ok(None);
         }
         self.run_download(path, |endpoint| async move {
-            let request = endpoint.build_request(Method::GET, segments);
+            let request = endpoint.build_request(Method::GET, segments).query(query);
             Transfer::start(endpoint, request, path)
                 .await?
                 .save_body(endpoint, hash, &AtomicU64::default())
@@ -180,7 +181,7 @@ impl Client {
         let pool = pool.to_string();
         let segments: Vec<_> =
             ["pools", &pool, "files"].into_iter().chain(name.split('/')).collect();
-        self.stage_file(&segments, *hash, &directory.join(name)).await
+        self.stage_file(&segments, crate::requests::NO_QUERY, *hash, &directory.join(name)).await
     }
 
     /// Like `run_with_failover`, but the retry timeout restarts while the partial file grows.

@@ -27,7 +27,9 @@ pub struct Author {
 /// attribution. Rank 0 is for a record that usually accompanies another.
 pub fn rank_in_write(operation: &Operation) -> u8 {
     match operation {
-        Operation::RestrictResubmission { .. } | Operation::RestrictActivation { .. } => 0,
+        Operation::RestrictResubmission { .. }
+        | Operation::RestrictActivation { .. }
+        | Operation::SetAncestry(_) => 0,
         // The first record of a deletion observes nothing.
         Operation::SoftDeletePool(deletion) | Operation::PurgeObserved(Purge { deletion, .. })
             if !deletion.observed_prefixes.is_empty() =>

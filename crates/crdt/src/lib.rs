@@ -4,6 +4,7 @@
 //! [`Pools`] folds records into pools and their contributions. Every update in that fold is a
 //! minimum, a maximum or a union, so neither order nor repetition affects the result.
 
+mod ancestry;
 mod annotations;
 mod archive;
 mod attribution;
@@ -25,6 +26,7 @@ mod revocations;
 mod slots;
 mod sorted_set;
 
+pub use ancestry::{Ancestry, BaseOrigin, BaseRetraction, FoldedContribution, Origin};
 pub use annotations::{Annotation, AnnotationSet};
 pub use archive::{MemoryArchive, RecordArchive, SharedArchive};
 pub use attribution::{Attribution, Author, MAX_ATTRIBUTION_SIZE, rank_in_write};

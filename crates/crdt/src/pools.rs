@@ -9,7 +9,7 @@ use self::storage::Storage;
 pub(crate) use self::storage::Uncompared;
 use crate::{
     AnnotationSet, ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
-    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage,
+    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage, ancestry::Ancestries,
 };
 
 /// The state that a set of records describes.
@@ -18,6 +18,7 @@ pub struct Pools {
     pools: BTreeMap<Hash, Pool>,
     /// The highest generation of each name and recipe hash, and its pool id.
     newest_generations: BTreeMap<(String, Hash), (u32, Hash)>,
+    pub(crate) ancestries: Ancestries,
     storage: Uncompared<Storage>,
 }
 
@@ -150,7 +151,10 @@ impl Pool {
                     self.contributions.apply_activation_restriction(record, payload_hash, sequence);
                 return Some(Change::Contributions(pool_id, change));
             }
-            Operation::Revoke(_) | Operation::Fleet { .. } | Operation::Attributed { .. } => {}
+            Operation::Revoke(_)
+            | Operation::Fleet { .. }
+            | Operation::Attributed { .. }
+            | Operation::SetAncestry(_) => {}
             Operation::Annotate(annotation) => {
                 self.annotations.apply_annotation(record, annotation.set_digest)
             }
@@ -203,6 +207,18 @@ impl Pools {
             return record.decode_envelope().map_or_else(Vec::new, |id| self.require_upgrade(id));
         };
         let Some(pool_id) = operation.get_pool_id() else { return Vec::new() };
+        if let Operation::SetAncestry(ancestry) = &operation {
+            self.ancestries.apply_ancestry(record, ancestry, self.pools.get(&ancestry.source_id));
+        }
+        // A resubmission implies the retraction of the earlier revisions.
+        let removed_hash = match &operation {
+            Operation::Retract { payload_hash, .. }
+            | Operation::RestrictResubmission { payload_hash, .. } => Some(*payload_hash),
+            Operation::Add(add) | Operation::Stage(Stage { add, .. }) if add.revision > 0 => {
+                Some(add.payload.hash)
+            }
+            _ => None,
+        };
         let superseded_id = match &operation {
             Operation::CreatePool(definition) => self.insert_generation(pool_id, definition),
             _ => None,
@@ -214,6 +230,9 @@ impl Pools {
             })
         });
         changes.extend(self.update_pool(pool_id, |pool| pool.apply_operation(record, operation)));
+        if let Some(payload_hash) = removed_hash {
+            self.ancestries.update_payload(pool_id, self.pools.get(&pool_id), payload_hash);
+        }
         changes
     }
 

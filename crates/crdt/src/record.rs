@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
 use crate::{
-    Annotation, Attribution, BatchPrefix, Deletion, ExtendedRules, FleetFact, Keep,
+    Ancestry, Annotation, Attribution, BatchPrefix, Deletion, ExtendedRules, FleetFact, Keep,
     MAX_ATTRIBUTION_SIZE, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
     RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
 };
@@ -104,6 +104,8 @@ pub enum Operation {
     },
     /// It needs wire version 6.
     Annotate(Annotation),
+    /// It needs wire version 6.
+    SetAncestry(Ancestry),
 }
 
 impl Operation {
@@ -128,6 +130,7 @@ impl Operation {
             | Self::Promote(Promotion { pool_id, .. })
             | Self::SetPolicy(PolicyWrite { pool_id, .. })
             | Self::SetExtendedPolicy(PolicyWrite { pool_id, .. }, _)
+            | Self::SetAncestry(Ancestry { pool_id, .. })
             | Self::Annotate(Annotation { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })

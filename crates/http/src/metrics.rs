@@ -80,7 +80,8 @@ fn convert_hash_to_gauge(hash: Hash) -> f64 {
 
 fn register_pool_metrics(registry: &mut Registry, node: &Node) {
     let [lags, digests, stops] = [(); 3].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
-    let unavailable = Family::<_, Gauge>::default();
+    let (unavailable, base_retractions) =
+        (Family::<_, Gauge>::default(), Family::<_, Gauge>::default());
     for pool in node.get_pool_metrics() {
         let labels = [("pool", pool.address.clone())];
         let mut is_stopped = false;
@@ -92,12 +93,17 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
                 unavailable.get_or_create(&labels).set(1);
             }
         }
+        if pool.problems.iter().any(|problem| problem.is_base_retraction()) {
+            base_retractions.get_or_create(&labels).set(1);
+        }
         stops.get_or_create(&labels).set(f64::from(is_stopped));
         lags.get_or_create(&labels).set(pool.publish_lag.as_secs_f64());
         if let Some(digest) = pool.set_digest {
             digests.get_or_create(&labels).set(convert_hash_to_gauge(digest));
         }
     }
+    let help = "1 if a retracted contribution is folded into the pool's base";
+    registry.register("base_retracted", help, base_retractions);
     let help = "Age of the oldest stored write that the served version does not reflect";
     registry.register_with_unit("publish_lag", help, Unit::Seconds, lags);
     registry.register("served_digest", "The first 12 hex digits of the served set digest", digests);

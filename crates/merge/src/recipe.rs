@@ -152,6 +152,11 @@ impl Recipe {
         Ok(Self { statistics: self.statistics.clone(), ..recipe })
     }
 
+    /// Returns this recipe for one of its own models as the base, which has the same tie groups.
+    pub fn with_base(&self, base_payload_hash: Hash) -> Self {
+        Self { base_payload_hash, ..self.clone() }
+    }
+
     /// Returns the options that name every parameter of this recipe.
     pub fn to_options(&self) -> RecipeOptions {
         RecipeFields::from(self.clone()).to_options()

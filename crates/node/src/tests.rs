@@ -99,6 +99,10 @@ impl StorageHost for RecordingHost {
         true
     }
 
+    fn find_folded_model(&self, _: mergemesh_types::BlobRef) -> Option<crate::OpenBlob> {
+        None
+    }
+
     fn find_model(&self, _: mergemesh_types::BlobRef) -> Option<crate::OpenBlob> {
         None
     }

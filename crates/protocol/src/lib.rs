@@ -87,10 +87,11 @@ pub use self::{
         Summary, SummaryBytes, VersionReport, compute_team_id,
     },
     write::{
-        Action, ActionKind, AnnotateRequest, AnnotationError, BlobOwner, ChannelError, ForkRequest,
-        GONE_TIMEOUT, GoneBlobs, PinError, PolicyError, PoolError, PromoteRequest, Requester,
-        SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget, TeamRequest, WriteAck, WriteError,
-        WriteRequest, WriteToken, check_requirements, compute_rollback_write_id,
+        Action, ActionKind, AnnotateRequest, AnnotationError, BlobOwner, ChannelError,
+        ForkAncestry, ForkRequest, GONE_TIMEOUT, GoneBlobs, PinError, PolicyError, PoolError,
+        PromoteRequest, Requester, SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget,
+        TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken, check_requirements,
+        compute_rollback_write_id,
     },
 };
 

@@ -100,6 +100,10 @@ pub enum PoolProblem {
         "no reachable node supplies the config and tokenizer files {0}; repeat `pool create` to upload them again"
     )]
     BundleUnavailable(PayloadId),
+    #[error(
+        "the base contains retracted contribution {0}, so promotions are refused; carry the pool onto a repaired base with `pool fork --base-pool`"
+    )]
+    BaseRetracted(mergemesh_types::Hash),
 }
 
 impl PoolProblem {
@@ -121,7 +125,12 @@ impl PoolProblem {
         !matches!(self, Self::PreviousFileUnavailable(_))
     }
 
+    pub fn is_base_retraction(self) -> bool {
+        matches!(self, Self::BaseRetracted(_))
+    }
+
     pub fn stops_publication(self) -> bool {
-        matches!(self, Self::BaseUnavailable(_)) || self.get_unavailable_id().is_none()
+        matches!(self, Self::BaseUnavailable(_))
+            || self.get_unavailable_id().is_none() && !self.is_base_retraction()
     }
 }

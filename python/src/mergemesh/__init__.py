@@ -17,6 +17,7 @@ from mergemesh._errors import (
 from mergemesh._model_follower import ModelFollower
 from mergemesh._results import (
     Activation,
+    Ancestor,
     Annotations,
     AuditEntry,
     Channel,
@@ -50,6 +51,7 @@ from mergemesh._results import (
 
 __all__ = [
     "Activation",
+    "Ancestor",
     "Annotations",
     "AuditEntry",
     "AuthenticationError",

@@ -154,6 +154,9 @@ class Client:
         new_pool: str,
         *,
         version: str | None = None,
+        fold: bool = False,
+        base: str | os.PathLike[str] | None = None,
+        base_pool: str | None = None,
         strategy: Strategy | None = None,
         density: float | None = None,
         lambda_: float | None = None,
@@ -167,6 +170,9 @@ class Client:
     ) -> Fork:
         """Create `new_pool` with the contributions of `version` (default latest). Needs admin.
 
+        With `fold`, the version's model is instead the base of a pool without contributions. With
+        the path `base`, or with `base_pool`, the contributions are carried onto that base.
+
         With `strategy`, the other parameters have their defaults. Without it, they have the values
         of `pool`.
         """
@@ -175,6 +181,9 @@ class Client:
             pool,
             new_pool,
             version=version,
+            fold=fold,
+            base=base,
+            base_pool=base_pool,
             strategy=strategy,
             density=density,
             normalize=_format_boolean(normalize),

@@ -43,6 +43,20 @@ def _parse_conflicting_files(values: Mapping[str, Any]) -> dict[str, Any]:
 
 
 @dataclass(frozen=True)
+class Ancestor(_Result):
+    """A pool whose version `set_digest` was folded or copied."""
+
+    pool: str
+    recipe_hash: str
+    generation: int
+    deleted: bool
+    base_hash: str
+    set_digest: str
+    folded_base_hash: str | None
+    """The hash of the base that the version became, or None if its contributions were copied."""
+
+
+@dataclass(frozen=True)
 class PoolInfo(_Result):
     pool: str
     recipe_hash: str
@@ -54,10 +68,15 @@ class PoolInfo(_Result):
     replaced_count: int
     retracted_count: int
     conflicting_files: list[ConflictingFiles]
+    ancestors: list[Ancestor]
+    """The nearest is first."""
+    base_retracted: list[str]
+    """The retracted contributions that were folded into the base."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
-        return super().from_json(_parse_conflicting_files(values))
+        ancestors = [Ancestor.from_json(entry) for entry in values["ancestors"]]
+        return super().from_json({**_parse_conflicting_files(values), "ancestors": ancestors})
 
     @property
     def address(self) -> str:
@@ -141,6 +160,8 @@ class Retraction(_Removal):
     contribution_id: str
     live_in: list[str]
     """The other pools, such as forks, in which the payload stays live."""
+    folded_into: list[str]
+    """The pools whose bases contain it. They raise an alarm and refuse promotions."""
     replicas: list[str]
     replica_regions: list[str]
     conflict_id: str | None = None
@@ -159,6 +180,7 @@ class TeamResult(_Removal):
     """Always 0, since the call repeats its write for each 5,000 contributions."""
     live_count: int
     live_in: list[str]
+    folded_into: list[str]
     replicas: list[str]
     replica_regions: list[str]
 

@@ -178,7 +178,7 @@ pub async fn retract_contribution(
         let text = format!("a concurrent push keeps the payload; --conflict-id {id} deletes it");
         rows.extend(format_fields!("conflict" => text));
     }
-    rows.extend(format_other_pools(&retracted.live_in));
+    rows.extend(format_other_pools(&retracted.live_in, &retracted.folded_into));
     rows.extend(format_kept_versions(&retracted.kept_in));
     rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " "), "regions" => join_values(&retracted.replica_regions, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };

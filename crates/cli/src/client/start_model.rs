@@ -6,12 +6,11 @@ use anyhow::Result;
 use clap::Args;
 use mergemesh_api::ParentQuery;
 use mergemesh_client::Client;
-use mergemesh_merge::compute_set_digest;
 use serde_json::json;
 
 use super::{
     base_copy::BaseCopy,
-    parent::{ParentKind, Selection},
+    parent::{ParentKind, PoolBases, Selection},
     prefix::resolve_pool,
     upload::BASE_DIRECTORY,
 };
@@ -37,8 +36,8 @@ pub struct StartArguments {
 /// Prints the path of a verified copy of the model that `--parent` names now, or else of the base.
 pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Output) -> Result<()> {
     let summary = client.get_pool(&resolve_pool(client, &arguments.pool).await?).await?;
-    let (pool, base_digest) =
-        (summary.get_address(), compute_set_digest(&summary.recipe_hash, &[]));
+    let bases = PoolBases::from_summary(&summary)?;
+    let (pool, base_digest) = (summary.get_address(), bases.base_digest);
     if arguments.list_downloads {
         let query = ParentQuery { set_digest: None, tensors: Vec::new() };
         let versions = json!(client.find_parent(&pool, &query).await?.downloaded_versions);
@@ -46,7 +45,7 @@ pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Out
             .print_result(&json!({"versions": versions}), format_fields!("versions" => versions));
     }
     let text = arguments.parent.unwrap_or_else(|| base_digest.to_string());
-    let selection = Selection::resolve(client, &pool, base_digest, &text).await?;
+    let selection = Selection::resolve(client, &pool, &bases, &text).await?;
     let (set_digest, is_declared) = (selection.set_digest, selection.kind != ParentKind::Movable);
     let is_base = set_digest == base_digest;
     let is_cached = selection.local_copy.is_none();
@@ -58,7 +57,7 @@ pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Out
         let directory = create_cache_directory()?.join(BASE_DIRECTORY);
         client.fetch_base(&client.get_base_reference(&pool).await?, &directory).await?
     } else {
-        selection.fetch_model(client, &pool).await?.path
+        selection.fetch_model(client, &pool, &bases).await?.path
     };
     let value = json!({
         "path": path,

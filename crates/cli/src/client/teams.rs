@@ -31,8 +31,9 @@ impl From<TargetArguments> for Target {
 }
 
 /// A retraction belongs to one pool, so the user may need to repeat it in these.
-pub fn format_other_pools(pools: &[String]) -> Vec<Vec<String>> {
-    pools.iter().flat_map(|pool| format_fields!("still live in" => pool)).collect()
+pub fn format_other_pools(live_in: &[String], folded_into: &[String]) -> Vec<Vec<String>> {
+    let folds = folded_into.iter().flat_map(|pool| format_fields!("folded into" => pool));
+    live_in.iter().flat_map(|pool| format_fields!("still live in" => pool)).chain(folds).collect()
 }
 
 pub fn format_kept_versions(versions: &[KeptVersion]) -> Vec<Vec<String>> {
@@ -74,7 +75,7 @@ pub async fn write_team(
     if let count @ 1.. = response.omitted_count {
         rows.extend(format_fields!("remaining" => format!("{count} more; repeat the command")));
     }
-    rows.extend(format_other_pools(&response.live_in));
+    rows.extend(format_other_pools(&response.live_in, &response.folded_into));
     rows.extend(format_kept_versions(&response.kept_in));
     rows.extend(format_fields!(
         "live slots" => response.live_count,

@@ -15,15 +15,14 @@ use mergemesh_checkpoint::{
 };
 use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
-use mergemesh_merge::compute_set_digest;
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
-use mergemesh_types::{Hash, Norm};
+use mergemesh_types::Norm;
 
 use super::{
     adapted_model::check_adapted_model,
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
-    parent::{Evidence, Lineage, Parent, PoolBase, push_unless_inherited},
+    parent::{Evidence, Lineage, Parent, PoolBase, PoolBases, push_unless_inherited},
 };
 use crate::{
     output::format_fields,
@@ -41,8 +40,7 @@ const MAX_BASE_RATIO: u64 = 4;
 pub struct PoolState {
     pub address: PoolAddress,
     reference: BaseReference,
-    /// The digest of the version without contributions.
-    base_digest: Hash,
+    bases: PoolBases,
     /// The limit of the pool's policy.
     max_norm: Option<Norm>,
     files: Vec<FileEntry>,
@@ -54,7 +52,7 @@ impl PoolState {
         let address = summary.get_address();
         Ok(Self {
             reference: BaseReference::from_summary(&summary)?,
-            base_digest: compute_set_digest(&summary.recipe_hash, &[]),
+            bases: PoolBases::from_summary(&summary)?,
             max_norm: summary.policy.and_then(|policy| policy.max_norm),
             files: client.list_local_files(&address).await?,
             address,
@@ -193,8 +191,7 @@ impl Pusher<'_> {
     }
 
     async fn find_lineage(&self, base_config: &[u8]) -> Result<Lineage> {
-        let (base, input) =
-            ((self.state.base_digest, base_config), (&*self.source, self.input.path));
+        let (base, input) = ((&self.state.bases, base_config), (&*self.source, self.input.path));
         let evidence = Evidence::read(self.client, self.pool, base, input).await?;
         match &self.input.parent {
             Some(text) => evidence.confirm_parent(text, self.input.arguments.force).await,

@@ -174,5 +174,6 @@ impl Pools {
             pool.unpurged_payload.0 = unpurged_payload;
             pool.update_spared_writes(None, false);
         }
+        self.ancestries.update_all_payloads(&self.pools);
     }
 }

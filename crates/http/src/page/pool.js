@@ -44,6 +44,19 @@ function createTeamTable({ pool, teams }) {
   );
 }
 
+const ANCESTOR_COLUMNS = [
+  defineColumn("Pool", ({ pool, deleted }) => (deleted ? `${pool} (deleted)` : pool)),
+  defineColumn("Set digest", (ancestor) => createHash(ancestor.set_digest)),
+  defineColumn("Fork", (ancestor) => (ancestor.folded_base_hash ? "folded" : "copied")),
+];
+
+function createAncestorSections({ ancestors = [] }) {
+  if (!ancestors.length) return [];
+  const getKey = (ancestor) => `${ancestor.pool}@${ancestor.set_digest}`;
+  const table = createTable(ANCESTOR_COLUMNS, ancestors, getKey);
+  return [createSection("ancestors", "Ancestors", table)];
+}
+
 export function createHealthView({ fleet, pool, route }) {
   const nodes = describeNodes(fleet, pool);
   const [version] = pool.versions;
@@ -55,5 +68,6 @@ export function createHealthView({ fleet, pool, route }) {
     createSection("versions", "Served versions", createVersionTable(pool)),
     createNodeSections(nodes, route),
     createSection("teams", "Contributions by team", createTeamTable(pool)),
+    ...createAncestorSections(pool),
   ];
 }

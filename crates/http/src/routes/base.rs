@@ -5,7 +5,8 @@ use axum::{
     response::Response,
 };
 use mergemesh_api::{
-    BaseSample, FileList, FileListParameters, FilesStored, PoolAddress, Principal, Role,
+    BaseParameters, BaseSample, FileList, FileListParameters, FilesStored, PoolAddress, Principal,
+    Role,
 };
 use mergemesh_node::OpenPoolFile;
 use serde::Deserialize;
@@ -30,7 +31,7 @@ pub(super) struct BinaryFile(());
 ///
 /// Supports `HEAD`, `Range`, `If-Range`, `If-Match` and `If-None-Match`.
 #[utoipa::path(
-    get, path = "/v1/pools/{pool}/base", params(PoolPath),
+    get, path = "/v1/pools/{pool}/base", params(PoolPath, BaseParameters),
     responses(
         (
             status = 200, description = "The base in canonical form", body = SafetensorsFile,
@@ -43,9 +44,13 @@ pub(super) struct BinaryFile(());
 pub async fn get_base(
     state: RequestState,
     PoolPath { pool }: PoolPath,
-    _: EmptyQuery,
+    QueryParameters(BaseParameters { ancestor }): QueryParameters<BaseParameters>,
     request: Parts,
 ) -> HttpResult<Response> {
+    if let Some(base_hash) = ancestor {
+        let base = state.node.open_ancestor_base(&pool, base_hash).await?;
+        return create_blob_response(&state, &request, base);
+    }
     // A pool may be created again with another base, which changes its recipe hash.
     if pool.recipe_hash.is_none() && is_unconditional_continuation(&request.headers) {
         let address = state.node.get_pool(&pool).await?.get_address();

@@ -30,19 +30,23 @@ pub async fn stream_events(
     QueryParameters(EventParameters { channel }): QueryParameters<EventParameters>,
 ) -> HttpResult<Response> {
     let permit = state.acquire_permit(&state.event_stream_limit)?;
-    let versions = match channel {
-        None => stream::unfold(state.node.subscribe(&pool).await?, |mut subscription| async move {
-            Some((subscription.receive_event().await?, subscription))
-        })
-        .boxed(),
-        Some(name) => {
-            let subscription = state.node.subscribe_channel(&pool, name).await?;
-            stream::unfold(subscription, |mut subscription| async move {
-                Some((subscription.receive_event().await?.into(), subscription))
-            })
-            .boxed()
-        }
-    };
+    let versions =
+        match channel {
+            None => stream::unfold(
+                state.node.subscribe_reader(&pool).await?,
+                |mut subscription| async move {
+                    Some((subscription.receive_event().await?, subscription))
+                },
+            )
+            .boxed(),
+            Some(name) => {
+                let subscription = state.node.subscribe_channel(&pool, name).await?;
+                stream::unfold(subscription, |mut subscription| async move {
+                    Some((subscription.receive_event().await?.into(), subscription))
+                })
+                .boxed()
+            }
+        };
     let events = versions.take_until(state.shutdown.clone().cancelled_owned()).map(move |event| {
         let _permit = &permit;
         Event::default().json_data(event)

@@ -48,7 +48,7 @@ fn define_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(pools::list_pools))
         .routes(routes!(pools::create_pool, pools::get_pool, pools::delete_pool))
         .routes(routes!(pools::restore_pool))
-        .routes(routes!(pools::plan_fork, pools::fork_pool))
+        .routes(routes!(pools::plan_fork, pools::fork_pool, pools::fork_onto_base))
         .routes(routes!(teams::plan_team_write, teams::write_team))
         .routes(routes!(policy::get_policy, policy::set_policy))
         .routes(routes!(base::get_base))

@@ -110,7 +110,7 @@ pub async fn plan_fork(
     Ok(Json(state.node.plan_fork(&pool, parameters).await?))
 }
 
-/// Create a pool with the contributions of a version, and optionally another recipe (admin)
+/// Create a pool with the contributions of a version, or with its model as the base (admin)
 #[utoipa::path(
     post, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters, RecipeParameters),
     responses(
@@ -125,6 +125,31 @@ pub async fn fork_pool(
     QueryParameters(parameters): QueryParameters<ForkParameters>,
 ) -> HttpResult<(StatusCode, Json<ForkResponse>)> {
     principal.require_role(Role::Admin)?;
-    let forked = state.run_write(async move |node| node.fork_pool(&pool, parameters).await).await?;
+    let forked =
+        state.run_write(async move |node| node.fork_pool(&pool, parameters, None).await).await?;
+    Ok((get_creation_status(forked.duplicate), Json(forked)))
+}
+
+/// Create a pool with the contributions of a version, on an uploaded base (admin)
+#[utoipa::path(
+    put, path = "/v1/pools/{pool}/fork", params(PoolPath, ForkParameters, RecipeParameters),
+    request_body(content = SafetensorsFile, content_type = "application/octet-stream"),
+    responses(
+        (status = 201, description = "Durable on 3 nodes", body = ForkResponse),
+        (status = 200, description = "The same fork is durable on 3 nodes", body = ForkResponse),
+    ),
+)]
+pub async fn fork_onto_base(
+    state: RequestState,
+    Extension(principal): Extension<Principal>,
+    PoolPath { pool }: PoolPath,
+    QueryParameters(parameters): QueryParameters<ForkParameters>,
+    body: Body,
+) -> HttpResult<(StatusCode, Json<ForkResponse>)> {
+    principal.require_role(Role::Admin)?;
+    let body = Some(futures::StreamExt::boxed(stream_upload(body, state.limits)));
+    let write =
+        async move |node: mergemesh_node::Node| node.fork_pool(&pool, parameters, body).await;
+    let forked = state.run_write(write).await?;
     Ok((get_creation_status(forked.duplicate), Json(forked)))
 }

@@ -74,7 +74,10 @@ pub async fn get_manifest(
     let version = state.node.describe_version(&pool, &parameters).await?;
     let create_response = || {
         let permit = state.acquire_permit(&state.listing_limit)?;
-        Ok(create_json_response(&version.create_manifest(), permit))
+        Ok(create_json_response(
+            &state.node.add_base_retractions(&version).create_manifest(),
+            permit,
+        ))
     };
     state.node.run_bulk_read(create_response).await
 }
@@ -142,7 +145,7 @@ pub async fn get_model(
         version = state.node.resolve_version(&pool, &parameters, Access::New).await?;
     }
     state.node.record_download(&pool, &version);
-    let headers = create_version_headers(&version.description);
+    let headers = create_version_headers(&state.node.add_base_retractions(&version.description));
     let mut response =
         match create_patch_response(&state, &request, &pool, &parameters, &version).await? {
             Some(response) => response,

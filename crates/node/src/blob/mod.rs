@@ -1,5 +1,6 @@
 //! Open payload and model files.
 
+mod folded;
 mod model;
 mod model_file;
 mod payload;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 
 pub use self::shared_memory::SegmentRef;
 pub(crate) use self::{
+    folded::FoldedModel,
     model::{MemoryClaim, Model, ModelMemory, ModelTarget, ModelWriter},
     model_file::{CreatedFile, ModelFile, SpareModel, UnservedModels, share_revoked_file},
     payload::{

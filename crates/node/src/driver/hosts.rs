@@ -218,6 +218,19 @@ impl StorageHost for DriverHandle {
         .filter(|model| !model.is_corrupt())
     }
 
+    fn find_folded_model(&self, blob: BlobRef) -> Option<OpenBlob> {
+        self.call_driver(|driver| {
+            let state = driver.lock_state();
+            // Until the records arrive, the offer names the version instead of a team.
+            let prefix = (state.core.get_pools().find_folded_digest(&blob.hash)).map_or_else(
+                || state.core.find_team_id(&blob.get_payload_id()),
+                |it| it.get_prefix(),
+            );
+            let mut versions = state.pools.values().filter_map(|pool| pool.get_served());
+            Some(versions.find(|it| it.set_digest.get_prefix() == prefix)?.model.clone())
+        })
+    }
+
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob> {
         self.call_driver(|driver| {
             driver.prepare_write(None, Default::default()).add_staged_blob(staged)

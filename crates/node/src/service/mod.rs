@@ -61,6 +61,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         ) => ErrorCode::TooLarge,
         WriteError::Slot(SlotError::TooManyChanges { .. }) => ErrorCode::TooLarge,
         WriteError::Slot(SlotError::PayloadsChanged) => ErrorCode::Refused,
+        WriteError::Pool(PoolError::FoldsRetracted { .. }) => ErrorCode::Retracted,
         WriteError::Pool(_) | WriteError::Slot(_) => ErrorCode::Conflict,
         WriteError::PayloadsGone(_) => ErrorCode::VersionGone,
         WriteError::RecipeConflict { .. } | WriteError::WeightConflict { .. } => {
@@ -77,7 +78,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
         | WriteError::ResubmissionForbidden { .. } => ErrorCode::Forbidden,
         WriteError::Pin(PinError::NotObserved { .. }) => ErrorCode::VersionNotFound,
         WriteError::Channel(ChannelError::Forbidden { .. }) => ErrorCode::Forbidden,
-        WriteError::Channel(ChannelError::Retracted { .. }) => ErrorCode::Retracted,
+        WriteError::Channel(
+            ChannelError::Retracted { .. } | ChannelError::RetractedBase { .. },
+        ) => ErrorCode::Retracted,
         WriteError::Annotation(AnnotationError::TooManyKeys { .. }) => ErrorCode::TooLarge,
         WriteError::Pin(_) | WriteError::Channel(_) | WriteError::Annotation(_) => {
             ErrorCode::Conflict

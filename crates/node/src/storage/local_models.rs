@@ -1,5 +1,5 @@
-//! Turns a model that this node has merged into the stored file of a pin or a channel, so that the
-//! node does not fetch it.
+//! Turns a model that this node has merged into the stored file of a pin, a channel or a fold's base,
+//! so that the node does not fetch it.
 
 use std::{io, sync::Arc};
 
@@ -11,7 +11,7 @@ use mergemesh_types::{BlobFile, BlobRef, StoredBlob, count_chunks};
 
 use super::{Storage, is_writeback_due, report_result};
 use crate::{
-    blob::OpenBlob,
+    blob::{FoldedModel, OpenBlob},
     space::{Demand, lacks_space},
 };
 
@@ -109,6 +109,24 @@ impl Storage {
         let result =
             self.stage_model(model, demand).map(|staged| drop(self.host.add_staged_blob(staged)));
         !lacks_space(&result) && report_result("store a merged model for its pin", result)
+    }
+
+    /// Stores `blob` if it equals a local model or its fold, and returns whether it could. It blocks.
+    pub(super) fn create_from_model(self: &Arc<Self>, blob: BlobRef, demand: Demand) -> bool {
+        if let Some(model) = self.host.find_model(blob) {
+            return self.adopt_model(&model, demand);
+        }
+        let Some(model) = self.host.find_folded_model(blob) else { return false };
+        let _guard = model.forbid_eviction();
+        let result = FoldedModel::new(&model).and_then(|base| {
+            let actual = base.compute_blob(self.thread_count)?;
+            if actual != blob {
+                let message = format!("the model gives base {}, not {}", actual.hash, blob.hash);
+                return Err(io::Error::other(message));
+            }
+            self.stage_copy(blob, &base, demand).map(|it| drop(self.host.add_staged_blob(it)))
+        });
+        !lacks_space(&result) && report_result("store a merged model as a base", result)
     }
 
     /// For a model that a pin named before this node had merged it.

@@ -58,6 +58,8 @@ pub(crate) trait StorageHost: EventSink {
     fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile>;
     /// Returns a model that this node has merged, and that equals `blob`.
     fn find_model(&self, blob: BlobRef) -> Option<OpenBlob>;
+    /// Returns the served model of the version that a fold has made, or is making, the base `blob`.
+    fn find_folded_model(&self, blob: BlobRef) -> Option<OpenBlob>;
     /// Makes the blob held, or returns it if it is held already.
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
     fn is_caught_up(&self) -> bool;
@@ -186,8 +188,7 @@ impl Storage {
             let scope = storage.host.admit_file(file);
             let demand = scope.and_then(|scope| Demand::for_scope(scope, file.blob.size));
             if let Some(demand) = demand
-                && let Some(model) = storage.host.find_model(file.blob.get_payload())
-                && storage.adopt_model(&model, demand)
+                && storage.create_from_model(file.blob.get_payload(), demand)
             {
                 return;
             }

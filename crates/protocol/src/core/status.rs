@@ -191,6 +191,8 @@ impl Core {
         let mut problems = self.publishers.list_pool_problems(publish_view!(self), pool_id);
         let (_, lost_ids) = self.partition_missing_pinned_payloads(pool_id);
         problems.extend(lost_ids.into_iter().map(PoolProblem::PinnedPayloadUnavailable));
+        let retraction = self.get_pools().list_base_retractions(pool_id).pop_first();
+        problems.extend(retraction.map(|it| PoolProblem::BaseRetracted(it.get_contribution_id())));
         problems
     }
 

@@ -27,6 +27,8 @@ pub enum Topic {
     LiveSlots(String),
     /// The annotations of this set digest. It needs a finalized fleet.
     Annotations(Hash),
+    /// The ancestry records of the pool's base, and the retractions in it. It needs a finalized fleet.
+    Ancestry,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -191,6 +191,10 @@ pub enum PoolError {
         "the previous release cannot read {feature}; end the upgrade with `mergemesh fleet finalize`"
     )]
     RequiresFinalization { feature: &'static str },
+    #[error(
+        "version {set_digest} has retracted contribution {contribution_id}, so it cannot be folded"
+    )]
+    FoldsRetracted { set_digest: Hash, contribution_id: Hash },
     #[error("the pool is not deleted")]
     NotDeleted,
     #[error("the pool was purged, so it cannot be restored")]
@@ -253,6 +257,10 @@ pub enum ChannelError {
         "version {set_digest} has retracted contribution {contribution_id}, so it cannot be promoted"
     )]
     Retracted { set_digest: Hash, contribution_id: Hash },
+    #[error(
+        "the pool's base contains retracted contribution {contribution_id}, so no version can be promoted; carry the pool onto a repaired base with `pool fork --base-pool`"
+    )]
+    RetractedBase { contribution_id: Hash },
     #[error("the pool has {MAX_CHANNELS_PER_POOL} channels, which is the limit")]
     TooManyChannels,
     #[error(

@@ -37,6 +37,7 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
     };
     match topic {
         Topic::PoolName(_) => Vec::new(),
+        Topic::Ancestry => pools.list_ancestry_records(pool_id),
         Topic::Policy => pool.policy.list_deciding_records(),
         Topic::Annotations(set_digest) => {
             pool.annotations.iter_writes(set_digest).map(|(record, _)| record).collect()
@@ -133,6 +134,13 @@ impl Guard {
             | Operation::PurgeObserved(_)
             | Operation::PurgePool { .. } => {
                 pools.get_pool(&pool_id).and_then(Pool::get_any_creation).map(|(_, it)| it)
+            }
+            Operation::SetAncestry(_) => return self.topics.contains(&Topic::Ancestry),
+            Operation::Retract { payload_hash, revision, .. }
+                if self.topics.contains(&Topic::Ancestry)
+                    && pools.is_folded(&self.pool_id, &pool_id, &(*payload_hash, *revision)) =>
+            {
+                return true;
             }
             _ if pool_id != self.pool_id => return false,
             _ => {

@@ -36,8 +36,8 @@ pub use self::{
     plan::compute_rollback_write_id,
     policy::{Action, ActionKind, PolicyError, check_requirements},
     request::{
-        AnnotateRequest, ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard, SlotPush,
-        SlotTarget, TeamRequest, WriteAck, WriteRequest, WriteToken,
+        AnnotateRequest, ForkAncestry, ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard,
+        SlotPush, SlotTarget, TeamRequest, WriteAck, WriteRequest, WriteToken,
     },
     tuning::GONE_TIMEOUT,
 };

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_crdt::{
-    AddDetails, Author, Membership, Pin, PinnedVersion, PoolDefinition, PoolFiles,
+    AddDetails, Author, BaseOrigin, Membership, Origin, Pin, PinnedVersion, PoolDefinition,
+    PoolFiles,
 };
 use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, Requirement, VersionSlots, Weight};
 use serde::Serialize;
@@ -213,9 +214,37 @@ pub struct ForkRequest {
     /// The new pool. It has the generation that the client has read, so that a delayed attempt
     /// cannot create a deleted fork again.
     pub definition: PoolDefinition,
-    /// The set of a version of the source.
+    /// The set of a version of the source. It is empty for a fold.
     pub contributions: ContributionSet,
     pub slots: VersionSlots,
+    pub ancestry: Box<ForkAncestry>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ForkAncestry {
+    /// The digest of the source's version.
+    pub set_digest: Hash,
+    /// `None` keeps the source's base.
+    pub base_origin: Option<BaseOrigin>,
+    /// The set of the version that a fold makes the base.
+    pub folded: ContributionSet,
+    /// Whether the request brings the base.
+    pub is_uploaded: bool,
+    /// Whether the client stores other config files than the source's.
+    pub omits_files: bool,
+    /// As in [`WriteRequest::CreatePool`], since a client cannot know a new base's generation.
+    pub deletion_count: Option<u64>,
+}
+
+impl ForkRequest {
+    pub(super) fn has_new_base(&self) -> bool {
+        self.ancestry.base_origin.is_some()
+    }
+
+    pub(super) fn get_origin(&self) -> Origin {
+        let base_origin = self.ancestry.base_origin.unwrap_or(BaseOrigin::Pool(self.source_id));
+        Origin { source_id: self.source_id, set_digest: self.ancestry.set_digest, base_origin }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -275,11 +304,15 @@ impl WriteRequest {
         }
     }
 
-    /// Returns the team id of a push, and 0 for any other write, whose uploads need no decoding.
+    /// Returns the team id of a push, and 0 for most other writes, whose uploads need no decoding.
+    /// A fold has its set digest's prefix, by which a node that serves that version copies the base.
     pub(super) fn compute_pusher_id(&self) -> u64 {
         match self {
             Self::Push { requester, .. } | Self::SlotPush(SlotPush { requester, .. }) => {
                 crate::compute_team_id(&requester.team)
+            }
+            Self::Fork(fork) if fork.ancestry.base_origin == Some(BaseOrigin::Fold) => {
+                fork.ancestry.set_digest.get_prefix()
             }
             _ => 0,
         }
@@ -292,6 +325,7 @@ impl WriteRequest {
             Self::SlotPush(push) => vec![push.payload],
             Self::Promote(request) if request.is_uploaded => request.version.get_blobs().to_vec(),
             Self::SetFiles(files) => vec![files.bundle],
+            Self::Fork(fork) if fork.ancestry.is_uploaded => vec![fork.definition.base],
             Self::Revoke(_)
             | Self::AddFleetFacts(_)
             | Self::Promote(_)

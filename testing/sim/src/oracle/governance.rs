@@ -200,7 +200,8 @@ impl Oracle {
         request: &ForkRequest,
         operation: &Operation,
     ) -> Result<(), Failure> {
-        let ForkRequest { source_id, definition, contributions, slots: version_slots } = request;
+        let ForkRequest { source_id, definition, contributions, slots: version_slots, .. } =
+            request;
         let pool_id = definition.compute_pool_id();
         if contributions
             .iter()

@@ -125,6 +125,7 @@ impl World {
             definition,
             contributions,
             slots: version.slots,
+            ancestry: Default::default(),
         }));
         if self.draw_bool(0.4) {
             let (delay, deleted_id) = (

@@ -11,7 +11,7 @@ use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
 
 use super::{
-    Parent, PoolBase, find_model_hash, find_pulled_model, is_unavailable_version,
+    Parent, PoolBase, PoolBases, find_model_hash, find_pulled_model, is_unavailable_version,
     read_metadata_digest, read_origin_name, read_set_digest, resolve_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
@@ -49,6 +49,7 @@ impl Lineage {
 pub struct Evidence<'a> {
     client: &'a Client,
     pool: &'a PoolAddress,
+    bases: &'a PoolBases,
     /// The digest of the version without contributions.
     base_digest: Hash,
     /// The mark in the input's config, unless it is that of the pool's base.
@@ -108,11 +109,18 @@ impl<'a> Evidence<'a> {
     pub async fn read(
         client: &'a Client,
         pool: &'a PoolAddress,
-        (base_digest, base_config): (Hash, &[u8]),
+        (bases, base_config): (&'a PoolBases, &[u8]),
         (source, path): (&Source, &Path),
     ) -> Result<Self> {
         let config = read_config(path).unwrap_or_default();
-        let (mark, base_mark) = (find_mark(&config), find_mark(base_config));
+        let (mut mark, mut base_mark) = (find_mark(&config), find_mark(base_config));
+        // Every round has the same config, so its own mark does not tell the rounds apart.
+        if let Some(folded_digest) = bases.find_folded_digest() {
+            mark.take_if(|it| Some(*it) == base_mark);
+            base_mark = Some(folded_digest);
+        }
+        let (base_digest, normalize) = (bases.base_digest, |it| bases.normalize_digest(it));
+        let mark = mark.map(normalize);
         // If the pool's base is another pool's version, every checkpoint of the base has its mark.
         let is_version =
             |set_digest: &Hash| Some(*set_digest) != base_mark || *set_digest == base_digest;
@@ -122,20 +130,24 @@ impl<'a> Evidence<'a> {
         {
             match resolve_digest(client, pool, &name).await {
                 Err(error) if is_unavailable_version(&error) => {}
-                result => adapted_version = Some(result?).filter(is_version).zip(Some(path)),
+                result => {
+                    adapted_version = Some(normalize(result?)).filter(is_version).zip(Some(path))
+                }
             }
         }
         let is_adapter = source.is_adapter();
         let has_only_factors = is_adapter && !has_absolute_values(source);
-        let own_mark = read_metadata_digest(&source.list_shard_paths()[0], VERSION_KEY);
+        let own_mark =
+            read_metadata_digest(&source.list_shard_paths()[0], VERSION_KEY).map(normalize);
         Ok(Self {
             client,
             pool,
+            bases,
             base_digest,
             mark: mark.filter(is_version),
             base_mark,
             config_mark: mark,
-            header_version: find_pulled_model(path).map(|(it, _)| it).filter(is_version),
+            header_version: find_pulled_model(path).map(|(it, _)| normalize(it)).filter(is_version),
             adapted_version,
             // The config of a submodel is a part of the base's, and may lack its mark.
             missing_base_mark: base_mark.filter(|_| {
@@ -169,10 +181,11 @@ impl<'a> Evidence<'a> {
 
     /// Returns the lineage of an input that is pushed with `--parent text`.
     pub async fn confirm_parent(mut self, text: &str, is_forced: bool) -> Result<Lineage> {
-        let Self { client, pool, base_digest, .. } = self;
-        let mut selection = Selection::resolve(client, pool, base_digest, text).await?;
+        let Self { client, pool, bases, base_digest, .. } = self;
+        let mut selection = Selection::resolve(client, pool, bases, text).await?;
         // A base that lacks its config may be another pool's version, and so explain that pool's mark.
-        if let Some(mark) = self.mark.filter(|_| selection.kind == ParentKind::Base)
+        if let Some(mark) =
+            self.mark.filter(|_| selection.kind == ParentKind::Base && !bases.has_ancestors())
             && find_model_hash(client, pool, mark).await? == Err(ErrorCode::VersionNotFound)
         {
             self.mark = None;
@@ -186,6 +199,7 @@ impl<'a> Evidence<'a> {
         let set_digest = selection.set_digest;
         if selection.local_copy.is_some()
             && !is_forced
+            && bases.find_base_hash(set_digest).is_none()
             && ![self.mark, Some(base_digest)].contains(&Some(set_digest))
             && find_model_hash(client, pool, set_digest).await? == Err(ErrorCode::VersionNotFound)
         {
@@ -201,7 +215,7 @@ impl<'a> Evidence<'a> {
             selection.local_copy =
                 Parent::open_pulled(path).ok().filter(|it| it.set_digest == set_digest);
         }
-        match selection.fetch_model(client, pool).await {
+        match selection.fetch_model(client, pool, bases).await {
             Err(error) if self.has_only_factors && is_unavailable_version(&error) => {
                 Ok(Lineage::AdaptedVersion(set_digest))
             }
@@ -229,11 +243,19 @@ impl<'a> Evidence<'a> {
             && !is_empty_version(client, base_mark).await?
         {
             let message = format!(
-                "the pool's base is version {base_mark} of another pool, but the checkpoint's config lacks that {VERSION_KEY}, so its delta may cancel that version's contributions; push it to the pool of the model that it was trained from. If it started from this pool's base, pass --parent base"
+                "the pool's base is version {base_mark} of another pool, but the checkpoint's config lacks that {VERSION_KEY}, so its delta may cancel that version's contributions; push it to the pool of the model that it was trained from, or name an earlier round with --parent. If it started from this pool's base, pass --parent base"
             );
             bail!(ApiError::new(ErrorCode::InvalidPayload, message));
         }
         let marked_version = mark.or(self.header_version).filter(|it| *it != base_digest);
+        if let Some(set_digest) =
+            marked_version.filter(|it| self.bases.find_base_hash(*it).is_some())
+        {
+            let message = format!(
+                "the input was trained from the base of an ancestor, so its delta would undo the changes since; pass --parent {set_digest}"
+            );
+            bail!(ApiError::new(ErrorCode::InvalidPayload, message));
+        }
         // The node cannot tell whose contributions a version has, if it does not have that version.
         if let Some(set_digest) = marked_version
             && let Err(code) = find_model_hash(client, pool, set_digest).await?

@@ -1,5 +1,6 @@
 //! `push --parent`, and local copies of the versions that an input may be trained from.
 
+mod ancestors;
 mod lineage;
 mod previous_base;
 mod selection;
@@ -20,6 +21,7 @@ use mergemesh_tensor::CheckpointReader;
 use mergemesh_types::Hash;
 
 pub(super) use self::{
+    ancestors::PoolBases,
     lineage::{Evidence, Lineage, has_absolute_values, push_unless_inherited},
     previous_base::PoolBase,
     selection::{ParentKind, Selection},

@@ -10,7 +10,8 @@ use mergemesh_codec::compute_payload_hash;
 use mergemesh_types::Hash;
 
 use super::{
-    Parent, download_parent, find_model_hash, find_pulled_model, is_in_snapshot, resolve_digest,
+    Parent, PoolBases, find_model_hash, find_pulled_model, is_in_snapshot, is_unavailable_version,
+    resolve_digest,
 };
 use crate::client::prefix::MIN_PREFIX_LENGTH;
 
@@ -21,7 +22,7 @@ pub enum ParentKind {
     Base,
     /// A digest, a prefix of one, or `PATH@DIGEST`.
     Digest,
-    /// A pin that has named one version, or a snapshot in the Hub's cache.
+    /// A pin that has named one version, an ancestor's name, or a snapshot in the Hub's cache.
     Constant,
     /// A directory, a channel or a reused pin, which may have had another version at the training's start.
     Movable,
@@ -41,7 +42,7 @@ pub(super) fn create_refusal(message: String) -> ApiError {
 }
 
 /// The minimum length excludes a short channel name that consists of hexadecimal digits.
-fn is_digest_prefix(text: &str, set_digest: Hash) -> bool {
+pub(super) fn is_digest_prefix(text: &str, set_digest: Hash) -> bool {
     text.len() >= MIN_PREFIX_LENGTH
         && set_digest.to_string().starts_with(&text.to_ascii_lowercase())
 }
@@ -82,13 +83,13 @@ async fn is_constant_pin(
 }
 
 impl Selection {
-    /// `base_digest` is the digest of the version without contributions.
     pub async fn resolve(
         client: &Client,
         pool: &PoolAddress,
-        base_digest: Hash,
+        bases: &PoolBases,
         text: &str,
     ) -> Result<Self> {
+        let base_digest = bases.base_digest;
         let (kind, set_digest, local_copy) = if text == BASE_NAME {
             check_base_name(client, pool, base_digest).await?;
             (ParentKind::Base, base_digest, None)
@@ -113,7 +114,13 @@ impl Selection {
             let cause = "--parent does not exist".to_owned();
             bail!(CheckpointError::InvalidFile { path: text.into(), cause });
         } else {
-            let set_digest = resolve_digest(client, pool, text).await?;
+            let (set_digest, is_ancestor) = match resolve_digest(client, pool, text).await {
+                Err(error) if is_unavailable_version(&error) => match bases.find_named_base(text) {
+                    Some(set_digest) => (set_digest, true),
+                    None => (bases.expand_prefix(client, text).await.ok_or(error)?, false),
+                },
+                result => (result?, false),
+            };
             ensure!(
                 VersionSelector::parse(Some(text))? != VersionSelector::Latest,
                 create_refusal(format!(
@@ -122,14 +129,19 @@ impl Selection {
             );
             let kind = if is_digest_prefix(text, set_digest) {
                 ParentKind::Digest
-            } else if is_constant_pin(client, pool, text, set_digest).await? {
+            } else if is_ancestor || is_constant_pin(client, pool, text, set_digest).await? {
                 ParentKind::Constant
             } else {
                 ParentKind::Movable
             };
             (kind, set_digest, None)
         };
-        Ok(Self { text: text.to_owned(), kind, set_digest, local_copy })
+        Ok(Self {
+            text: text.to_owned(),
+            kind,
+            set_digest: bases.normalize_digest(set_digest),
+            local_copy,
+        })
     }
 
     /// Returns whether `local_copy` is another pool's version that has the tensors of this pool's base.
@@ -148,18 +160,28 @@ impl Selection {
     }
 
     /// Returns a verified copy of the version's model.
-    pub async fn fetch_model(self, client: &Client, pool: &PoolAddress) -> Result<Parent> {
+    pub async fn fetch_model(
+        self,
+        client: &Client,
+        pool: &PoolAddress,
+        bases: &PoolBases,
+    ) -> Result<Parent> {
         let set_digest = self.set_digest;
         let Some(copy) = self.local_copy else {
-            return download_parent(client, pool, set_digest).await;
+            return bases.download_version(client, pool, set_digest).await;
         };
-        // No node can confirm the bytes of a version that is gone.
-        if let Ok(model_hash) = find_model_hash(client, pool, set_digest).await?
-            && hash_file(&copy.path).await.is_none_or(|file| file.hash != model_hash)
-        {
+        let is_modified = if let Some(base_hash) = bases.find_base_hash(set_digest) {
+            compute_payload_hash(&*copy.model, 0).map_err(CheckpointError::from)? != base_hash
+        } else if let Ok(model_hash) = find_model_hash(client, pool, set_digest).await? {
+            hash_file(&copy.path).await.is_none_or(|file| file.hash != model_hash)
+        } else {
+            // No node can confirm the bytes of a version that is gone.
+            false
+        };
+        if is_modified {
             let cause = format!("it has changed since `pull` wrote it; pass --parent {set_digest}");
             bail!(CheckpointError::InvalidFile { path: copy.path, cause });
         }
-        Ok(copy)
+        Ok(Parent { set_digest, ..copy })
     }
 }

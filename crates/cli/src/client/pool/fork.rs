@@ -1,16 +1,21 @@
 //! `pool fork`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use clap::Args;
 use mergemesh_api::{ForkParameters, ForkPlan, PoolAddress, WaitParameters};
+use mergemesh_checkpoint::Source;
 use mergemesh_client::Client;
 
+use super::store_pool_files;
 use crate::{
     client::{
         prefix::{resolve_generation, resolve_version},
         wait::WaitArguments,
     },
     output::{Output, format_fields, join_values},
+    prepare::PayloadFile,
     recipe::RecipeArguments,
 };
 
@@ -22,6 +27,15 @@ pub struct ForkArguments {
     /// A set digest, a unique prefix of one, a pin or a channel
     #[arg(long, value_name = "DIGEST|NAME", default_value = "latest")]
     version: String,
+    /// Make the version's model the base of a pool without contributions, for the next round
+    #[arg(long, group = "new_base")]
+    fold: bool,
+    /// Carry the contributions onto this base: a safetensors file or a model directory
+    #[arg(long, value_name = "PATH", group = "new_base")]
+    base: Option<PathBuf>,
+    /// Carry the contributions onto the base of this pool
+    #[arg(long, value_name = "POOL", group = "new_base")]
+    base_pool: Option<String>,
     #[command(flatten)]
     recipe: RecipeArguments,
     #[command(flatten)]
@@ -29,17 +43,26 @@ pub struct ForkArguments {
 }
 
 pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output) -> Result<()> {
-    let ForkArguments { pool, new: name, version, recipe, wait } = arguments;
+    let ForkArguments { pool, new: name, version, fold, base, base_pool, recipe, wait } = arguments;
+    let base = base.as_deref().map(Source::open_base).transpose()?;
+    let file_paths = base.as_ref().map(Source::list_pool_files).transpose()?.unwrap_or_default();
+    let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;
+    let base_pool = match base_pool {
+        Some(text) => Some(resolve_generation(client, &text).await?.to_string()),
+        None => None,
+    };
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
     let parameters = ForkParameters {
         name,
         version,
-        generation: None,
-        manifest_hash: None,
+        fold: fold.then_some(true),
+        base_pool,
+        omit_files: (!file_paths.is_empty()).then_some(true),
         recipe: recipe.into(),
+        ..Default::default()
     };
-    let response = client.fork_pool(&source, parameters).await?;
+    let response = client.fork_pool(&source, parameters, base.as_ref().map(|it| &*it.path)).await?;
     let ForkPlan {
         pool,
         recipe_hash,
@@ -60,6 +83,7 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
         "regions" => join_values(&response.replica_regions, " "),
     );
     let fork = PoolAddress::with_generation(pool, *recipe_hash, *generation);
+    store_pool_files(client, &fork, &file_paths).await?;
     let condition = WaitParameters { write: response.write_id, ..Default::default() };
     wait.finish_write(client, &fork, condition, (response, rows), output).await
 }

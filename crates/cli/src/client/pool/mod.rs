@@ -4,7 +4,10 @@ mod deletion;
 mod fork;
 mod policy;
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
@@ -40,7 +43,7 @@ pub enum PoolCommand {
     },
     /// Show a pool's recipe, counts and served version
     Show { pool: String },
-    /// Create a pool with the contributions of a version, and optionally another recipe (admin)
+    /// Create a pool with the contributions of a version, or with its model as the base (admin)
     Fork(fork::ForkArguments),
     /// Show a pool's policy, or change it (admin)
     Policy {
@@ -109,18 +112,29 @@ async fn create_pool(
         "replicas" => join_values(&created.replicas, " "),
         "regions" => join_values(&created.replica_regions, " "),
     );
-    let mut file_names = Vec::new();
-    if !file_paths.is_empty() {
-        let pool = PoolAddress::with_generation(name, created.recipe_hash, created.generation);
-        let stored = client.store_files(&pool, &file_paths).await.context(SavedWrite(
-            "the pool exists, but storing its config and tokenizer files failed".into(),
-        ))?;
-        file_names.extend(stored.files.into_iter().map(|file| file.name));
+    let pool = PoolAddress::with_generation(name, created.recipe_hash, created.generation);
+    let file_names = store_pool_files(client, &pool, &file_paths).await?;
+    if !file_names.is_empty() {
         rows.extend(format_fields!("files" => file_names.join(" ")));
     }
     let mut value = json!(created);
     value["files"] = file_names.into();
     output.print_result(&value, rows)
+}
+
+/// Stores the files of a new pool, and returns their names.
+async fn store_pool_files(
+    client: &Client,
+    pool: &PoolAddress,
+    paths: &BTreeMap<String, PathBuf>,
+) -> Result<Vec<String>> {
+    if paths.is_empty() {
+        return Ok(Vec::new());
+    }
+    let stored = client.store_files(pool, paths).await.context(SavedWrite(
+        "the pool exists, but storing its config and tokenizer files failed".into(),
+    ))?;
+    Ok(stored.files.into_iter().map(|file| file.name).collect())
 }
 
 fn format_value(value: &Value) -> String {
@@ -168,6 +182,15 @@ async fn show_pool(client: &Client, pool: &str, output: Output) -> Result<()> {
         "replaced" => summary.replaced_count,
         "retracted" => summary.retracted_count,
     ));
+    for ancestor in &summary.ancestors {
+        let action = if ancestor.folded_base_hash.is_some() { "folded" } else { "copied" };
+        let suffix = if ancestor.deleted { " (deleted)" } else { "" };
+        let text = format!("{}{suffix}, {action} at {}", ancestor.pool, ancestor.set_digest);
+        rows.extend(format_fields!("ancestor" => text));
+    }
+    rows.extend(
+        summary.base_retracted.iter().flat_map(|id| format_fields!("retracted in base" => id)),
+    );
     rows.extend(summary.problems.iter().flat_map(|problem| format_fields!("problem" => problem)));
     rows.extend(format_file_conflicts(&summary.conflicting_files));
     if let Some(version) = version {

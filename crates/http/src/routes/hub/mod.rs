@@ -393,7 +393,7 @@ pub async fn get_hub_file(
         let response = match view {
             Some(view) => create_module_response(&state, &request, model, view)?,
             None => (
-                create_version_headers(&description),
+                create_version_headers(&state.node.add_base_retractions(&description)),
                 create_blob_response(&state, &request, model)?,
             )
                 .into_response(),

@@ -173,7 +173,10 @@ impl Node {
     pub async fn list_channels(&self, address: &PoolAddress) -> Result<ChannelList, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
         self.wait_for_manifests(pool_id).await;
-        Ok(ChannelList { channels: self.list_channel_entries(pool_id).await })
+        let mut channels = self.list_channel_entries(pool_id).await;
+        let base_ids = self.list_base_retracted_ids(&pool_id);
+        channels.iter_mut().for_each(|entry| entry.retracted.extend(&base_ids));
+        Ok(ChannelList { channels })
     }
 
     /// Asks the peers first, since the client's next promotion names this head.
@@ -191,7 +194,9 @@ impl Node {
             let states = RollbackStates::new(core, &pool_id);
             create_entry(core, pool_id, name, find_channel(core, pool_id, name)?, &states)
         };
-        Ok(self.add_retractions(pool_id, entry).await)
+        let mut entry = self.add_retractions(pool_id, entry).await;
+        entry.retracted.extend(self.list_base_retracted_ids(&pool_id));
+        Ok(entry)
     }
 
     pub async fn list_channel_warnings(&self) -> Vec<ChannelWarning> {
@@ -237,7 +242,8 @@ impl ChannelSubscription {
             let publication = pin!(node.0.driver.wait_for_publication());
             let selected = select_version(&node.read_state().core, *pool_id, name)?;
             let set_digest = selected.version.set_digest;
-            let ids = node.list_channel_retractions(*pool_id, name, set_digest).await;
+            let mut ids = node.list_channel_retractions(*pool_id, name, set_digest).await;
+            ids.extend(node.list_base_retracted_ids(pool_id));
             if (last.as_ref().is_none_or(|(reported, _)| *reported != selected)
                 || ids != *retracted)
                 && let Some(version) = node.find_local_description(*pool_id, set_digest).await

@@ -180,6 +180,7 @@ impl Node {
         Ok(RetractResponse {
             contribution_id,
             live_in,
+            folded_into: self.list_folding_pools(&pool_id, &[contribution_id]),
             kept_in: self.list_kept_versions(&pool_id, &[contribution_id]),
             conflict_id,
             replicas,

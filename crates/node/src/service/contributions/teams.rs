@@ -186,6 +186,7 @@ impl Node {
         Ok(TeamResponse {
             team,
             kept_in: self.list_kept_versions(&pool_id, retracted_ids),
+            folded_into: self.list_folding_pools(&pool_id, retracted_ids),
             live_in: self.list_pools_with_payloads(&pool_id, retracted_ids),
             contribution_ids,
             kept_ids,

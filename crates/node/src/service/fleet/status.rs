@@ -15,7 +15,10 @@ use super::{
     FleetAnswers, NodeReport, PoolReport, ServedReport, convert_foreign_fleets,
     wait::convert_identity,
 };
-use crate::{Node, service::list_pool_addresses, threads::run_and_wait};
+use crate::{
+    Node, service::list_pool_addresses, service::pools::ancestry::list_ancestors,
+    threads::run_and_wait,
+};
 
 /// A node that has lost its links in a pause has dialed a peer within this time.
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -176,7 +179,8 @@ impl Node {
                     (list_teams(&pool.contributions), list_recent_pushes(&pool.contributions))
                 })
                 .unwrap_or_default();
-            (pool_id, FleetPool { pool, versions, teams, recent_pushes })
+            let ancestors = list_ancestors(self.read_state().core.get_pools(), &pool_id);
+            (pool_id, FleetPool { pool, versions, teams, recent_pushes, ancestors })
         };
         let pools: Vec<_> = addresses.into_iter().map(summarize_pool).collect();
         FleetStatus {

@@ -12,7 +12,10 @@ use crate::{
     Node,
     service::{
         check_caught_up, describe_missing_pool, describe_pool_problems, find_pool,
-        pools::base::list_entries,
+        pools::{
+            ancestry::{list_ancestors, list_base_retracted_ids},
+            base::list_entries,
+        },
     },
 };
 
@@ -48,6 +51,8 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         problems: describe_pool_problems(core, pool_id),
         conflicting_files: conflicting_files.collect(),
         policy: pool.policy.get_policy().cloned(),
+        ancestors: list_ancestors(core.get_pools(), pool_id),
+        base_retracted: list_base_retracted_ids(core.get_pools(), pool_id),
         finalized: core.is_finalized(),
         deletion: pool.is_deleted().then(|| DeletionSummary {
             deleted_at_ms: pool.lifecycle.get_deletion_time_ms(),

@@ -1,11 +1,13 @@
 //! Pools: their creation, forks, listing, files, policy and deletion.
 
+pub(super) mod ancestry;
 pub(super) mod base;
 pub(super) mod bundle;
 pub(super) mod create;
 pub(super) mod fork;
 pub(super) mod lifecycle;
 pub(super) mod listing;
+mod new_base;
 mod pinned_contributions;
 pub(super) mod policy;
 pub(super) mod recipes;

@@ -160,6 +160,7 @@ fn a_fork_whose_creation_arrives_first_has_no_version_without_its_contributions(
         definition,
         contributions,
         slots: Default::default(),
+        ancestry: Default::default(),
     };
     let (batch, mut others) = plan_records(&source, &WriteRequest::Fork(request));
 

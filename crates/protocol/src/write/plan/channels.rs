@@ -92,6 +92,10 @@ fn check_channel_count(channels: &ChannelSet, requester: &Requester) -> Result<(
 
 impl Planner<'_> {
     fn check_retractions(&self, pool: &Pool, request: &PromoteRequest) -> Result<(), ChannelError> {
+        if let Some(retraction) = self.pools.list_base_retractions(&request.pool_id).first() {
+            let contribution_id = retraction.get_contribution_id();
+            return Err(ChannelError::RetractedBase { contribution_id });
+        }
         let is_retracted = |entry: &&Contribution| {
             (pool.contributions.get_tag(&entry.contribution_id))
                 .is_some_and(|tag| pool.contributions.is_removed(&tag.payload_hash, tag.revision))

@@ -65,7 +65,19 @@ impl Planner<'_> {
         (plan.base, plan.blobs, plan.recalled) =
             (source_plan.base, source_plan.blobs, source_plan.recalled);
         let source = self.pools.get_pool(&request.source_id).ok_or(WriteError::PoolNotFound)?;
-        if let Some((_, files)) = source.get_files() {
+        let base = request.definition.base;
+        if request.has_new_base() {
+            // The payloads may be encoded against the source's base, which a fold does not need.
+            if request.contributions.is_empty() {
+                plan.omit_base();
+            }
+            plan.base = None;
+            if !request.ancestry.is_uploaded {
+                plan.lease_retained_blobs([(base, BlobOwner::Base)].into_iter())?;
+            }
+        }
+        records.extend(self.create_ancestry(request)?);
+        if let Some((_, files)) = source.get_files().filter(|_| !request.ancestry.omits_files) {
             plan.lease_retained_blobs([(files.bundle, BlobOwner::Files)].into_iter())?;
             records.push(
                 self.create_record(&Operation::SetFiles(PoolFiles { pool_id, ..files.clone() })),
@@ -100,7 +112,13 @@ impl Planner<'_> {
     ) -> Result<Vec<Record>, WriteError> {
         let pool = self.pools.get_pool(&plan.subject_id).ok_or(WriteError::PoolNotFound)?;
         let (set, batch) = (&pool.contributions, pool.contributions.find_batch(write_id));
-        if batch.is_none() && !(request.contributions.is_empty() && set.count_tags() == 0) {
+        let has_origin =
+            self.pools.iter_origins(&plan.subject_id).any(|it| *it == request.get_origin());
+        let is_same_fork = match request.has_new_base() {
+            true => has_origin,
+            false => batch.is_some() || request.contributions.is_empty() && set.count_tags() == 0,
+        };
+        if !is_same_fork {
             return Err(PoolError::ForkConflict { name: request.definition.name.clone() }.into());
         }
         plan.has_earlier_attempt = true;
@@ -113,6 +131,9 @@ impl Planner<'_> {
             pool.get_files().map(|(_, files)| (files.bundle, BlobOwner::Files)).into_iter(),
         )?;
         let mut records = Vec::from_iter(pool.get_files().map(|(record, _)| record.clone()));
+        if request.has_new_base() {
+            records.extend(pool.policy.list_deciding_records().into_iter().cloned());
+        }
         for &Contribution { contribution_id, payload_hash, .. } in request.contributions.iter() {
             let tag =
                 set.get_tag(&contribution_id).ok_or(WriteError::NotObserved { contribution_id })?;
@@ -134,6 +155,8 @@ impl Planner<'_> {
             let (name, generation) = (definition.name.clone(), definition.generation);
             return Err(PoolError::GenerationMismatch { name, generation }.into());
         }
+        let deletion_count = request.ancestry.deletion_count.filter(|_| !plan.is_duplicate);
+        self.check_deletion_count(&definition.name, deletion_count)?;
         // Like a rollback's, the slots of a fork appear in one version.
         let write_id = derive_rollback_id(compute_write_id(&("fork", contributions)));
         plan.slots.write_id = (!contributions.is_empty()).then_some(write_id);
@@ -154,9 +177,10 @@ impl Planner<'_> {
         if records.iter().map(|record| record.as_bytes().len()).sum::<usize>()
             > MAX_BULK_RECORD_SIZE
         {
-            let (contribution_count, limit) = (contributions.len(), MAX_BULK_RECORD_SIZE);
+            let (contribution_count, limit) =
+                (contributions.len() + request.ancestry.folded.len(), MAX_BULK_RECORD_SIZE);
             return Err(PoolError::TooManyRecords { contribution_count, limit }.into());
         }
-        Ok(Plan { records, ..plan })
+        Ok(Plan { records: self.add_ancestor_records(request, plan.is_duplicate, records), ..plan })
     }
 }

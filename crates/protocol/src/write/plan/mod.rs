@@ -2,6 +2,7 @@
 //!
 //! A plan is a pure function of the request, the records and the clock.
 
+mod ancestry;
 mod annotations;
 mod channels;
 mod contributions;

@@ -26,7 +26,7 @@ fn list_contribution_topics(set: &OrSet, id: &Hash) -> Vec<Topic> {
 }
 
 /// A retraction does not depend on other retractions, so it waits for none. `is_gated` is whether a
-/// promotion may depend on annotations.
+/// write may depend on annotations and ancestry.
 fn list_request_topics(
     set: &OrSet,
     request: &WriteRequest,
@@ -71,15 +71,18 @@ fn list_request_topics(
             contributions.iter().map(|entry| Topic::Removals(entry.payload_hash)).collect()
         }
         WriteRequest::Fork(request) => {
-            let removals = request.contributions.iter().map(|it| Topic::Removals(it.payload_hash));
-            removals
+            let entries = request.contributions.iter().chain(request.ancestry.folded.iter());
+            (entries.map(|it| Topic::Removals(it.payload_hash)))
+                .chain(is_gated.then_some(Topic::Ancestry))
+                .chain(request.has_new_base().then_some(Topic::Policy))
                 .chain([Topic::Files, Topic::PoolName(request.definition.name.clone())])
                 .collect()
         }
         WriteRequest::Promote(request) => {
             let removals = request.contributions.iter().map(|it| Topic::Removals(it.payload_hash));
-            let annotations = is_gated.then_some(Topic::Annotations(request.version.set_digest));
-            removals.chain([Topic::VersionName(request.name.clone())]).chain(annotations).collect()
+            let gates = [Topic::Annotations(request.version.set_digest), Topic::Ancestry];
+            let gates = gates.into_iter().filter(|_| is_gated);
+            removals.chain([Topic::VersionName(request.name.clone())]).chain(gates).collect()
         }
         WriteRequest::Annotate(request) => vec![Topic::Annotations(request.set_digest)],
         WriteRequest::Pin { pin, .. } => vec![Topic::VersionName(pin.name.clone())],

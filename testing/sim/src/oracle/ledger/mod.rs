@@ -208,6 +208,8 @@ impl Ledger {
                 }
             }
             Some(Operation::Annotate(annotation)) => self.annotations.apply_annotation(annotation),
+            // The workload forks no pool onto another base.
+            Some(Operation::SetAncestry(_)) => {}
             Some(Operation::Attributed { .. }) => {}
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.

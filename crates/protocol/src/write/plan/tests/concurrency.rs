@@ -328,8 +328,13 @@ fn a_purge_spares_a_concurrent_fork_of_the_same_version() {
     };
     let contributions = source.contributions.iter_live().map(|live| live.contribution).collect();
     let pool_id = definition.compute_pool_id();
-    let request =
-        crate::ForkRequest { source_id, definition, contributions, slots: Default::default() };
+    let request = crate::ForkRequest {
+        source_id,
+        definition,
+        contributions,
+        slots: Default::default(),
+        ancestry: Default::default(),
+    };
     let fork = WriteRequest::Fork(request);
     let mut replacing = create_node(&[&shared]);
     let purged = [fork.clone(), create_purge(pool_id, 0)].map(|it| commit_write(&mut left, it).1);

@@ -1,0 +1,251 @@
+//! The pool from which a pool was forked, and the contributions that are folded into its base.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergemesh_types::{Hash, derive_contribution_id};
+use serde::{Deserialize, Serialize};
+
+use crate::{Pool, Pools, Record};
+
+/// A contribution's payload hash and revision, by which a retraction names it.
+pub type FoldedContribution = (Hash, u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    pub pool_id: Hash,
+    pub source_id: Hash,
+    /// The source's version that was folded or copied.
+    pub set_digest: Hash,
+    pub base_origin: BaseOrigin,
+    /// With [`BaseOrigin::Fold`], a part of the version's contributions. Further records have the rest.
+    pub folded: Vec<FoldedContribution>,
+}
+
+impl Ancestry {
+    /// This many contributions fit in [`MAX_RECORD_SIZE`](crate::MAX_RECORD_SIZE).
+    pub const MAX_FOLDED_COUNT: usize = 1700;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BaseOrigin {
+    /// The model of the source's version.
+    Fold,
+    /// The base of the pool with this id.
+    Pool(Hash),
+    Upload,
+}
+
+/// The fields that all ancestry records of one write share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Origin {
+    pub source_id: Hash,
+    pub set_digest: Hash,
+    pub base_origin: BaseOrigin,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct OriginState {
+    records: BTreeMap<Hash, Record>,
+    folded: BTreeSet<FoldedContribution>,
+    /// Those of `folded` that the source has retracted, so that a query reads no old record.
+    retracted: BTreeSet<FoldedContribution>,
+}
+
+/// The origins by pool id. Only concurrent forks with one name and recipe give a pool several.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Ancestries(BTreeMap<Hash, BTreeMap<Origin, OriginState>>);
+
+/// A retracted contribution that a pool's base contains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BaseRetraction {
+    /// The pool that has retracted it.
+    pub pool_id: Hash,
+    pub contribution: FoldedContribution,
+}
+
+impl BaseRetraction {
+    pub fn get_contribution_id(&self) -> Hash {
+        derive_contribution_id(&self.contribution.0, self.contribution.1)
+    }
+}
+
+fn is_retracted(source: Option<&Pool>, (payload_hash, revision): &FoldedContribution) -> bool {
+    source.is_some_and(|source| source.contributions.is_removed(payload_hash, *revision))
+}
+
+impl Ancestries {
+    pub fn apply_ancestry(&mut self, record: &Record, ancestry: &Ancestry, source: Option<&Pool>) {
+        let Ancestry { pool_id, source_id, set_digest, base_origin, ref folded } = *ancestry;
+        let origin = Origin { source_id, set_digest, base_origin };
+        let state = self.0.entry(pool_id).or_default().entry(origin).or_default();
+        state.records.insert(*record.get_id(), record.clone());
+        state.folded.extend(folded);
+        state.retracted.extend(folded.iter().filter(|it| is_retracted(source, it)));
+    }
+
+    /// Must follow each record of the pool `source_id` that may remove a revision of the payload.
+    pub fn update_payload(&mut self, source_id: Hash, source: Option<&Pool>, payload_hash: Hash) {
+        let origins = self.0.values_mut().flatten();
+        for (_, state) in origins.filter(|(origin, _)| origin.source_id == source_id) {
+            let revisions = state.folded.range((payload_hash, 0)..=(payload_hash, u32::MAX));
+            state.retracted.extend(revisions.filter(|it| is_retracted(source, it)));
+        }
+    }
+
+    /// Must follow the restore of a snapshot, which adds retractions without their records.
+    pub fn update_all_payloads(&mut self, pools: &BTreeMap<Hash, Pool>) {
+        for (origin, state) in self.0.values_mut().flatten() {
+            let source = pools.get(&origin.source_id);
+            state.retracted.extend(state.folded.iter().filter(|it| is_retracted(source, it)));
+        }
+    }
+
+    /// Lists the origins of `pool_id`, and of the pools that `get_parent_id` leads to, the nearest
+    /// first. It visits each pool once, since a restored pool can be its own ancestor.
+    fn list_reachable(
+        &self,
+        pool_id: &Hash,
+        get_parent_id: impl Fn(&Origin) -> Option<Hash>,
+    ) -> Vec<(&Hash, &Origin, &OriginState)> {
+        let list_origins = |pool_id: &Hash| {
+            let entry = self.0.get_key_value(pool_id).into_iter();
+            entry.flat_map(|(id, origins)| origins.iter().map(move |it| (id, it.0, it.1)))
+        };
+        let (mut origins, mut index) = (Vec::from_iter(list_origins(pool_id)), 0);
+        let mut visited_ids = BTreeSet::from([*pool_id]);
+        while let Some((_, origin, _)) = origins.get(index) {
+            if let Some(parent_id) = get_parent_id(origin).filter(|id| visited_ids.insert(*id)) {
+                origins.extend(list_origins(&parent_id));
+            }
+            index += 1;
+        }
+        origins
+    }
+
+    /// Lists the origins that have determined the bytes of the pool's base.
+    fn list_base_origins(&self, pool_id: &Hash) -> Vec<(&Hash, &Origin, &OriginState)> {
+        self.list_reachable(pool_id, |origin| match origin.base_origin {
+            BaseOrigin::Fold => Some(origin.source_id),
+            BaseOrigin::Pool(pool_id) => Some(pool_id),
+            BaseOrigin::Upload => None,
+        })
+    }
+}
+
+impl Pools {
+    pub fn iter_origins(&self, pool_id: &Hash) -> impl Iterator<Item = &Origin> {
+        self.ancestries.0.get(pool_id).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// Lists the forks that have led to the pool, each with the id of its new pool, the latest first.
+    pub fn list_ancestors(&self, pool_id: &Hash) -> Vec<(Hash, Origin)> {
+        let origins = self.ancestries.list_reachable(pool_id, |origin| Some(origin.source_id));
+        origins.into_iter().map(|(id, origin, _)| (*id, *origin)).collect()
+    }
+
+    /// Lists the folds that have led to the pool's base, like [`Self::list_ancestors`].
+    pub fn list_folds(&self, pool_id: &Hash) -> Vec<(Hash, Origin)> {
+        let origins = self.ancestries.list_base_origins(pool_id).into_iter();
+        let folds = origins.filter(|(_, origin, _)| origin.base_origin == BaseOrigin::Fold);
+        folds.map(|(id, origin, _)| (*id, *origin)).collect()
+    }
+
+    /// Lists the retracted contributions in the pool's base, through any number of folds.
+    pub fn list_base_retractions(&self, pool_id: &Hash) -> BTreeSet<BaseRetraction> {
+        let origins = self.ancestries.list_base_origins(pool_id).into_iter();
+        let retractions = origins.flat_map(|(_, origin, state)| {
+            let pool_id = origin.source_id;
+            state
+                .retracted
+                .iter()
+                .map(move |&contribution| BaseRetraction { pool_id, contribution })
+        });
+        retractions.collect()
+    }
+
+    /// Returns whether the base of `pool_id` contains a contribution of `source_id`.
+    pub fn is_folded(&self, pool_id: &Hash, source_id: &Hash, folded: &FoldedContribution) -> bool {
+        let mut origins = self.ancestries.list_base_origins(pool_id).into_iter();
+        origins.any(|(_, it, state)| it.source_id == *source_id && state.folded.contains(folded))
+    }
+
+    /// Lists the records that decide [`Self::list_base_retractions`], the pool's own first.
+    pub fn list_ancestry_records(&self, pool_id: &Hash) -> Vec<&Record> {
+        let mut records = Vec::new();
+        for (_, origin, state) in self.ancestries.list_base_origins(pool_id) {
+            let set = self.get_pool(&origin.source_id).map(|source| &source.contributions);
+            let retracted = state.retracted.iter();
+            records.extend(state.records.values());
+            records.extend(retracted.filter_map(|(hash, it)| set?.get_retraction(hash, *it)));
+        }
+        records
+    }
+
+    /// Returns the digest of a version that was folded into the base with `base_hash`.
+    pub fn find_folded_digest(&self, base_hash: &Hash) -> Option<Hash> {
+        let mut pools = self.iter_existing().filter(|(_, it, _)| it.base.hash == *base_hash);
+        pools.find_map(|(pool_id, ..)| Some(self.list_folds(pool_id).first()?.1.set_digest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MAX_RECORD_SIZE, Operation};
+
+    fn create_hash(number: u8) -> Hash {
+        Hash([number; 32])
+    }
+
+    fn create_fork(pool: u8, source: u8, base_origin: BaseOrigin, payloads: &[u8]) -> Record {
+        let (pool_id, source_id) = (create_hash(pool), create_hash(source));
+        let folded = payloads.iter().map(|number| (create_hash(*number), u32::MAX)).collect();
+        let ancestry = Ancestry { pool_id, source_id, set_digest: pool_id, base_origin, folded };
+        Record::new(u64::MAX, &Operation::SetAncestry(ancestry))
+    }
+
+    fn create_retraction(pool: u8, payload: u8) -> Record {
+        let (pool_id, payload_hash) = (create_hash(pool), create_hash(payload));
+        let (revision, team) = (u32::MAX, "team".to_owned());
+        Record::new(1, &Operation::Retract { pool_id, payload_hash, revision, team })
+    }
+
+    #[test]
+    fn base_retractions_are_the_same_in_every_order_of_records() {
+        let records = [
+            create_fork(2, 1, BaseOrigin::Fold, &[10, 11]),
+            create_fork(3, 2, BaseOrigin::Fold, &[12]),
+            create_fork(4, 3, BaseOrigin::Pool(create_hash(3)), &[]),
+            create_fork(5, 3, BaseOrigin::Upload, &[]),
+            create_retraction(1, 10),
+            // Payload 11 was folded from pool 1, and not from this one.
+            create_retraction(2, 11),
+        ];
+        let apply_permutation = |mut number: usize| {
+            let (mut remaining, mut pools) = (records.to_vec(), Pools::default());
+            for count in (1..=records.len()).rev() {
+                pools.apply(&remaining.remove(number % count));
+                number /= count;
+            }
+            pools
+        };
+        let pools = apply_permutation(0);
+        let counts = [1, 2, 3, 4, 5].map(|it| pools.list_base_retractions(&create_hash(it)).len());
+        assert_eq!(counts, [0, 1, 1, 1, 0]);
+        (1..720).for_each(|number| assert_eq!(apply_permutation(number), pools));
+    }
+
+    #[test]
+    fn a_cycle_of_ancestors_ends() {
+        let mut pools = Pools::default();
+        pools.apply(&create_fork(1, 2, BaseOrigin::Fold, &[]));
+        pools.apply(&create_fork(2, 1, BaseOrigin::Fold, &[]));
+        assert_eq!(pools.list_ancestors(&create_hash(1)).len(), 2);
+    }
+
+    #[test]
+    fn the_largest_ancestry_fits_in_a_record() {
+        let record = create_fork(2, 1, BaseOrigin::Fold, &[1; Ancestry::MAX_FOLDED_COUNT]);
+        assert!(record.as_bytes().len() <= MAX_RECORD_SIZE);
+    }
+}

@@ -1,0 +1,238 @@
+"""`pool fork --fold`, `--base` and `--base-pool`, with real nodes."""
+
+import os
+import shutil
+import signal
+from contextlib import closing
+
+import numpy
+import pytest
+import torch
+from safetensors.numpy import load, load_file, save_file
+from transformers import AutoModelForCausalLM
+
+import mergemesh
+from product import create_client, start_cluster, wait_until
+from relayed_cluster import create_relayed_cluster
+from small_models import build_model
+
+# The model has several chunks, so that an offer precedes its record.
+ELEMENT_COUNT = 1_500_000
+
+
+@pytest.fixture(autouse=True)
+def _isolate_files(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MERGEMESH_CACHE_DIR", str(tmp_path / "cache"))
+
+
+def create_tensors(value):
+    return {"weight": (numpy.arange(ELEMENT_COUNT) % 251 + value).astype(numpy.float32)}
+
+
+def create_delta(value):
+    return {"weight": numpy.full(ELEMENT_COUNT, value, numpy.float32)}
+
+
+def create_pool(admin, pool, value=0):
+    save_file(create_tensors(value), "base.safetensors")
+    admin.create_pool(pool, "base.safetensors", strategy="task_arithmetic")
+
+
+def push_checkpoint(admin, pool, value, parent="base"):
+    tensors = create_tensors(value)
+    result = admin.push(pool, tensors, checkpoint=True, parent=parent, force=True, wait="node")
+    return result.contribution_id
+
+
+def assert_model(node, pool, value):
+    expected = create_tensors(value)["weight"]
+    wait_until(
+        lambda: node.http.get(f"/v1/pools/{pool}/model"),
+        lambda it: it.is_success and numpy.array_equal(load(it.content)["weight"], expected),
+    )
+
+
+def compute_loss(model, tokens):
+    return model(tokens, labels=tokens).loss
+
+
+def train_model(start_directory, tokens, output_directory):
+    model = AutoModelForCausalLM.from_pretrained(start_directory)
+    optimizer = torch.optim.AdamW(model.parameters(), lr=3e-3)
+    for _ in range(10):
+        optimizer.zero_grad()
+        compute_loss(model, tokens).backward()
+        optimizer.step()
+    model.save_pretrained(output_directory)
+
+
+def test_the_loss_falls_in_each_of_three_rounds(cluster):
+    admin = create_client(cluster.nodes[0])
+    build_model(is_tied=True).save_pretrained("base")
+    admin.create_pool("round-0", "base", strategy="average")
+    admin.set_policy("round-0", max_weight=2)
+    shards = (torch.arange(16) + torch.arange(64)[:, None]).remainder(64).reshape(2, 32, 16)
+
+    def measure_loss(index):
+        admin.pull(f"round-{index}", f"start-{index}")
+        model = AutoModelForCausalLM.from_pretrained(f"start-{index}")
+        return compute_loss(model, shards.flatten(0, 1)).item()
+
+    losses = [measure_loss(0)]
+    for index in range(3):
+        for team, tokens in enumerate(shards):
+            train_model(f"start-{index}", tokens, f"team-{index}-{team}")
+            admin.push(f"round-{index}", f"team-{index}-{team}", checkpoint=True)
+        fork = admin.fork_pool(f"round-{index}", f"round-{index + 1}", fold=True, wait="fleet")
+        assert fork.contribution_count == 0
+        losses.append(measure_loss(index + 1))
+    assert all(losses[index + 1] < losses[index] - 0.05 for index in range(3)), losses
+    assert admin.get_policy("round-3").max_weight == 2
+    ancestors = admin.get_pool("round-3").ancestors
+    assert [ancestor.pool for ancestor in ancestors] == ["round-2", "round-1", "round-0"]
+
+    # A pull of the folded version is the base, and that of an earlier round is not.
+    admin.pull("round-2", "folded")
+    train_model("folded", shards[0], "current")
+    admin.push("round-3", "current", checkpoint=True)
+    with pytest.raises(mergemesh.InvalidInputError, match="base of an ancestor"):
+        admin.push("round-3", "team-1-0", checkpoint=True)
+    with pytest.raises(mergemesh.InvalidInputError, match="_mergemesh_version"):
+        admin.push("round-3", "team-1-0", checkpoint=True, parent="base")
+    earlier_ids = [entry.contribution_id for entry in admin.list_contributions("round-1")]
+    for parent in ["round-1", "start-1", ancestors[2].set_digest[:12]]:
+        late = admin.push("round-3", "team-1-0", checkpoint=True, parent=parent)
+        assert late.contribution_id in earlier_ids
+
+
+def test_nodes_that_serve_the_version_fetch_no_base(tmp_path):
+    with start_cluster(tmp_path / "cluster", node_count=5) as cluster:
+        admin = create_client(cluster.nodes[0])
+        create_pool(admin, "first")
+        admin.push("first", create_delta(1), wait="fleet")
+
+        def list_received_sizes():
+            statuses = [node.http.get("/v1/status").json() for node in cluster.nodes]
+            return [status["bytes_received"]["payload"] for status in statuses]
+
+        sizes = list_received_sizes()
+        fork = admin.fork_pool("first", "second", fold=True, wait="fleet")
+        assert len(set(fork.replicas)) == 3
+        assert list_received_sizes() == sizes
+        for node in cluster.nodes:
+            assert_model(node, "second", 1)
+        assert admin.fork_pool("first", "second", fold=True).duplicate
+        admin.push("first", create_delta(2))
+        with pytest.raises(mergemesh.ConflictError):
+            admin.fork_pool("first", "second", fold=True)
+
+
+def test_a_late_checkpoint_names_the_base_of_a_deleted_pool(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "late-0", 1000)
+    admin.pull("late-0", "start.safetensors")
+    push_checkpoint(admin, "late-0", 1001)
+    admin.fork_pool("late-0", "late-1", fold=True, wait="fleet")
+    admin.delete_pool("late-0")
+    shutil.rmtree("cache")
+    push_checkpoint(admin, "late-1", 1002, parent="late-0")
+    assert_model(cluster.nodes[1], "late-1", 1003)
+
+    admin.delete_pool("late-0", purge=True)
+    shutil.rmtree("cache")
+    with pytest.raises(mergemesh.VersionGoneError, match="pool late-0 was deleted"):
+        push_checkpoint(admin, "late-1", 1004, parent="late-0")
+    digest = admin.get_pool("late-1").ancestors[0].set_digest
+    push_checkpoint(admin, "late-1", 1005, parent=digest)
+    assert_model(cluster.nodes[1], "late-1", 1007)
+
+
+def test_a_retraction_reaches_every_later_round_until_the_base_is_repaired(cluster):
+    node = cluster.nodes[0]
+    admin = create_client(node)
+    create_pool(admin, "bad-0")
+    harmful_id = push_checkpoint(admin, "bad-0", 64)
+    push_checkpoint(admin, "bad-0", 1)
+    folded_digest = admin.fork_pool("bad-0", "bad-1", fold=True).source_digest
+    push_checkpoint(admin, "bad-1", 67)
+    admin.fork_pool("bad-1", "bad-2", fold=True)
+    admin.fork_pool("bad-2", "bad-copy")
+    admin.promote("bad-2", "production")
+    with (
+        closing(admin.watch("bad-2")) as latest,
+        closing(admin.watch("bad-2", channel="production")) as channel,
+    ):
+        assert next(latest).retracted == next(channel).retracted == []
+        assert admin.retract("bad-0", harmful_id).folded_into == ["bad-1", "bad-2", "bad-copy"]
+        assert next(latest).retracted == next(channel).retracted == [harmful_id]
+    for pool in ["bad-1", "bad-2", "bad-copy"]:
+        assert admin.get_pool(pool).base_retracted == [harmful_id]
+        assert node.run_command("pull", pool, f"--output={pool}")["retracted"] == [harmful_id]
+        assert f'mergemesh_base_retracted{{pool="{pool}"}} 1' in node.http.get("/metrics").text
+        with pytest.raises(mergemesh.RetractedError, match="base contains"):
+            create_client(cluster.nodes[3]).promote(pool, "staging")
+    assert admin.fork_pool("bad-0", "bad-1", version=folded_digest, fold=True).duplicate
+    with pytest.raises((mergemesh.VersionGoneError, mergemesh.RetractedError)):
+        admin.fork_pool("bad-0", "bad-again", version=folded_digest, fold=True)
+
+    admin.fork_pool("bad-0", "repaired-base", fold=True)
+    admin.fork_pool("bad-1", "repaired-1", base_pool="repaired-base", wait="fleet")
+    assert_model(cluster.nodes[4], "repaired-1", 3)
+    assert admin.get_pool("repaired-1").base_retracted == []
+    admin.promote("repaired-1", "production")
+    # An upload of the same bytes repairs nothing.
+    admin.pull("bad-2", "same.safetensors")
+    admin.fork_pool("bad-1", "bad-upload", base="same.safetensors", wait="node")
+    assert admin.get_pool("bad-upload").base_retracted == [harmful_id]
+
+
+def test_a_fork_onto_an_uploaded_base_outlives_its_source(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "old", 2000)
+    push_checkpoint(admin, "old", 2003)
+    save_file({"weight": numpy.zeros(4, numpy.float32)}, "other.safetensors")
+    with pytest.raises(mergemesh.InvalidInputError, match="same tensors"):
+        admin.fork_pool("old", "new", base="other.safetensors")
+    save_file(create_tensors(3000), "newer.safetensors")
+    assert not admin.fork_pool("old", "new", base="newer.safetensors", wait="fleet").duplicate
+    assert admin.fork_pool("old", "new", base="newer.safetensors").duplicate
+    admin.delete_pool("old", purge=True)
+    push_checkpoint(admin, "new", 3004)
+    for node in cluster.nodes:
+        assert_model(node, "new", 3007)
+    admin.pull("new", "model.safetensors")
+    assert load_file("model.safetensors")["weight"][0] == 3007
+
+
+def test_a_fold_and_a_retraction_in_a_partition_meet_and_survive_a_restart(tmp_path):
+    with create_relayed_cluster(tmp_path, 6) as cluster:
+        cluster.start_nodes(range(6))
+        cluster.wait_until_serving("/readyz")
+        left, right = (create_client(cluster.nodes[index]) for index in (0, 3))
+        create_pool(left, "first")
+        harmful_id = left.push("first", create_delta(1), wait="fleet").contribution_id
+        cluster.set_partition([0, 1, 2])
+        left.fork_pool("first", "second", fold=True, wait="node")
+        left.fork_pool("second", "third", fold=True)
+        assert right.retract("first", harmful_id).folded_into == []
+        cluster.set_partition([])
+
+        def check_nodes():
+            for node in cluster.nodes.values():
+                wait_until(
+                    lambda node=node: node.http.get("/v1/pools/third").json(),
+                    lambda summary: summary.get("base_retracted") == [harmful_id],
+                )
+                assert_model(node, "third", 1)
+            with pytest.raises(mergemesh.RetractedError, match="base contains"):
+                right.promote("third", "production")
+            assert right.retract("first", harmful_id).folded_into == ["second", "third"]
+
+        check_nodes()
+        for node in cluster.nodes.values():
+            os.kill(node.process_id, signal.SIGKILL)
+            os.waitid(os.P_PID, node.process_id, os.WEXITED | os.WNOWAIT)
+        cluster.start_nodes(range(6))
+        cluster.wait_until_serving("/readyz")
+        check_nodes()
