@@ -131,7 +131,7 @@ def test_nodes_that_serve_the_version_fetch_no_base(tmp_path):
 def test_a_late_checkpoint_names_the_base_of_a_deleted_pool(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "late-0", 1000)
-    admin.pull("late-0", "start.safetensors")
+    start_digest = admin.pull("late-0", "start.safetensors").set_digest
     push_checkpoint(admin, "late-0", 1001)
     admin.fork_pool("late-0", "late-1", fold=True, wait="fleet")
     admin.delete_pool("late-0")
@@ -146,6 +146,8 @@ def test_a_late_checkpoint_names_the_base_of_a_deleted_pool(cluster):
     digest = admin.get_pool("late-1").ancestors[0].set_digest
     push_checkpoint(admin, "late-1", 1005, parent=digest)
     assert_model(cluster.nodes[1], "late-1", 1007)
+    push_checkpoint(admin, "late-1", 1008, parent=f"start.safetensors@{start_digest}")
+    assert_model(cluster.nodes[1], "late-1", 1015)
 
 
 def test_a_retraction_reaches_every_later_round_until_the_base_is_repaired(cluster):
@@ -182,7 +184,8 @@ def test_a_retraction_reaches_every_later_round_until_the_base_is_repaired(clust
     assert admin.get_pool("repaired-1").base_retracted == []
     admin.promote("repaired-1", "production")
     # An upload of the same bytes repairs nothing.
-    admin.pull("bad-2", "same.safetensors")
+    with pytest.warns(UserWarning, match=harmful_id):
+        admin.pull("bad-2", "same.safetensors")
     admin.fork_pool("bad-1", "bad-upload", base="same.safetensors", wait="node")
     assert admin.get_pool("bad-upload").base_retracted == [harmful_id]
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use mergemesh_api::{Ancestor, ApiError, ErrorCode, PoolAddress, VersionEvent};
-use mergemesh_crdt::{BaseOrigin, BaseRetraction, Pools};
+use mergemesh_crdt::{BaseOrigin, BaseRetraction, BlobUse, Pools};
 use mergemesh_protocol::{Event, GONE_TIMEOUT};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, timeout};
@@ -116,7 +116,7 @@ impl Node {
         base_hash: Hash,
     ) -> Result<OpenBlob, ApiError> {
         let pool_id = self.resolve_pool(address).await?;
-        let (name, base, is_deleted) = self
+        let (name, base, base_use) = self
             .look_up_with_refresh(|core| {
                 let pools = core.get_pools();
                 let forks = [pools.list_ancestors(&pool_id), pools.list_folds(&pool_id)].concat();
@@ -127,9 +127,19 @@ impl Node {
                         let message = format!("no ancestor of pool {address} has base {base_hash}");
                         ApiError::new(ErrorCode::VersionNotFound, message)
                     })?;
-                Ok((it.name.clone(), it.base, !pools.is_referenced(&base_hash)))
+                Ok((it.name.clone(), it.base, pools.get_blob_use(&base_hash)))
             })
             .await?;
+        let describe_gone = || {
+            let message = format!(
+                "pool {name} was deleted, and no reachable node retains its base {base_hash}; give --parent the path of a pulled copy of it"
+            );
+            ApiError::new(ErrorCode::VersionGone, message)
+        };
+        // The file of a purged base may stay while other files are encoded against it.
+        if base_use == BlobUse::Unused {
+            return Err(describe_gone());
+        }
         let (driver, base_id) = (&self.0.driver, base.get_payload_id());
         if self.read_state().core.get_file(&base_id).is_none() {
             driver.send_event(Event::RetainedBlobsNeeded(vec![base]));
@@ -137,13 +147,8 @@ impl Node {
             driver.wait_with_deadline(StateCondition::BlobHeld(base_id), deadline).await;
         }
         self.open_payload(base_hash).await.map_err(|_| {
-            let core = &self.read_state().core;
-            let is_purged = core.get_pools().get_blob_use(&base_hash) == mergemesh_crdt::BlobUse::Unused;
-            if is_purged || is_deleted && core.is_blob_gone(&base_id) {
-                let message = format!(
-                    "pool {name} was deleted, and no reachable node retains its base {base_hash}; give --parent the path of a pulled copy of it"
-                );
-                return ApiError::new(ErrorCode::VersionGone, message);
+            if base_use != BlobUse::Required && self.read_state().core.is_blob_gone(&base_id) {
+                return describe_gone();
             }
             let message = format!("this node does not hold the base of pool {name} yet");
             ApiError::new(ErrorCode::CatchingUp, message)

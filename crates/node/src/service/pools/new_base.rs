@@ -12,7 +12,7 @@ use crate::{
     Node, ResolvedVersion, VersionDescription,
     blob::FoldedModel,
     service::{
-        Access, describe_missing_pool,
+        Access,
         upload::{UploadedFile, convert_disk_error, convert_ingest_error},
     },
     space::{Demand, SpaceLoan},
@@ -157,7 +157,6 @@ impl Node {
         // Equal bytes prove that the upload contains what was folded into another pool's base.
         let core = &self.read_state().core;
         let pools = core.get_pools();
-        pools.get_pool(&version.pool_id).ok_or_else(|| describe_missing_pool(address))?;
         let is_fold =
             |id: &Hash| pools.iter_origins(id).any(|it| it.base_origin == BaseOrigin::Fold);
         let fold = pools.iter_created().find(|(id, it, _)| it.base == blob && is_fold(id));
