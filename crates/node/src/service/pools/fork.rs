@@ -157,7 +157,7 @@ impl Node {
             BaseFile::Folded(staged, loan) => {
                 let result = {
                     let mut write = self.prepare_write();
-                    let _unused = write.add_staged_blob(staged);
+                    let _unused = write.add_staged_blob(*staged);
                     write.start_write(request, Duration::ZERO)
                 };
                 wait_for_result(self.settle_loan(result, loan)).await.map_err(convert_error)?

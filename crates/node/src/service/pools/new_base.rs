@@ -31,7 +31,7 @@ pub(super) struct NewBase {
 pub(super) enum BaseFile {
     /// A pool has the base already.
     Existing,
-    Folded(StagedBlob, SpaceLoan),
+    Folded(Box<StagedBlob>, SpaceLoan),
     Uploaded(Box<UploadedFile>),
 }
 
@@ -95,7 +95,7 @@ impl Node {
                     if storage.is_blob_held(&blob.get_payload_id()) {
                         staged = storage.sync_staged_blob(staged)?;
                     }
-                    Ok((blob, BaseFile::Folded(staged, loan)))
+                    Ok((blob, BaseFile::Folded(Box::new(staged), loan)))
                 };
                 run_and_wait(stage_base).await.map_err(convert_disk_error)?
             }
