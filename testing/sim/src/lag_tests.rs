@@ -21,14 +21,14 @@ const PUSH_COUNT: usize = 120;
 const MAX_MISSED_COUNT: usize = 20;
 
 /// A fleet in which node 0 replaces one slot.
-struct Fleet {
-    world: World,
+pub struct Fleet {
+    pub world: World,
     pool_id: Hash,
-    payload_hashes: Vec<Hash>,
+    pub payload_hashes: Vec<Hash>,
 }
 
 impl Fleet {
-    fn start(node_count: usize, region_count: usize) -> Self {
+    pub fn start(node_count: usize, region_count: usize) -> Self {
         let scenario = Scenario {
             region_count,
             disk_stall_probability: 0.0,
@@ -43,7 +43,11 @@ impl Fleet {
     }
 
     fn replace_slot(&mut self) {
-        let payload = BlobRef { hash: Hash(self.world.rng.random()), size: PAYLOAD_SIZE };
+        self.push_payload(PAYLOAD_SIZE);
+    }
+
+    pub fn push_payload(&mut self, size: u64) {
+        let payload = BlobRef { hash: Hash(self.world.rng.random()), size };
         self.payload_hashes.push(payload.hash);
         let push = SlotPush {
             pool_id: self.pool_id,

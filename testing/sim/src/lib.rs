@@ -20,6 +20,8 @@
 //! Hash maps are used for lookups only. Iterating over one would make a seed unrepeatable.
 
 #[cfg(test)]
+mod backfill_tests;
+#[cfg(test)]
 mod backpressure_tests;
 #[cfg(test)]
 mod chain_tests;

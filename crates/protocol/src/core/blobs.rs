@@ -57,6 +57,9 @@ impl Core {
         self.advance_blob_leases(&payload_id);
         self.advance_dependents(&payload_id);
         self.update_pins();
+        if self.catch_up.is_complete() {
+            self.start_prefetches();
+        }
     }
 
     /// Starts reading the manifests that have become pinned or held.

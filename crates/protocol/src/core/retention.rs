@@ -51,13 +51,20 @@ impl Core {
         }
     }
 
+    /// The end of each transfer calls it, so the link and the disk set the rate, and no timer.
+    pub(super) fn start_prefetches(&mut self) {
+        if self.may_prefetch() {
+            for payload in self.collector.poll_prefetches(collector_view!(self)) {
+                self.transfers.fetch_blob(&self.context, transfer_view!(self), payload);
+            }
+        }
+    }
+
     pub(super) fn advance_prefetches(&mut self) {
         if !self.may_prefetch() {
             return;
         }
-        for payload in self.collector.poll_prefetches(collector_view!(self)) {
-            self.transfers.fetch_blob(&self.context, transfer_view!(self), payload);
-        }
+        self.start_prefetches();
         let has_failed = |id: &PayloadId| self.transfers.has_fetch_failed(id);
         self.collector.prune_backfill(collector_view!(self), has_failed);
     }

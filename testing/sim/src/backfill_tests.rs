@@ -1,0 +1,43 @@
+//! How a new node copies the retained payloads.
+
+use std::time::Duration;
+
+use mergemesh_types::{Hash, create_ephemeral_node_id};
+
+use crate::{Check, disk::Disk, lag_tests::Fleet};
+
+const PAYLOAD_COUNT: usize = 200;
+const PAYLOAD_SIZE: u64 = 16 << 20;
+const LINK_RATE: f64 = 1.25e9;
+
+/// Replaces a node with one that has `node_id`. Returns its time until the readiness, and its payload count.
+fn replace_node(node_id: Hash) -> (Duration, usize) {
+    let mut fleet = Fleet::start(4, 1);
+    for interface in &mut fleet.world.network.interfaces {
+        (interface.upload_rate, interface.download_rate) = (LINK_RATE, LINK_RATE);
+    }
+    (0..PAYLOAD_COUNT).for_each(|_| fleet.push_payload(PAYLOAD_SIZE));
+    let world = &mut fleet.world;
+    world.stop_process(3, false);
+    world.damage_disk(3, |world| world.hosts[3].disk = Disk::new(node_id));
+    world.start_process(3);
+    let duration = world.wait_until(Check::NoStall, Duration::from_secs(60), |world| {
+        let core = &world.hosts[3].process.as_ref().unwrap().core;
+        core.check_readiness().map_err(|cause| cause.to_string())
+    });
+    let hashes = fleet.payload_hashes.iter();
+    (duration.unwrap(), hashes.filter(|hash| world.hosts[3].disk.has_intact_copy(**hash)).count())
+}
+
+#[test]
+fn a_new_node_copies_at_the_rate_of_its_link() {
+    let (duration, payload_count) = replace_node(Hash([1; 32]));
+    let link_seconds = PAYLOAD_COUNT as f64 * PAYLOAD_SIZE as f64 / LINK_RATE;
+    assert_eq!(payload_count, PAYLOAD_COUNT);
+    assert!(duration.as_secs_f64() < 2.0 * link_seconds, "{duration:?} for {link_seconds} s");
+}
+
+#[test]
+fn an_ephemeral_node_copies_only_the_live_payload() {
+    assert_eq!(replace_node(create_ephemeral_node_id(Hash([1; 32]))).1, 1);
+}
