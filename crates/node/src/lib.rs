@@ -1,7 +1,7 @@
 //! The runtime of a node. It feeds sockets, disk results and timers to the state machine of
 //! `mergemesh-protocol`, executes its effects, and offers [`Node`] to the HTTP server.
 //!
-//! A module imports only those before it: `config`, `disk`, `events`, `threads`; `blob`, `versions`;
+//! A module imports only those before it: `config`, `disk`, `events`, `threads`, `work_queue`; `blob`, `versions`;
 //! the components `transport`, `space`, `storage`, `merger`, `archive`; `memory`; `driver`; `service`.
 //! A component declares a host trait for what it needs from the state machine or a later component.
 
@@ -25,6 +25,7 @@ mod tests;
 mod threads;
 mod transport;
 mod versions;
+mod work_queue;
 
 pub use archive::{
     DEFAULT_VERSION_CACHE_SIZE, Download, DownloadResponse, PatchChain, PatchOffer, PatchReference,

@@ -21,11 +21,14 @@ use tokio_util::task::TaskTracker;
 use crate::{
     events::EventSink,
     threads::{Tasks, run_and_wait},
+    work_queue::WorkQueue,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Deleting a file of a few GB takes about a second.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Deletions in one directory contend for its lock, so more threads gain nothing.
+const MAX_DELETION_THREADS: usize = 8;
 /// Some file systems free the blocks of a deleted file in the background.
 const FREEING_TIMEOUT: Duration = Duration::from_millis(100);
 /// A retained payload becomes evictable with a publication or a merge, which no request awaits.
@@ -152,9 +155,9 @@ pub(crate) trait SpaceHost: EventSink {
 
 pub(crate) struct Space {
     reserve: Arc<Reserve>,
-    tasks: Tasks,
     host: Box<dyn SpaceHost>,
     deletions: TaskTracker,
+    deletion_queue: WorkQueue,
     maintenance_request: Notify,
     /// Until then, the file of a refused write may still occupy the reserve's space.
     repayment_deadline: Mutex<Instant>,
@@ -168,7 +171,15 @@ impl Space {
     pub fn new(reserve: Arc<Reserve>, tasks: Tasks, host: Box<dyn SpaceHost>) -> Arc<Self> {
         let (deletions, repayment_deadline) = (TaskTracker::new(), Mutex::new(Instant::now()));
         let maintenance_request = Notify::new();
-        Arc::new(Self { reserve, tasks, host, deletions, maintenance_request, repayment_deadline })
+        let deletion_queue = WorkQueue::new(tasks, MAX_DELETION_THREADS);
+        Arc::new(Self {
+            reserve,
+            host,
+            deletions,
+            deletion_queue,
+            maintenance_request,
+            repayment_deadline,
+        })
     }
 
     /// Takes back what the reserve has lent, before another process can use that space, and restores
@@ -247,7 +258,7 @@ impl Space {
         delete: impl FnOnce(&Arc<T>) + Send + 'static,
     ) {
         let token = self.deletions.token();
-        self.tasks.run_blocking(owner, move |owner| {
+        self.deletion_queue.run_blocking(owner, move |owner| {
             delete(owner);
             drop(token);
         });

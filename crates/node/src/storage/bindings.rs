@@ -87,7 +87,7 @@ impl Storage {
     pub fn save_binding(self: &Arc<Self>, file: BlobFile, stored: StoredBinding) {
         self.received_files.take_arrival(file);
         self.disk.pending_bindings.by_file_id.lock().insert(file.file_id, stored);
-        self.tasks.run_blocking(self, move |storage| {
+        self.metadata_queue.run_blocking(self, move |storage| {
             storage.disk.write_pending_binding(file);
             // The team's next push then finds it cached.
             storage.load_sample_hash(file);
@@ -99,7 +99,7 @@ impl Storage {
         file: BlobFile,
         requester: Option<(LinkId, BindingRequest)>,
     ) {
-        self.tasks.run_blocking(self, move |storage| {
+        self.metadata_queue.run_blocking(self, move |storage| {
             let disk = &storage.disk;
             if let Some(stored) =
                 disk.pending_bindings.get_binding(file).or_else(|| disk.read_binding(file))

@@ -32,7 +32,7 @@ pub(crate) fn read_contributions(
 
 impl Storage {
     pub fn read_manifest(self: &Arc<Self>, manifest_id: PayloadId) {
-        self.spawn_operation(move |storage| {
+        self.spawn_operation(&self.metadata_queue, move |storage| {
             let result = storage.read_contribution_ids(&manifest_id);
             let report_error = |_: &io::Error| storage.report_unreadable_blob(&manifest_id);
             let contribution_ids = result.inspect_err(report_error).ok();

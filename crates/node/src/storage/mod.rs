@@ -42,6 +42,7 @@ use crate::{
     events::EventSink,
     space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_wakeup},
+    work_queue::WorkQueue,
 };
 
 const WRITEBACK_CHUNK_COUNT: u32 = 16;
@@ -52,6 +53,8 @@ const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A growing upload borrows this fraction of its remaining size at a time.
 const LOAN_STEP_COUNT: u64 = 8;
+/// Enough operations of one kind to fill a disk's queue.
+const MAX_THREADS_PER_QUEUE: usize = 16;
 
 pub(crate) trait StorageHost: EventSink {
     /// Returns the file of a held blob.
@@ -77,6 +80,12 @@ pub(crate) struct Storage {
     disk: Arc<Disk>,
     space: Arc<Space>,
     tasks: Tasks,
+    /// Each kind of work on payload files has a queue, so that a write's fsync waits for no scan.
+    creation_queue: WorkQueue,
+    check_queue: WorkQueue,
+    scan_queue: WorkQueue,
+    sync_queue: WorkQueue,
+    metadata_queue: WorkQueue,
     host: Box<dyn StorageHost>,
     record_queue: mpsc::Sender<Vec<Record>>,
     /// The work of the pack's next commit, or `None` while no thread is committing.
@@ -133,9 +142,15 @@ impl Storage {
         host: Box<dyn StorageHost>,
     ) -> Arc<Self> {
         let (pack_queue, is_writing_back, metadata) = Default::default();
+        let create_queue = || WorkQueue::new(tasks.clone(), MAX_THREADS_PER_QUEUE);
         Arc::new(Self {
             disk,
             space,
+            creation_queue: create_queue(),
+            check_queue: create_queue(),
+            scan_queue: create_queue(),
+            sync_queue: create_queue(),
+            metadata_queue: create_queue(),
             tasks,
             host,
             record_queue,
@@ -149,9 +164,13 @@ impl Storage {
         })
     }
 
-    /// Runs `work` on a thread that may block, and sends its result.
-    fn spawn_operation(self: &Arc<Self>, work: impl FnOnce(&Self) -> Event + Send + 'static) {
-        self.tasks.run_blocking(self, |storage| storage.host.send_event(work(storage)));
+    /// Runs `work` in `queue`, and sends its result.
+    fn spawn_operation(
+        self: &Arc<Self>,
+        queue: &WorkQueue,
+        work: impl FnOnce(&Self) -> Event + Send + 'static,
+    ) {
+        queue.run_blocking(self, |storage| storage.host.send_event(work(storage)));
     }
 
     pub fn store_records(&self, records: Vec<Record>) {
@@ -184,7 +203,7 @@ impl Storage {
         if self.disk.blobs.try_create_packed(file) {
             return Some(Event::FileCreated(file));
         }
-        self.tasks.run_blocking(self, move |storage| {
+        self.creation_queue.run_blocking(self, move |storage| {
             let scope = storage.host.admit_file(file);
             let demand = scope.and_then(|scope| Demand::for_scope(scope, file.blob.size));
             if let Some(demand) = demand
@@ -214,7 +233,7 @@ impl Storage {
         if self.disk.blobs.is_staged(file) {
             return Some(Event::FileChecked { file, is_valid: true });
         }
-        self.spawn_operation(move |storage| {
+        self.spawn_operation(&self.check_queue, move |storage| {
             let is_valid =
                 report_result("verify a payload file", storage.disk.blobs.check_file(file));
             Event::FileChecked { file, is_valid }
@@ -225,14 +244,14 @@ impl Storage {
     pub fn scan_file(self: &Arc<Self>, file: BlobFile) {
         // Chunks that have been verified early may be replaced.
         self.received_files.take_arrival(file);
-        self.spawn_operation(move |storage| {
+        self.spawn_operation(&self.scan_queue, move |storage| {
             let valid_chunks = storage.disk.blobs.scan_file(file).map(ChunkSet::from_iter);
             Event::FileScanned { file, valid_chunks }
         });
     }
 
     pub fn scrub_file(self: &Arc<Self>, file: BlobFile) {
-        self.spawn_operation(move |storage| {
+        self.spawn_operation(&self.scan_queue, move |storage| {
             let valid_chunks = storage.disk.blobs.scrub_file(file).map(ChunkSet::from_iter);
             Event::FileScanned { file, valid_chunks }
         });
@@ -242,7 +261,7 @@ impl Storage {
         if self.disk.blobs.is_packed(file) {
             return self.queue_pack_commit(Some(file));
         }
-        self.spawn_operation(move |storage| {
+        self.spawn_operation(&self.sync_queue, move |storage| {
             let is_durable =
                 report_result("fsync a payload file", storage.disk.blobs.sync_file(file));
             Event::FileSynced { file, is_durable }
