@@ -11,6 +11,7 @@ mod commands;
 mod decode_queue;
 mod downloads;
 mod encodings;
+mod ephemeral;
 mod fleet_identity;
 mod follow;
 mod forks;

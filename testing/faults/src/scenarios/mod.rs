@@ -4,6 +4,7 @@
 mod administration;
 mod admission;
 mod channels;
+mod churn;
 mod clients;
 mod conflicts;
 mod corruption;
@@ -178,6 +179,7 @@ const HEAVY: Option<Load> = Some(Load::Heavy);
 /// The longest come first, which shortens a parallel run.
 #[rustfmt::skip]
 pub const SCENARIOS: &[Scenario] = &[
+    define_scenario!("churn", churn::replace_nodes, loads: &[Load::Normal], configure: churn::configure_setup),
     define_scenario!("random-mix", mix::apply_random_faults, quick_load: HEAVY, configure: mix::configure_setup),
     define_scenario!("slots-random-mix", mix::apply_random_faults, configure: slots::configure_random_mix),
     define_scenario!("large-random-mix", mix::apply_random_faults, loads: &[Load::Normal], configure: |setup| { setup.use_simulated_disks(); setup.use_large_model() }),
