@@ -39,6 +39,17 @@ pub enum NodeState {
     Down,
 }
 
+/// The fingerprints of a node's keys. Nodes also exchange it, in a positional encoding.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeKeys {
+    /// The node uses the first, and accepts peers with any.
+    pub cluster_keys: Vec<String>,
+    /// The keys whose tokens the node accepts.
+    pub token_keys: Vec<String>,
+    /// The connections to peers on which either end has used another cluster key than the first.
+    pub other_key_connection_count: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FleetNode {
     #[serde(flatten)]
@@ -50,6 +61,9 @@ pub struct FleetNode {
     /// The version that the node's `mergemesh --version` prints. Null if it is unknown.
     #[serde(default)]
     pub release: Option<String>,
+    /// Null if the node did not answer, or is of an earlier release.
+    #[serde(default)]
+    pub keys: Option<NodeKeys>,
     /// The cause that the node's `/readyz` gives. Null if it is ready or did not answer.
     #[serde(default)]
     pub unready_cause: Option<String>,

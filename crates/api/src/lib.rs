@@ -52,8 +52,8 @@ pub use contribution::{
 pub use error::{ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, PLAIN_UPLOAD_HINT};
 pub use finalization::{FinalizeRequest, FinalizeResponse};
 pub use fleet::{
-    FleetNode, FleetPool, FleetStatus, FleetVersion, NodePoolStatus, NodeState, RecentPush,
-    TeamContributions,
+    FleetNode, FleetPool, FleetStatus, FleetVersion, NodeKeys, NodePoolStatus, NodeState,
+    RecentPush, TeamContributions,
 };
 pub use fleet_identity::{ForeignFleet, UniteRequest, UniteResponse};
 pub use fork::{ForkParameters, ForkPlan, ForkResponse};

@@ -1,8 +1,8 @@
 //! Mutual TLS 1.3 between nodes.
 //!
-//! Every node derives the same Ed25519 key from the cluster key, presents it as a raw public key
-//! (RFC 7250) and accepts only that key. There is no certificate, so nothing expires and no clock
-//! is read.
+//! Every node derives the same Ed25519 key from each cluster key. It presents the first as a raw public
+//! key (RFC 7250) and accepts only these keys. There is no certificate, so nothing expires and no
+//! clock is read.
 
 use std::{io, sync::Arc};
 
@@ -29,12 +29,7 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::ClusterKey;
-
-/// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410, section 7).
-const ED25519_PKCS8_PREFIX: [u8; 16] = [
-    0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
-];
+use crate::{ClusterKey, token_key::encode_ed25519_key};
 
 /// rustls reports this error to the peer as the alert `access_denied`.
 const KEY_MISMATCH: CertificateError = CertificateError::ApplicationVerificationFailure;
@@ -47,9 +42,9 @@ pub struct PeerTls {
     pub server_name: ServerName<'static>,
 }
 
-pub fn create_peer_tls(cluster_key: &ClusterKey) -> PeerTls {
-    let (certified_key, verifier) = derive_identity(cluster_key);
-    configure_tls(certified_key, verifier)
+/// `cluster_keys` must not be empty.
+pub fn create_peer_tls(cluster_keys: &[ClusterKey]) -> PeerTls {
+    configure_tls(derive_identity(&cluster_keys[0]), cluster_keys)
 }
 
 /// Returns true if `error`, from either side of a handshake, means that the peer has a different
@@ -62,18 +57,24 @@ pub fn is_cluster_key_mismatch(error: &io::Error) -> bool {
     }
 }
 
-fn derive_identity(cluster_key: &ClusterKey) -> (CertifiedKey, PublicKeyVerifier) {
+fn derive_identity(cluster_key: &ClusterKey) -> CertifiedKey {
     let seed = cluster_key.derive_key("mergemesh peer tls v1");
-    let private_key = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], &seed].concat());
+    let private_key = PrivatePkcs8KeyDer::from(encode_ed25519_key(&seed));
     let signing_key =
         aws_lc_rs::sign::any_eddsa_type(&private_key).expect("every seed is an Ed25519 key");
-    let public_key = signing_key.public_key().expect("Ed25519 has a public key").into_owned();
-    let certified_key = CertifiedKey::new(vec![public_key.to_vec().into()], signing_key);
-    let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
-    (certified_key, PublicKeyVerifier { public_key, algorithms })
+    let public_key = signing_key.public_key().expect("Ed25519 has a public key").to_vec();
+    CertifiedKey::new(vec![public_key.into()], signing_key)
 }
 
-fn configure_tls(certified_key: CertifiedKey, verifier: PublicKeyVerifier) -> PeerTls {
+pub(crate) fn derive_public_key(cluster_key: &ClusterKey) -> Vec<u8> {
+    derive_identity(cluster_key).cert[0].to_vec()
+}
+
+fn configure_tls(certified_key: CertifiedKey, accepted_keys: &[ClusterKey]) -> PeerTls {
+    let verifier = PublicKeyVerifier {
+        public_keys: accepted_keys.iter().map(derive_public_key).collect(),
+        algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
+    };
     let (certified_key, verifier) = (Arc::new(certified_key), Arc::new(verifier));
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -107,16 +108,17 @@ fn configure_tls(certified_key: CertifiedKey, verifier: PublicKeyVerifier) -> Pe
     PeerTls { client: Arc::new(client), server: Arc::new(server), server_name }
 }
 
-/// Accepts a peer that presents `public_key` and signs the handshake with its private key.
+/// Accepts a peer that presents one of `public_keys` and signs the handshake with its private key.
 #[derive(Debug)]
 struct PublicKeyVerifier {
-    public_key: SubjectPublicKeyInfoDer<'static>,
+    public_keys: Vec<Vec<u8>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl PublicKeyVerifier {
     fn verify_public_key(&self, presented_key: &[u8]) -> Result<(), Error> {
-        if presented_key == self.public_key.as_ref() { Ok(()) } else { Err(KEY_MISMATCH.into()) }
+        let is_accepted = self.public_keys.iter().any(|key| key == presented_key);
+        if is_accepted { Ok(()) } else { Err(KEY_MISMATCH.into()) }
     }
 }
 
@@ -135,11 +137,12 @@ macro_rules! implement_signature_methods {
         fn verify_tls13_signature(
             &self,
             message: &[u8],
-            _: &CertificateDer<'_>,
+            presented_key: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let Self { public_key, algorithms } = self;
-            verify_tls13_signature_with_raw_key(message, public_key, signature, algorithms)
+            self.verify_public_key(presented_key)?;
+            let public_key = SubjectPublicKeyInfoDer::from(presented_key.as_ref());
+            verify_tls13_signature_with_raw_key(message, &public_key, signature, &self.algorithms)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -207,14 +210,19 @@ mod tests {
     #[tokio::test]
     async fn negotiates_aes_128_gcm_with_the_same_cluster_key() {
         let key = ClusterKey::generate();
-        for result in run_handshake(create_peer_tls(&key), create_peer_tls(&key)).await {
+        for result in run_handshake(
+            create_peer_tls(std::slice::from_ref(&key)),
+            create_peer_tls(std::slice::from_ref(&key)),
+        )
+        .await
+        {
             assert_eq!(result.unwrap(), CipherSuite::TLS13_AES_128_GCM_SHA256);
         }
     }
 
     #[tokio::test]
     async fn reports_a_different_cluster_key_on_both_sides() {
-        let [client, server] = [(); 2].map(|()| create_peer_tls(&ClusterKey::generate()));
+        let [client, server] = [(); 2].map(|()| create_peer_tls(&[ClusterKey::generate()]));
         for result in run_handshake(client, server).await {
             let error = result.unwrap_err();
             assert!(is_cluster_key_mismatch(&error), "{error:?}");
@@ -225,10 +233,11 @@ mod tests {
     #[tokio::test]
     async fn rejects_a_client_that_has_the_public_key_but_not_the_private_key() {
         let key = ClusterKey::generate();
-        let (mut certified_key, verifier) = derive_identity(&key);
-        certified_key.key = derive_identity(&ClusterKey::generate()).0.key;
-        let client = configure_tls(certified_key, verifier);
-        let [_, server_result] = run_handshake(client, create_peer_tls(&key)).await;
+        let mut certified_key = derive_identity(&key);
+        certified_key.key = derive_identity(&ClusterKey::generate()).key;
+        let client = configure_tls(certified_key, std::slice::from_ref(&key));
+        let [_, server_result] =
+            run_handshake(client, create_peer_tls(std::slice::from_ref(&key))).await;
         assert!(server_result.is_err());
     }
 }

@@ -1,8 +1,8 @@
 //! `keygen` and `token`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{
     Args, Subcommand,
     builder::{PossibleValuesParser, TypedValueParser},
@@ -10,7 +10,7 @@ use clap::{
 use mergemesh_api::{
     Principal, RevocationParameters, Role, TokenClaims, format_time, get_unix_time_ms,
 };
-use mergemesh_auth::{ClusterKey, TokenAuthority, read_unverified_claims};
+use mergemesh_auth::{ClusterKey, TokenAuthority, TokenSigningKey, read_unverified_claims};
 use mergemesh_client::Freshness;
 use serde_json::json;
 
@@ -24,6 +24,9 @@ pub struct KeygenArguments {
     /// The key file to create. An existing file is never overwritten
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// Create a token signing key instead of a cluster key, and write its public key to this file
+    #[arg(long, value_name = "FILE")]
+    public_output: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -31,7 +34,11 @@ pub enum TokenCommand {
     /// Print a signed token for a team
     Create {
         #[arg(long, env = "MERGEMESH_CLUSTER_KEY_FILE", value_name = "FILE")]
-        cluster_key_file: PathBuf,
+        #[arg(required_unless_present = "signing_key_file")]
+        cluster_key_file: Option<PathBuf>,
+        /// Sign with this key instead, which `keygen --public-output` created
+        #[arg(long, env = "MERGEMESH_SIGNING_KEY_FILE", value_name = "FILE")]
+        signing_key_file: Option<PathBuf>,
         #[arg(long, value_name = "NAME")]
         team: String,
         #[arg(long, value_parser = create_role_parser())]
@@ -72,9 +79,33 @@ fn create_role_parser() -> impl TypedValueParser<Value = Role> {
 }
 
 pub fn generate_key(arguments: KeygenArguments, output: Output) -> Result<()> {
-    ClusterKey::generate().write_file(&arguments.output)?;
     let path = arguments.output.to_string_lossy();
-    output.print_result(&json!({"cluster_key_file": path}), format_fields!("cluster key" => path))
+    let Some(public_output) = arguments.public_output else {
+        let key = ClusterKey::generate();
+        key.write_file(&arguments.output)?;
+        let fingerprint = key.compute_fingerprint();
+        let rows = format_fields!("cluster key" => path, "fingerprint" => fingerprint);
+        return output
+            .print_result(&json!({"cluster_key_file": path, "fingerprint": fingerprint}), rows);
+    };
+    let key = TokenSigningKey::generate();
+    let public_key = key.derive_public_key();
+    key.write_file(&arguments.output)?;
+    // A signing key without its public key is useless, and would block the next attempt.
+    public_key
+        .write_file(&public_output)
+        .inspect_err(|_| drop(fs::remove_file(&arguments.output)))?;
+    let (public_path, fingerprint) =
+        (public_output.to_string_lossy(), public_key.compute_fingerprint());
+    let value = json!({
+        "signing_key_file": path, "public_key_file": public_path, "fingerprint": fingerprint,
+    });
+    let rows = format_fields!(
+        "signing key" => path,
+        "public key" => public_path,
+        "fingerprint" => fingerprint,
+    );
+    output.print_result(&value, rows)
 }
 
 pub async fn run_token_command(
@@ -83,8 +114,20 @@ pub async fn run_token_command(
     output: Output,
 ) -> Result<()> {
     match command {
-        TokenCommand::Create { cluster_key_file, team, role, subject, expires_in } => {
-            let authority = TokenAuthority::new(&ClusterKey::read_file(&cluster_key_file)?);
+        TokenCommand::Create {
+            cluster_key_file,
+            signing_key_file,
+            team,
+            role,
+            subject,
+            expires_in,
+        } => {
+            let authority = if let Some(path) = signing_key_file {
+                TokenAuthority::from_signing_key(&TokenSigningKey::read_file(&path)?)
+            } else {
+                let path = cluster_key_file.context("--cluster-key-file is required")?;
+                TokenAuthority::new(&ClusterKey::read_file(&path)?)
+            };
             let token = authority.create_token(&Principal { team, role, subject }, expires_in)?;
             let (mut value, _) = describe_token(&token)?;
             value["token"] = token.as_str().into();

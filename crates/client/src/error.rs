@@ -36,7 +36,7 @@ pub enum ClientError {
 impl ClientError {
     /// Returns whether the node has another cluster key than the token, which other nodes may accept.
     pub fn is_foreign_token(&self) -> bool {
-        matches!(self, Self::Api(error) if error.message == FOREIGN_TOKEN_MESSAGE)
+        matches!(self, Self::Api(error) if error.message.starts_with(FOREIGN_TOKEN_MESSAGE))
     }
 
     pub fn get_code(&self) -> Option<ErrorCode> {

@@ -59,7 +59,7 @@ pub(crate) async fn authenticate_request(
         let message = "the header \"Authorization: Bearer TOKEN\" is required";
         HttpError::new(ErrorCode::Unauthenticated, message)
     })?;
-    let claims = state.token_authority.verify_token(&token)?;
+    let claims = state.node.verify_token(&token)?;
     let is_caught_up = state.node.check_revocation(&claims)?;
     // The disk may have lost a revocation. A token's age rules that out only if its issuer's clock was right.
     let is_exempt = state.has_early_diagnostics && is_diagnostic(&request);
@@ -81,7 +81,8 @@ pub(crate) async fn authenticate_request(
         );
     }
 
-    let wait_until_invalid = || Box::pin(wait_until_invalid(state.clone(), claims.clone()));
+    let wait_until_invalid =
+        || Box::pin(wait_until_invalid(state.clone(), token.clone(), claims.clone()));
     if !request.body().is_end_stream() {
         request = request.map(|body| {
             let mut chunks =
@@ -100,10 +101,17 @@ pub(crate) async fn authenticate_request(
     }))
 }
 
-async fn wait_until_invalid(state: Arc<ServerState>, claims: TokenClaims) -> ApiError {
+async fn wait_until_invalid(
+    state: Arc<ServerState>,
+    token: String,
+    claims: TokenClaims,
+) -> ApiError {
     let lifetime = Duration::from_millis(claims.expires_at_ms.saturating_sub(get_unix_time_ms()));
     let revocation = tokio::time::timeout(lifetime, state.node.wait_for_revocation(&claims));
-    revocation.await.unwrap_or_else(|_| {
-        ApiError::new(ErrorCode::Unauthenticated, "the token expired during the request")
-    })
+    tokio::select! {
+        error = state.node.wait_for_key_removal(&token) => error,
+        result = revocation => result.unwrap_or_else(|_| {
+            ApiError::new(ErrorCode::Unauthenticated, "the token expired during the request")
+        }),
+    }
 }

@@ -14,13 +14,14 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpListener,
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
+    ReloadState,
     activity::{Activity, ConnectionTable},
     limits::Limits,
     priority::run_connection,
@@ -38,7 +39,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub(crate) struct ConnectionContext {
     pub router: Router,
-    pub tls: Option<TlsAcceptor>,
+    pub reload_state: watch::Receiver<ReloadState>,
     pub limits: Limits,
     pub shutdown: CancellationToken,
 }
@@ -102,7 +103,8 @@ impl ConnectionContext {
         stream.socket.set_nodelay(true)?;
         let segments = stream.segments.clone();
         let stream = WriteTimeoutStream::new(stream, &self.limits);
-        match &self.tls {
+        let certificate = self.reload_state.borrow().certificate.clone();
+        match certificate.map(|it| TlsAcceptor::from(it.config)) {
             None => self.serve_stream(stream, activity, segments).await,
             Some(acceptor) => {
                 let stream = timeout(self.limits.header_timeout, acceptor.accept(stream)).await??;
@@ -169,7 +171,9 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let router = Router::new().fallback(async || "ok");
-        let context = ConnectionContext { router, tls: None, limits, shutdown: Default::default() };
+        let (_, reload_state) = watch::channel(ReloadState::default());
+        let context =
+            ConnectionContext { router, reload_state, limits, shutdown: Default::default() };
         tokio::spawn(
             async move { accept_connections(&listener, context, &TaskTracker::new()).await },
         );

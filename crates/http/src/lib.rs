@@ -32,20 +32,24 @@ use std::sync::Arc;
 
 use connection::{ConnectionContext, accept_connections};
 pub use limits::Limits;
-use mergemesh_auth::TokenAuthority;
 use mergemesh_node::Node;
 use shutdown::{create_stopping_router, drain_requests};
 use state::ServerState;
-pub use tls::load_tls_config;
-use tokio::net::TcpListener;
+pub use tls::{Certificate, load_certificate};
+use tokio::{net::TcpListener, sync::watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+/// What a reload of the node's files changes in the server. A certificate applies to new connections.
+#[derive(Default)]
+pub struct ReloadState {
+    pub certificate: Option<Certificate>,
+    /// Whether the last reload was refused.
+    pub has_failed: bool,
+}
+
 pub struct HttpConfig {
-    pub token_authority: TokenAuthority,
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub reload_state: watch::Receiver<ReloadState>,
     pub limits: Limits,
-    /// Equal on the nodes with one cluster key, and no secret.
-    pub fleet_id: String,
     /// Whether tokens get the diagnostic paths before the catch-up. Only fault tests set it.
     pub has_early_diagnostics: bool,
 }
@@ -58,10 +62,10 @@ pub async fn serve_http(
     config: HttpConfig,
     shutdown: CancellationToken,
 ) {
-    let (tls, limits) = (config.tls.clone(), config.limits);
+    let (reload_state, limits) = (config.reload_state.clone(), config.limits);
     let state = Arc::new(ServerState::new(node, config, shutdown.clone()));
     let router = routes::create_router(state.clone());
-    let context = ConnectionContext { router, tls: tls.map(Into::into), limits, shutdown };
+    let context = ConnectionContext { router, reload_state, limits, shutdown };
     accept_connections(&listener, context.clone(), &state.tasks).await;
     tracing::info!("shutting down");
     let (router, shutdown) = (create_stopping_router(), CancellationToken::new());

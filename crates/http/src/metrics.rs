@@ -25,6 +25,9 @@ use prometheus_client::{
     },
     registry::{Registry, Unit},
 };
+use tokio::sync::watch;
+
+use crate::ReloadState;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct RequestLabels {
@@ -34,7 +37,7 @@ struct RequestLabels {
 }
 
 pub(crate) struct Metrics {
-    fleet_id: String,
+    reload_state: watch::Receiver<ReloadState>,
     first_scrape_time: OnceLock<Instant>,
     request_durations: Family<RequestLabels, Histogram>,
     writes: Family<[(&'static str, &'static str); 1], Counter>,
@@ -112,6 +115,29 @@ fn register_pool_metrics(registry: &mut Registry, node: &Node) {
     registry.register("unavailable_payload", help, unavailable);
 }
 
+fn register_key_metrics(registry: &mut Registry, node: &Node, reload_state: &ReloadState) {
+    let keys = node.describe_keys();
+    let fleet_info = Info::new([("fleet", keys.cluster_keys[0].clone())]);
+    registry.register("fleet", "The fingerprint of the cluster key in use", fleet_info);
+    let cluster_keys = Family::<_, Gauge>::default();
+    for (index, fingerprint) in keys.cluster_keys.into_iter().enumerate() {
+        cluster_keys.get_or_create(&[("fingerprint", fingerprint)]).set((index == 0).into());
+    }
+    let help = "1 for the cluster key in use, and 0 for one that is only accepted";
+    registry.register("cluster_key_in_use", help, cluster_keys);
+    let has_failed = ConstGauge::new(u64::from(reload_state.has_failed));
+    registry.register(
+        "reload_failed",
+        "1 if the files of the last SIGHUP were refused",
+        has_failed,
+    );
+    if let Some(certificate) = &reload_state.certificate {
+        let time = ConstGauge::new(certificate.expires_at_ms / 1000);
+        let help = "The Unix time at which the HTTPS certificate expires";
+        registry.register_with_unit("certificate_expiry_timestamp", help, Unit::Seconds, time);
+    }
+}
+
 fn create_registry(is_ready: bool) -> Registry {
     let mut registry = Registry::with_prefix("mergemesh");
     registry.register("ready", "1 while the node is ready", ConstGauge::new(u64::from(is_ready)));
@@ -135,13 +161,13 @@ pub(crate) fn create_metrics_response(text: String) -> Response {
 }
 
 impl Metrics {
-    pub fn new(fleet_id: String) -> Self {
+    pub fn new(reload_state: watch::Receiver<ReloadState>) -> Self {
         let create_histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 10));
         // A series that starts at 1 has no increase, so its first event would raise no alert.
         let writes = Family::default();
         WRITE_OUTCOMES.iter().for_each(|name| drop(writes.get_or_create(&[("outcome", *name)])));
         Self {
-            fleet_id,
+            reload_state,
             first_scrape_time: OnceLock::new(),
             request_durations: Family::new_with_constructor(create_histogram),
             writes,
@@ -178,8 +204,7 @@ impl Metrics {
     pub async fn encode_text(&self, node: &Node) -> String {
         let (status, internals) = (node.get_status().await, node.get_metrics());
         let mut registry = create_registry(status.ready);
-        let fleet_info = Info::new([("fleet", self.fleet_id.clone())]);
-        registry.register("fleet", "An id that the nodes with one cluster key share", fleet_info);
+        register_key_metrics(&mut registry, node, &self.reload_state.borrow());
         let release_info = Info::new([("release", status.release.clone().unwrap_or_default())]);
         registry.register("release", "The version of the node's binary", release_info);
         // `increase` misses what a counter has counted before that scrape, so the alerts need its age.

@@ -5,7 +5,6 @@ use axum::{
     http::request::Parts,
 };
 use mergemesh_api::{ApiError, ErrorCode, TokenClaims};
-use mergemesh_auth::TokenAuthority;
 use mergemesh_node::Node;
 use mergemesh_quota::{Account, FairLimit, FairQueue, Permit};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -28,7 +27,6 @@ pub(crate) type SharedState = State<Arc<ServerState>>;
 
 pub(crate) struct ServerState {
     pub node: Node,
-    pub token_authority: TokenAuthority,
     pub limits: Limits,
     pub has_early_diagnostics: bool,
     pub request_limit: FairLimit,
@@ -57,10 +55,9 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub fn new(node: Node, config: HttpConfig, shutdown: CancellationToken) -> Self {
-        let HttpConfig { token_authority, limits, has_early_diagnostics, fleet_id, .. } = config;
+        let HttpConfig { reload_state, limits, has_early_diagnostics } = config;
         Self {
             node,
-            token_authority,
             limits,
             has_early_diagnostics,
             request_limit: FairLimit::new(limits.get_max_requests(), "concurrent requests"),
@@ -73,7 +70,7 @@ impl ServerState {
             write_limit: FairLimit::new(limits.max_writes, "concurrent writes"),
             removal_limit: FairLimit::new(limits.max_removals, "concurrent removals"),
             wait_limit: FairLimit::new(limits.max_waits, "concurrent waits"),
-            metrics: Arc::new(Metrics::new(fleet_id)),
+            metrics: Arc::new(Metrics::new(reload_state)),
             fleet_cache: FleetCache::default(),
             hub_checksums: ChecksumCache::default(),
             hub_loads: HubLoads::default(),

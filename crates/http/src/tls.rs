@@ -6,16 +6,29 @@ use rustls::{
     crypto::aws_lc_rs,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
+use x509_cert::{
+    certificate::{CertificateInner, Raw},
+    der::Decode,
+};
+
+#[derive(Clone)]
+pub struct Certificate {
+    pub(crate) config: Arc<ServerConfig>,
+    /// Of the chain's first certificate, which is the server's.
+    pub expires_at_ms: u64,
+}
 
 /// Loads a PEM certificate chain and its PEM private key.
-pub fn load_tls_config(
-    certificate_path: &Path,
-    key_path: &Path,
-) -> anyhow::Result<Arc<ServerConfig>> {
+pub fn load_certificate(certificate_path: &Path, key_path: &Path) -> anyhow::Result<Certificate> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(certificate_path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read PEM certificates from {certificate_path:?}"))?;
     ensure!(!certificates.is_empty(), "{certificate_path:?} contains no PEM certificate");
+    // `Raw` accepts what only violates the profile of RFC 5280, as clients do.
+    let certificate = CertificateInner::<Raw>::from_der(&certificates[0])
+        .with_context(|| format!("{certificate_path:?} contains an invalid certificate"))?;
+    let expires_at_ms =
+        certificate.tbs_certificate().validity().not_after.to_unix_duration().as_secs() * 1000;
     let key = PrivateKeyDer::from_pem_file(key_path)
         .with_context(|| format!("cannot read an unencrypted PEM private key from {key_path:?}"))?;
     let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
@@ -24,5 +37,5 @@ pub fn load_tls_config(
         .with_single_cert(certificates, key)
         .with_context(|| format!("cannot use {certificate_path:?} with the key {key_path:?}"))?;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(config))
+    Ok(Certificate { config: Arc::new(config), expires_at_ms })
 }

@@ -1,8 +1,8 @@
 //! The options of a node.
 
-use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
-use mergemesh_auth::ClusterKey;
+use mergemesh_auth::Keyring;
 
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 pub const DEFAULT_DELETED_POOL_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -12,8 +12,8 @@ pub const DEFAULT_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(45);
 
 pub struct NodeConfig {
     pub data_directory: PathBuf,
-    pub cluster_key: ClusterKey,
-    /// The key that `cluster_key` replaces. A directory that last had any other key is refused.
+    pub keyring: Arc<Keyring>,
+    /// The key that `keyring` replaces. A directory that last had any other key is refused.
     pub previous_key_fingerprint: Option<String>,
     pub listen: SocketAddr,
     /// The `HOST:PORT` that peers dial. It defaults to `listen`, unless that is a wildcard.

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_auth::ClusterKey;
+use mergemesh_auth::{ClusterKey, Keyring};
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{
     Cell, DiskUsage, Event, EvictionScope, Identity, LinkId, NotReady, StripeReply, StripeRequest,
@@ -265,7 +265,7 @@ impl Fixture {
 fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
     NodeConfig {
         data_directory: data_directory.to_owned(),
-        cluster_key,
+        keyring: Keyring::new(&[cluster_key], &[], true).into(),
         previous_key_fingerprint: None,
         listen: "127.0.0.1:0".parse().unwrap(),
         advertise: None,

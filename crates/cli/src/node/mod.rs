@@ -1,5 +1,6 @@
 //! `node`.
 
+mod credentials;
 mod settings;
 
 use std::{
@@ -11,11 +12,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use credentials::CredentialFiles;
 use mergemesh_api::{quote_text, validate_region_name};
-use mergemesh_auth::{ClusterKey, TokenAuthority};
-use mergemesh_http::{HttpConfig, Limits, load_tls_config, serve_http};
+use mergemesh_http::{HttpConfig, Limits, ReloadState, serve_http};
 use mergemesh_launcher::{MemorySettings, compute_available_memory};
 use mergemesh_node::{
     DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
@@ -23,7 +24,11 @@ use mergemesh_node::{
     NodeConfig, bind_listener, limit_allocator_arenas,
 };
 use settings::{LogFormat, NodeSettings};
-use tokio::net::unix::pipe;
+use tokio::{
+    net::unix::pipe,
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
@@ -61,9 +66,12 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     if let Some(path) = config {
         settings = settings.apply_file(&path)?;
     }
-    let node_config = create_node_config(&settings, whole_fleet_start)?;
+    let files = CredentialFiles::new(&settings)?;
+    let node_config = create_node_config(&settings, &files, whole_fleet_start)?;
     let http_address = settings.http_listen.unwrap_or(DEFAULT_HTTP_LISTEN);
-    let http_config = create_http_config(&settings, http_address, &node_config.cluster_key)?;
+    let certificate = files.read_certificate()?;
+    let reload_state = watch::Sender::new(ReloadState { certificate, has_failed: false });
+    let http_config = create_http_config(&settings, http_address, reload_state.subscribe())?;
     initialize_logging(&settings)?;
     limit_allocator_arenas(&node_config);
 
@@ -71,8 +79,14 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         .worker_threads(node_config.io_threads.div_ceil(IO_THREADS_PER_MESSAGE_THREAD))
         .enable_all()
         .build()?;
-    let result =
-        runtime.block_on(serve_node(node_config, http_address, http_config, exit_with_stdin));
+    let result = runtime.block_on(serve_node(
+        node_config,
+        http_address,
+        http_config,
+        files,
+        reload_state,
+        exit_with_stdin,
+    ));
     // Every acknowledged write is durable, so nothing is worth waiting for.
     runtime.shutdown_background();
     result
@@ -82,10 +96,13 @@ async fn serve_node(
     node_config: NodeConfig,
     http_address: SocketAddr,
     http_config: HttpConfig,
+    files: CredentialFiles,
+    reload_state: watch::Sender<ReloadState>,
     exit_with_stdin: bool,
 ) -> Result<()> {
     let shutdown = CancellationToken::new();
     cancel_after(&shutdown, listen_for_termination()?);
+    let hangups = signal(SignalKind::hangup())?;
     if exit_with_stdin {
         let stdin = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?);
         let mut stdin = stdin.context("--exit-with-stdin requires a pipe on standard input")?;
@@ -95,10 +112,11 @@ async fn serve_node(
     }
     let listener = bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-listen {http_address}"))?;
-    let scheme = if http_config.tls.is_some() { "https" } else { "http" };
+    let scheme = if reload_state.borrow().certificate.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", listener.local_addr()?);
 
     let node = Node::start(node_config).await?;
+    tokio::spawn(files.reload_on_signal(hangups, node.clone(), reload_state));
     let node_id = node.get_status().await.node_id;
     tracing::info!(%node_id, url, "serving the HTTP API");
     serve_http(listener, node.clone(), http_config, shutdown).await;
@@ -128,9 +146,12 @@ fn get_io_thread_count(settings: &NodeSettings) -> usize {
     settings.io_threads.map_or(get_core_count().min(MAX_DEFAULT_IO_THREADS), NonZeroUsize::get)
 }
 
-fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Result<NodeConfig> {
+fn create_node_config(
+    settings: &NodeSettings,
+    files: &CredentialFiles,
+    is_whole_fleet_start: bool,
+) -> Result<NodeConfig> {
     let data_directory = settings.data_dir.clone().context("--data-dir is required")?;
-    let key_path = settings.cluster_key_file.as_ref().context("--cluster-key-file is required")?;
     let listen = settings.listen.unwrap_or(DEFAULT_LISTEN);
     let advertise = settings.advertise.as_ref();
     let region = settings.region.clone().unwrap_or_else(|| "default".to_owned());
@@ -155,7 +176,7 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
             .deleted_pool_retention
             .map_or(DEFAULT_DELETED_POOL_RETENTION, |seconds| Duration::from_secs(seconds.into())),
         data_directory,
-        cluster_key: ClusterKey::read_file(key_path)?,
+        keyring: files.read_keyring()?.into(),
         previous_key_fingerprint: settings.previous_key_fingerprint.clone(),
         listen,
         advertise: advertise.map(|text| parse_host_and_port("--advertise", text)).transpose()?,
@@ -186,17 +207,12 @@ fn create_node_config(settings: &NodeSettings, is_whole_fleet_start: bool) -> Re
 fn create_http_config(
     settings: &NodeSettings,
     address: SocketAddr,
-    cluster_key: &ClusterKey,
+    reload_state: watch::Receiver<ReloadState>,
 ) -> Result<HttpConfig> {
-    let tls = match (&settings.tls_cert, &settings.tls_key) {
-        (Some(certificate_path), Some(key_path)) => {
-            Some(load_tls_config(certificate_path, key_path)?)
-        }
-        (None, None) => None,
-        _ => bail!("--tls-cert and --tls-key must be given together"),
-    };
     ensure!(
-        tls.is_some() || address.ip().is_loopback() || settings.allow_plaintext_http == Some(true),
+        settings.tls_cert.is_some()
+            || address.ip().is_loopback()
+            || settings.allow_plaintext_http == Some(true),
         "--http-listen {address} is outside loopback and would expose tokens: pass --tls-cert and \
          --tls-key, or --allow-plaintext-http"
     );
@@ -209,10 +225,8 @@ fn create_http_config(
     limits.max_connections =
         limits.max_connections.min(file_share.try_into().unwrap_or(usize::MAX));
     Ok(HttpConfig {
-        token_authority: TokenAuthority::new(cluster_key),
-        tls,
+        reload_state,
         limits,
-        fleet_id: cluster_key.compute_fingerprint(),
         has_early_diagnostics: settings.early_diagnostics == Some(true),
     })
 }

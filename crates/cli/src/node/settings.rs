@@ -25,12 +25,19 @@ pub struct NodeSettings {
     /// The node's state. Created if absent
     #[arg(long, env = "MERGEMESH_DATA_DIR", value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// The file that `keygen` wrote
+    /// The file that `keygen` wrote. During a rotation it has several keys, of which the first is used
     #[arg(long, env = "MERGEMESH_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
     /// After a change of the cluster key, accept a --data-dir that was last used with this key
     #[arg(long, env = "MERGEMESH_PREVIOUS_KEY_FINGERPRINT", value_name = "HEX")]
     pub previous_key_fingerprint: Option<String>,
+    /// Also accept the tokens of each public key in this file, which `keygen --public-output` wrote
+    #[arg(long, env = "MERGEMESH_TOKEN_PUBLIC_KEY_FILE", value_name = "FILE")]
+    pub token_public_key_file: Option<PathBuf>,
+    /// Accept only the tokens of --token-public-key-file
+    #[arg(long, env = "MERGEMESH_REFUSE_CLUSTER_KEY_TOKENS", value_name = "BOOL", num_args = 0..=1)]
+    #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    pub refuse_cluster_key_tokens: Option<bool>,
     /// The address for other nodes [default: 127.0.0.1:7400]
     #[arg(long, env = "MERGEMESH_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
@@ -141,6 +148,12 @@ impl NodeSettings {
             previous_key_fingerprint: self
                 .previous_key_fingerprint
                 .or(file.previous_key_fingerprint),
+            token_public_key_file: self
+                .token_public_key_file
+                .or(file.token_public_key_file.map(resolve)),
+            refuse_cluster_key_tokens: self
+                .refuse_cluster_key_tokens
+                .or(file.refuse_cluster_key_tokens),
             listen: self.listen.or(file.listen),
             http_listen: self.http_listen.or(file.http_listen),
             advertise: self.advertise.or(file.advertise),

@@ -18,6 +18,7 @@ mod forks;
 mod history_copies;
 mod http_api;
 mod hub_loads;
+mod keys;
 mod limits;
 mod many_pools;
 mod model_memory;

@@ -3,11 +3,12 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr, ToSocketAddrs},
+    sync::Arc,
     time::Duration,
 };
 
 use futures::future::select_ok;
-use mergemesh_auth::is_cluster_key_mismatch;
+use mergemesh_auth::{Keyring, is_cluster_key_mismatch};
 use mergemesh_protocol::{Identity, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, Release};
 use mergemesh_types::defects::Defect;
 use rustls::{client::UnbufferedClientConnection, server::UnbufferedServerConnection};
@@ -21,6 +22,7 @@ use tokio::{
 use super::{
     Transport,
     greeting::{Greeting, GreetingTail, encode_greeting, take_greeting},
+    keys::ConnectionKeys,
     tcp::{enlarge_receive_buffer, enlarge_send_buffer},
     tls::{Session, TlsStream},
 };
@@ -46,6 +48,7 @@ pub(super) struct Connection {
     pub release: Release,
     pub lane: Lane,
     pub nonce: u64,
+    pub keys: Arc<ConnectionKeys>,
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -73,6 +76,7 @@ async fn open_connection(
     transport: &Transport,
     socket: TcpStream,
     session: Session,
+    keyring: &Keyring,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
     socket.set_nodelay(true)?;
@@ -80,7 +84,10 @@ async fn open_connection(
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
     let traffic = transport.control_traffic.clone();
     let stream = TlsStream::run_handshake(socket, session, traffic).await?;
-    exchange_greetings(transport, stream, lane).await
+    let keys =
+        stream.get_peer_public_key().and_then(|it| transport.keys.add_connection(keyring, it));
+    let keys = keys.ok_or_else(|| io::Error::other("the peer presented no accepted key"))?;
+    exchange_greetings(transport, stream, keys, lane).await
 }
 
 async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -136,21 +143,23 @@ pub(super) async fn dial(
     lane: Lane,
     nonce: u64,
 ) -> io::Result<Connection> {
-    let tls = &transport.tls;
     let mut targets = resolve_address(address).await?;
     order_targets(&mut targets, nonce);
     let socket = connect_socket(transport.source_ip, &targets).await?;
+    let keyring = transport.keys.get_keyring();
+    let tls = &keyring.peer_tls;
     let session = UnbufferedClientConnection::new(tls.client.clone(), tls.server_name.clone());
     let session = Session::Client(session.map_err(io::Error::other)?);
-    open_connection(transport, socket, session, Some((lane, nonce)))
+    open_connection(transport, socket, session, &keyring, Some((lane, nonce)))
         .await
         .map_err(describe_key_mismatch)
 }
 
 pub(super) async fn accept(transport: &Transport, socket: TcpStream) -> io::Result<Connection> {
-    let session = UnbufferedServerConnection::new(transport.tls.server.clone());
+    let keyring = transport.keys.get_keyring();
+    let session = UnbufferedServerConnection::new(keyring.peer_tls.server.clone());
     let session = Session::Server(session.map_err(io::Error::other)?);
-    open_connection(transport, socket, session, None).await.map_err(describe_key_mismatch)
+    open_connection(transport, socket, session, &keyring, None).await.map_err(describe_key_mismatch)
 }
 
 fn describe_rejection(message: String) -> io::Error {
@@ -170,6 +179,7 @@ fn describe_key_mismatch(error: io::Error) -> io::Error {
 async fn exchange_greetings(
     transport: &Transport,
     mut stream: Box<TlsStream>,
+    keys: Arc<ConnectionKeys>,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
     let tail = Some(GreetingTail { release_name: Release::get_current().name });
@@ -205,7 +215,7 @@ async fn exchange_greetings(
         Some(tail) => Release { name: tail.release_name, wire_version: version },
         None => Release::get_previous(),
     };
-    Ok(Connection { stream, peer: answer.identity, release, lane, nonce })
+    Ok(Connection { stream, peer: answer.identity, release, lane, nonce, keys })
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod chunk_events;
 mod connection;
 mod frames;
 mod greeting;
+mod keys;
 mod outbox;
 mod stripes;
 mod tcp;
@@ -25,7 +26,6 @@ use std::{
 pub(crate) use bulk::OutgoingChunk;
 pub use connection::bind_listener;
 pub(crate) use connection::bind_peer_listener;
-use mergemesh_auth::{PeerTls, create_peer_tls};
 use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message, Release};
 use mergemesh_types::{BlobFile, BlobName};
 use parking_lot::Mutex;
@@ -43,6 +43,7 @@ use self::{
     chunk_events::ChunkEvents,
     connection::{Connection, Lane},
     frames::exchange_frames,
+    keys::TransportKeys,
     outbox::Outbox,
     stripes::OwnerConnections,
     tls::Traffic,
@@ -97,7 +98,7 @@ pub(crate) struct Transport {
     disk: Arc<Disk>,
     tasks: Tasks,
     host: Box<dyn TransportHost>,
-    tls: PeerTls,
+    pub keys: TransportKeys,
     /// The address to send from, so that firewall rules can tell nodes on one machine apart.
     source_ip: Option<IpAddr>,
     pub control_traffic: Arc<Traffic>,
@@ -178,7 +179,7 @@ impl Transport {
             disk,
             tasks,
             host,
-            tls: create_peer_tls(&config.cluster_key),
+            keys: TransportKeys::new(config.keyring.clone()),
             source_ip: Some(config.listen.ip()).filter(|ip| !ip.is_unspecified()),
             control_traffic: Arc::default(),
             bulk_traffic: Arc::default(),
@@ -328,7 +329,11 @@ async fn run_link(
         transport.host.send_events(&mut events);
     };
     let control_lane = exchange_frames(control.stream, &messages, MAX_MESSAGE_SIZE, deliver);
-    let result = abort.run_until_cancelled(control_lane).await;
+    let result = tokio::select! {
+        result = abort.run_until_cancelled(control_lane) => result,
+        () = transport.keys.wait_until_outdated(&control.keys) => None,
+        () = transport.keys.wait_until_outdated(&bulk.keys) => None,
+    };
     tracing::debug!(?link, ?result, peer = %control.peer.address, "link ended");
     abort.cancel();
     transport.host.close_link(link);

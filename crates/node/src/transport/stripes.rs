@@ -154,7 +154,7 @@ impl Transport {
 
     async fn receive_replies(&self, address: &str, connection: &OwnerConnection) -> io::Result<()> {
         let dial = Box::pin(connection::dial(self, address, Lane::Stripes, 0));
-        let Connection { stream, peer, .. } = timeout(HANDSHAKE_TIMEOUT, dial).await??;
+        let Connection { stream, peer, keys, .. } = timeout(HANDSHAKE_TIMEOUT, dial).await??;
         // One node that answers at two members' addresses would confirm its own hashes.
         if *peer.address != *address {
             return Err(io::Error::other(format!("the node there advertises {}", peer.address)));
@@ -169,11 +169,16 @@ impl Transport {
                 }
             }
         };
-        exchange_frames(stream, &connection.sender.outbox, MAX_STRIPE_FRAME_SIZE, deliver).await
+        let outbox = &connection.sender.outbox;
+        tokio::select! {
+            result = exchange_frames(stream, outbox, MAX_STRIPE_FRAME_SIZE, deliver) => result,
+            () = self.keys.wait_until_outdated(&keys) => Ok(()),
+        }
     }
 
     /// Answers the sessions of an accepted connection.
-    pub(super) fn serve_requester(self: &Arc<Self>, Connection { stream, peer, .. }: Connection) {
+    pub(super) fn serve_requester(self: &Arc<Self>, connection: Connection) {
+        let Connection { stream, peer, keys, .. } = connection;
         if !self.host.is_fleet_member(&peer) {
             return tracing::debug!(address = %peer.address, "refused a requester that is no member");
         }
@@ -202,7 +207,10 @@ impl Transport {
                 }
             };
             let serve = exchange_frames(stream, &sender.outbox, MAX_STRIPE_FRAME_SIZE, deliver);
-            let result = sender.abort.run_until_cancelled(serve).await;
+            let result = tokio::select! {
+                result = sender.abort.run_until_cancelled(serve) => result,
+                () = transport.keys.wait_until_outdated(&keys) => None,
+            };
             tracing::debug!(address = %peer.address, ?result, "connection of a requester ended");
         });
     }

@@ -218,6 +218,14 @@ impl TlsStream {
         Ok(stream)
     }
 
+    pub fn get_peer_public_key(&self) -> Option<&[u8]> {
+        let keys = match &self.session {
+            Session::Client(session) => session.peer_certificates(),
+            Session::Server(session) => session.peer_certificates(),
+        };
+        Some(keys?.first()?)
+    }
+
     /// Registers the socket with the calling runtime.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         self.socket = TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;

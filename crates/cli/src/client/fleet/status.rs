@@ -10,7 +10,7 @@ use super::describe_outdated_peers;
 use crate::output::Output;
 
 const MAX_NODE_ROW_COUNT: usize = 15;
-const MAX_RELEASE_ADDRESS_COUNT: usize = 4;
+const MAX_GROUP_ADDRESS_COUNT: usize = 4;
 
 type Rows = Vec<Vec<String>>;
 
@@ -25,6 +25,7 @@ pub async fn show_fleet_status(client: &Client, output: Output) -> Result<()> {
         vec![vec![source]],
         format_regions(&status),
         format_releases(&status),
+        format_keys(&status),
         format_versions(&status),
         format_problems(&status),
     ];
@@ -73,6 +74,33 @@ fn format_regions(status: &FleetStatus) -> Rows {
     rows
 }
 
+fn format_addresses(mut addresses: Vec<&str>) -> String {
+    if addresses.len() > MAX_GROUP_ADDRESS_COUNT {
+        addresses.splice(MAX_GROUP_ADDRESS_COUNT.., ["..."]);
+    }
+    addresses.join(" ")
+}
+
+fn format_keys(status: &FleetStatus) -> Rows {
+    let mut groups = BTreeMap::<_, (u64, Vec<_>)>::new();
+    for FleetNode { keys, identity, .. } in &status.nodes {
+        let names = keys.as_ref().map_or_else(
+            || ["unknown"; 2].map(String::from),
+            |keys| [keys.cluster_keys.join(","), keys.token_keys.join(",")],
+        );
+        let (connection_count, addresses) = groups.entry(names).or_default();
+        *connection_count += keys.as_ref().map_or(0, |keys| keys.other_key_connection_count);
+        addresses.push(identity.address.as_str());
+    }
+    let mut rows =
+        vec![format_row!["CLUSTER KEYS", "TOKEN KEYS", "NODES", "ON OTHER KEY", "ADDRESSES"]];
+    for ([cluster_keys, token_keys], (connection_count, addresses)) in groups {
+        let (node_count, addresses) = (addresses.len(), format_addresses(addresses));
+        rows.push(format_row![cluster_keys, token_keys, node_count, connection_count, addresses]);
+    }
+    rows
+}
+
 fn format_releases(status: &FleetStatus) -> Rows {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for node in &status.nodes {
@@ -80,12 +108,8 @@ fn format_releases(status: &FleetStatus) -> Rows {
         groups.entry(release).or_default().push(node.identity.address.as_str());
     }
     let mut rows = vec![format_row!["RELEASE", "NODES", "ADDRESSES"]];
-    for (release, mut addresses) in groups {
-        let node_count = addresses.len();
-        if node_count > MAX_RELEASE_ADDRESS_COUNT {
-            addresses.splice(MAX_RELEASE_ADDRESS_COUNT.., ["..."]);
-        }
-        rows.push(format_row![release, node_count, addresses.join(" ")]);
+    for (release, addresses) in groups {
+        rows.push(format_row![release, addresses.len(), format_addresses(addresses)]);
     }
     rows.push(format_row![if status.finalized {
         "The fleet is finalized."

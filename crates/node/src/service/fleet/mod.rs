@@ -7,6 +7,7 @@ mod cutoff;
 mod digest_search;
 mod finalization;
 mod history_copy;
+mod keys;
 mod manifest;
 mod member_removal;
 mod members;
@@ -71,6 +72,7 @@ enum Question {
     /// This and the following questions get no answer from the previous release.
     Release,
     ForeignFleets,
+    Keys,
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -116,6 +118,7 @@ impl Node {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
             Question::Release => encode_value(&self.read_state().core.create_release_report()),
+            Question::Keys => encode_value(&self.create_key_report()),
             Question::ForeignFleets => {
                 let fleets = self.read_state().core.list_foreign_fleets();
                 (!fleets.is_empty()).then(|| encode_value(&fleets))?

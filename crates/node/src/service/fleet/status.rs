@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     FleetAnswers, NodeReport, PoolReport, ServedReport, convert_foreign_fleets,
-    wait::convert_identity,
+    keys::add_key_reports, wait::convert_identity,
 };
 use crate::{
     Node, service::list_pool_addresses, service::pools::ancestry::list_ancestors,
@@ -73,6 +73,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
         },
         ephemeral: report.identity.is_ephemeral(),
         release: None,
+        keys: None,
         unready_cause: report.unready_cause.clone(),
         record_count: Some(report.record_count),
         divergence_alarm_count: report.divergence_alarm_count,
@@ -90,6 +91,7 @@ fn list_nodes(fleet: FleetAnswers, pools: &[(Hash, FleetPool)]) -> Vec<FleetNode
             identity: convert_identity(identity),
             state: if is_live { NodeState::Silent } else { NodeState::Down },
             release: None,
+            keys: None,
             unready_cause: None,
             record_count: None,
             divergence_alarm_count: 0,
@@ -132,9 +134,11 @@ fn list_recent_pushes(set: &OrSet) -> Vec<RecentPush> {
 
 impl Node {
     pub async fn create_fleet_status(&self) -> Result<FleetStatus, ApiError> {
-        let (status, reports) = tokio::join!(self.collect_fleet_status(), self.query_releases());
+        let (status, reports, key_reports) =
+            tokio::join!(self.collect_fleet_status(), self.query_releases(), self.query_keys());
         let mut status = status?;
         self.add_releases(&mut status, reports);
+        add_key_reports(&mut status, key_reports);
         Ok(status)
     }
 

@@ -21,7 +21,7 @@ async fn accept_stream(tls: &PeerTls, socket: TcpStream) -> io::Result<Box<TlsSt
 }
 
 async fn connect_peer() -> (Peer, Box<TlsStream>) {
-    let tls = create_peer_tls(&ClusterKey::generate());
+    let tls = create_peer_tls(&[ClusterKey::generate()]);
     let (client, server) = connect_sockets().await;
     let connect = TlsConnector::from(tls.client.clone()).connect(tls.server_name.clone(), client);
     tokio::try_join!(connect, accept_stream(&tls, server)).unwrap()
@@ -91,7 +91,7 @@ async fn rejects_a_record_that_fails_authentication() {
 
 #[tokio::test]
 async fn both_ends_report_a_different_cluster_key() {
-    let [tls, other_tls] = [(); 2].map(|()| create_peer_tls(&ClusterKey::generate()));
+    let [tls, other_tls] = [(); 2].map(|()| create_peer_tls(&[ClusterKey::generate()]));
     let (client, server) = connect_sockets().await;
     let session = UnbufferedClientConnection::new(other_tls.client, other_tls.server_name).unwrap();
     let connect = TlsStream::run_handshake(client, Session::Client(session), Arc::default());
@@ -102,7 +102,7 @@ async fn both_ends_report_a_different_cluster_key() {
 
 #[tokio::test]
 async fn rejects_an_oversized_handshake_message() {
-    let tls = create_peer_tls(&ClusterKey::generate());
+    let tls = create_peer_tls(&[ClusterKey::generate()]);
     let (mut client, server) = connect_sockets().await;
     // Three full records of a ClientHello that declares 65,000 bytes.
     let record = [&[22, 3, 3, 0x40, 0, 1, 0, 0xfd, 0xe8][..], &[0; RECORD_SIZE - 4]].concat();
