@@ -399,3 +399,39 @@ tests:
             exp_annotations:
               summary: Nodes refuse another fleet that has their cluster key.
       - {eval_time: 3m, alertname: MergemeshForeignFleet, exp_alerts: []}
+  - name: a certificate fires 14 days before its expiry, and a refused reload until the next one
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_certificate_expiry_timestamp_seconds{instance="a"}', values: 1209700x2 9000000}
+      - {series: 'mergemesh_reload_failed{instance="a"}', values: 0 0 1 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MergemeshCertificateExpiring, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MergemeshCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: This node's HTTPS certificate expires within 14 days. Replace it and send SIGHUP.
+      - eval_time: 2m
+        alertname: MergemeshReloadFailed
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: This node refused its key or certificate files, and may not restart with them. Its log has the cause.
+      - {eval_time: 3m, alertname: MergemeshCertificateExpiring, exp_alerts: []}
+      - {eval_time: 3m, alertname: MergemeshReloadFailed, exp_alerts: []}
+  - name: a rotation fires only while nodes stay on different keys
+    interval: 1m
+    input_series:
+      - {series: 'mergemesh_cluster_key_in_use{instance="a", fingerprint="new"}', values: 0x40 1x60}
+      - {series: 'mergemesh_cluster_key_in_use{instance="b", fingerprint="new"}', values: 0x80 1x20}
+      - {series: 'mergemesh_cluster_key_in_use{instance="c", fingerprint="other"}', values: 1x100}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: MergemeshRotationStalled, exp_alerts: []}
+      - eval_time: 75m
+        alertname: MergemeshRotationStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, fingerprint: new}
+            exp_annotations:
+              summary: Nodes of one fleet use different cluster keys, so alerts compare them separately. Finish the rotation.
+      - {eval_time: 85m, alertname: MergemeshRotationStalled, exp_alerts: []}

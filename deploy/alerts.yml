@@ -145,3 +145,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A stored file failed verification.
+      - alert: MergemeshCertificateExpiring
+        expr: mergemesh_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 60 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: This node's HTTPS certificate expires within 14 days. Replace it and send SIGHUP.
+      - alert: MergemeshReloadFailed
+        expr: mergemesh_reload_failed > 0
+        labels: {severity: warning}
+        annotations:
+          summary: This node refused its key or certificate files, and may not restart with them. Its log has the cause.
+      - alert: MergemeshRotationStalled
+        expr: max by (fingerprint) (mergemesh_cluster_key_in_use) > min by (fingerprint) (mergemesh_cluster_key_in_use)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes of one fleet use different cluster keys, so alerts compare them separately. Finish the rotation.

@@ -79,6 +79,9 @@ def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
     for name in ["unavailable_payload", "channel_retractions"]:
         assert f'registry.register("{name}"' in source
         names.add(f"mergemesh_{name}")
+    # This needs HTTPS, so the system tests `keys` read it.
+    assert 'register_with_unit("certificate_expiry_timestamp"' in source
+    names.add("mergemesh_certificate_expiry_timestamp_seconds")
     for path in ["deploy/alerts.yml", "docs/operations.md"]:
         text = (REPOSITORY_ROOT / path).read_text()
         mentioned = set(re.findall(r"mergemesh_\w+", text))
