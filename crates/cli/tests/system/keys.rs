@@ -145,8 +145,8 @@ fn the_key_and_the_certificates_change_under_load_without_a_failed_command() {
     });
 
     for url in urls {
-        let pulled = run_at(url, "pull chat --output final.safetensors");
-        assert_eq!(pulled["contribution_count"], push_count.load(SeqCst), "{pulled}");
+        let live_count = get_metric(url, &new_token, r#"contributions{pool="chat",state="live"}"#);
+        assert_eq!(live_count, Some(push_count.load(SeqCst) as u64));
         let build_status_command = |token: &str, name: &str| {
             build_command(
                 directory,
