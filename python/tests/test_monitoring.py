@@ -76,7 +76,7 @@ def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
     names |= {name.removesuffix("_bucket") for name in names}
     # These have no series on a healthy node.
     source = (REPOSITORY_ROOT / "crates/http/src/metrics.rs").read_text()
-    for name in ["unavailable_payload", "channel_retractions"]:
+    for name in ["unavailable_payload", "channel_retractions", "base_retracted"]:
         assert f'registry.register("{name}"' in source
         names.add(f"mergemesh_{name}")
     # This needs HTTPS, so the system tests `keys` read it.
