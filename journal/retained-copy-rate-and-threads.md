@@ -3,10 +3,12 @@
 ## Rate
 
 A new node copied 10 large retained payloads a second on any link. It keeps 4 in flight, and only the maintenance timer of 400 ms started further ones.
-Now the end of each transfer does. In the simulation, 200 payloads of 16 MiB need 2.7 s on a link of 10 Gbit/s. The node was ready after 20.5 s, and is after 3.5 s.
+Now the end of each such copy does. In the simulation, 200 payloads of 16 MiB need 2.7 s on a link of 10 Gbit/s. The node was ready after 20.5 s, and is after 3.5 s.
 
 A larger window was not tried: it would move the timer's limit instead of removing it, and take more of the link from live payloads. Small payloads already
 had a window of 256.
+
+The first version polled at the end of every transfer, which visits up to 256 entries for each live payload too.
 
 ## Threads
 

@@ -147,7 +147,7 @@ fn the_oracle_reports_a_rebase_that_is_not_durable_or_never_succeeds() {
 
 #[test]
 fn a_quorum_between_a_heal_and_a_crash_restarts_the_refusal_timeout() {
-    run_scenario(Scenario::generate_from_seed(159000213), None).unwrap();
+    run_scenario(generate_scenario(159000213, false), None).unwrap();
 }
 
 #[test]
@@ -380,8 +380,9 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
     });
 }
 
+/// The recorded seeds have shown their bugs without ephemeral nodes.
 fn generate_scenario(seed: u64, is_sharing: bool) -> Scenario {
-    let mut scenario = Scenario::generate_from_seed(seed);
+    let mut scenario = Scenario { ephemeral_share: 0.0, ..Scenario::generate_from_seed(seed) };
     if is_sharing {
         scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
     }

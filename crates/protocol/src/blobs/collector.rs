@@ -336,6 +336,10 @@ impl Collector {
         payloads
     }
 
+    pub fn is_prefetching(&self, payload_id: &PayloadId) -> bool {
+        self.prefetch.is_started(payload_id)
+    }
+
     /// Returns whether a pin or a channel of an existing pool has the payload.
     pub fn is_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
         self.pins.is_pinned(pools, payload_id)

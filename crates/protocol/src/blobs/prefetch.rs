@@ -28,6 +28,10 @@ impl Prefetch {
         }
     }
 
+    pub fn is_started(&self, payload_id: &PayloadId) -> bool {
+        self.started.contains_key(payload_id)
+    }
+
     pub fn is_queued(&self, payload_id: &PayloadId) -> bool {
         self.queued.contains_key(payload_id)
     }

@@ -57,7 +57,7 @@ impl Core {
         self.advance_blob_leases(&payload_id);
         self.advance_dependents(&payload_id);
         self.update_pins();
-        if self.catch_up.is_complete() {
+        if self.collector.is_prefetching(&payload_id) {
             self.start_prefetches();
         }
     }

@@ -51,7 +51,7 @@ impl Core {
         }
     }
 
-    /// The end of each transfer calls it, so the link and the disk set the rate, and no timer.
+    /// The end of each prefetch calls it, so the link and the disk set the rate, and no timer.
     pub(super) fn start_prefetches(&mut self) {
         if self.may_prefetch() {
             for payload in self.collector.poll_prefetches(collector_view!(self)) {
