@@ -52,6 +52,9 @@ def check_case(is_control):
             return [*violations, f"the follower has the status {follower.poll()} after an outage of both nodes"]
         cluster.kill_nodes([1, FOREIGN_NODE])
         cluster.key_path = other_key_path
+        # A node refuses a directory that was last used with another key.
+        for node in URL_NODES:
+            cluster.wipe_node(node)
         cluster.start_nodes(URL_NODES)
         return violations + ["the follower continues with a token of no URL"] * (not wait_until(follower.poll, 20))
 
