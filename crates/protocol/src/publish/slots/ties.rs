@@ -1,5 +1,8 @@
 //! What ties a slot's unpublished writes to those of other slots.
 
+use std::collections::BTreeSet;
+
+use mergemesh_crdt::SlotKey;
 use mergemesh_types::Hash;
 
 use super::{ContributionState, PoolView, Slots};
@@ -28,13 +31,31 @@ impl Slots {
                 .chain(has_rollback.then_some(Item::Rollback));
             ties.extend(items.map(|item| (Item::Slot(key.clone()), item)));
         }
-        // A version may have a contribution through a slot that it has since left.
         for id in differing_ids {
-            let keys = view.set.list_slots(id).into_iter();
-            let keys = keys.filter(|key| self.unsettled.contains_key(key));
+            let keys = self.list_tied_slots(view, *id).into_iter();
             ties.extend(keys.map(|key| (Item::Slot(key), Item::Contribution(*id))));
         }
         ties
+    }
+
+    /// Lists the unsettled slots that have the contribution `id` in the last version or afterwards.
+    fn list_tied_slots(&self, view: PoolView, id: Hash) -> BTreeSet<SlotKey> {
+        let mut keys = view.set.list_slots(&id);
+        keys.retain(|key| self.unsettled.contains_key(key));
+        // The last version may have it through a slot that it has since left, and so through any of them.
+        if self.last_version.as_ref().is_some_and(|version| version.contains_id(&id))
+            && keys.iter().all(|key| self.unsettled[key].published.get_id() != Some(id))
+        {
+            return keys;
+        }
+        let memberships = view.set.list_memberships(&id);
+        keys.retain(|key| {
+            let slot = &self.unsettled[key];
+            slot.iter_known_values().chain([slot.next]).any(|value| value.get_id() == Some(id))
+                || (memberships.iter())
+                    .any(|it| it.slot == *key && it.order > Some(slot.published.order))
+        });
+        keys
     }
 
     pub fn count_unsettled_slots(&self) -> usize {

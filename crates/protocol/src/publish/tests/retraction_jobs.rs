@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use super::{Node, OUTPUT};
-use crate::{Effect, MergeFailure, test_support::take_effects};
+use crate::{
+    Effect, MergeFailure,
+    test_support::{create_payload, create_slot_records, take_effects},
+};
 
 impl Node {
     fn retract_payload(&mut self, number: u8) {
@@ -57,6 +60,35 @@ fn the_job_of_a_retraction_advances_every_slot_of_the_successor_and_no_burst() {
     node.retract_payload(1);
     assert_eq!(node.publish_version(), Some(vec![3]));
     assert_eq!(node.publish_version(), Some(vec![3, 4, 5]));
+}
+
+#[test]
+fn the_job_of_a_retraction_defers_a_contribution_that_has_left_its_slot_earlier() {
+    for (is_published, expected) in [(false, vec![2]), (true, vec![1, 2])] {
+        let mut node = Node::with_slots();
+        (3..=4).for_each(|number| node.hold_payload(number));
+        node.write_slots(&[("a", 3)]);
+        assert_eq!(node.publish_version(), Some(vec![2, 3]));
+        node.write_slots(&[("c", 1)]);
+        if is_published {
+            assert_eq!(node.publish_version(), Some(vec![1, 2, 3]));
+            node.write_slots(&[("c", 4)]);
+        }
+        (5..=6).for_each(|number| node.push_payload(number));
+        node.retract_payload(3);
+        assert_eq!(node.publish_version(), Some(expected));
+    }
+}
+
+#[test]
+fn the_job_of_a_retraction_defers_a_contribution_that_is_only_staged_for_its_slot() {
+    let mut node = Node::with_slots();
+    let selections = [("a", create_payload(3))];
+    let records = create_slot_records(node.records.get_pools(), node.pool_id, &selections);
+    node.apply_record(&records[0]);
+    (3..=5).for_each(|number| node.push_payload(number));
+    node.retract_payload(1);
+    assert_eq!(node.publish_version(), Some(vec![2]));
 }
 
 #[test]
