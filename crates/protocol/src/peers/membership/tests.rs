@@ -233,6 +233,21 @@ fn a_link_of_wire_5_compares_one_unexpired_member_for_each_address() {
 }
 
 #[test]
+fn a_new_node_of_wire_5_whose_clock_is_behind_replaces_a_member_once_it_outranks_it() {
+    let first_entries =
+        [create_member(3, 2, 1), Member { down_at_ms: Some(0), ..create_member(3, 2, 1) }];
+    // An entry that is down and outranked belongs to an earlier node at that address.
+    for (first_entry, expected) in first_entries.into_iter().zip([true, false]) {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);
+        merge_members(context, &mut peers, [create_mark(2, 5), first_entry.clone(), first_entry]);
+        assert!(!peers.membership.is_superseded(&create_identity(2)));
+        merge_members(context, &mut peers, [create_member(3, 2, 6)]);
+        assert_eq!(peers.membership.is_superseded(&create_identity(2)), expected);
+    }
+}
+
+#[test]
 fn a_flood_on_a_link_of_wire_5_omits_a_member_that_another_outranks_at_its_address() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[1, 2]));
     context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);

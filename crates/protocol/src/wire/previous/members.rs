@@ -45,11 +45,8 @@ impl Membership {
         // It also relays a superseded member that has stopped, possibly with a higher incarnation.
         if member.has_stopped && self.is_superseded(&member.identity) {
             self.supersede_member(member.clone(), now);
-        } else if !self.is_node_known(member.identity.node_id) {
-            let others = self.list_other_members_at_address(&member.identity);
-            for other in others.iter().filter(|other| other.incarnation < member.incarnation) {
-                self.replace_member(other, member.incarnation, now);
-            }
+        } else {
+            self.replace_outranked_members(member, now);
         }
     }
 }
