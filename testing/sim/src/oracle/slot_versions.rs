@@ -501,7 +501,7 @@ impl<'a> JobCheck<'a> {
     }
 
     /// Lists the `removed` contributions that are retracted or lost, and those that share a slot or a
-    /// batch with a listed one. It omits the values before the last version.
+    /// batch with a listed one. Of the values before the last version, it has only one that returns.
     fn list_ids_tied_to_removals(&self, removed: &[&Contribution]) -> BTreeSet<Hash> {
         let removed_ids = removed.iter().map(|entry| entry.contribution_id);
         let mut ids = BTreeSet::from_iter(removed_ids.filter(|id| !self.is_held(*id)));
@@ -509,22 +509,31 @@ impl<'a> JobCheck<'a> {
         let mut untied_slots = Vec::from_iter(self.slots.iter_heads().map(|head| {
             let slot = &head.content.slot;
             let min_order = self.histories.get(slot).map(|it| it.order).unwrap_or_default();
-            (self.slots.list_values(slot), min_order)
+            (slot, self.slots.list_values(slot), min_order)
         }));
-        while let Some(index) = untied_slots.iter().position(|(values, min_order)| {
+        while let Some(index) = untied_slots.iter().position(|(_, values, min_order)| {
             values.iter().any(|value| {
                 value.selected_id.is_some_and(|id| ids.contains(&id))
                     || value.order >= *min_order
                         && value.write.is_some_and(|write| batch_ids.contains(&write.batch_id))
             })
         }) {
-            let (values, min_order) = untied_slots.swap_remove(index);
+            let (slot, values, min_order) = untied_slots.swap_remove(index);
+            ids.extend(self.find_shown_selection(slot));
             for value in values.iter().filter(|value| value.order >= min_order) {
                 ids.extend(value.selected_id);
                 batch_ids.extend(value.write.map(|write| write.batch_id));
             }
         }
         ids
+    }
+
+    /// Returns the slot's last selection that the job has, unless the head has emptied the slot or its
+    /// contribution is retracted. `infer_values` checks whether the slot may return to it.
+    fn find_shown_selection(&self, slot: &SlotKey) -> Option<Hash> {
+        let values = self.slots.list_values(slot);
+        values.last()?.selected_id.filter(|id| !self.is_retracted(*id))?;
+        values.iter().rfind(|value| self.is_in_job(value))?.selected_id
     }
 
     /// Returns whether the last version may have every write of the batch of `write`. Its set does not

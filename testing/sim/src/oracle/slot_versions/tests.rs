@@ -29,6 +29,23 @@ impl World {
         assert_eq!(self.workload.acks.len(), ack_count + 1);
     }
 
+    fn create_partial_job(&mut self, pool_id: Hash, numbers: &[u8]) -> MergeJob {
+        let pool = self.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+        MergeJob {
+            pool_id,
+            number: 0,
+            definition: pool.get_definition().unwrap().clone(),
+            contributions: create_set(numbers),
+            slots: Default::default(),
+            published_slots: None,
+            must_rebuild: false,
+            has_removal: false,
+            is_partial: true,
+            is_deferring: false,
+            discarded_time: Duration::ZERO,
+        }
+    }
+
     fn push_to_team_slot(&mut self, pool_id: Hash, team: u32, number: u8) {
         let payload = BlobRef { hash: Hash([number; 32]), size: 1000 };
         self.run_write(WriteRequest::SlotPush(SlotPush {
@@ -60,7 +77,7 @@ fn find_failed_check(is_rollback_published: bool, numbers: &[u8]) -> Option<Chec
     world.push_to_team_slot(pool_id, 2, 2);
 
     let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
-    let (definition, set) = (pool.get_definition().unwrap().clone(), &pool.contributions);
+    let set = &pool.contributions;
     let (contributions, request_id) = (create_set(&[1]), Hash([9; 32]));
     let assignment = set.assign_slots(&contributions, &slots).unwrap();
     let writes = set.plan_rollback(&contributions, &assignment);
@@ -73,19 +90,7 @@ fn find_failed_check(is_rollback_published: bool, numbers: &[u8]) -> Option<Chec
     world.scenario.merge_time = long_merge_time;
     world.push_to_team_slot(pool_id, 0, 3);
 
-    let job = MergeJob {
-        pool_id,
-        number: 0,
-        definition,
-        contributions: create_set(numbers),
-        slots: Default::default(),
-        published_slots: None,
-        must_rebuild: false,
-        has_removal: false,
-        is_partial: true,
-        is_deferring: false,
-        discarded_time: Duration::ZERO,
-    };
+    let job = world.create_partial_job(pool_id, numbers);
     world.scenario.sharing = Some(Sharing::generate_from_seed(0, long_merge_time));
     world.check_slots(0, &job).err().map(|(check, _)| check)
 }
@@ -98,4 +103,47 @@ fn a_partial_job_may_replace_a_contribution_that_a_published_rollback_left_in_on
 #[test]
 fn a_partial_job_must_not_apply_one_deselection_of_an_unpublished_rollback() {
     assert_eq!(find_failed_check(false, &[2, 3]), Some(Check::AtomicRollback));
+}
+
+/// Team 0's slot had payload 1, and node 5 serves its successor 2, which is retracted. With
+/// `has_missing_winner`, that node lacks the slot's payload 4. Team 1 has pushed `other_number`. Returns
+/// the check that a job fails which has `numbers` and defers other writes.
+fn check_retraction_job(
+    has_missing_winner: bool,
+    other_number: u8,
+    numbers: &[u8],
+) -> Option<Check> {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 6) };
+    let mut world = World::new(scenario, None);
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    (1..=2).for_each(|number| world.push_to_team_slot(pool_id, 0, number));
+    world.scenario.merge_time = Duration::from_secs(60);
+    if has_missing_winner {
+        world.faults.starved_node = Some(5);
+        world.push_to_team_slot(pool_id, 0, 4);
+    }
+    world.push_to_team_slot(pool_id, 1, other_number);
+    let contribution_id = derive_contribution_id(&Hash([2; 32]), 0);
+    let requester = create_requester(0);
+    world.run_write(WriteRequest::Retract {
+        pool_id,
+        contribution_id,
+        requester,
+        conflict_id: None,
+    });
+    let job = MergeJob { is_deferring: true, ..world.create_partial_job(pool_id, numbers) };
+    world.check_slots(5, &job).err().map(|(check, _)| check)
+}
+
+#[test]
+fn the_job_of_a_retraction_may_return_its_slot_to_a_predecessor() {
+    assert_eq!(check_retraction_job(true, 3, &[1]), None);
+}
+
+#[test]
+fn the_job_of_a_retraction_must_not_advance_another_slot() {
+    assert_eq!(check_retraction_job(true, 3, &[1, 3]), Some(Check::SlotOrder));
+    assert_eq!(check_retraction_job(false, 1, &[]), None);
+    assert_eq!(check_retraction_job(false, 1, &[1]), Some(Check::SlotOrder));
 }
