@@ -77,6 +77,6 @@ But the link was retracted, and `RetractedLinkWithheld` forbids them to send it.
 
 ## Open
 
-- 840090 is a cold start during an upgrade, with two new nodes whose clocks are behind. The unconfirmed guess: wire 5 cannot say that they have replaced their predecessors, and the inference needs a higher incarnation.
+- 840090 has [since been fixed](bug-failing-seeds-of-ties-and-successors.md).
 - 841079 with `--sharing`, on `c7e53012`: one shared merge ran for over 5 s, during which a peer lost power and a second partition began. It is not diagnosed, and has since taken another course.
 - 742000039: a node keeps 2.4 MB that the oracle counts against its limit of 2 MB. It is not diagnosed.

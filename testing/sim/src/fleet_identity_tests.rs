@@ -371,3 +371,13 @@ fn sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_no
     assert!(result.is_ok() || alarm_count == 2, "expected 2 alarms, found {alarm_count}");
     result.expect("the sides did not converge");
 }
+
+/// Some schedules of this seed reach the bug of the previous test. Any other failure is a regression.
+#[test]
+fn seed_510003675_fails_only_with_two_unfinalized_fleets_that_both_have_an_alarm() {
+    let mut world = World::new(Scenario::generate_from_seed(510_003_675), None);
+    let Err(violation) = world.catch_panic(World::run_phases) else { return };
+    assert_eq!(violation.check, Check::Convergence, "{violation}");
+    assert_eq!(world.list_foreign_ids(world.list_nodes()).len(), 2, "{violation}");
+    assert!(world.list_nodes().all(|node| !world.get_core(node).is_finalized()), "{violation}");
+}

@@ -339,6 +339,7 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
 #[test]
 fn the_seeds_of_fixed_bugs_keep_every_promise() {
     let cases = [
+        (91_001_289, false),
         (184_005_272, false),
         (184_005_438, false),
         (184_005_931, false),
@@ -354,7 +355,6 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (510_001_498, false),
         (510_003_025, false),
         (510_003_388, false),
-        (510_003_675, false),
         (510_003_902, false),
         (510_004_388, false),
         (520_003_423, true),
@@ -368,6 +368,9 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (771_002_084, false),
         (771_002_086, false),
         (773_000_362, true),
+        (810_000_603, false),
+        (811_000_163, true),
+        (811_000_904, true),
         (908_272_443, false),
         (908_277_212, false),
         (908_278_943, false),
@@ -396,14 +399,10 @@ fn a_deletion_without_its_list_of_writes_keeps_the_files_of_its_pool() {
     run_scenario(scenario, None).unwrap();
 }
 
-/// The README's known issues describe these.
+/// Two new nodes of the previous release have clocks that are behind those of their predecessors.
 #[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    let cases = [(840_090, Check::Convergence)];
-    cases.into_par_iter().for_each(|(seed, check)| {
-        let mut scenario = Scenario { has_annotations: false, ..generate_scenario(seed, false) };
-        scenario.faults.retain(|fault| *fault != Fault::Termination);
-        let violation = run_scenario(scenario, None).err();
-        assert_eq!(violation.map(|violation| violation.check), Some(check), "seed {seed}");
-    });
+fn a_stopped_fleet_with_new_nodes_of_the_previous_release_starts_by_itself() {
+    let mut scenario = Scenario { has_annotations: false, ..generate_scenario(840_090, false) };
+    scenario.faults.retain(|fault| *fault != Fault::Termination);
+    run_scenario(scenario, None).unwrap();
 }

@@ -1,0 +1,43 @@
+# Failing seeds about a retraction's job, and about new nodes of the previous release
+
+All replay on `407aee92`. None lost a write or published a wrong version.
+
+## 810000376, 810000603, and 811000163 and 811000904 with `--sharing`: ties to a slot's past (product)
+
+`SlotOrder`: a retraction's job also merged an unrelated write. A changed contribution was tied to every unsettled slot that had ever named it, even by a staging or many versions ago.
+So the retraction waited for the merge of that contribution and of all that is tied to it. The first three traces show this. The fourth was not read, and passes with the fix.
+
+| Option | Result |
+|---|---|
+| The oracle accepts such ties | Rejected. The rule that a retraction waits only for tied writes would become weaker |
+| A tie needs the slot's published or next value | Too few: a version may have a plain push that an unpublished write has moved |
+| A tie needs the published value or a later write, and all slots stay tied if none explains the last version (chosen) | The seeds pass |
+
+Tests: `the_job_of_a_retraction_defers_a_contribution_that_has_left_its_slot_earlier` and `..._that_is_only_staged_for_its_slot`.
+
+## 91001289: a slot returns to a predecessor (oracle)
+
+The message was the same. A node had lost the served payload and the winner's, so the slot returned to an earlier contribution, as `docs/slots.md` prescribes.
+The oracle tied only the values from the last version on. It now adds the one earlier value that the job shows in a tied slot, unless the slot is emptied or its winner is retracted.
+Whether the slot may return to that value is checked as before. Tying all earlier values would have hidden the product's bug above.
+
+Tests: `the_job_of_a_retraction_may_return_its_slot_to_a_predecessor` and `..._must_not_advance_another_slot`.
+
+## 840090 without `termination`: a successor whose clock is behind (product)
+
+Wire 5 cannot announce a replacement, so the receiver infers it from an unknown node id that outranks the member at its address. A new node whose clock is behind first sends a lower incarnation.
+It raises that once it has learned of its predecessor, but by then its id was known. The predecessor thus stayed in the majority, and a stopped fleet waited at 3 of 6 members.
+
+The receiver now remembers such an entry, and infers the replacement when it outranks the member. Doing so for any known entry was rejected: an old disk that returns would supersede its successor.
+
+Test: `a_new_node_of_wire_5_whose_clock_is_behind_replaces_a_member_once_it_outranks_it`.
+
+## Open: 510003675
+
+Two sides took a first write during an upgrade, without a common record. After the last write, all but one disk of each side was wiped, and those two were replacements too.
+Every node had thus adopted its fleet and sent no members, which is [the open bug](bug-simulated-operator-overlooks-fleets.md) with no founding disk left.
+
+The stored list that this file proposes would not help: the previous release stores none, and these disks are gone. An untried fix is that an adoption forgets the members that the node met while it was empty.
+Common members would then prove a common origin. The directory has no such removal, and a wrong admission cannot be undone.
+
+The seed passes or fails with unrelated changes. Its test therefore accepts only a pass, or two unfinalized fleets that both have an alarm.
