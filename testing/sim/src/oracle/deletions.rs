@@ -39,6 +39,8 @@ pub(super) struct Deletion {
     content_record_count: usize,
     /// Whether an entry node has created a record that lists observed writes.
     has_observing_record: bool,
+    /// Whether the attempt that created such a record was acknowledged, so that no crash excuses its loss.
+    is_acknowledged: bool,
     /// How many records of each live or inactive contribution the first entry node had.
     record_counts: BTreeMap<Tag, usize>,
     /// By contribution id, how many repeated records of its writes that node had.
@@ -111,6 +113,7 @@ impl World {
             purged_record_count: None,
             content_record_count: 0,
             has_observing_record: false,
+            is_acknowledged: false,
             record_counts,
             repeat_counts: (ledger.get_slots(&pool_id))
                 .map_or_else(BTreeMap::new, |slots| slots.get_repeat_counts().clone()),
@@ -121,6 +124,13 @@ impl World {
         deletion.observed_pins.push(ledger.pins.clone());
         let count = ledger.count_content_records(&pool_id);
         deletion.content_record_count = deletion.content_record_count.max(count);
+    }
+
+    /// A duplicate repeats only the records that its entry node has, which may lack the list.
+    pub(super) fn observe_deletion_ack(&mut self, pool_id: Hash, revision: u32, ack: &WriteAck) {
+        if let Some(deletion) = self.oracle.deletions.get_mut(&(pool_id, revision)) {
+            deletion.is_acknowledged |= !ack.is_duplicate;
+        }
     }
 
     /// A purge is a deletion whose observed writes have no retention period.
@@ -309,6 +319,7 @@ impl World {
                 lifecycle.observing_revision == lifecycle.deleted_revision
                     || lifecycle.get_purge_count() > 0
                     || !deletion.has_observing_record
+                    || deletion.is_acknowledged
             });
             let is_pool_observed = deletion.map(|it| it.content_record_count)
                 == Some(ledger.count_content_records(&pool_id));
@@ -397,5 +408,34 @@ impl World {
                 && !skipped_blobs.iter().any(|hash| subject.needs_blob(ledger, *hash))
         });
         content
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::Operation;
+
+    use super::*;
+    use crate::Scenario;
+
+    #[test]
+    fn only_an_unacknowledged_deletion_may_lose_its_list_of_writes() {
+        let mut world = World::new(Scenario::create_scale_test(0, 3), None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0 }, 0);
+        world.run_for(Duration::from_secs(5)).unwrap();
+        let mut ledger = Ledger::default();
+        for record in world.get_process(0).unwrap().core.get_records().iter() {
+            let is_list = matches!(record.decode_operation(),
+                Some(Operation::SoftDeletePool(it)) if !it.observed_prefixes.is_empty());
+            if !is_list {
+                ledger.apply_record(&record);
+            }
+        }
+        assert!(ledger.is_pool_deleted(&pool_id));
+        assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 0);
+        world.oracle.deletions.values_mut().for_each(|deletion| deletion.is_acknowledged = false);
+        assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 1);
     }
 }

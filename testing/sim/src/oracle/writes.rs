@@ -518,6 +518,7 @@ impl World {
                 Some(Subject::Purge { pool_id, revision: revision.unwrap_or(0), sequence })
             }
             WriteRequest::SoftDeletePool { pool_id, revision } => {
+                self.observe_deletion_ack(pool_id, revision, ack);
                 Some(Subject::Deletion { pool_id, revision })
             }
             WriteRequest::RestorePool { pool_id, revision, .. } => {
