@@ -133,12 +133,13 @@ fn a_replacement_costs_little_memory_and_no_later_work() {
     let mut replica = Replica::new();
     replica.push_payloads(SLOT_COUNT);
     let initial_count = replica.count_rollback_allocations();
-    // The indexes of each slot's recent writes are full after these.
-    replica.push_payloads(REPLACEMENT_COUNT);
-    let initial_size = HEAP_SIZE.load(Relaxed);
-    replica.push_payloads(REPLACEMENT_COUNT);
-    let replacement_size = (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize;
-    assert!(replacement_size < 140, "a replacement takes {replacement_size} bytes");
+    // The first replacements fill the indexes of each slot's recent writes.
+    for max_size in [1200, 140] {
+        let initial_size = HEAP_SIZE.load(Relaxed);
+        replica.push_payloads(REPLACEMENT_COUNT);
+        let size = (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize;
+        assert!(size < max_size, "a replacement takes {size} bytes, expected under {max_size}");
+    }
     let allocation_count = replica.count_rollback_allocations();
     assert!(allocation_count < 2 * initial_count, "{allocation_count} after {initial_count}");
 }

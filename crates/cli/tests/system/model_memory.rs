@@ -20,10 +20,19 @@ struct LargePool {
 
 impl LargePool {
     fn start(memory_variable: (&'static str, &'static str), sharing: &'static str) -> Self {
+        let values = vec![1.0; ELEMENT_COUNT];
+        Self::start_with_base(&[("weight", &[ELEMENT_COUNT], &values)], memory_variable, sharing)
+    }
+
+    fn start_with_base(
+        base: &[(&str, &[usize], &[f32])],
+        memory_variable: (&'static str, &'static str),
+        sharing: &'static str,
+    ) -> Self {
         let variables = [memory_variable, ("MERGEMESH_FORCE_SHARING", sharing)];
         let cluster = TestCluster::start_with_variables(tempfile::tempdir().unwrap(), &variables);
         let pool = Self { cluster, variables };
-        pool.write_tensor("base", &vec![1.0; ELEMENT_COUNT]);
+        fs::write(pool.cluster.get_path("base"), serialize_tensors(base)).unwrap();
         pool.cluster.run_json("pool create chat --base base --strategy task_arithmetic");
         pool.cluster.wait_for_contribution_count(0);
         pool
@@ -216,6 +225,21 @@ fn downloads_get_only_whole_versions_while_retractions_cancel_local_merges() {
 #[test]
 fn downloads_get_only_whole_versions_while_retractions_cancel_shared_merges() {
     check_retractions("true");
+}
+
+/// Each later version takes the chunks of the large tensor from the previous one.
+#[test]
+fn versions_that_change_only_a_small_tensor_equal_the_offline_merge() {
+    let values = vec![1.0; ELEMENT_COUNT];
+    let base = [("bias", &[2][..], &[1.0; 2][..]), ("weight", &[ELEMENT_COUNT], &values)];
+    let pool = LargePool::start_with_base(&base, ("MERGEMESH_MEMORY_LIMIT", "160"), "false");
+    pool.push_sparse_delta(1, "--wait fleet");
+    for number in 2..=3 {
+        let delta = serialize_tensors(&[("bias", &[2], &[number as f32; 2])]);
+        fs::write(pool.cluster.get_path(&format!("delta-{number}")), delta).unwrap();
+        pool.cluster.run_json(&format!("push chat delta-{number} --force --wait fleet"));
+        pool.assert_served_from_memory(pool.merge_offline(1..=number));
+    }
 }
 
 #[test]
