@@ -21,7 +21,7 @@ struct Fleet {
 
 impl Fleet {
     /// The nodes for which `is_slow` holds have a tenth of the link rate.
-    fn start(region_count: usize, is_slow: impl Fn(usize) -> bool) -> Self {
+    fn start(seed: u64, region_count: usize, is_slow: impl Fn(usize) -> bool) -> Self {
         let scenario = Scenario {
             region_count,
             link_rates: LINK_RATE as f64..LINK_RATE as f64,
@@ -29,7 +29,7 @@ impl Fleet {
             is_decoding: false,
             disk_stall_probability: 0.0,
             merge_time: Duration::from_millis(20),
-            ..Scenario::create_scale_test(0, NODE_COUNT)
+            ..Scenario::create_scale_test(seed, NODE_COUNT)
         };
         let mut world = World::new(scenario, None);
         let interfaces = world.network.interfaces.iter_mut().enumerate();
@@ -105,8 +105,8 @@ impl Fleet {
 }
 
 /// Returns the fleet after the onset of an overload, and the light team's times before and during it.
-fn start_overload(region_count: usize) -> (Fleet, [Vec<Duration>; 2], Vec<Duration>) {
-    let mut fleet = Fleet::start(region_count, |_| false);
+fn start_overload(seed: u64, region_count: usize) -> (Fleet, [Vec<Duration>; 2], Vec<Duration>) {
+    let mut fleet = Fleet::start(seed, region_count, |_| false);
     fleet.run_load(30, 0);
     let normal = fleet.take_latencies();
     // The onset is admitted like any burst, and drains within this time.
@@ -119,16 +119,17 @@ fn start_overload(region_count: usize) -> (Fleet, [Vec<Duration>; 2], Vec<Durati
 #[test]
 #[should_panic(expected = "at the onset")]
 fn the_onset_of_an_overload_delays_other_teams_by_under_10_s() {
-    for region_count in [1, 4] {
-        let (.., onset) = start_overload(region_count);
-        assert!(onset.last() < Some(&Duration::from_secs(10)), "{onset:?} at the onset");
+    for (seed, region_count) in (0..8).flat_map(|seed| [(seed, 4), (seed, 1)]) {
+        let (.., onset) = start_overload(seed, region_count);
+        let is_expected = onset.last() < Some(&Duration::from_secs(10));
+        assert!(is_expected, "seed {seed}, {region_count} regions: {onset:?} at the onset");
     }
 }
 
 #[test]
 fn a_team_at_three_times_the_capacity_waits_and_others_keep_their_latency() {
     for region_count in [1, 4] {
-        let (mut fleet, normal, _) = start_overload(region_count);
+        let (mut fleet, normal, _) = start_overload(0, region_count);
         let admitted_count = fleet.run_load(50, 3);
         assert!((20..50).contains(&admitted_count), "{admitted_count} of 150 pushes were admitted");
         for (normal, loaded) in normal.iter().zip(fleet.take_latencies()) {
@@ -142,7 +143,7 @@ fn a_team_at_three_times_the_capacity_waits_and_others_keep_their_latency() {
 
 #[test]
 fn bursts_of_8_pushes_are_admitted_by_every_node() {
-    let mut fleet = Fleet::start(4, |_| false);
+    let mut fleet = Fleet::start(0, 4, |_| false);
     for _ in 0..2 {
         for node in 0..8 {
             assert!((0..NODE_COUNT).all(|node| fleet.is_admitted(node, HEAVY_TEAM)));
@@ -157,7 +158,7 @@ fn bursts_of_8_pushes_are_admitted_by_every_node() {
 fn a_slow_node_or_region_makes_no_other_node_throttle() {
     let cases: [fn(usize) -> bool; 2] = [|node| node == 3, |node| node % 4 == 3];
     for is_slow in cases {
-        let mut fleet = Fleet::start(4, is_slow);
+        let mut fleet = Fleet::start(0, 4, is_slow);
         for step in 0..30 {
             let refusing_nodes = Vec::from_iter(
                 (0..NODE_COUNT)

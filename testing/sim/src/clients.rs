@@ -138,7 +138,7 @@ impl World {
             message: is_finalized.then(|| "m".repeat(request_id as usize % 200)),
         };
         let token = WriteToken { token_id: "valid".to_owned(), issued_at_ms: 0, author };
-        (self.scenario.has_attribution && !request_id.is_multiple_of(5)).then_some(token)
+        (!request_id.is_multiple_of(5)).then_some(token)
     }
 
     pub fn finish_write(&mut self, request_id: RequestId, result: Result<WriteAck, WriteError>) {

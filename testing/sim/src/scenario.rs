@@ -54,8 +54,6 @@ pub struct Scenario {
     pub governance_request_share: f64,
     /// Whether some promotions require a score, which clients write meanwhile.
     pub has_annotations: bool,
-    /// Whether most writes have an author, which makes their records larger.
-    pub has_attribution: bool,
     pub max_payload_size: u64,
     /// The probability that an upload is slow, and again that it is aborted or out of order.
     pub odd_upload_probability: f64,
@@ -293,7 +291,6 @@ impl Scenario {
             slot_request_share: choose_option(rng, &[0.0, 0.2, 0.5, 0.8]),
             governance_request_share: [0.0, 0.05, 0.2][(seed % 3) as usize],
             has_annotations: true,
-            has_attribution: true,
             max_payload_size: choose_option(rng, &[1_000, 600_000, 3_000_000, 20_000_000]),
             odd_upload_probability: choose_option(rng, &[0.0, 0.03, 0.2]),
             faults: draw_faults(rng, fault_probability),
@@ -371,7 +368,6 @@ impl Scenario {
             slot_request_share: 0.0,
             governance_request_share: 0.0,
             has_annotations: false,
-            has_attribution: false,
             max_payload_size: 1_000_000,
             odd_upload_probability: 0.0,
             encoded_upload_share: 0.0,
