@@ -423,6 +423,8 @@ mod tests {
         let mut world = World::new(Scenario::create_scale_test(0, 3), None);
         world.start_joined_fleet().unwrap();
         let pool_id = world.create_pool_everywhere("pool").unwrap();
+        world.push_through_node(0, pool_id, 1000);
+        world.wait_for_ack();
         world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0 }, 0);
         world.run_for(Duration::from_secs(5)).unwrap();
         let mut ledger = Ledger::default();
@@ -436,6 +438,6 @@ mod tests {
         assert!(ledger.is_pool_deleted(&pool_id));
         assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 0);
         world.oracle.deletions.values_mut().for_each(|deletion| deletion.is_acknowledged = false);
-        assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 1);
+        assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 2);
     }
 }
