@@ -40,6 +40,8 @@ after 48 s. These are single runs of a debug build on a loaded machine. The heav
 
 - The goal was twice the normal latency, and the onset misses it by far: with four regions it reached 18 s after the second step. Uploads share
   an entry node's link equally, and chunks cross regions in order of arrival.
+- In 6 seeds, the worst time at the onset was 5.9 to 11.5 s with one region and 7.4 to 14.0 s with four, and 4 of the 12 runs exceeded 10 s. The acknowledgement alone took up to 8.5 s.
+  So the single run of 7.3 s that set the limit was a favorable one, or a later change has raised all times.
 - Slow links between all regions throttle nobody in the uploading region, since no node can tell them from one slow region.
 - With 16 nodes at 4 MiB/s, a backlog of 40 payloads drained at about a third of the link rate. The cause was not found.
 

@@ -12,12 +12,16 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `367463f1`, a script | A version with both the old and the new contribution of a slot | The script compares whole sets again |
 | `c2a065e0`, tests of stalled owners | They moved to a cell of 7, so a cell of 16 could have waited for longer than a local merge | A test with 1 and 3 stalled owners of 16 |
 | The checksums of container 3 | Keeping the low 32 bits dropped `tensor_index << 40`, so a frame was valid at the same offset of every tensor. Two swapped frames decoded without an error | The index enters the low bits: `a_frame_is_refused_at_the_same_offset_of_another_tensor` failed before |
+| `c2dd3b17`, a deletion without its list of writes | The loss of an acknowledged list, which no other check covers. The product does acknowledge a deletion without it: a retry after a crash repeats only the stored records, and the files then stay until a purge | Only that case is excused: `only_an_unacknowledged_deletion_may_lose_its_list_of_writes` |
+| `1ab791be`, attribution | Directed simulations had no attributed write, although real ones are. That hid a loss in a slow handover, which has since been fixed | They are attributed. The expected failure at the onset of an overload tries 8 seeds |
+| `8e8760e1`, `history_cost` | Any memory for the first replacements, which became a warm-up | They have the old bound, and later ones the new |
+| `5b05fc4c`, models in memory | Every delta of the new system tests changes every chunk, so none checked a version with reused chunks against the offline merge | `versions_that_change_only_a_small_tensor_equal_the_offline_merge` |
 
 ## Weaker, and still so
 
 | Change | What passes |
 |---|---|
-| `2ebeedd9`, seed 510003675 | It moved from the regressions to the expected failures. Its first bug keeps a test of its own, and the new one is a known issue |
+| `2ebeedd9`, seed 510003675 | It left the regressions. Its first bug keeps a test of its own, and the new one is a known issue. `b61ed24e` put it back after a schedule had passed. Its test now [accepts only that issue](bug-failing-seeds-of-ties-and-successors.md#open-510003675) |
 | `73aef984` | The limit of 10 s at the onset of an overload, which `ea1216ba` had added, became an expected failure and a known issue |
 | `791afd2e`, `PreviousRelease` | The exception for a fleet that empty nodes have founded is needed. But it covers any node that stores that fleet's id, so it misses an unfinalized node that admits the new fleet without a union. Only the tests of the admission catch that. No node goes back once such a fleet exists |
 
@@ -38,6 +42,12 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `3a1b97f3`, unit tests | They accepted one more push in a retraction's version, but later commits restored them |
 | `ea1216ba` | The lag is now checked from the first push. The times that omit slow nodes belong to new tests |
 | `6241323e`, `774c2e2e` | Each count of planes is equal or lower. A burst of 2 to 4 deltas lost its copy of the sums, which costs a retraction at most 4 subtractions, and no test asserted it |
+| `b61ed24e`, the operator | It needs a node's `NoMajority`, and at most half of the node ids running after every replacement. It did not hide 840090, in which a replaced member still counted |
+| `f7c23fae` | The old faults remain, and only a stopping node is an outage. A measurement permits an eviction at that instant, and only below the headroom's upper limit. Its size is left to the directed tests |
+| `b97012ac` | It permits one transfer for each retracted link that a file needs and the node lacks. Promise 35 forbids peers to send it |
+| `1ab791be`, short merges | The same defect must fail with the same message |
+| `027c897e` | The product now refuses the old set-up. The same files are expected after a restart with that limit, and the refusal too |
+| `a37ad1f6` | A random seed has at most 64 stripes, so its delay is unchanged. Larger models only get slower |
 | Promises 23 and 35 | The design requires both changes, and 35 gains a rule |
 | The exclusion in `NoStarvation` | It dates from `68ad6e05`, and is unchanged. It takes out only the duration of a job that a retraction has invalidated, which promise 32 forbids to publish |
 
