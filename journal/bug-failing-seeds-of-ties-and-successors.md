@@ -1,4 +1,4 @@
-# Failing seeds about a retraction's job, and about new nodes of the previous release
+# Failing seeds about deferred writes, and about new nodes of the previous release
 
 All replay on `407aee92`. None lost a write or published a wrong version.
 
@@ -32,12 +32,19 @@ The receiver now remembers such an entry, and infers the replacement when it out
 
 Test: `a_new_node_of_wire_5_whose_clock_is_behind_replaces_a_member_once_it_outranks_it`.
 
+## 811001280 with `--sharing`: three waits in a row (product)
+
+`NoStarvation`. No member of a node's cell answered it. Its first ready write waited 2 s for a cut. The job then deferred a write that was 0.4 s younger, and waited 2 s for the owners.
+The next job waited for them again, so that write took 5.6 s. A job without a cut has a set of its own anyway, so it now takes every ready write.
+
+Test: `a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue`, which had asserted the deferral.
+
 ## Open: 510003675
 
 Two sides took a first write during an upgrade, without a common record. After the last write, all but one disk of each side was wiped, and those two were replacements too.
 Every node had thus adopted its fleet and sent no members, which is [the open bug](bug-simulated-operator-overlooks-fleets.md) with no founding disk left.
 
-The stored list that this file proposes would not help: the previous release stores none, and these disks are gone. An untried fix is that an adoption forgets the members that the node met while it was empty.
+The stored list that is proposed there would not help: the previous release stores none, and these disks are gone. An untried fix is that an adoption forgets the members that the node met while it was empty.
 Common members would then prove a common origin. The directory has no such removal, and a wrong admission cannot be undone.
 
 The seed passes or fails with unrelated changes. Its test therefore accepts only a pass, or two unfinalized fleets that both have an alarm.

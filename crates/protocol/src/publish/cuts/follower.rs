@@ -152,10 +152,12 @@ impl Follower {
         };
         let (mut included, mut deferred): (Vec<_>, Vec<_>) =
             self.groups.iter().partition(|group| is_due(group) || is_overdue(group));
+        let has_due_group = included.iter().any(|group| is_due(group));
         // After a long job every write is overdue, but the next cut is about to arrive.
-        let may_start = included.iter().any(|group| is_due(group))
-            || !included.is_empty() && now >= self.idle_time + CUT_ROUND_TRIP;
-        if !may_start {
+        if !has_due_group && !included.is_empty() && now >= self.idle_time + CUT_ROUND_TRIP {
+            // No other member selects this set, so a deferred write would only wait for another job.
+            included.append(&mut deferred);
+        } else if !has_due_group {
             // Every member selects the same set for an isolated write.
             let [group] = &self.groups[..] else { return None };
             let is_new = group.ready_time == now && self.idle_time < now;

@@ -237,12 +237,12 @@ fn a_member_that_lacks_a_payload_of_a_cut_merges_all_other_cuts_after_one_pause(
 }
 
 #[test]
-fn a_member_that_hears_no_cut_merges_its_overdue_writes_alone() {
+fn a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue() {
     let (mut follower, deadline) = (Follower::create_idle(START), START + CUT_TIMEOUTS.start);
     follower.set_pushes(START, &[1], &[]);
     follower.set_pushes(START + STEP, &[1, 2], &[]);
     assert_eq!(follower.list_deferred(deadline - STEP, false), None);
-    assert_eq!(follower.list_deferred(deadline, false), Some(vec![2]));
+    assert_eq!(follower.list_deferred(deadline, false), Some(vec![]));
     follower.finish_shared_job(deadline + MERGE_TIME);
     assert_eq!(follower.list_deferred(deadline + MERGE_TIME, false), None);
     assert_eq!(follower.list_deferred(deadline + MERGE_TIME + CUT_ROUND_TRIP, false), Some(vec![]));
