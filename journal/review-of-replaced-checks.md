@@ -13,7 +13,7 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `c2a065e0`, tests of stalled owners | They moved to a cell of 7, so a cell of 16 could have waited for longer than a local merge | A test with 1 and 3 stalled owners of 16 |
 | The checksums of container 3 | Keeping the low 32 bits dropped `tensor_index << 40`, so a frame was valid at the same offset of every tensor. Two swapped frames decoded without an error | The index enters the low bits: `a_frame_is_refused_at_the_same_offset_of_another_tensor` failed before |
 | `c2dd3b17`, a deletion without its list of writes | The loss of an acknowledged list, which no other check covers. The product does acknowledge a deletion without it: a retry after a crash repeats only the stored records, and the files then stay until a purge | Only that case is excused: `only_an_unacknowledged_deletion_may_lose_its_list_of_writes` |
-| `1ab791be`, attribution | Directed simulations had no attributed write, although real ones are. That hid a loss in a slow handover, which has since been fixed | They are attributed. The expected failure at the onset of an overload tries 8 seeds |
+| `1ab791be`, attribution | Directed simulations had no attributed write, although real ones are. That hid a loss in a slow handover, which has since been fixed | They are attributed. The expected failure at the onset of an overload tries 16 seeds |
 | `8e8760e1`, `history_cost` | Any memory for the first replacements, which became a warm-up | They have the old bound, and later ones the new |
 | `5b05fc4c`, models in memory | Every delta of the new system tests changes every chunk, so none checked a version with reused chunks against the offline merge | `versions_that_change_only_a_small_tensor_equal_the_offline_merge` |
 

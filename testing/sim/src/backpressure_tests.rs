@@ -5,6 +5,7 @@ use std::time::Duration;
 use mergemesh_protocol::{WriteRequest, compute_team_id};
 use mergemesh_types::{BlobRef, Hash, Weight};
 use rand::RngExt;
+use rayon::prelude::*;
 
 use crate::{Check, Scenario, workload::Push, world::World};
 
@@ -119,11 +120,12 @@ fn start_overload(seed: u64, region_count: usize) -> (Fleet, [Vec<Duration>; 2],
 #[test]
 #[should_panic(expected = "at the onset")]
 fn the_onset_of_an_overload_delays_other_teams_by_under_10_s() {
-    for (seed, region_count) in (0..8).flat_map(|seed| [(seed, 4), (seed, 1)]) {
+    let cases = (0..16u64).into_par_iter().flat_map(|seed| [(seed, 4), (seed, 1)]);
+    let failure = cases.find_map_any(|(seed, region_count)| {
         let (.., onset) = start_overload(seed, region_count);
-        let is_expected = onset.last() < Some(&Duration::from_secs(10));
-        assert!(is_expected, "seed {seed}, {region_count} regions: {onset:?} at the onset");
-    }
+        (onset.last() >= Some(&Duration::from_secs(10))).then_some((seed, region_count, onset))
+    });
+    assert_eq!(failure, None, "the seed, the region count and the times at the onset");
 }
 
 #[test]
