@@ -320,10 +320,8 @@ impl MergerHost for DriverHandle {
     }
 
     fn find_cell(&self, own: &Identity, model_size: u64) -> Option<Cell> {
-        let live: Vec<Identity> = self.read_core(|core| {
-            let members = core.iter_members().filter(|(_, is_live)| *is_live);
-            Some(members.map(|(identity, _)| identity.clone()).collect())
-        })?;
+        let live: Vec<Identity> =
+            self.read_core(|core| Some(core.iter_cell_candidates().cloned().collect()))?;
         Some(Cell::new(own, live.iter(), model_size))
     }
 

@@ -1,14 +1,17 @@
 //! The connections of shared merges, from a requester to each member of its cell.
 //!
 //! They are not links: they carry no heartbeat and no broadcast, so a cell adds no idle traffic.
-//! One connection has the sessions of all pools, and each frame names its session.
+//! One connection has the sessions of all pools, and each frame names its session. The frames of two wire
+//! versions differ, so both ends refuse the other version.
 //!
 //! They run on the runtime of messages. On a saturated core, the low priority of the bulk runtime would
 //! delay each cut, request and patch until the node's own stripes are computed.
 
 use std::{collections::HashMap, io, sync::Arc, task::Waker, time::Duration};
 
-use mergemesh_protocol::{CutMessage, Event, MAX_STRIPE_FRAME_SIZE, StripeReply, StripeRequest};
+use mergemesh_protocol::{
+    CutMessage, Event, MAX_STRIPE_FRAME_SIZE, PROTOCOL_VERSION, StripeReply, StripeRequest,
+};
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -154,12 +157,18 @@ impl Transport {
 
     async fn receive_replies(&self, address: &str, connection: &OwnerConnection) -> io::Result<()> {
         let dial = Box::pin(connection::dial(self, address, Lane::Stripes, 0));
-        let Connection { stream, peer, keys, .. } = timeout(HANDSHAKE_TIMEOUT, dial).await??;
+        let Connection { stream, peer, release, keys, .. } =
+            timeout(HANDSHAKE_TIMEOUT, dial).await??;
         // One node that answers at two members' addresses would confirm its own hashes.
         if *peer.address != *address {
             return Err(io::Error::other(format!("the node there advertises {}", peer.address)));
         } else if !self.host.is_fleet_member(&peer) {
             return Err(io::Error::other("the node there is not a member of this fleet"));
+        } else if release.wire_version != PROTOCOL_VERSION {
+            return Err(io::Error::other(format!(
+                "the node there has wire version {}",
+                release.wire_version
+            )));
         }
         let deliver = |frames: Vec<(u64, StripeReply)>| {
             let state = connection.state.lock();
@@ -178,9 +187,11 @@ impl Transport {
 
     /// Answers the sessions of an accepted connection.
     pub(super) fn serve_requester(self: &Arc<Self>, connection: Connection) {
-        let Connection { stream, peer, keys, .. } = connection;
+        let Connection { stream, peer, release, keys, .. } = connection;
         if !self.host.is_fleet_member(&peer) {
             return tracing::debug!(address = %peer.address, "refused a requester that is no member");
+        } else if release.wire_version != PROTOCOL_VERSION {
+            return tracing::debug!(address = %peer.address, "refused a requester of another wire version");
         }
         let (transport, sender) = (self.clone(), Arc::new(FrameSender::new()));
         self.tasks.spawn_task(async move {

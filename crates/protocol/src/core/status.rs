@@ -49,6 +49,11 @@ impl Core {
         self.peers.get_membership().iter_members().map(|(_, identity, is_live)| (identity, is_live))
     }
 
+    /// Iterates over the members that may be in a [`Cell`](crate::Cell).
+    pub fn iter_cell_candidates(&self) -> impl Iterator<Item = &Identity> {
+        self.peers.get_membership().iter_cell_candidates()
+    }
+
     pub fn count_down_members(&self) -> usize {
         self.peers.get_membership().count_down_members()
     }

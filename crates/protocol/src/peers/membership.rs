@@ -61,7 +61,7 @@ pub(crate) struct Membership {
     revoked_shutdowns: BTreeSet<(Hash, u64)>,
     applied_fact_count: usize,
     succession: Succession,
-    /// Grows whenever the set of live members changes.
+    /// Grows whenever the set of live members, or the wire version of one, changes.
     pub(super) view_number: u64,
     is_saved: bool,
     /// A member that was saved before the catch-up would count as remembered after a restart.
@@ -133,7 +133,8 @@ impl Membership {
         let previous = self.directory.insert_entry(key, Entry { member: member.clone(), state });
         let unchanged =
             previous.filter(|it| it.state == state && it.member.identity == member.identity);
-        self.view_number += u64::from(unchanged.is_none());
+        let is_same_release = |it: &&Entry| it.member.wire_version == member.wire_version;
+        self.view_number += u64::from(unchanged.as_ref().filter(is_same_release).is_none());
         self.is_saved &= unchanged.is_some_and(|previous| {
             previous.member.has_stopped == member.has_stopped && !self.is_removed(&previous.member)
         });
@@ -422,5 +423,15 @@ impl Membership {
     pub fn iter_members(&self) -> impl Iterator<Item = (u64, &Identity, bool)> {
         let targets = self.get_dial_table().iter_targets();
         targets.map(|(key, target)| (key, &target.member.identity, target.is_live))
+    }
+
+    /// Iterates over the live members that may share a merge. Each wire version has its own stripe messages.
+    pub fn iter_cell_candidates(&self) -> impl Iterator<Item = &Identity> {
+        let targets = self.get_dial_table().iter_targets().map(|(_, target)| target);
+        targets
+            .filter(|target| {
+                target.is_live && target.member.wire_version == crate::PROTOCOL_VERSION
+            })
+            .map(|target| &target.member.identity)
     }
 }

@@ -58,6 +58,23 @@ fn a_node_at_its_inbound_limit_sends_members_and_still_accepts_other_regions() {
 }
 
 #[test]
+fn a_member_is_a_candidate_for_a_cell_only_after_its_upgrade() {
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    let mut view_numbers = Vec::new();
+    for (wire_version, expected) in
+        [(crate::PROTOCOL_VERSION - 1, false), (crate::PROTOCOL_VERSION, true)]
+    {
+        let incarnation = u64::from(wire_version);
+        let member = Member { wire_version, incarnation, ..Member::clone(&create_member(1)) };
+        peers.merge_members(context, LinkId::LOCAL, vec![member.into()]);
+        let mut candidates = peers.get_membership().iter_cell_candidates();
+        assert_eq!(candidates.any(|identity| *identity == create_identity(1)), expected);
+        view_numbers.push(peers.get_membership().get_view_number());
+    }
+    assert!(view_numbers[0] < view_numbers[1], "a cached cell would omit the member");
+}
+
+#[test]
 fn a_small_region_accepts_a_link_from_each_member_of_a_large_one() {
     for (local_count, expected_count) in [(3, 200), (90, MAX_INBOUND_LINKS)] {
         let (context, mut peers) = (&mut create_context(), create_peers(&[]));

@@ -44,9 +44,7 @@ impl CellView<'_> {
             self.cache.cells.clear();
         }
         let cell = self.cache.cells.entry(Cell::get_min_size(model_size)).or_insert_with(|| {
-            let members = membership.iter_members();
-            let live = members.filter_map(|(_, identity, is_live)| is_live.then_some(identity));
-            Cell::new(self.peers.get_identity(), live, model_size)
+            Cell::new(self.peers.get_identity(), membership.iter_cell_candidates(), model_size)
         });
         cell.get_members()
     }

@@ -96,8 +96,7 @@ impl World {
         let (local_time, discarded_time) = (self.scenario.merge_time, job.discarded_time);
         let model_size = self.get_sharing().model_size;
         let Some(process) = self.get_process(node) else { return };
-        let members = process.core.iter_members();
-        let live = members.filter_map(|(identity, is_live)| is_live.then_some(identity));
+        let live = process.core.iter_cell_candidates();
         let cell = Cell::new(process.core.get_identity(), live, model_size);
         let Some(pool) = process.pools.get_mut(&key.pool_id) else { return };
         pool.sharing.owner.retain_sums(now, &cell.list_own_stripes(layout.count_stripes()));
