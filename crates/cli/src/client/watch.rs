@@ -95,6 +95,11 @@ async fn print_versions(
             let is_outdated =
                 |(_, sequence)| parameters.channel.is_some() && event.sequence < sequence;
             if printed.is_some_and(is_outdated) {
+                // The node may be cut off, and then never has a later move.
+                if client.count_nodes() > 1 {
+                    client.prefer_next_node();
+                    break;
+                }
                 continue;
             }
             // The channel may have moved away and back, and a lagging node still has that move.

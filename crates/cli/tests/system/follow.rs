@@ -180,6 +180,45 @@ fn ignores_a_lagging_move_that_the_channel_has_undone() {
     }
 }
 
+#[test]
+fn leaves_a_node_that_has_an_earlier_move_of_the_channel() {
+    let cluster = start_with_mixed_pool();
+    let [earlier, current, next] = [1, 2, 3].map(|seed| {
+        let digest = push_sparse_delta(&cluster, seed).1;
+        cluster.run_json("promote chat production");
+        digest
+    });
+    let events = [(2, &current), (1, &earlier)].map(|(sequence, digest)| {
+        let event = json!({
+            "set_digest": digest,
+            "model_hash": digest,
+            "sequence": sequence,
+            "added": [],
+            "removed": [],
+        });
+        format!("data: {event}\n\n")
+    });
+    // The stream stays open, like that of a node that is cut off.
+    let response = format!("HTTP/1.1 200 OK\r\nContent-Length: 100000\r\n\r\n{}", events.concat());
+    let late_response = response.replace(&events[0], "");
+    for command in [
+        "pull chat --follow --version production --output served",
+        "watch chat --channel production",
+    ] {
+        let responses = [response.clone(), late_response.clone()];
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let url = start_proxy(cluster.get_url(0), move |request| {
+            let get_index = || request_count.fetch_add(1, Ordering::Relaxed).min(1);
+            request.contains("/events").then(|| responses[get_index()].clone())
+        });
+        let arguments = format!("{command} --url {url},{}", cluster.get_url(1));
+        let mut follower = Follower::start(&mut cluster.build_command(&arguments));
+        for expected in [&current, &next] {
+            assert_eq!(follower.read_update().unwrap()["set_digest"], *expected);
+        }
+    }
+}
+
 /// Returns two clusters that accept the same tokens, like the two sides of a partition.
 fn start_two_sides() -> [TestCluster; 2] {
     let (first, directory) = (TestCluster::start_with_pool(), tempfile::tempdir().unwrap());

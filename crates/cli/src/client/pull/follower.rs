@@ -198,6 +198,11 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
                 let key = self.channel.as_deref().map(format_channel_key);
                 if key.as_ref().and_then(|key| self.log.get_sequence(key)) > Some(event.sequence) {
                     print_warning(&describe_late_move(&self.log, event.sequence));
+                    // The node may be cut off, and then never has a later move.
+                    if self.client.count_nodes() > 1 {
+                        self.client.prefer_next_node();
+                        break;
+                    }
                     continue;
                 } else if Some(event.set_digest) != current_digest
                     || self.has_new_retraction(&event)
