@@ -28,3 +28,9 @@ A node checks its copy against the offered hash, so a wrong hint costs one pass.
 ## Not done
 
 The simulation's workload has no fold. The order of records is tested in `crates/crdt/src/ancestry.rs`, and the rest with real nodes in `python/tests/test_rounds.py`. Nothing was timed.
+
+## A fold of a fork
+
+An independent model-run test carried a round onto a repaired base, folded that fork, deleted it, and retracted a contribution in the pool that it was pushed to. Nothing reported the new round,
+since only the fold's direct source counted. Now the pools from which forks copied into that source count too. The fork itself keeps the contribution, as any fork does.
+A team that retracts in the original pool only to tidy it up therefore flags the fork's folds. I chose that over a silent harmful delta in a base.

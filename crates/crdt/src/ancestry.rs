@@ -1,6 +1,9 @@
 //! The pool from which a pool was forked, and the contributions that are folded into its base.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+};
 
 use mergemesh_types::{Hash, derive_contribution_id};
 use serde::{Deserialize, Serialize};
@@ -47,8 +50,10 @@ pub struct Origin {
 struct OriginState {
     records: BTreeMap<Hash, Record>,
     folded: BTreeSet<FoldedContribution>,
-    /// Those of `folded` that the source has retracted, so that a query reads no old record.
-    retracted: BTreeSet<FoldedContribution>,
+    /// A fold's source, and the pools from which forks have copied contributions into that.
+    source_ids: BTreeSet<Hash>,
+    /// Those of `folded` that one of these pools has retracted, so that a query reads no old record.
+    retracted: BTreeSet<BaseRetraction>,
 }
 
 /// The origins by pool id. Only concurrent forks with one name and recipe give a pool several.
@@ -69,35 +74,76 @@ impl BaseRetraction {
     }
 }
 
-fn is_retracted(source: Option<&Pool>, (payload_hash, revision): &FoldedContribution) -> bool {
-    source.is_some_and(|source| source.contributions.is_removed(payload_hash, *revision))
+impl OriginState {
+    /// Notes those of `folded` with a payload in `range` that the pool `pool_id` has retracted.
+    fn update_retractions(
+        &mut self,
+        pool_id: Hash,
+        pool: Option<&Pool>,
+        range: impl RangeBounds<FoldedContribution>,
+    ) {
+        let Some(pool) = pool else { return };
+        let folded = self.folded.range(range);
+        let retracted = folded.filter(|(hash, it)| pool.contributions.is_removed(hash, *it));
+        self.retracted
+            .extend(retracted.map(|&contribution| BaseRetraction { pool_id, contribution }));
+    }
 }
 
 impl Ancestries {
-    pub fn apply_ancestry(&mut self, record: &Record, ancestry: &Ancestry, source: Option<&Pool>) {
+    pub fn apply_ancestry(
+        &mut self,
+        record: &Record,
+        ancestry: &Ancestry,
+        pools: &BTreeMap<Hash, Pool>,
+    ) {
         let Ancestry { pool_id, source_id, set_digest, base_origin, ref folded } = *ancestry;
         let origin = Origin { source_id, set_digest, base_origin };
         let state = self.0.entry(pool_id).or_default().entry(origin).or_default();
         state.records.insert(*record.get_id(), record.clone());
         state.folded.extend(folded);
-        state.retracted.extend(folded.iter().filter(|it| is_retracted(source, it)));
+        // The record may be the missing step between any fold and a pool in which its contributions began.
+        let folds =
+            self.0.iter().flat_map(|(id, origins)| origins.keys().map(move |it| (*id, *it)));
+        for (pool_id, origin) in
+            Vec::from_iter(folds.filter(|(_, it)| it.base_origin == BaseOrigin::Fold))
+        {
+            let copies = self.list_copy_origins(&origin.source_id).into_iter();
+            let source_ids =
+                copies.map(|(_, it, _)| it.source_id).chain([origin.source_id]).collect();
+            let state = self.0.get_mut(&pool_id).and_then(|origins| origins.get_mut(&origin));
+            state.expect("the origin was just listed").source_ids = source_ids;
+        }
+        self.update_all_payloads(pools);
     }
 
     /// Must follow each record of the pool `source_id` that may remove a revision of the payload.
     pub fn update_payload(&mut self, source_id: Hash, source: Option<&Pool>, payload_hash: Hash) {
-        let origins = self.0.values_mut().flatten();
-        for (_, state) in origins.filter(|(origin, _)| origin.source_id == source_id) {
-            let revisions = state.folded.range((payload_hash, 0)..=(payload_hash, u32::MAX));
-            state.retracted.extend(revisions.filter(|it| is_retracted(source, it)));
+        let states = self.0.values_mut().flat_map(BTreeMap::values_mut);
+        for state in states.filter(|state| state.source_ids.contains(&source_id)) {
+            state.update_retractions(
+                source_id,
+                source,
+                (payload_hash, 0)..=(payload_hash, u32::MAX),
+            );
         }
     }
 
     /// Must follow the restore of a snapshot, which adds retractions without their records.
     pub fn update_all_payloads(&mut self, pools: &BTreeMap<Hash, Pool>) {
-        for (origin, state) in self.0.values_mut().flatten() {
-            let source = pools.get(&origin.source_id);
-            state.retracted.extend(state.folded.iter().filter(|it| is_retracted(source, it)));
+        for state in self.0.values_mut().flat_map(BTreeMap::values_mut) {
+            for source_id in state.source_ids.clone() {
+                state.update_retractions(source_id, pools.get(&source_id), ..);
+            }
         }
+    }
+
+    /// Lists the forks that have copied contributions into `pool_id`, directly or through other pools.
+    fn list_copy_origins(&self, pool_id: &Hash) -> Vec<(&Hash, &Origin, &OriginState)> {
+        let is_copy = |origin: &Origin| origin.base_origin != BaseOrigin::Fold;
+        let mut origins = self.list_reachable(pool_id, |it| is_copy(it).then_some(it.source_id));
+        origins.retain(|(_, origin, _)| is_copy(origin));
+        origins
     }
 
     /// Lists the origins of `pool_id`, and of the pools that `get_parent_id` leads to, the nearest
@@ -153,30 +199,32 @@ impl Pools {
     /// Lists the retracted contributions in the pool's base, through any number of folds.
     pub fn list_base_retractions(&self, pool_id: &Hash) -> BTreeSet<BaseRetraction> {
         let origins = self.ancestries.list_base_origins(pool_id).into_iter();
-        let retractions = origins.flat_map(|(_, origin, state)| {
-            let pool_id = origin.source_id;
-            state
-                .retracted
-                .iter()
-                .map(move |&contribution| BaseRetraction { pool_id, contribution })
-        });
-        retractions.collect()
+        origins.flat_map(|(.., state)| &state.retracted).copied().collect()
     }
 
     /// Returns whether the base of `pool_id` contains a contribution of `source_id`.
     pub fn is_folded(&self, pool_id: &Hash, source_id: &Hash, folded: &FoldedContribution) -> bool {
         let mut origins = self.ancestries.list_base_origins(pool_id).into_iter();
-        origins.any(|(_, it, state)| it.source_id == *source_id && state.folded.contains(folded))
+        origins.any(|(.., state)| {
+            state.source_ids.contains(source_id) && state.folded.contains(folded)
+        })
     }
 
     /// Lists the records that decide [`Self::list_base_retractions`], the pool's own first.
     pub fn list_ancestry_records(&self, pool_id: &Hash) -> Vec<&Record> {
         let mut records = Vec::new();
         for (_, origin, state) in self.ancestries.list_base_origins(pool_id) {
-            let set = self.get_pool(&origin.source_id).map(|source| &source.contributions);
-            let retracted = state.retracted.iter();
             records.extend(state.records.values());
-            records.extend(retracted.filter_map(|(hash, it)| set?.get_retraction(hash, *it)));
+            if origin.base_origin == BaseOrigin::Fold {
+                let copies = self.ancestries.list_copy_origins(&origin.source_id);
+                records.extend(copies.into_iter().flat_map(|(.., copy)| copy.records.values()));
+            }
+            records.extend(state.retracted.iter().filter_map(|retraction| {
+                let (payload_hash, revision) = &retraction.contribution;
+                self.get_pool(&retraction.pool_id)?
+                    .contributions
+                    .get_retraction(payload_hash, *revision)
+            }));
         }
         records
     }
@@ -210,6 +258,15 @@ mod tests {
         Record::new(1, &Operation::Retract { pool_id, payload_hash, revision, team })
     }
 
+    fn apply_permutation(records: &[Record], mut number: usize) -> Pools {
+        let (mut remaining, mut pools) = (records.to_vec(), Pools::default());
+        for count in (1..=records.len()).rev() {
+            pools.apply(&remaining.remove(number % count));
+            number /= count;
+        }
+        pools
+    }
+
     #[test]
     fn base_retractions_are_the_same_in_every_order_of_records() {
         let records = [
@@ -221,18 +278,29 @@ mod tests {
             // Payload 11 was folded from pool 1, and not from this one.
             create_retraction(2, 11),
         ];
-        let apply_permutation = |mut number: usize| {
-            let (mut remaining, mut pools) = (records.to_vec(), Pools::default());
-            for count in (1..=records.len()).rev() {
-                pools.apply(&remaining.remove(number % count));
-                number /= count;
-            }
-            pools
-        };
-        let pools = apply_permutation(0);
+        let pools = apply_permutation(&records, 0);
         let counts = [1, 2, 3, 4, 5].map(|it| pools.list_base_retractions(&create_hash(it)).len());
         assert_eq!(counts, [0, 1, 1, 1, 0]);
-        (1..720).for_each(|number| assert_eq!(apply_permutation(number), pools));
+        (1..720).for_each(|number| assert_eq!(apply_permutation(&records, number), pools));
+    }
+
+    #[test]
+    fn a_retraction_reaches_the_folds_of_forks_in_every_order_of_records() {
+        let records = [
+            create_fork(2, 1, BaseOrigin::Upload, &[]),
+            create_fork(3, 2, BaseOrigin::Pool(create_hash(9)), &[]),
+            create_fork(4, 3, BaseOrigin::Fold, &[10, 11]),
+            create_retraction(1, 10),
+            // This pool has given only its base.
+            create_retraction(9, 11),
+        ];
+        let expected =
+            BaseRetraction { pool_id: create_hash(1), contribution: (create_hash(10), u32::MAX) };
+        for number in 0..120 {
+            let pools = apply_permutation(&records, number);
+            assert_eq!(pools.list_base_retractions(&create_hash(4)), [expected].into());
+            assert_eq!(pools.list_base_retractions(&create_hash(3)), [].into());
+        }
     }
 
     #[test]

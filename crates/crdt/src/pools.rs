@@ -208,7 +208,7 @@ impl Pools {
         };
         let Some(pool_id) = operation.get_pool_id() else { return Vec::new() };
         if let Operation::SetAncestry(ancestry) = &operation {
-            self.ancestries.apply_ancestry(record, ancestry, self.pools.get(&ancestry.source_id));
+            self.ancestries.apply_ancestry(record, ancestry, &self.pools);
         }
         // A resubmission implies the retraction of the earlier revisions.
         let removed_hash = match &operation {
