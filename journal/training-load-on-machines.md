@@ -32,3 +32,23 @@ What paces a large upload at 60 MB/s: the client, the connection or the entry no
 
 Isolated pushes of 900 MB took 3.1 to 4.4 s there, with the client's send buffers full and 5% of the bytes retransmitted. So the network limited them, at 200 to 290 MB/s, and neither the
 encoder nor the validation explains 60 MB/s.
+
+## Result at `407aee92`
+
+The same seeds on other machines of the same kind, again one run each without the reference fold. The commit has [no rebases for space](chains-on-a-full-disk.md), [the kernels' changes](kernel-limits.md),
+[model blocks](model-blocks.md), and the changes of cuts and of the choice to share. The runs don't separate their gains, except that rebases were a thread of their own in the profile.
+
+| | `train` | `storm-1gb` |
+|---|---|---|
+| Median probed link; the slowest, MB/s | 350; 106 | 280; 164 |
+| Time to fleet, p50 / p99, s | 7.6 / 48.3 | 2.9 / 7.8 |
+| Its limit | 3.4 / 8.8 | 3.4 / 5.1 |
+| Retractions, p50 / maximum, s | 3.6 / 33.2 | 1.9 / 5.3 |
+| CPU s for a write on the median node; for a checkpoint in the client | 5.9; 6.6 | 2.0; 2.0 |
+| Received by the median node, in times the entropy; before | 2.64; 1.90 | 3.78; 1.23 |
+
+- **`storm-1gb` now shares its merges,** which trades 3 times the bytes for less than half of the CPU time and a third of the p99. Its followers took 3.0 / 6.4 s.
+- **`train` halved its CPU time and gained no latency.** Full disks now end chains, so pushes are 1.9 times their entropy. That trade may be wrong on fast processors; it was not run both ways on the same machines.
+- **Its p99 was two stragglers.** Their hosts took 60 to 75% of their CPU time for about 30 s. Each fell behind, started a set that no owner would compute, and computed the whole model alone, for 32 and 20 s.
+  Without those writes the maximum was 22 s.
+- **My wrong guess** was a single-threaded stage behind the uploads at 60 MB/s. The entry node that I examined had lost a third of its CPU time to its host, and its tunnel needs that.
