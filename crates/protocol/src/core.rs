@@ -299,6 +299,7 @@ impl Core {
             Event::SnapshotUpdated { pool_id, job_number } => {
                 self.publishers.handle_snapshot_updated(&pool_id, job_number)
             }
+            Event::MergeRefused { pool_id } => self.publishers.handle_merge_refused(&pool_id),
             Event::ModelCorrupt { pool_id } => {
                 self.publishers.handle_model_corrupt(context, &pool_id)
             }

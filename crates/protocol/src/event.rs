@@ -173,6 +173,10 @@ pub enum Event {
     },
     /// Starts the fsyncs of held blobs without their usual delay.
     SyncAllBlobs,
+    /// The pool's running shared merge computes most stripes itself, since its owners have refused them.
+    MergeRefused {
+        pool_id: Hash,
+    },
     /// The served model file failed verification.
     ModelCorrupt {
         pool_id: Hash,

@@ -369,6 +369,10 @@ impl Publishers {
         }
     }
 
+    pub fn handle_merge_refused(&mut self, pool_id: &Hash) {
+        self.publishers.get_mut(pool_id).into_iter().for_each(Publisher::handle_merge_refused);
+    }
+
     pub fn handle_model_corrupt(&mut self, context: &mut Context, pool_id: &Hash) {
         if let Some(publisher) = self.publishers.get_mut(pool_id) {
             publisher.handle_model_corrupt(context);

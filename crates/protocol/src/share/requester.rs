@@ -87,6 +87,7 @@ pub struct SharedMerge {
     fetched_count: u32,
     /// The bytes of patches that may be in flight or wait for a thread.
     fetch_limit: u64,
+    is_refused: bool,
 }
 
 impl SharedMerge {
@@ -121,6 +122,7 @@ impl SharedMerge {
             fetch_time: Duration::ZERO,
             fetched_size: 0,
             fetched_count: 0,
+            is_refused: false,
             fetch_limit: MIN_FETCH_LIMIT.max(patch_size * u64::from(layout.count_stripes())),
         }
     }
@@ -142,6 +144,14 @@ impl SharedMerge {
     /// many distinct sets would otherwise delay its fallback by one merge each.
     pub fn needs_priority(&self, now: Duration) -> bool {
         now > self.priority_time
+    }
+
+    /// Returns true once, when the node must compute most stripes because no peer is left to ask. The
+    /// driver then sends [`Event::MergeRefused`](crate::Event::MergeRefused).
+    pub fn poll_refusal(&mut self) -> bool {
+        let missing = self.stripes.iter().filter(|it| it.is_fallback && !it.is_accepted());
+        2 * missing.count() > self.stripes.len().max(2)
+            && !std::mem::replace(&mut self.is_refused, true)
     }
 
     /// Returns true if `reply` is a patch that the driver must apply to the model file. It then

@@ -10,7 +10,7 @@ use std::{
 
 use mergemesh_merge::{BaseModel, CancellationFlag, Engine};
 use mergemesh_protocol::{
-    Cell, MergeFailure, MergeJob, MergeOutput, ShareOutcome, SharedMerge, StripeLayout,
+    Cell, Event, MergeFailure, MergeJob, MergeOutput, ShareOutcome, SharedMerge, StripeLayout,
     StripeReply, StripeRequest, StripeTask,
 };
 use mergemesh_tensor::chunk::combine_chunk_hashes;
@@ -237,6 +237,10 @@ impl Merger {
                 }
                 for (member, request) in merge.poll_requests(now) {
                     sessions.send_request(member, request);
+                }
+                if merge.poll_refusal() {
+                    tracing::debug!(pool_id = %sessions.task.pool_id, "the owners have refused a shared merge");
+                    self.host.send_event(Event::MergeRefused { pool_id: sessions.task.pool_id });
                 }
                 if cancellation.is_cancelled() || self.tasks.is_shut_down() {
                     return Err(MergeFailure::Cancelled);

@@ -49,6 +49,12 @@ pub(in crate::publish) struct Follower {
     pending_keys: BTreeSet<WriteKey>,
     /// The items of the last job, and its start. Later writes to them have waited at most since then.
     job: (BTreeSet<Item>, Duration),
+    /// The writes of the running job, if a cut or a timeout selected them.
+    job_keys: BTreeSet<WriteKey>,
+    /// Whether the owners have refused the running job.
+    is_refused: bool,
+    /// Whether a job was abandoned since the last version. Only one is, so that versions cannot starve.
+    has_abandoned_job: bool,
     proposed_keys: BTreeSet<WriteKey>,
     /// When each write was first heard in a cut.
     cut_times: BTreeMap<WriteKey, Duration>,
@@ -87,6 +93,8 @@ impl Follower {
         self.has_changed = true;
         self.untracked_time = self.groups.is_empty().then(|| now.saturating_sub(duration));
         self.proposed_keys.clear();
+        self.job_keys.clear();
+        self.is_refused = false;
         let Some(output) = output else { return };
         self.idle_time = now;
         let local_time = output.local_time.filter(|_| output.shared_model_size.is_some());
@@ -96,7 +104,33 @@ impl Follower {
         self.merge_times.push_front(duration);
     }
 
+    pub fn record_refusal(&mut self) {
+        self.is_refused = true;
+    }
+
+    /// Returns whether the running job must be cancelled. Owners refuse a set once they have deleted one of
+    /// its replaced payloads, and they have the stripes of the newest cut.
+    pub fn poll_abandonment(&mut self, now: Duration) -> bool {
+        let mut new_keys = (self.groups.iter().flat_map(|group| &group.keys))
+            .filter(|key| !self.job_keys.contains(key));
+        let is_due = self.is_refused
+            && !self.has_abandoned_job
+            && new_keys.any(|key| self.is_in_cut(now, key))
+            && !self.lacks_cut_payload(now);
+        self.has_abandoned_job |= is_due;
+        is_due
+    }
+
+    fn is_in_cut(&self, now: Duration, key: &WriteKey) -> bool {
+        self.cut_times.get(key).is_some_and(|time| now < *time + APPROVAL_LIFETIME)
+    }
+
+    fn lacks_cut_payload(&self, now: Duration) -> bool {
+        self.pending_keys.iter().any(|key| self.is_in_cut(now, key))
+    }
+
     pub fn record_publication(&mut self) {
+        self.has_abandoned_job = false;
         let (job_items, start_time) = std::mem::take(&mut self.job);
         let published =
             self.groups.iter_mut().filter(|it| !it.writes.items.is_disjoint(&job_items));
@@ -138,14 +172,11 @@ impl Follower {
         now: Duration,
         is_receiving: impl FnOnce() -> bool,
     ) -> Option<DeferredWrites> {
-        let is_in_cut = |key: &WriteKey| {
-            self.cut_times.get(key).is_some_and(|time| now < *time + APPROVAL_LIFETIME)
-        };
         // Owners compute the sets of a member that lacks a payload of a cut for it alone, so it paces them.
-        let is_pacing =
-            now < self.idle_time + MAX_PACING_INTERVAL && self.pending_keys.iter().any(is_in_cut);
+        let is_pacing = now < self.idle_time + MAX_PACING_INTERVAL && self.lacks_cut_payload(now);
         let is_due = |group: &ReadyGroup| {
-            group.writes.is_mandatory || !is_pacing && group.keys.iter().any(is_in_cut)
+            group.writes.is_mandatory
+                || !is_pacing && group.keys.iter().any(|key| self.is_in_cut(now, key))
         };
         let is_overdue = |group: &ReadyGroup| {
             self.cut_timeout.is_none_or(|timeout| now >= group.ready_time + timeout)
@@ -167,6 +198,7 @@ impl Follower {
             (included, deferred) = (vec![group], Vec::new());
             self.proposed_keys.extend(&group.keys);
         }
+        self.job_keys = included.iter().flat_map(|group| &group.keys).copied().collect();
         self.job = (included.iter().flat_map(|it| it.writes.items.iter().cloned()).collect(), now);
         Some(DeferredWrites::new(deferred.iter().map(|group| &group.writes)))
     }

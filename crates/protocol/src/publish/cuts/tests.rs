@@ -237,6 +237,27 @@ fn a_member_that_lacks_a_payload_of_a_cut_merges_all_other_cuts_after_one_pause(
 }
 
 #[test]
+fn one_refused_job_is_abandoned_once_the_member_holds_a_newer_cut() {
+    let mut follower = Follower::create_idle(Duration::ZERO);
+    follower.set_pushes(START, &[1], &[2, 3]);
+    follower.send_report(START);
+    follower.handle_cut(START, &"a".into(), &list_keys(&[1, 2, 3]));
+    assert_eq!(follower.list_deferred(START, false), Some(vec![]));
+    follower.set_pushes(START, &[1, 2, 3], &[]);
+    assert!(!follower.poll_abandonment(START));
+    follower.record_refusal();
+    for (ready, pending, expected) in [
+        (&[1, 4][..], &[][..], false),
+        (&[1, 2], &[3], false),
+        (&[1, 2, 3], &[4], true),
+        (&[1, 2, 3], &[], false),
+    ] {
+        follower.set_pushes(START, ready, pending);
+        assert_eq!(follower.poll_abandonment(START), expected, "{ready:?}, {pending:?}");
+    }
+}
+
+#[test]
 fn a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue() {
     let (mut follower, deadline) = (Follower::create_idle(START), START + CUT_TIMEOUTS.start);
     follower.set_pushes(START, &[1], &[]);

@@ -53,6 +53,7 @@ impl Publisher {
             return false;
         }
         self.preempt_burst(context, view);
+        self.abandon_refused_job(context);
         self.publish_unchanged_set(view);
         let has_started = self.start_job(context, view, job_number, gossip);
         if let Some(cell) = cell.filter(|_| has_started) {
@@ -171,6 +172,22 @@ impl Publisher {
 impl Publisher {
     pub fn has_cut_timeout(&self) -> bool {
         self.cuts.is_busy()
+    }
+
+    pub fn handle_merge_refused(&mut self) {
+        self.cuts.follower.record_refusal();
+    }
+
+    /// Cancels a job that the owners have refused, once the node can ask for their newest set.
+    fn abandon_refused_job(&mut self, context: &mut Context) {
+        if self.jobs.is_preemptible()
+            && self.is_following()
+            && !self.is_blocked()
+            && self.cuts.follower.poll_abandonment(context.now)
+        {
+            self.jobs.record_preemption();
+            context.emit_effect(Effect::CancelMerge { pool_id: self.pool_id });
+        }
     }
 
     fn is_following(&self) -> bool {

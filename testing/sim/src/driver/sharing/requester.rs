@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{
-    Cell, MergeFailure, MergeJob, ShareOutcome, SharedMerge, StripeReply, StripeRequest, StripeTask,
+    Cell, Event, MergeFailure, MergeJob, ShareOutcome, SharedMerge, StripeReply, StripeRequest,
+    StripeTask,
 };
 use mergemesh_types::Hash;
 
@@ -170,6 +171,16 @@ impl World {
         let requests = requester.merge.poll_requests(now);
         let (key, outcome) = (requester.key, requester.merge.get_outcome(now));
         let (has_failed, failure) = (requester.merge.has_failed(now), requester.failure);
+        if requester.merge.poll_refusal() {
+            self.schedule_work(handle.node, Duration::ZERO, move |world| {
+                if world.get_requester(handle).is_some() {
+                    world.deliver_event(
+                        handle.node,
+                        Event::MergeRefused { pool_id: handle.pool_id },
+                    );
+                }
+            });
+        }
         for (member, request) in requests {
             if let Some(session) = self.open_session(handle, member) {
                 self.send_stripe_frame(&session, Frame::Request(request));
@@ -336,6 +347,55 @@ mod tests {
             }]);
             world.handle_stripe_request(session.into(), request);
         }
+    }
+
+    /// Every peer refuses the next shared merge of `node`, as if it had deleted a payload of that set.
+    fn refuse_next_merge(world: &mut World, node: usize) {
+        let mut pools = world.hosts[node].process.iter().flat_map(|it| it.pools.values());
+        let requester = pools.find_map(|pool| pool.sharing.requester.as_ref());
+        let sessions =
+            Vec::from_iter(requester.iter().flat_map(|it| it.sessions.values()).cloned());
+        if sessions.is_empty() {
+            return world.schedule_task(BATCH_TIME, move |world| refuse_next_merge(world, node));
+        }
+        for session in sessions.iter().filter(|session| session.owner.node != node) {
+            session.is_open.set(false);
+            world.handle_stripe_reply(session, StripeReply::Refused);
+        }
+    }
+
+    #[test]
+    fn a_node_abandons_a_refused_merge_for_the_newest_set_of_its_cell() {
+        let merge_time = Duration::from_secs(20);
+        let sharing = Sharing {
+            model_size: 64 * 262_144,
+            warm_time: Duration::from_secs(2),
+            apply_time: Duration::from_millis(100),
+            verification_time: Duration::ZERO,
+            local_probability: 0.0,
+            ..Sharing::generate_from_seed(0, merge_time)
+        };
+        let sharing = Some(sharing);
+        let scenario = Scenario { merge_time, sharing, ..Scenario::create_scale_test(0, 16) };
+        let mut world = World::new(scenario, None);
+        world.report.has_long_merges = true;
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        let push_payload = |world: &mut World| {
+            world.push_through_node(0, pool_id, 1000);
+            world.wait_for_ack();
+        };
+        (0..20).for_each(|_| push_payload(&mut world));
+        world.run_for(merge_time * 6).unwrap();
+        world.check_convergence().unwrap();
+
+        refuse_next_merge(&mut world, 5);
+        push_payload(&mut world);
+        world.run_for(Duration::from_secs(2)).unwrap();
+        assert!(world.check_convergence().is_err(), "node 5 must still compute its stripes");
+        push_payload(&mut world);
+        world.run_for(merge_time / 3).unwrap();
+        world.check_convergence().unwrap();
     }
 
     #[test]
