@@ -55,6 +55,25 @@ The large patches, which have most of the bytes, could shrink by 13%. That is 0.
 A region is divided only while a member owns at most 500 MB of the model, as in `train`. So 150 nodes are 8 cells at 4 GB, and 2 at 16 GB. Small regions are still combined only up to 16 nodes,
 since a larger cell would send patches across borders. A report carries the model's size, so a proposer that has just started selects the same cell. An eighth of any cell may be suspects.
 
+`mergemesh-sim training --writes 4 --seed 1` has 5 pushes. In each run a cell computed 5 sets, with no late owner, fallback or stripe without sums.
+
+| Nodes | Model | Time to fleet, p50 / maximum |
+|---|---|---|
+| 150 | 16 GB | 4.1 / 9.5 s |
+| 600 | 16 GB | 4.1 / 9.2 s |
+| 1,000 | 8 GB | 2.6 / 4.5 s |
+
+## A refused straggler
+
+In the next run of `train`, two nodes that had fallen behind each computed all 4 GB alone, for 20 and 32 s. The log of one owner shows it evicting replaced payloads just before
+the first of them started, and an owner refuses a set with such a payload. The straggler held the newer payloads long before its job ended.
+
+| Option | Outcome |
+|---|---|
+| Fail the job at the refusal | Rejected. Without the newer payloads, the next job has the same set |
+| Cancel any long job for a newer cut | Rejected. A node behind a slow link would lose the patches that it has received |
+| Compute alone until the node holds every payload of a newer cut, and cancel then | Chosen, once for each version. Tested in the simulation, and not timed on machines |
+
 ## What remains
 
 - **Bytes.** Patches are as large as the payloads, so a burst needs 2.2 times its floor on every link.
