@@ -11,6 +11,7 @@ mod directory;
 mod download;
 mod endpoint;
 mod error;
+mod events;
 mod failover;
 mod file_lock;
 mod file_watch;

@@ -14,7 +14,10 @@ impl Client {
 
     /// Returns a client that makes one attempt for each request, at the node that answered last.
     pub fn restrict_to_preferred_node(&self) -> Self {
-        let index = self.preferred_index.load(Ordering::Relaxed);
+        self.restrict_to_node(self.preferred_index.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn restrict_to_node(&self, index: usize) -> Self {
         Self {
             endpoints: self.endpoints[index..=index].into(),
             monitored_endpoints: self.monitored_endpoints[index..=index].into(),

@@ -2,18 +2,16 @@
 
 use std::{path::Path, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use mergemesh_api::{
     ContributionEntry, ContributionPage, ContributionState, CreationParameters, DeleteParameters,
-    ErrorCode, EventParameters, MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress,
-    PoolCreated, PoolDeleted, PoolList, PoolListParameters, PoolRestored, PoolSummary,
-    PushParameters, PushResponse, RecipeParameters, RestoreParameters, RetractParameters,
-    RetractResponse, Revision, VersionEvent, VersionInfo, VersionParameters, validate_pool_name,
+    ErrorCode, MAX_PAGE_LIMIT, Manifest, NodeStatus, PageParameters, PoolAddress, PoolCreated,
+    PoolDeleted, PoolList, PoolListParameters, PoolRestored, PoolSummary, PushParameters,
+    PushResponse, RecipeParameters, RestoreParameters, RetractParameters, RetractResponse,
+    Revision, VersionInfo, VersionParameters, validate_pool_name,
 };
 use mergemesh_types::{Hash, derive_contribution_id};
 use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};
-use sse_stream::SseStream;
 
 use crate::{Client, ClientError, failover::Operation};
 
@@ -256,27 +254,5 @@ impl Client {
     ) -> Result<Manifest, ClientError> {
         let segments = ["pools", &pool.to_string(), "manifest"];
         self.read_json(&segments, version).await
-    }
-
-    /// Returns one node's published versions, starting with the one that it serves. The stream
-    /// ends with its connection, since another node's events would not continue this sequence.
-    pub async fn subscribe_events(
-        &self,
-        pool: &PoolAddress,
-        parameters: &EventParameters,
-    ) -> Result<BoxStream<'static, Result<VersionEvent, ClientError>>, ClientError> {
-        let segments = ["pools", &pool.to_string(), "events"];
-        let (endpoint, response) = self
-            .run_with_failover(Operation::Read, |endpoint| {
-                let request = endpoint.build_request(Method::GET, &segments).query(parameters);
-                async move { Ok((endpoint.clone(), endpoint.send_request(request).await?)) }
-            })
-            .await?;
-        let events = SseStream::from_bytes_stream(endpoint.stream_body(response))
-            .map_err(anyhow::Error::from)
-            .try_filter_map(|event| ready(Ok(event.data)))
-            .and_then(|data| ready(serde_json::from_str(&data).map_err(Into::into)))
-            .map_err(move |error| endpoint.create_transport_error(error));
-        Ok(events.boxed())
     }
 }

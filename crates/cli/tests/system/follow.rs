@@ -201,11 +201,14 @@ fn leaves_a_node_that_has_an_earlier_move_of_the_channel() {
     // The stream stays open, like that of a node that is cut off.
     let response = format!("HTTP/1.1 200 OK\r\nContent-Length: 100000\r\n\r\n{}", events.concat());
     let late_response = response.replace(&events[0], "");
-    for command in [
-        "pull chat --follow --version production --output served",
-        "watch chat --channel production",
+    // This node has the reader's own move, and nothing shows that it lags.
+    let silent_response = response.replace(&events[1], "");
+    let pull = "pull chat --follow --version production --output";
+    for (command, responses) in [
+        (format!("{pull} first"), [response.clone(), late_response.clone()]),
+        ("watch chat --channel production".to_owned(), [response.clone(), late_response.clone()]),
+        (format!("{pull} second"), [silent_response.clone(), silent_response.clone()]),
     ] {
-        let responses = [response.clone(), late_response.clone()];
         let request_count = Arc::new(AtomicUsize::new(0));
         let url = start_proxy(cluster.get_url(0), move |request| {
             let get_index = || request_count.fetch_add(1, Ordering::Relaxed).min(1);
