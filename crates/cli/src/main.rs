@@ -1,5 +1,6 @@
 //! The `mergemesh` binary.
 
+mod backup;
 mod byte_rate;
 mod client;
 mod cluster;
@@ -52,6 +53,9 @@ enum Command {
     Token(credentials::TokenCommand),
     /// Run a node
     Node(node::NodeArguments),
+    /// Back up a node's data directory, or restore one
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     #[command(flatten)]
     Client(ClientCommand),
     /// Merge deltas offline, to the same bytes as a node
@@ -70,6 +74,7 @@ fn main() -> ExitCode {
             run_async(credentials::run_token_command(command, client_options, output))
         }
         Command::Node(arguments) => node::run_node(arguments),
+        Command::Backup(command) => run_async(backup::run_command(command, output)),
         Command::Client(command) => run_async(client::run_command(command, client_options, output)),
         Command::Merge(arguments) => merge::run_merge(arguments, output),
     };

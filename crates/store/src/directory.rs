@@ -1,5 +1,5 @@
 mod earlier_models;
-mod key_fingerprints;
+pub(crate) mod key_fingerprints;
 mod migration;
 
 use std::{
@@ -216,14 +216,18 @@ impl DataDirectory {
 
     /// Returns `None` if the file is missing or does not match its checksum.
     pub fn read_checked_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let Some((content, _)) = read_intact_blocks(&self.get_path(name))? else { return Ok(None) };
-        let checked =
-            content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
-        if checked.is_none() {
-            tracing::warn!(file = name, "ignoring a corrupt file in the data directory");
-        }
-        Ok(checked.map(|(bytes, _)| bytes.to_vec()))
+        read_checked_path(&self.get_path(name))
     }
+}
+
+pub(crate) fn read_checked_path(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let Some((content, _)) = read_intact_blocks(path)? else { return Ok(None) };
+    let checked =
+        content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
+    if checked.is_none() {
+        tracing::warn!(file = %path.display(), "ignoring a corrupt file in the data directory");
+    }
+    Ok(checked.map(|(bytes, _)| bytes.to_vec()))
 }
 
 #[cfg(test)]

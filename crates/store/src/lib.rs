@@ -3,6 +3,7 @@
 //! All calls block. Everything that is read is verified against a hash, and nothing is reported as
 //! durable before its file and its directory entry are fsynced.
 
+mod backup;
 mod blob_file;
 mod blob_store;
 mod direct;
@@ -13,6 +14,7 @@ mod record_log;
 mod reserve;
 mod version_log;
 
+pub use backup::{BackupSource, RestoreTarget, SourceBlob};
 pub use blob_file::{BlobReader, BlobWriter, TemporaryPath, get_file_size, verify_chunk};
 pub use blob_store::{BlobStore, PrefaultedPages, StoredFiles, Upload};
 pub use direct::evict_stale_pages;

@@ -75,7 +75,7 @@ fn list_slots(segment: u32) -> std::ops::Range<u32> {
 }
 
 /// Returns the blob in `slot`, if its bytes match its hash.
-fn decode_slot(slot: &[u8]) -> Option<(Hash, &[u8])> {
+pub(crate) fn decode_slot(slot: &[u8]) -> Option<(Hash, &[u8])> {
     let (hash, rest) = slot.split_first_chunk()?;
     let (size, rest) = rest.split_first_chunk()?;
     let bytes = rest.get(..u16::from_le_bytes(*size).into())?;

@@ -81,6 +81,26 @@ fn scan_file(
     })
 }
 
+/// Reads a prefix of a log to which another process may be appending.
+pub(crate) fn read_live_log(path: &Path) -> io::Result<Vec<Record>> {
+    let (file, mut records) = (File::open(path)?, Vec::new());
+    // The first scan may overtake an append. Every frame before the last that it finds is complete.
+    let end = scan_file(&file, Scan::default(), u64::MAX, drop)?.prefix.end;
+    let scan = scan_file(&file, Scan::default(), end, |frames| {
+        records.extend(frames.into_iter().map(|(_, record)| record));
+    })?;
+    (!scan.is_damaged).then_some(records).ok_or_else(|| io::Error::other("it has damaged frames"))
+}
+
+/// Creates a log durably and atomically.
+pub(crate) fn write_log(path: &Path, records: &[Record]) -> io::Result<()> {
+    replace_file_with(path, |file| {
+        let mut output = BufWriter::new(file);
+        records.iter().try_for_each(|record| write_frame(&mut output, record))?;
+        output.flush()
+    })
+}
+
 impl RecordLog {
     /// Returns the log and its valid records, some of which may be repeated. It is for tools that append.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<Record>)> {

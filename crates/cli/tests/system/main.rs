@@ -1,6 +1,7 @@
 //! Tests of the `mergemesh` binary and its HTTP API, on real processes, sockets and disks.
 
 mod adapter_memory;
+mod backup;
 mod bad_input;
 mod bandwidth;
 mod chains;

@@ -6,7 +6,7 @@
 //! ends with its payload and its dependencies. Small blobs share one file instead; see [`Pack`].
 
 mod growing;
-mod names;
+pub(crate) mod names;
 mod packed;
 mod prefault;
 mod scan;

@@ -44,7 +44,7 @@ fn parse_chained_form(text: &str) -> Option<StoredForm> {
     })
 }
 
-pub(super) fn parse_final_name(name: &str) -> Option<BlobFile> {
+pub(crate) fn parse_final_name(name: &str) -> Option<BlobFile> {
     let parts: Vec<_> = name.split('.').collect();
     let ([hash, size, file_id], encoding) = parts.split_first_chunk()?;
     let BlobRef { hash, size } = parse_entry(hash, size)?;

@@ -6,7 +6,7 @@ use std::io;
 use super::DataDirectory;
 use crate::is_disk_full;
 
-const FILE_NAME: &str = "key-fingerprints";
+pub(crate) const FILE_NAME: &str = "key-fingerprints";
 
 impl DataDirectory {
     /// Records the first of `node_fingerprints`, which are those of the node's keys. Fails if the directory

@@ -1,0 +1,239 @@
+//! `backup create` and `backup restore`.
+
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// A backup's location, and the environment that it needs.
+struct Backup {
+    location: String,
+    variables: Vec<(&'static str, String)>,
+}
+
+impl Backup {
+    fn for_directory(directory: &Path) -> Self {
+        Self { location: directory.join("backup").display().to_string(), variables: Vec::new() }
+    }
+
+    fn build_command(&self, directory: &Path, arguments: &str) -> Command {
+        let arguments = format!("backup {arguments} {} --json", self.location);
+        let mut command = build_command(directory, &arguments);
+        command.envs(self.variables.clone());
+        command
+    }
+
+    fn run_json(&self, directory: &Path, arguments: &str) -> Value {
+        let output = self.build_command(directory, arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{stderr}");
+        assert!(stderr.contains("later retractions may be missing"), "{stderr}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn create_from(&self, cluster: &TestCluster) -> Value {
+        self.run_json(cluster.directory.path(), "create --data-dir data/node-0")
+    }
+
+    fn list_objects(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(Path::new(&self.location).join("objects")).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+/// Stops the cluster, deletes its files, and returns a new directory that has only its key.
+fn destroy_cluster(cluster: TestCluster) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("data")).unwrap();
+    let key_path = directory.path().join("data/cluster.key");
+    fs::copy(cluster.get_path("data/cluster.key"), key_path).unwrap();
+    directory
+}
+
+fn read_fleet_state(cluster: &TestCluster) -> Value {
+    let hash_model = |version: &str| {
+        let flags =
+            if version == "latest" { String::new() } else { format!("--version {version}") };
+        let result = cluster.run_json(&format!("pull chat {flags} --output {version}.safetensors"));
+        let bytes = fs::read(cluster.get_path(&format!("{version}.safetensors"))).unwrap();
+        json!([get_text(&result["set_digest"]), mergemesh_types::Hash::hash_bytes(&bytes)])
+    };
+    json!({
+        "fleet_id": get_text(&cluster.run_json("status")["fleet_id"]),
+        "models": (["latest", "paper", "production"].map(hash_model)),
+        "pins": cluster.run_json("pins chat"),
+        "channels": cluster.run_json("channels chat"),
+        "slot": get_text(&cluster.get_json(0, "/v1/pools/chat/head?slot=run")["head"]),
+    })
+}
+
+fn check_recovery(backup: &Backup) {
+    let cluster = TestCluster::start_with_pool();
+    let push_to_slot = |value| {
+        cluster.write_checkpoint("delta.safetensors", value);
+        cluster.run_json("push chat delta.safetensors --slot run --wait fleet")
+    };
+    let replaced_id = push_to_slot(2.0)["contribution_id"].clone();
+    cluster.run_json("pin chat paper");
+    push_to_slot(3.0);
+    cluster.run_json("promote chat production");
+    cluster.push_as_team("vision", 4.0, "");
+    let retracted_id = cluster.push_as_team("speech", 5.0, "");
+    // Its base exceeds one part of an upload.
+    let values = Vec::from_iter((0..5_000_000).map(|_| rand::random::<f32>()));
+    let large_base = serialize_tensors(&[("weight", &[values.len()], &values)]);
+    fs::write(cluster.get_path("large.safetensors"), large_base).unwrap();
+    cluster.run_json("pool create large --base large.safetensors --strategy average");
+    cluster.run_json("pull large --output large-before.safetensors");
+    let large_model = fs::read(cluster.get_path("large-before.safetensors")).unwrap();
+    let first = backup.create_from(&cluster);
+    cluster.run_json(&format!("retract chat {retracted_id} --wait fleet"));
+    let second = backup.create_from(&cluster);
+    assert_eq!(second["copied_bytes"], 0);
+    assert_eq!(second["file_count"], first["file_count"].as_u64().unwrap() - 1);
+    let expected_state = read_fleet_state(&cluster);
+
+    let directory = destroy_cluster(cluster);
+    backup.run_json(directory.path(), "restore --data-dir data/node-0");
+    let cluster = TestCluster::start_in(directory);
+    cluster.wait_for_contribution_count(2);
+    assert_eq!(read_fleet_state(&cluster), expected_state);
+    cluster.run_json("pull large --output large-after.safetensors");
+    assert!(fs::read(cluster.get_path("large-after.safetensors")).unwrap() == large_model);
+    for (id, status) in [(retracted_id.as_str(), "retracted"), (get_text(&replaced_id), "replaced")]
+    {
+        let path = format!("/v1/pools/chat/contributions/{id}");
+        assert_eq!(cluster.get_json(1, &path)["status"], status);
+    }
+    cluster.push_as_team("speech", 6.0, "");
+    cluster.wait_for_contribution_count(3);
+}
+
+#[test]
+fn a_destroyed_fleet_is_restored_from_a_directory() {
+    check_recovery(&Backup::for_directory(tempfile::tempdir().unwrap().path()));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` in PATH; scripts/test runs it"]
+fn a_destroyed_fleet_is_restored_from_s3() {
+    let directory = tempfile::tempdir().unwrap();
+    let identity = json!({
+        "name": "test", "actions": ["Admin", "Read", "List", "Write"],
+        "credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}],
+    });
+    fs::write(directory.path().join("s3.json"), json!({"identities": [identity]}).to_string())
+        .unwrap();
+    let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    let mut command = Command::new("weed");
+    command
+        .args("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false".split(' '));
+    command.args("-s3 -s3.config=s3.json -s3.port.iceberg=0 -s3.localSocket=s3.sock".split(' '));
+    command.args("-filer.localSocket=filer.sock -master.volumeSizeLimitMB=64".split(' '));
+    command.args(["-volume.max=32", "-volume.minFreeSpace=0"]);
+    for (name, pair) in ["s3", "filer", "master", "volume"].iter().zip(ports.chunks(2)) {
+        command
+            .args([format!("-{name}.port={}", pair[0]), format!("-{name}.port.grpc={}", pair[1])]);
+    }
+    let mut server =
+        Process(command.current_dir(&directory).stderr(Stdio::null()).spawn().unwrap());
+    let bucket_url = format!("http://127.0.0.1:{}/buckets/backups/", ports[2]);
+    let create_bucket = || create_http_client().post(&bucket_url).send();
+    wait_until_equal(|| create_bucket().is_ok_and(|it| it.status().is_success()), true);
+    wait_until_equal(|| TcpStream::connect(("127.0.0.1", ports[0])).is_ok(), true);
+    let variables = vec![
+        ("AWS_ENDPOINT", format!("http://127.0.0.1:{}", ports[0])),
+        ("AWS_ALLOW_HTTP", "true".to_owned()),
+        ("AWS_ACCESS_KEY_ID", "test-id".to_owned()),
+        ("AWS_SECRET_ACCESS_KEY", "test-secret".to_owned()),
+    ];
+    check_recovery(&Backup { location: "s3://backups/fleet".to_owned(), variables });
+    server.stop(Signal::KILL);
+}
+
+#[test]
+fn a_restored_node_takes_a_later_retraction_from_the_survivors() {
+    let mut cluster = TestCluster::start_with_pool();
+    let id = cluster.push_as_team("vision", 2.0, "");
+    let backup = Backup::for_directory(cluster.directory.path());
+    backup.create_from(&cluster);
+    cluster.run_json(&format!("retract chat {id} --wait fleet"));
+    cluster.process.stop(Signal::TERM);
+    let (directory, arguments) = (cluster.directory, "restore --data-dir data/node-0");
+    assert_command_fails(&mut backup.build_command(directory.path(), arguments), "not empty");
+    fs::remove_dir_all(directory.path().join("data/node-0")).unwrap();
+    backup.run_json(directory.path(), arguments);
+    let cluster = TestCluster::start_in(directory);
+    cluster.wait_for_contribution_count(0);
+}
+
+#[test]
+fn a_new_fleet_has_another_identity_and_refuses_the_original_key() {
+    let original = TestCluster::start_with_pool();
+    original.push_as_team("vision", 2.0, "");
+    let (root, directory) = (original.directory.path(), tempfile::tempdir().unwrap());
+    let backup = Backup::for_directory(root);
+    backup.create_from(&original);
+    let arguments =
+        "restore --data-dir data/node-0 --as-new-fleet --cluster-key-file data/cluster.key";
+    assert_command_fails(&mut backup.build_command(root, arguments), "a key of the original fleet");
+    fs::create_dir(directory.path().join("data")).unwrap();
+    let key_path = directory.path().join("data/cluster.key");
+    mergemesh_auth::ClusterKey::generate().write_file(&key_path).unwrap();
+    backup.run_json(directory.path(), arguments);
+    let mut copy = TestCluster::start_in(directory);
+    copy.wait_for_contribution_count(1);
+    copy.push_as_team("speech", 3.0, "");
+    assert_ne!(copy.run_json("status")["fleet_id"], original.run_json("status")["fleet_id"]);
+    let mut command = backup.build_command(copy.directory.path(), "create --data-dir data/node-0");
+    assert_command_fails(&mut command, "a backup of another fleet");
+    copy.process.stop(Signal::TERM);
+    fs::rename(copy.get_path("data/node-0"), original.get_path("solo")).unwrap();
+    let arguments = format!("{} --cluster-key-file data/cluster.key", crate::node::NODE_COMMAND);
+    assert_command_fails(&mut original.build_command(&arguments), "as in a test of a backup");
+    original.wait_for_contribution_count(1);
+}
+
+#[test]
+fn a_backup_deletes_retracted_payloads_detects_corruption_and_survives_a_failed_update() {
+    let mut cluster = TestCluster::start_with_pool();
+    let backup = Backup::for_directory(cluster.directory.path());
+    let root = &cluster.get_path("");
+    let id = cluster.push_as_team("vision", 2.0, "");
+    backup.create_from(&cluster);
+    let object_count = backup.list_objects().len();
+    cluster.run_json(&format!("retract chat {id} --wait fleet"));
+    let expected = backup.create_from(&cluster);
+    assert_eq!(backup.list_objects().len(), object_count - 1);
+
+    let objects = backup.list_objects();
+    let base_path = objects.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(base_path).unwrap();
+    bytes[100] ^= 1;
+    fs::write(base_path, bytes).unwrap();
+    assert_command_fails(
+        &mut backup.build_command(root, "restore --data-dir corrupt"),
+        "is corrupt",
+    );
+    assert!(!root.join("corrupt/records.log").exists());
+    let repaired = backup.run_json(root, "create --data-dir data/node-0 --verify-all");
+    assert_eq!(repaired["copied_bytes"], base_path.metadata().unwrap().len());
+
+    cluster.push_as_team("speech", 3.0, "");
+    cluster.process.stop(Signal::TERM);
+    fs::remove_dir_all(root.join("data/node-0/payloads")).unwrap();
+    fs::create_dir(root.join("data/node-0/payloads")).unwrap();
+    let arguments = "create --data-dir data/node-0 --retry-timeout 0s";
+    assert_command_fails(&mut backup.build_command(root, arguments), "lacks the payload");
+    let restored = backup.run_json(root, "restore --data-dir restored");
+    assert_eq!(restored["record_count"], expected["record_count"]);
+}
