@@ -108,10 +108,10 @@ fn check_recovery(backup: &Backup) {
     assert_eq!(read_fleet_state(&cluster), expected_state);
     cluster.run_json("pull large --output large-after.safetensors");
     assert!(fs::read(cluster.get_path("large-after.safetensors")).unwrap() == large_model);
-    for (id, status) in [(retracted_id.as_str(), "retracted"), (get_text(&replaced_id), "replaced")]
+    for (id, state) in [(retracted_id.as_str(), "retracted"), (get_text(&replaced_id), "replaced")]
     {
         let path = format!("/v1/pools/chat/contributions/{id}");
-        assert_eq!(cluster.get_json(1, &path)["status"], status);
+        assert_eq!(cluster.get_json(1, &path)["state"], state);
     }
     cluster.push_as_team("speech", 6.0, "");
     cluster.wait_for_contribution_count(3);

@@ -271,3 +271,16 @@ fn links_beyond_the_retention_size_are_rebased_away_and_new_ones_are_refused() {
     push_body(&run.cluster, 0, PUSH, run.encode_step(2, None));
     run.wait_for_files(&[(2, None)]);
 }
+
+#[test]
+fn a_backup_restores_a_whole_chain_after_every_disk_is_lost() {
+    let run = Run::start(3, &EXPIRING);
+    run.push_steps(3);
+    run.wait_for_files(&[(0, None), (1, Some(0)), (2, Some(1))]);
+    run.cluster.run_json("backup create backup --data-dir data/node-0");
+    let run = run.restart_cluster(|run| {
+        (0..NODE_COUNT).for_each(|index| run.wipe_node(index));
+        run.cluster.run_json("backup restore backup --data-dir data/node-0");
+    });
+    run.wait_for_step("chat", 2);
+}
