@@ -147,3 +147,21 @@ fn the_job_of_a_retraction_must_not_advance_another_slot() {
     assert_eq!(check_retraction_job(false, 1, &[]), None);
     assert_eq!(check_retraction_job(false, 1, &[1]), Some(Check::SlotOrder));
 }
+
+/// Team 0's slot had payload 1, serves payload 2, and has payload 3 ready.
+#[test]
+fn a_cut_may_add_an_earlier_contribution_of_a_deferred_slot_only_through_another_slot() {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
+    let (mut world, long_merge_time) = (World::new(scenario, None), Duration::from_secs(60));
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    (1..=2).for_each(|number| world.push_to_team_slot(pool_id, 0, number));
+    world.scenario.merge_time = long_merge_time;
+    for (team, number, is_valid) in [(0, 3, false), (1, 1, true)] {
+        world.push_to_team_slot(pool_id, team, number);
+        let job = world.create_partial_job(pool_id, &[1, 2]);
+        world.scenario.sharing = Some(Sharing::generate_from_seed(0, long_merge_time));
+        assert_eq!(world.check_slots(0, &job).is_ok(), is_valid);
+        world.scenario.sharing = None;
+    }
+}
