@@ -15,6 +15,10 @@ So the retraction waited for the merge of that contribution and of all that is t
 
 Tests: `the_job_of_a_retraction_defers_a_contribution_that_has_left_its_slot_earlier` and `..._that_is_only_staged_for_its_slot`.
 
+With the fix, 510003025 failed `SlotOrder`. A cut added a contribution through one slot, and deferred another slot that had had it two writes earlier. That is the version of a node to which the deferred write comes later.
+The oracle had the same broad tie. It now accepts the deferral if the slot had left that contribution before the last version. The lowest order that explains that version was no sufficient bound, since the slot had selected its served contribution twice. A contribution that no slot explains is still reported:
+`a_cut_may_add_an_earlier_contribution_of_a_deferred_slot_only_through_another_slot`.
+
 ## 91001289: a slot returns to a predecessor (oracle)
 
 The message was the same. A node had lost the served payload and the winner's, so the slot returned to an earlier contribution, as `docs/slots.md` prescribes.
@@ -38,6 +42,11 @@ Test: `a_new_node_of_wire_5_whose_clock_is_behind_replaces_a_member_once_it_outr
 The next job waited for them again, so that write took 5.6 s. A job without a cut has a set of its own anyway, so it now takes every ready write.
 
 Test: `a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue`, which had asserted the deferral.
+
+## Open: 1065 with `--ephemeral`
+
+`NoStarvation`, on `4402774f`. A node that always miscomputes ran three shared merges while a member had lost power. The first two took 2.1 s each, and the second failed, probably for lack of a second vote.
+The third started after a retry delay of 0.5 s, and had not ended 5.5 s after the write. No wrong model was reported.
 
 ## Open: 510003675
 

@@ -48,6 +48,8 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `1ab791be`, short merges | The same defect must fail with the same message |
 | `027c897e` | The product now refuses the old set-up. The same files are expected after a restart with that limit, and the refusal too |
 | `a37ad1f6` | A random seed has at most 64 stripes, so its delay is unchanged. Larger models only get slower |
+| `02c09bf9` | Only the set-up changed: the nodes now start with the other key, and the same exit is required |
+| `3153503a` | Without ephemeral nodes every rule is unchanged. Such a node is no replica, no stale contact that excuses a missed write, and no part of a quorum |
 | Promises 23 and 35 | The design requires both changes, and 35 gains a rule |
 | The exclusion in `NoStarvation` | It dates from `68ad6e05`, and is unchanged. It takes out only the duration of a job that a retraction has invalidated, which promise 32 forbids to publish |
 

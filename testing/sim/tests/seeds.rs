@@ -407,3 +407,10 @@ fn a_stopped_fleet_with_new_nodes_of_the_previous_release_starts_by_itself() {
     scenario.faults.retain(|fault| *fault != Fault::Termination);
     run_scenario(scenario, None).unwrap();
 }
+
+/// The README's known issues describe this.
+#[test]
+fn the_seed_of_a_miscomputing_node_with_a_failed_owner_still_fails() {
+    let violation = run_scenario(Scenario::generate_from_seed(1065).with_ephemeral_nodes(), None);
+    assert_eq!(violation.err().map(|violation| violation.check), Some(Check::NoStarvation));
+}
