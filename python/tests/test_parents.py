@@ -3,13 +3,14 @@
 import json
 import re
 import shutil
+import time
 from itertools import product
 from pathlib import Path
 
 import peft
 import pytest
 import torch
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 from transformers import AutoModelForCausalLM
 
 import mergemesh
@@ -478,3 +479,30 @@ def test_a_node_refuses_a_delta_that_contains_a_downloaded_version(admin, client
     assert f"contains version {pulled.set_digest}" in wait_until(push_continuation, bool)
     client.push("trimmed-parent", {"weight": 3 * updates[0] + updates[2]})
     client.push("trimmed-parent", {"weight": merged + updates[2]}, force=True)
+
+
+@pytest.mark.xfail(
+    strict=False,  # The push is accepted until the node has deleted the payload.
+    raises=mergemesh.InvalidInputError,
+    reason="the parent search cannot sample the team's retracted payload",
+)
+def test_accepts_the_next_checkpoint_after_a_retraction(admin, client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    torch.manual_seed(0)
+    pool = "retracted-run"
+    base = {name: torch.randn(256, 256) * 0.02 for name in ("own", "shared", "other")}
+    save_file(base, "base.safetensors")
+    admin.create_pool(pool, "base.safetensors", strategy="ties", density=0.5)
+    for name in "shared", "other":
+        admin.push(pool, {name: torch.randn(256, 256) * 4e-4}, wait="fleet")
+    drift = {name: torch.randn(256, 256) * 4e-4 for name in ("own", "shared")}
+
+    def push_checkpoint(step):
+        checkpoint = base | {name: base[name] + drift[name] * step for name in drift}
+        return client.push(pool, checkpoint, checkpoint=True, slot="run", wait="fleet")
+
+    contribution_id = push_checkpoint(20).contribution_id
+    client.pull(pool, "downloaded")
+    client.retract(pool, contribution_id, wait="fleet")
+    time.sleep(6)  # The node deletes the retracted payload in the background.
+    push_checkpoint(23)
