@@ -43,6 +43,15 @@ The next job waited for them again, so that write took 5.6 s. A job without a cu
 
 Test: `a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue`, which had asserted the deferral.
 
+## 820000576: the founding write was aborted (simulation)
+
+`NoStall`, on `12b29b7c`. The simulated client aborted the upload of the write that precedes the ephemeral nodes, and nobody repeated it. That upload is no longer aborted.
+
+## Open: 821000206 with `--sharing`
+
+`Convergence`, on `12b29b7c`, without a fault. Two groups formed around different seeds, and each took a first write, at 0.41 and 0.71 s. The second group's seed met the first group 4 ms before that commit, and adopted its fleet.
+The other four nodes founded their own. Promise 37 allows a second fleet only for a side that has never met the rest. Whether the entry node could have known is not diagnosed.
+
 ## Open: 1065 with `--ephemeral`
 
 `NoStarvation`, on `4402774f`. A node that always miscomputes ran three shared merges while a member had lost power. The first two took 2.1 s each, and the second failed, probably for lack of a second vote.

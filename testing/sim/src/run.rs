@@ -182,7 +182,7 @@ impl World {
             if self.list_persistent_nodes() != self.list_nodes() {
                 self.list_persistent_nodes().for_each(|node| self.start_process(node));
                 self.wait_until(Check::Convergence, CONVERGENCE_TIMEOUT, Self::check_readiness)?;
-                self.create_pool_everywhere("founding")?;
+                self.create_pool_everywhere(crate::upload::FOUNDING_POOL_NAME)?;
                 self.observe_disturbance();
             }
             for node in self.list_nodes() {

@@ -10,6 +10,8 @@ use rand::{RngExt, seq::SliceRandom};
 
 use crate::{clients::Attempt, disk::Name, world::World};
 
+/// The pool whose creation precedes the start of ephemeral nodes.
+pub(crate) const FOUNDING_POOL_NAME: &str = "founding";
 const CHUNKS_PER_BATCH: usize = 2;
 
 struct Upload {
@@ -56,6 +58,10 @@ impl World {
         } else {
             Duration::ZERO
         };
+        // A run cannot begin without its founding write, and no client repeats an aborted upload.
+        let is_founding = matches!(&attempt.request,
+            WriteRequest::CreatePool { name, .. } if name == FOUNDING_POOL_NAME);
+        let abort_at_count = abort_at_count.filter(|_| !is_founding);
         let batch_delay = duration / chunk_count.div_ceil(CHUNKS_PER_BATCH) as u32;
         self.receive_batch(Upload {
             attempt,

@@ -414,3 +414,15 @@ fn the_seed_of_a_miscomputing_node_with_a_failed_owner_still_fails() {
     let violation = run_scenario(Scenario::generate_from_seed(1065).with_ephemeral_nodes(), None);
     assert_eq!(violation.err().map(|violation| violation.check), Some(Check::NoStarvation));
 }
+
+/// The README's known issues describe this.
+#[test]
+fn the_seed_of_two_first_writes_in_a_starting_fleet_still_fails() {
+    let violation = run_scenario(generate_scenario(821_000_206, true), None);
+    assert_eq!(violation.err().map(|violation| violation.check), Some(Check::Convergence));
+}
+
+#[test]
+fn no_client_aborts_the_founding_write_of_a_fleet_with_ephemeral_nodes() {
+    run_scenario(Scenario::generate_from_seed(820_000_576), None).unwrap();
+}
