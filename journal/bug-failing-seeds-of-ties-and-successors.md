@@ -18,6 +18,7 @@ Tests: `the_job_of_a_retraction_defers_a_contribution_that_has_left_its_slot_ear
 With the fix, 510003025 failed `SlotOrder`. A cut added a contribution through one slot, and deferred another slot that had had it two writes earlier. That is the version of a node to which the deferred write comes later.
 The oracle had the same broad tie. It now accepts the deferral if the slot had left that contribution before the last version. The lowest order that explains that version was no sufficient bound, since the slot had selected its served contribution twice. A contribution that no slot explains is still reported:
 `a_cut_may_add_an_earlier_contribution_of_a_deferred_slot_only_through_another_slot`.
+821000409 with `--sharing` was the same with a removed contribution. That deferral is accepted only if the job keeps the slot's last value.
 
 ## 91001289: a slot returns to a predecessor (oracle)
 

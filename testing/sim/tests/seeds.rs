@@ -372,6 +372,7 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (811_000_163, true),
         (811_000_904, true),
         (811_001_280, true),
+        (821_000_409, true),
         (908_272_443, false),
         (908_277_212, false),
         (908_278_943, false),

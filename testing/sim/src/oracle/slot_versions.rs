@@ -455,16 +455,20 @@ impl<'a> JobCheck<'a> {
             return Err((Check::SlotOrder, "with a cut, but no merge is shared".to_owned()));
         }
         for slot in slots.iter_heads().map(|head| &head.content.slot) {
-            // A value from before the last version may enter the set through another slot.
+            // A value from before the last version may enter or leave the set through another slot.
             let max_order = self.histories.get(slot).map(|it| it.max_order).unwrap_or_default();
-            let is_added_elsewhere = |id: Hash| {
-                !self.previous_ids.contains(&id)
+            let keeps_value = slots
+                .list_values(slot)
+                .iter()
+                .any(|it| it.order == max_order && self.is_in_job(it));
+            let is_changed_elsewhere = |id: Hash| {
+                (keeps_value || !self.previous_ids.contains(&id))
                     && (slots.get_plain_weight(id).is_some() || slots.list_slots(&id).len() > 1)
             };
             let is_changed = |value: &SlotValue| {
                 value.selected_id.is_some_and(|id| {
                     changed_ids.contains(&id)
-                        && !(value.order < max_order && is_added_elsewhere(id))
+                        && !(value.order < max_order && is_changed_elsewhere(id))
                 })
             };
             let values = self.list_permitted_values(slot);
