@@ -101,7 +101,12 @@ fn create_range_response<S: Stream<Item = io::Result<BlobPart>> + Send + 'static
             // An error aborts the connection, so the client sees a truncated body.
             Body::from_stream(parts.inspect_err(move |error| {
                 let _permit = &permit;
-                tracing::error!(hash = %blob.hash, %error, "download aborted");
+                // The eviction of a model is no fault of the node.
+                if error.kind() == io::ErrorKind::StaleNetworkFileHandle {
+                    tracing::warn!(hash = %blob.hash, %error, "download aborted");
+                } else {
+                    tracing::error!(hash = %blob.hash, %error, "download aborted");
+                }
             }))
         };
         let headers = [(CONTENT_TYPE, "application/octet-stream"), (ACCEPT_RANGES, "bytes")];

@@ -67,6 +67,7 @@ struct OpenFile {
     source: Arc<dyn ChunkSource>,
     origin: Origin,
     is_corrupt: AtomicBool,
+    is_revoked: AtomicBool,
     segment_cache: Mutex<Weak<SegmentCache>>,
     /// Each clone keeps a full disk from taking the file of a model.
     eviction_guard: Arc<()>,
@@ -84,6 +85,7 @@ impl OpenBlob {
             source,
             origin,
             is_corrupt: AtomicBool::new(false),
+            is_revoked: AtomicBool::new(false),
             segment_cache: Mutex::default(),
             eviction_guard: Arc::default(),
         }))
@@ -144,6 +146,7 @@ impl OpenBlob {
     /// Gives up a model's file. The model then counts as corrupt, but no read starts a repair.
     pub(crate) fn revoke_model(&self) -> Option<&ModelFile> {
         let Origin::Model { file, .. } = &self.0.origin else { return None };
+        self.0.is_revoked.store(true, Ordering::Relaxed);
         self.0.is_corrupt.store(true, Ordering::Relaxed);
         Some(file)
     }
@@ -175,10 +178,17 @@ impl OpenBlob {
         cache
     }
 
-    /// Returns the part of chunk `index` that lies in `range`.
+    /// Returns the part of chunk `index` that lies in `range`. A failed read of a revoked model
+    /// has the kind [`io::ErrorKind::StaleNetworkFileHandle`].
     pub(crate) fn read_part(&self, index: u32, range: &Range<u64>) -> io::Result<Bytes> {
         let mut buffer = Vec::new();
-        self.0.source.read_chunk(index, &mut buffer)?;
+        self.0.source.read_chunk(index, &mut buffer).map_err(|error| {
+            if !self.0.is_revoked.load(Ordering::Relaxed) {
+                return error;
+            }
+            let message = "the model was evicted to free disk space or memory";
+            io::Error::new(io::ErrorKind::StaleNetworkFileHandle, message)
+        })?;
         let chunk = get_chunk_range(self.get_blob().size, index);
         let (start, end) = (range.start.max(chunk.start), range.end.min(chunk.end));
         Ok(Bytes::from(buffer).slice((start - chunk.start) as usize..(end - chunk.start) as usize))

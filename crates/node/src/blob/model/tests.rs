@@ -229,3 +229,14 @@ fn a_model_of_half_the_memory_fits_and_sums_get_the_rest() {
     assert!(memory.claim_memory(1 << 30).is_none());
     assert_eq!(memory.sums.get_limit(), 2 << 30);
 }
+
+#[test]
+fn a_read_of_a_revoked_model_reports_the_eviction() {
+    let pool = TestPool::new();
+    let model = pool.write_model(None, &pool.create_bytes(0, 50));
+    let blob = crate::OpenBlob::for_model(model, Hash::hash_bytes(b"pool"), Default::default());
+    assert!(blob.read_part(0, &(0..1)).is_ok());
+    assert!(blob.revoke_blocks());
+    let error = blob.read_part(0, &(0..1)).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StaleNetworkFileHandle, "{error}");
+}
