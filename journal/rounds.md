@@ -34,3 +34,9 @@ The simulation's workload has no fold. The order of records is tested in `crates
 An independent model-run test carried a round onto a repaired base, folded that fork, deleted it, and retracted a contribution in the pool that it was pushed to. Nothing reported the new round,
 since only the fold's direct source counted. Now the pools from which forks copied into that source count too. The fork itself keeps the contribution, as any fork does.
 A team that retracts in the original pool only to tidy it up therefore flags the fork's folds. I chose that over a silent harmful delta in a base.
+
+## Unmarked and repeated checkpoints
+
+The same test got four wrong models. Three were state dicts or unmarked directories of an earlier base, which the statistical check only catches one round late, and never after `--base`.
+A pool with another base than an ancestor's now refuses every checkpoint that has no mark and no `--parent`. The fourth repeated a folded checkpoint with `--parent`, which counted it twice;
+the first test of late checkpoints had asserted that. The planner now refuses a payload that the base contains. A run's later checkpoint, pushed as late after an earlier one was folded, still repeats that training.

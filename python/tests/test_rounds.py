@@ -102,8 +102,25 @@ def test_the_loss_falls_in_each_of_three_rounds(cluster):
         admin.push("round-3", "team-1-0", checkpoint=True, parent="base")
     earlier_ids = [entry.contribution_id for entry in admin.list_contributions("round-1")]
     for parent in ["round-1", "start-1", ancestors[2].set_digest[:12]]:
-        late = admin.push("round-3", "team-1-0", checkpoint=True, parent=parent)
-        assert late.contribution_id in earlier_ids
+        # Each parent gives the delta that is already folded.
+        with pytest.raises(mergemesh.ConflictError, match="|".join(earlier_ids)):
+            admin.push("round-3", "team-1-0", checkpoint=True, parent=parent)
+    train_model("start-1", shards[0][:8], "late")
+    admin.push("round-3", "late", checkpoint=True, parent="round-1")
+
+
+@pytest.mark.parametrize("options", [{"fold": True}, {"base": "newer.safetensors"}])
+def test_an_unmarked_checkpoint_needs_a_parent_after_a_change_of_the_base(cluster, options):
+    admin = create_client(cluster.nodes[0])
+    source = f"unmarked-{next(iter(options))}"
+    create_pool(admin, source)
+    push_checkpoint(admin, source, 4)
+    save_file(create_tensors(16), "newer.safetensors")
+    admin.fork_pool(source, f"{source}-2", wait="fleet", **options)
+    with pytest.raises(mergemesh.InvalidInputError, match="an ancestor of the pool has another"):
+        admin.push(f"{source}-2", create_tensors(1), checkpoint=True)
+    push_checkpoint(admin, f"{source}-2", 1, parent=source)
+    assert_model(cluster.nodes[1], f"{source}-2", 5 if "fold" in options else 21)
 
 
 def test_nodes_that_serve_the_version_fetch_no_base(tmp_path):

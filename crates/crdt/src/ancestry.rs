@@ -210,6 +210,15 @@ impl Pools {
         })
     }
 
+    /// Returns the id of a contribution with this payload that the base of `pool_id` contains.
+    pub fn find_folded_id(&self, pool_id: &Hash, payload_hash: Hash) -> Option<Hash> {
+        let revisions = (payload_hash, 0)..=(payload_hash, u32::MAX);
+        let mut origins = self.ancestries.list_base_origins(pool_id).into_iter();
+        let (_, revision) =
+            origins.find_map(|(.., it)| it.folded.range(revisions.clone()).next())?;
+        Some(derive_contribution_id(&payload_hash, *revision))
+    }
+
     /// Lists the records that decide [`Self::list_base_retractions`], the pool's own first.
     pub fn list_ancestry_records(&self, pool_id: &Hash) -> Vec<&Record> {
         let mut records = Vec::new();

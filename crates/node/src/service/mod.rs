@@ -64,9 +64,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::Pool(PoolError::FoldsRetracted { .. }) => ErrorCode::Retracted,
         WriteError::Pool(_) | WriteError::Slot(_) => ErrorCode::Conflict,
         WriteError::PayloadsGone(_) => ErrorCode::VersionGone,
-        WriteError::RecipeConflict { .. } | WriteError::WeightConflict { .. } => {
-            ErrorCode::Conflict
-        }
+        WriteError::RecipeConflict { .. }
+        | WriteError::WeightConflict { .. }
+        | WriteError::Folded { .. } => ErrorCode::Conflict,
         WriteError::FilesConflict => ErrorCode::Conflict,
         WriteError::Retracted { .. } => ErrorCode::Retracted,
         WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {

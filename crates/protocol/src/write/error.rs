@@ -57,6 +57,10 @@ pub enum WriteError {
     )]
     WeightConflict { contribution_id: Hash, weight: Weight },
     #[error(
+        "contribution {contribution_id} of an earlier round is folded into the pool's base, so the push would count it twice"
+    )]
+    Folded { contribution_id: Hash },
+    #[error(
         "contribution {contribution_id} was retracted; to push these bytes again, use --resubmit, or revision={open_revision} over HTTP"
     )]
     Retracted { contribution_id: Hash, open_revision: u32 },

@@ -36,6 +36,11 @@ impl PoolBases {
         !self.ancestors.is_empty()
     }
 
+    /// Returns whether an ancestor has another base, from which a checkpoint may have started.
+    pub(super) fn has_earlier_base(&self) -> bool {
+        self.ancestors.iter().any(|it| it.base_hash != self.base_hash)
+    }
+
     /// Iterates over the digests of the versions whose tensors are a base's, with that base's hash.
     fn iter_bases(&self) -> impl Iterator<Item = (Hash, Hash)> {
         let empty = self.ancestors.iter().map(|it| (compute_base_digest(it), it.base_hash));

@@ -246,6 +246,9 @@ impl<'a> Evidence<'a> {
                 "the pool's base is version {base_mark} of another pool, but the checkpoint's config lacks that {VERSION_KEY}, so its delta may cancel that version's contributions; push it to the pool of the model that it was trained from, or name an earlier round with --parent. If it started from this pool's base, pass --parent base"
             );
             bail!(ApiError::new(ErrorCode::InvalidPayload, message));
+        } else if mark.or(self.header_version).is_none() && self.bases.has_earlier_base() {
+            let message = "the input has no record of the version that its training started from, and an ancestor of the pool has another base, so its delta may undo the changes since; give --parent that ancestor's name or the digest of the start. If it started from this pool's base, pass --parent base";
+            bail!(ApiError::new(ErrorCode::InvalidPayload, message.to_owned()));
         }
         let marked_version = mark.or(self.header_version).filter(|it| *it != base_digest);
         if let Some(set_digest) =
