@@ -40,6 +40,16 @@ and all with the merger's debug log. The floor is 0.9 / 3.1 s. Each commit adds 
 
 Without `perf`, an earlier run of the code of `64031bfa` on that seed took 15.6 / 38.1 s, so the first column overstates the gain.
 
+## Where a burst's time goes
+
+A timeline of every node in one 2-minute run at `be4ae493` (seed 1593027764; 3.2 / 7.7 s against a limit of 3.5 / 6.5) separated the candidates below.
+
+- **TCP was my wrong guess.** There were 0.2% duplicate chunks and under 100 retransmissions in a burst. Reno instead of BBR took 2.8 / 7.8 s, in one run.
+- **Bursts are bound by bytes.** One had 93 MB of payloads and 90 MB of patches, which is 6.1 s of a link. The entry node's uplink was full. Adapters are sent at 1.42 times their entropy, and checkpoints at 1.1.
+- **Verification ends 0.4 to 1.8 s after an upload's last byte,** and waits as long for the core as it runs. A decoding node's stripes take 1.0 to 1.6 s instead of 0.5, and the whole cell waits for them.
+
+[The version's path](version-latency.md), [the kernels](kernel-limits.md) and [the runs on machines](training-load-on-machines.md) continue from here.
+
 ## What remains
 
 - **`commit` in a burst.** It is 0.5 s for an isolated checkpoint, and 2 to 6.6 s when three or more pushes overlap. Four pushes with 72 MB of entropy need 2.9 s of a link, and the last was acknowledged

@@ -109,6 +109,17 @@ def test_the_loss_falls_in_each_of_three_rounds(cluster):
     admin.push("round-3", "late", checkpoint=True, parent="round-1")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, known issues")
+def test_refuses_a_late_successor_of_a_folded_checkpoint(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "successor-0")
+    options = {"checkpoint": True, "slot": "run", "force": True, "wait": "node"}
+    admin.push("successor-0", create_tensors(4), parent="base", **options)
+    admin.fork_pool("successor-0", "successor-1", fold=True, wait="fleet")
+    with pytest.raises(mergemesh.ConflictError):
+        admin.push("successor-1", create_tensors(5), parent="successor-0", **options)
+
+
 @pytest.mark.parametrize("options", [{"fold": True}, {"base": "newer.safetensors"}])
 def test_an_unmarked_checkpoint_needs_a_parent_after_a_change_of_the_base(cluster, options):
     admin = create_client(cluster.nodes[0])
