@@ -48,7 +48,7 @@ A timeline of every node in one 2-minute run at `be4ae493` (seed 1593027764; 3.2
 - **Bursts are bound by bytes.** One had 93 MB of payloads and 90 MB of patches, which is 6.1 s of a link. The entry node's uplink was full. Adapters are sent at 1.42 times their entropy, and checkpoints at 1.1.
 - **Verification ends 0.4 to 1.8 s after an upload's last byte,** and waits as long for the core as it runs. A decoding node's stripes take 1.0 to 1.6 s instead of 0.5, and the whole cell waits for them.
 
-[The version's path](version-latency.md), [the kernels](kernel-limits.md) and [the runs on machines](training-load-on-machines.md) continue from here.
+[A second timeline](bursts-on-real-links.md), [the version's path](version-latency.md), [the kernels](kernel-limits.md) and [the runs on machines](training-load-on-machines.md) continue from here.
 
 ## What remains
 
