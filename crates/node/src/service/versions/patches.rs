@@ -58,8 +58,18 @@ impl Node {
         reference: PatchReference,
         target: &ResolvedVersion,
     ) -> Option<VersionDescription> {
-        let search = self.describe_digest(target.description.pool_id, reference.set_digest?);
-        let description = timeout(SEARCH_TIMEOUT, search).await.ok()?.ok()?;
+        let (pool_id, set_digest) = (target.description.pool_id, reference.set_digest?);
+        let entry = self.0.components.archive.cache.get_entry(pool_id, set_digest);
+        // No history has a set under another recipe, but its cache entry outlasts its model.
+        let description = match entry.map(|it| it.description).filter(|it| it.has_other_recipe) {
+            Some(cached) => {
+                VersionDescription { retracted: self.list_retracted(&cached).await, ..cached }
+            }
+            None => {
+                let search = self.describe_digest(pool_id, set_digest);
+                timeout(SEARCH_TIMEOUT, search).await.ok()?.ok()?
+            }
+        };
         let difference =
             description.contributions.compute_difference(&target.description.contributions);
         let is_recent = difference.added.len() + difference.removed.len() <= MAX_DIFFERENCE_COUNT;
@@ -69,11 +79,7 @@ impl Node {
     }
 
     /// Fetches no payload, since that would cost more than the download that it saves.
-    async fn derive_reference(
-        &self,
-        address: &PoolAddress,
-        description: &VersionDescription,
-    ) -> Option<ResolvedVersion> {
+    async fn derive_reference(&self, description: VersionDescription) -> Option<ResolvedVersion> {
         let entries = description.contributions.to_vec();
         let missing = self.map_in_batches(description.pool_id, &entries, |core, _, entry| {
             core.get_file(&entry.get_payload_id()).is_none().then_some(())
@@ -81,8 +87,8 @@ impl Node {
         if !missing.await.is_empty() {
             return None;
         }
-        let parameters = VersionParameters::for_digest(description.set_digest);
-        let version = self.resolve_version(address, &parameters, Access::New);
+        self.check_overdue_removals(description.pool_id, description.set_digest).ok()?;
+        let version = self.resolve_digest(description, Access::New);
         timeout(DERIVATION_TIMEOUT, version).await.ok()?.ok()
     }
 
@@ -158,7 +164,7 @@ impl Node {
                 .tasks
                 .spawn_task(self.clone().follow_publications(address.clone(), pool_id));
         }
-        let derived_reference = self.derive_reference(address, &description).await?;
+        let derived_reference = self.derive_reference(description).await?;
         find_chain(None, Some(derived_reference), false).await
     }
 }

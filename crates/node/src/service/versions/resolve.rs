@@ -247,7 +247,7 @@ impl Node {
         Ok(VersionDescription { model_hash, ..description })
     }
 
-    async fn resolve_digest(
+    pub(super) async fn resolve_digest(
         &self,
         mut description: VersionDescription,
         access: Access,
