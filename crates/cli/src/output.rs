@@ -76,7 +76,7 @@ pub fn print_warning(text: &str) {
     let _ = writeln!(io::stderr(), "warning: {}", escape_controls(text));
 }
 
-fn format_table(rows: &[Vec<String>]) -> Result<String> {
+pub fn format_table(rows: &[Vec<String>]) -> Result<String> {
     let mut table = TabWriter::new(Vec::new());
     for row in rows {
         let cells: Vec<_> = row.iter().map(|cell| escape_controls(cell)).collect();
@@ -96,7 +96,7 @@ fn classify_local_error(error: &anyhow::Error) -> &'static str {
 }
 
 /// Keeps text from a node or a file from controlling the terminal.
-fn escape_controls(text: &str) -> String {
+pub fn escape_controls(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         if character.is_control() {

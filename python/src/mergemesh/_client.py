@@ -1,6 +1,7 @@
+import logging
 import os
 import warnings
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
@@ -14,6 +15,7 @@ from mergemesh._results import (
     Activation,
     Annotations,
     AuditEntry,
+    Blame,
     Channel,
     Contribution,
     FleetStatus,
@@ -55,6 +57,8 @@ PolicyRule: TypeAlias = Literal[
 ]
 
 _AUDIT_PAGE_LIMIT = 1000
+
+_logger = logging.getLogger("mergemesh")
 
 
 def _join_teams(teams: str | Sequence[str] | None) -> str | None:
@@ -331,9 +335,14 @@ class Client:
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
         conflict_id: str | None = None,
+        update_channels: bool = False,
         message: str | None = None,
     ) -> Retraction:
-        """Remove a contribution. It returns once the retraction is durable on 3 nodes."""
+        """Remove a contribution. It returns once the retraction is durable on 3 nodes.
+
+        With `update_channels`, each channel that has it moves to the same version without it.
+        If a channel cannot move, `IncompleteError` names it, and those that have moved.
+        """
         result = self._run_command(
             "retract",
             pool,
@@ -342,6 +351,7 @@ class Client:
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
             conflict_id=conflict_id,
+            update_channels=update_channels,
             message=message,
         )
         return Retraction.from_json(result)
@@ -354,6 +364,7 @@ class Client:
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
         allow_unreachable: bool = False,
+        update_channels: bool = False,
         message: str | None = None,
     ) -> TeamResult:
         """Retract in one write every contribution that only `team` has pushed."""
@@ -361,6 +372,7 @@ class Client:
             "retract",
             pool,
             team=team,
+            update_channels=update_channels,
             wait=wait,
             wait_timeout=_format_seconds(wait_timeout_seconds),
             allow_unreachable=allow_unreachable,
@@ -475,13 +487,16 @@ class Client:
         excludes: str | None = None,
         with_: str | Sequence[str] = (),
         without: str | Sequence[str] = (),
+        weights: Mapping[str, float] | None = None,
         recipe: Mapping[str, str | float | bool] | None = None,
+        card: bool = False,
     ) -> PulledModel:
         """Download `version` (a set digest, a pin or a channel; default latest), and verify it.
 
         `output` is a file if it ends in `.safetensors`, and otherwise a model directory.
         An existing `lockfile` selects the version unless another argument does; else it is written.
         `with_` and `without` are contribution ids to add to the version and to remove from it.
+        `weights` maps contribution ids to other weights. `card` adds README.md to a directory.
         `recipe` derives the set under other parameters, such as `{"strategy": "average"}`.
         """
         result = self._run_command(
@@ -492,10 +507,45 @@ class Client:
             lockfile=None if lockfile is None else os.fspath(lockfile),
             includes=includes,
             excludes=excludes,
+            weight=[f"{id_}={float(weight)}" for id_, weight in (weights or {}).items()],
+            card=card,
             **{"with": _join_ids(with_), "without": _join_ids(without)},
             **{name: str(value).lower() for name, value in (recipe or {}).items()},
         )
         return _parse_pulled_model(result)
+
+    def blame(
+        self,
+        pool: str,
+        score: Callable[[Path], float],
+        *,
+        version: str | None = None,
+        by: Literal["contribution", "team"] = "contribution",
+        higher_is_better: bool = False,
+        work_directory: StrPath | None = None,
+    ) -> Blame:
+        """Rank the contributions or teams of `version` by the score of the model without each.
+
+        `score` gets a model directory, which it must not change and which is deleted afterwards.
+        Progress goes to the `mergemesh` logger, at the level INFO.
+        """
+        options = {
+            "version": version,
+            "by": by,
+            "higher_is_better": higher_is_better,
+            "work_directory": None if work_directory is None else os.fspath(work_directory),
+            "print_models": True,
+            # This command gets each score from `stream_command`.
+            "exec": 'read line && echo "$line"',
+        }
+        arguments = format_arguments("blame", [pool], options)
+        with closing(stream_command(arguments, self._environment, acknowledges=True)) as results:
+            result = next(results)
+            while "ranking" not in result:
+                value = float(score(Path(result["directory"])))
+                _logger.info("blame [%d/%d]: %s", result["index"] + 1, result["count"], value)
+                result = results.send(repr(value))
+        return Blame.from_json(result)
 
     def follow(
         self,
@@ -565,12 +615,14 @@ class Client:
         *,
         version: str | None = None,
         previous: bool = False,
+        without: str | Sequence[str] = (),
         expect: str | None = None,
         require: str | Sequence[str] = (),
         message: str | None = None,
     ) -> Promotion:
         """Move the channel `name` to `version` (default latest), or back to its `previous` one.
 
+        `without` are contribution ids to remove from `version`, by default from the channel's own.
         It raises `ConflictError` if `expect` is given and the channel has another version, and for
         `previous` without `expect` if the last move already went back. It also does unless the
         version's annotations meet `require`, such as `"loss<=3.4"`.
@@ -581,6 +633,7 @@ class Client:
             name,
             version=version,
             previous=previous,
+            without=_join_ids(without),
             expect=expect,
             require=_list_requirements(require),
             message=message,

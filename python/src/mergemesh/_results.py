@@ -146,13 +146,24 @@ class KeptVersion(_Result):
 
 
 @dataclass(frozen=True)
+class ChannelMove(_Result):
+    name: str
+    set_digest: str
+    moved_from: str
+    removed: list[str]
+
+
+@dataclass(frozen=True)
 class _Removal(_Result):
     kept_in: list[KeptVersion]
+    moved_channels: list[ChannelMove] = field(default_factory=list, kw_only=True)
+    """What `update_channels` has moved."""
 
     @classmethod
     def from_json(cls, values: Mapping[str, Any]) -> Self:
         versions = [KeptVersion.from_json(entry) for entry in values["kept_in"]]
-        return super().from_json({**values, "kept_in": versions})
+        moves = [ChannelMove.from_json(entry) for entry in values.get("moved_channels", [])]
+        return super().from_json({**values, "moved_channels": moves, "kept_in": versions})
 
 
 @dataclass(frozen=True)
@@ -329,8 +340,37 @@ class Promotion(_Result):
     sequence: int
     moved_from: str | None
     """The set digest that the channel had before."""
+    removed: list[str]
+    """The contributions of `without` that the version had."""
     replicas: list[str]
     replica_regions: list[str]
+
+
+@dataclass(frozen=True)
+class BlameEntry(_Result):
+    """A variant without some contributions. A score that is not finite is `None`."""
+
+    teams: list[str]
+    contribution_ids: list[str]
+    label: str
+    set_digest: str
+    score: float | None
+    improvement: float | None
+    """Positive if the model is better without these contributions."""
+
+
+@dataclass(frozen=True)
+class Blame(_Result):
+    set_digest: str
+    score: float | None
+    ranking: list[BlameEntry]
+    """The most harmful first."""
+    transferred_size: int
+
+    @classmethod
+    def from_json(cls, values: Mapping[str, Any]) -> Self:
+        ranking = [BlameEntry.from_json(entry) for entry in values["ranking"]]
+        return super().from_json({**values, "ranking": ranking})
 
 
 @dataclass(frozen=True)

@@ -2,28 +2,32 @@
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_api::{ChannelEntry, ErrorCode};
+use mergemesh_api::{ApiError, ChannelEntry, ErrorCode, IdList, VersionParameters};
 use mergemesh_client::{Client, PromotionConditions};
 use mergemesh_types::{Hash, Requirement};
 use serde_json::json;
 
 use super::{
     prefix::{resolve_generation, resolve_pool},
+    variant::{derive_without, resolve_ids},
     versions::{create_table, format_time, resolve_digest, select_source_name},
 };
-use crate::output::{Output, format_fields, join_values};
+use crate::output::{Output, format_fields, join_values, print_warning};
 
 #[derive(Args)]
 pub struct PromoteArguments {
     pool: String,
     /// The channel, which the first promotion creates
     name: String,
-    /// A set digest, a unique prefix of one, a pin or a channel [default: latest]
+    /// A set digest, a unique prefix of one, a pin or a channel [default: latest, or with --without the channel's]
     #[arg(long, value_name = "VERSION")]
     version: Option<String>,
     /// Move the channel back to its previous version
     #[arg(long, conflicts_with = "version")]
     previous: bool,
+    /// Remove these contributions from the version, without a download
+    #[arg(long, value_name = "ID", value_delimiter = ',', conflicts_with = "previous")]
+    without: Vec<String>,
     /// Fail unless the channel has this version
     #[arg(long, value_name = "VERSION")]
     expect: Option<String>,
@@ -37,11 +41,38 @@ pub async fn promote_version(
     arguments: PromoteArguments,
     output: Output,
 ) -> Result<()> {
-    let PromoteArguments { pool, name, version, previous, expect, require } = arguments;
+    let PromoteArguments { pool, name, version, previous, without, expect, require } = arguments;
     let pool = resolve_generation(client, &pool).await?;
     let observed = client.find_channel(&pool, &name).await?;
     let (mut set_digest, mut slots_from, mut expected_digest) = (None, None, None);
-    if !previous {
+    let mut removed = Vec::new();
+    if !without.is_empty() {
+        let (origin_digest, source_name) = match (version, &observed) {
+            (None, Some(channel)) => (channel.set_digest, Some(name.clone())),
+            (None, None) => {
+                let message = format!("pool {pool} has no channel {name}; --version creates it");
+                return Err(ApiError::new(ErrorCode::VersionNotFound, message).into());
+            }
+            (version, _) => {
+                let digest = resolve_digest(client, &pool, version.clone()).await?;
+                (digest, select_source_name(version, digest))
+            }
+        };
+        let origin =
+            client.get_manifest(&pool, &VersionParameters::for_digest(origin_digest)).await?;
+        let origin_ids = origin.list_ids();
+        for id in IdList::get_ids(&resolve_ids(client, &pool, &without).await?) {
+            // A repeated command must succeed, since it confirms an unknown outcome.
+            match origin_ids.contains(id) {
+                true => removed.push(*id),
+                false => print_warning(&format!("version {origin_digest} lacks contribution {id}")),
+            }
+        }
+        (set_digest, slots_from) = match &removed[..] {
+            [] => (Some(origin_digest), source_name),
+            ids => (Some(derive_without(client, &pool, &origin, source_name, ids).await?), None),
+        };
+    } else if !previous {
         let digest = resolve_digest(client, &pool, version.clone()).await?;
         // The digest that confirms a move of `--previous` must not change that move's slots.
         let is_confirmation = version == Some(digest.to_string())
@@ -75,7 +106,9 @@ pub async fn promote_version(
         "regions" => join_values(&promoted.replica_regions, " "),
     );
     rows.extend(replaced.iter().flat_map(|digest| format_fields!("moved from" => digest)));
+    rows.extend(removed.iter().flat_map(|id| format_fields!("removed" => id)));
     let mut value = json!(promoted);
+    value["removed"] = json!(removed);
     value["moved_from"] = json!(replaced);
     output.print_result(&value, rows)
 }

@@ -18,6 +18,7 @@ use serde_json::json;
 use strum::VariantNames;
 
 use super::{
+    channel_updates::{Retraction, finish_retraction},
     prefix::{resolve_contribution, resolve_generation, resolve_pool},
     slots::{format_outcome, select_condition},
     teams::{format_kept_versions, format_other_pools},
@@ -167,12 +168,18 @@ pub async fn retract_contribution(
     pool: &str,
     id: &str,
     conflict_id: Option<Hash>,
+    updates_channels: bool,
     wait: WaitArguments,
     output: Output,
 ) -> Result<()> {
     let pool = resolve_generation(client, pool).await?;
     let contribution_id = resolve_contribution(client, &pool, id).await?;
-    let retracted = client.retract_contribution(&pool, &contribution_id, conflict_id).await?;
+    let mut retracted = client.retract_contribution(&pool, &contribution_id, conflict_id).await?;
+    let mut updates = None;
+    if updates_channels {
+        let retraction = Retraction { ids: &[contribution_id], team: None };
+        updates = Some(retraction.update_channels(client, &pool, &mut retracted.kept_in).await);
+    }
     let mut rows = format_fields!("retracted" => retracted.contribution_id);
     if let Some(id) = retracted.conflict_id {
         let text = format!("a concurrent push keeps the payload; --conflict-id {id} deletes it");
@@ -182,7 +189,7 @@ pub async fn retract_contribution(
     rows.extend(format_kept_versions(&retracted.kept_in));
     rows.extend(format_fields!("replicas" => join_values(&retracted.replicas, " "), "regions" => join_values(&retracted.replica_regions, " ")));
     let write = WaitParameters { excludes: Some(contribution_id), ..Default::default() };
-    wait.finish_write(client, &pool, write, (retracted, rows), output).await
+    finish_retraction(client, &pool, updates, (wait, write), (retracted, rows), output).await
 }
 
 pub const CONTRIBUTION_HEADER: [&str; 10] =

@@ -9,7 +9,9 @@ pub fn select_freshness(command: &ClientCommand) -> Freshness {
     use ClientCommand::*;
     match command {
         Pull(_) | FollowTensors(_) | Watch { .. } | Status { .. } => Freshness::Local,
-        Version(VersionCommand::Log { annotated: true, .. }) | Audit(_) => Freshness::Preferred,
+        Version(VersionCommand::Log { annotated: true, .. }) | Audit(_) | Blame(_) => {
+            Freshness::Preferred
+        }
         Version(VersionCommand::Log { .. } | VersionCommand::Diff { .. }) => Freshness::Local,
         Pool(PoolCommand::List { .. } | PoolCommand::Show { .. })
         | Version(VersionCommand::Pins { .. })

@@ -5,6 +5,8 @@ mod annotations;
 mod audit;
 mod base_checksum;
 mod base_copy;
+mod blame;
+mod channel_updates;
 mod channels;
 mod contributions;
 mod fleet;
@@ -24,6 +26,7 @@ mod slots;
 mod start_model;
 mod teams;
 mod upload;
+mod variant;
 pub mod version_mark;
 mod versions;
 mod wait;
@@ -80,6 +83,9 @@ pub enum ClientCommand {
         /// Also delete the payload of the concurrent pushes for which an earlier `retract` printed this id
         #[arg(long, value_name = "ID", conflicts_with = "team")]
         conflict_id: Option<mergemesh_types::Hash>,
+        /// Also move each channel that has it to the same version without it
+        #[arg(long)]
+        update_channels: bool,
         #[command(flatten)]
         wait: wait::WaitArguments,
     },
@@ -87,6 +93,8 @@ pub enum ClientCommand {
     Slot(slots::SlotCommand),
     /// Download and verify a pool's merged model
     Pull(pull::PullArguments),
+    /// Rank a version's contributions or teams by the score of the model without each
+    Blame(blame::BlameArguments),
     /// Keep the tensors of the parent process at latest or at a channel
     #[command(hide = true)]
     FollowTensors(pull::tensors::TensorArguments),
@@ -139,17 +147,39 @@ pub async fn run_command(
         ClientCommand::FetchStart(arguments) => {
             start_model::fetch_start(client, arguments, output).await
         }
-        ClientCommand::Retract { pool, target, conflict_id, wait } => match target.into() {
-            Target::Contribution(id) => {
-                contributions::retract_contribution(client, &pool, &id, conflict_id, wait, output)
+        ClientCommand::Retract { pool, target, conflict_id, update_channels, wait } => {
+            match target.into() {
+                Target::Contribution(id) => {
+                    contributions::retract_contribution(
+                        client,
+                        &pool,
+                        &id,
+                        conflict_id,
+                        update_channels,
+                        wait,
+                        output,
+                    )
                     .await
+                }
+                Target::Team(team) => {
+                    teams::write_team(
+                        client,
+                        &pool,
+                        &team,
+                        TeamAction::Retract,
+                        update_channels,
+                        wait,
+                        output,
+                    )
+                    .await
+                }
             }
-            Target::Team(team) => {
-                teams::write_team(client, &pool, &team, TeamAction::Retract, wait, output).await
-            }
-        },
+        }
         ClientCommand::Slot(command) => slots::run_command(client, command, output).await,
         ClientCommand::Pull(arguments) => pull::pull_model(client, arguments, output).await,
+        ClientCommand::Blame(arguments) => {
+            blame::rank_contributions(client, arguments, output).await
+        }
         ClientCommand::FollowTensors(arguments) => {
             pull::tensors::follow_tensors(client, arguments).await
         }

@@ -82,8 +82,16 @@ pub async fn run_command(client: &Client, command: SlotCommand, output: Output) 
             let id = match target.into() {
                 Target::Contribution(id) => id,
                 Target::Team(team) => {
-                    return write_team(client, &pool, &team, TeamAction::Deactivate, wait, output)
-                        .await;
+                    return write_team(
+                        client,
+                        &pool,
+                        &team,
+                        TeamAction::Deactivate,
+                        false,
+                        wait,
+                        output,
+                    )
+                    .await;
                 }
             };
             let pool = resolve_generation(client, &pool).await?;

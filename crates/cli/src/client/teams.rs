@@ -5,7 +5,11 @@ use clap::Args;
 use mergemesh_api::{KeptVersion, KeptVersionKind, TeamAction, WaitParameters};
 use mergemesh_client::Client;
 
-use super::{prefix::resolve_generation, wait::WaitArguments};
+use super::{
+    channel_updates::{Retraction, finish_retraction},
+    prefix::resolve_generation,
+    wait::WaitArguments,
+};
 use crate::output::{Output, format_fields, join_values};
 
 /// What `retract` and `deactivate` apply to.
@@ -56,11 +60,17 @@ pub async fn write_team(
     pool: &str,
     team: &str,
     action: TeamAction,
+    updates_channels: bool,
     wait: WaitArguments,
     output: Output,
 ) -> Result<()> {
     let pool = resolve_generation(client, pool).await?;
-    let response = client.write_team(&pool, team, action).await?;
+    let mut response = client.write_team(&pool, team, action).await?;
+    let mut updates = None;
+    if updates_channels {
+        let retraction = Retraction { ids: &response.contribution_ids, team: Some(team) };
+        updates = Some(retraction.update_channels(client, &pool, &mut response.kept_in).await);
+    }
     let mut rows =
         format_fields!("team" => team, "contributions" => response.contribution_ids.len());
     for id in &response.contribution_ids {
@@ -83,5 +93,5 @@ pub async fn write_team(
         "regions" => join_values(&response.replica_regions, " "),
     ));
     let condition = WaitParameters { write: response.write_id, ..Default::default() };
-    wait.finish_write(client, &pool, condition, (response, rows), output).await
+    finish_retraction(client, &pool, updates, (wait, condition), (response, rows), output).await
 }

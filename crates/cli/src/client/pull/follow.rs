@@ -66,10 +66,7 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let (log, has_output) =
         (ProgressLog::read_file(&target.model_path)?, target.find_model_path().exists());
     let pool = resolve_current_pool(client, &arguments.pool, &log, has_output).await?;
-    let create_pull = async || {
-        let (output_path, lockfile) = (arguments.output.clone(), arguments.lockfile.clone());
-        Pull::new(client, pool.address.clone(), output_path, lockfile).await
-    };
+    let create_pull = async || Pull::new(client, pool.address.clone(), &arguments).await;
     let pull = pool.repeat_request(is_transient, create_pull).await?;
     let has_output = pull.target.find_model_path().exists();
     let log = ProgressLog::open(&pull.target.model_path, has_output, pull.pool.to_string())?;

@@ -1,5 +1,6 @@
 //! `pull`.
 
+mod card;
 mod follow;
 mod follower;
 mod output_ids;
@@ -8,7 +9,7 @@ mod progress_log;
 pub(super) mod removals;
 pub(crate) mod stale_files;
 pub(super) mod tensors;
-mod update;
+pub(super) mod update;
 mod weights;
 
 use std::{
@@ -18,9 +19,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use mergemesh_api::{ConflictingFiles, IdList, PoolAddress, VersionParameters};
+use mergemesh_api::{ApiError, ConflictingFiles, ErrorCode, PoolAddress, VersionParameters};
 use mergemesh_client::{Client, DownloadedModel, ModelRequest, SelectedVersion};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, Hash, Weight};
 use serde_json::{Value, json};
 
 use self::update::PullOutput;
@@ -31,6 +32,7 @@ use super::{
     },
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_generation, resolve_version},
+    variant::{apply_weights, parse_weight_pair, resolve_ids},
 };
 use crate::{
     output::{Output, create_json_file, format_fields, stage_json_file},
@@ -62,26 +64,20 @@ pub struct PullArguments {
     /// Remove these contributions from the version
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without: Vec<String>,
+    /// Give a contribution of the version, or of --with, another weight. It may be repeated
+    #[arg(long, value_name = "ID=W", value_delimiter = ',', value_parser = parse_weight_pair)]
+    weight: Vec<(String, Weight)>,
+    /// Write README.md into the directory, with the digest, the recipe, the contributions and the scores
+    #[arg(long)]
+    card: bool,
     /// Keep the output at latest, or at the channel in --version, until interrupted
-    #[arg(long, conflicts_with_all = ["includes", "excludes", "with", "without", "RecipeArguments"])]
+    #[arg(long, conflicts_with_all = ["includes", "excludes", "with", "without", "weight", "RecipeArguments"])]
     follow: bool,
     /// Run this shell command after the first pull and after each update, and wait for it
     #[arg(long, value_name = "COMMAND", requires = "follow")]
     exec: Option<String>,
     #[command(flatten, next_help_heading = "Derive the same set under another recipe")]
     recipe: RecipeArguments,
-}
-
-async fn resolve_ids(
-    client: &Client,
-    pool: &PoolAddress,
-    texts: &[String],
-) -> Result<Option<IdList>> {
-    let mut ids = Vec::new();
-    for text in texts {
-        ids.push(resolve_contribution(client, pool, text).await?);
-    }
-    Ok(IdList::new(ids)?)
 }
 
 async fn select_version(
@@ -103,22 +99,30 @@ async fn select_version(
     let without = resolve_ids(client, pool, &arguments.without).await?;
     let recipe = arguments.recipe.clone().into();
     let variant = VersionParameters { with, without, recipe, ..Default::default() };
-    if variant.is_variant() {
+    if variant.is_variant() || !arguments.weight.is_empty() {
         // A retry then continues the same derivation, however often the version moves meanwhile.
-        let origin = client.get_manifest(pool, &parameters).await?.set_digest;
-        parameters = VersionParameters { version: Some(origin.to_string()), ..variant };
+        let origin = client.get_manifest(pool, &parameters).await?;
+        parameters = VersionParameters { version: Some(origin.set_digest.to_string()), ..variant };
+        if !arguments.weight.is_empty() {
+            parameters =
+                apply_weights(client, pool, &origin, parameters, &arguments.weight).await?;
+        }
     }
     Ok(parameters)
 }
 
 pub async fn pull_model(client: &Client, arguments: PullArguments, output: Output) -> Result<()> {
+    if arguments.card && !PullOutput::new(arguments.output.clone()).is_directory {
+        let message = format!("--card needs a directory as --output, got {:?}", arguments.output);
+        return Err(ApiError::new(ErrorCode::InvalidParameter, message).into());
+    }
     if arguments.follow {
         return follow::follow_version(client, arguments, output).await;
     }
     // After a failover, the name alone could select another pool for the remaining files.
     let pool = resolve_generation(client, &arguments.pool).await?;
     let mut version = select_version(client, &pool, &arguments).await?;
-    let mut pull = Pull::new(client, pool, arguments.output, arguments.lockfile).await?;
+    let mut pull = Pull::new(client, pool, &arguments).await?;
     pull.must_keep_lockfile = version == VersionParameters::default();
     let update_output = async {
         loop {
@@ -173,13 +177,10 @@ struct Pull<'a> {
 }
 
 impl<'a> Pull<'a> {
-    async fn new(
-        client: &'a Client,
-        pool: PoolAddress,
-        output_path: PathBuf,
-        lockfile: Option<PathBuf>,
-    ) -> Result<Self> {
-        let (target, mut conflicting_files) = (PullOutput::new(output_path), Vec::new());
+    async fn new(client: &'a Client, pool: PoolAddress, arguments: &PullArguments) -> Result<Self> {
+        let mut target = PullOutput::new(arguments.output.clone());
+        target.has_card = arguments.card;
+        let (lockfile, mut conflicting_files) = (arguments.lockfile.clone(), Vec::new());
         if let Some(path) = &lockfile {
             check_lockfile_path(path, &target.find_model_path())?;
         }
@@ -207,7 +208,8 @@ impl<'a> Pull<'a> {
         check: impl AsyncFnOnce(&DownloadedModel, Option<&SelectedVersion>) -> Result<()>,
     ) -> Result<DownloadedModel> {
         let no_ids = HashSet::new();
-        let old_ids = old_ids.or(self.lockfile.is_some().then_some(&no_ids));
+        let needs_manifest = self.lockfile.is_some() || self.target.has_card;
+        let old_ids = old_ids.or(needs_manifest.then_some(&no_ids));
         let request = ModelRequest { pool: &self.pool, parameters, old_ids, known_file };
         let mut staged_lockfile = None;
         let prepare_lockfile = async |model: &DownloadedModel,

@@ -15,6 +15,7 @@ use mergemesh_client::{
 use mergemesh_types::{BlobRef, Hash};
 
 use super::{
+    card::{CARD_NAME, create_card},
     stale_files::{Inventory, find_stale_files, read_inventory, update_inventory, write_inventory},
     weights::PulledWeights,
 };
@@ -31,6 +32,8 @@ pub struct PullOutput {
     pub model_path: PathBuf,
     /// Whether the output is a model directory, which also gets the pool's config files.
     pub is_directory: bool,
+    /// Whether the directory gets a model card. Each request must then have `old_ids`, for the manifest.
+    pub has_card: bool,
     weights: PulledWeights,
 }
 
@@ -77,6 +80,7 @@ impl PullOutput {
         Self {
             model_path: if is_directory { path.join(MODEL_FILE_NAME) } else { path },
             is_directory,
+            has_card: false,
             weights: PulledWeights::default(),
         }
     }
@@ -140,7 +144,9 @@ impl PullOutput {
             // A refusal should not wait for the download.
             request.known_file =
                 self.weights.verify_file(client, request.pool, directory, model_name).await?;
-            find_stale_files(directory, model_name, request.known_file.is_some(), &inventory)
+            let mut expected = inventory.clone();
+            expected.extend(self.has_card.then(|| (CARD_NAME.to_owned(), Hash::default())));
+            find_stale_files(directory, model_name, request.known_file.is_some(), &expected)
                 .await?;
         }
         let file_hashes = pool_files.iter().map(|file| (file.name.clone(), file.hash)).collect();
@@ -159,7 +165,13 @@ impl PullOutput {
         }
         let weights_path = file.as_ref().map_or(&*model_path, StagedFile::get_path);
         let marked_file = marked_config.map(|config| (CONFIG_NAME.to_owned(), config));
-        for (name, content) in read_module_files(weights_path)?.into_iter().chain(marked_file) {
+        let mut generated_files = Vec::from_iter(read_module_files(weights_path)?);
+        generated_files.extend(marked_file);
+        if let Some(version) = version.as_ref().filter(|_| self.has_card) {
+            let card = create_card(client, request.pool, &version.manifest).await?;
+            generated_files.push((CARD_NAME.to_owned(), card));
+        }
+        for (name, content) in generated_files {
             let (path, hash) = (directory.join(&name), Hash::hash_bytes(&content));
             if hash_file(&path).await.is_none_or(|file| file.hash != hash) {
                 let file = StagedFile::write(&path, &content);
@@ -178,6 +190,13 @@ impl PullOutput {
         } else {
             inventory.insert((model_name.to_owned(), model.model_hash));
             inventory = update_inventory(directory, inventory).await;
+            // A card must not describe other weights.
+            if file.is_some()
+                && let Some(card) = hash_file(&directory.join(CARD_NAME)).await
+                && inventory.remove(&(CARD_NAME.to_owned(), card.hash))
+            {
+                changes.push((CARD_NAME.into(), None));
+            }
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
         check(&model, version, file_hashes).await?;
