@@ -54,7 +54,9 @@ class RelayedCluster:
         run_command("keygen", f"--output={self.cluster_key_file}")
         flags = [f"--cluster-key-file={self.cluster_key_file}", "--team=admin", "--role=admin"]
         self.admin_token = run_command("token", "create", *flags)["token"]
-        subnet = f"127.{random.randrange(2, 255)}.{random.randrange(256)}"
+        # A `Trainer` seeds the global generator, which would then repeat a subnet in use.
+        generator = random.SystemRandom()
+        subnet = f"127.{generator.randrange(2, 255)}.{generator.randrange(256)}"
         self.relays = [Relay(f"{subnet}.{index + 1}") for index in range(node_count)]
         for relay in self.relays:
             threading.Thread(target=exit_stack.enter_context(relay).serve_forever).start()
