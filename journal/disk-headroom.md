@@ -25,4 +25,4 @@ thus made every node evict all six retained payloads. Such models now count as f
 so it now has room for both, and 14 pushes keep the downloads' excess at five models.
 
 **Limits.** The factor 4 is an estimate. A burst beyond the headroom, or many nodes on one file system, still reaches the eviction for a failed allocation, which therefore stays.
-The false "payload file is corrupt" has [its own entry](bug-false-full-disk-and-corruption.md).
+The false "payload file is corrupt" has [its own entry](bugs/false-full-disk-and-corruption.md).

@@ -6,7 +6,7 @@ The cluster key was a fleet's only identity, and a data directory had none. Two 
 `shared_key_fleets_merge_after_address_reuse`, where production dialed an address that staging had taken, and `directory_of_other_fleet_purges_pool`, where
 the disk of a backup test brought its purge into production although the keys differed.
 
-[An earlier analysis](bug-shared-key-fleets-merge-after-address-reuse.md) concluded that no rule can separate fleets. It assumed that every split must heal without an operator.
+[An earlier analysis](bugs/shared-key-fleets-merge-after-address-reuse.md) concluded that no rule can separate fleets. It assumed that every split must heal without an operator.
 With one exception, a region that is wiped, cut off and then written to, a rule exists.
 
 ## The directory
@@ -47,7 +47,7 @@ The connections of shared merges are no links. Each end accepts only a node id f
 - 2 of the first 100 seeds ended in two fleets. The fault `UnknownRecord` had written one record into an empty log, which no release can do. It now needs a log with a record.
 - One derived id was not enough. In seed 771000122, a fleet was partitioned while its nodes were still starting, and the two sides derived different ids. A first write now has
   3 ids. Sides that have hardly met still found two fleets, which the simulation's operator unites.
-- Two sides without a common record first had to know all 8 named members. [One new node on each side defeated that](bug-failing-seeds-of-upgrades-and-cold-starts.md).
+- Two sides without a common record first had to know all 8 named members. [One new node on each side defeated that](bugs/failing-seeds-of-upgrades-and-cold-starts.md).
 - The identity record's timestamp of 0 put it into `mergemesh_settled_root` at once. That root now omits it.
 
 ## Limits

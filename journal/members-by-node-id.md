@@ -10,7 +10,7 @@ fix listed a displaced member at an address that it had never had. One dead mach
 
 | Option | Result |
 |---|---|
-| One entry for each node id | Rejected: copies of a directory would displace each other, and one would [hide the other](bug-clone-hides-lagging-node.md) |
+| One entry for each node id | Rejected: copies of a directory would displace each other, and one would [hide the other](bugs/clone-hides-lagging-node.md) |
 | A record for each join | Rejected: the previous release cannot store it, and a join would need 3 replicas |
 | Entries by node id and address, none of which displaces another (chosen) | Majorities count node ids, and waits cover every entry |
 

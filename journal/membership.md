@@ -99,7 +99,7 @@ median node sends per second, in the second half of the partition:
 
 The chosen delay allows about one repeated mark a second in the whole fleet. At 1,000 nodes the second half contains no
 expiry of it, so the long-run rate is nearer that of 300 nodes. The first half, with the first two marks of each member,
-costs 21 messages and 6.4 KB a second there. If such a member dies, [the nodes that it had dialed mark it](bug-dead-member-stays-listed.md).
+costs 21 messages and 6.4 KB a second there. If such a member dies, [the nodes that it had dialed mark it](bugs/dead-member-stays-listed.md).
 
 ## A mass join of 10,000 nodes
 

@@ -2,8 +2,8 @@
 
 ## Problem
 
-A node took "my neighbors have not supplied this in time" for "it is gone". It then [emptied a slot](bug-partition-during-transfer-empties-slot.md),
-[dropped a published contribution](bug-damaged-payload-dropped-in-partition.md) or [answered `version_gone`](bug-large-fleet-reports-retained-payloads-gone.md).
+A node took "my neighbors have not supplied this in time" for "it is gone". It then [emptied a slot](bugs/partition-during-transfer-empties-slot.md),
+[dropped a published contribution](bugs/damaged-payload-dropped-in-partition.md) or [answered `version_gone`](bugs/large-fleet-reports-retained-payloads-gone.md).
 
 ## The search
 
@@ -29,7 +29,7 @@ A node took "my neighbors have not supplied this in time" for "it is gone". It t
 | After `n` unavailable values, fetch the next `n * n` | Kept. The first predecessor is fetched alone, and 676 evicted ones take four searches |
 
 The publisher's existing holds keep the predecessor: `Hold::Publisher` during its transfer, and `Hold::Version` afterwards. A contribution that was deactivated after its
-replacement is skipped like a retracted one, [unless the node serves it](bug-kept-predecessor-empties-slot.md). Treating it as the slot's deactivation would remove the contribution before it.
+replacement is skipped like a retracted one, [unless the node serves it](bugs/kept-predecessor-empties-slot.md). Treating it as the slot's deactivation would remove the contribution before it.
 
 ## Tests
 
@@ -38,7 +38,7 @@ Its runs fail with `NoSlotGap` if an unavailable winner empties its slot, and th
 
 ## Costs
 
-- A node without 2 peers, or with a holder that does not deliver, publishes nothing new for a pool whose published payload it has lost, and [reports that](bug-paused-pool-without-alarm.md) after 30 s.
+- A node without 2 peers, or with a holder that does not deliver, publishes nothing new for a pool whose published payload it has lost, and [reports that](bugs/paused-pool-without-alarm.md) after 30 s.
 - A member that has just died delays `version_gone` and an omission until it is marked down. A write that waits 30 s for that is refused.
 - A search costs a message on every link, and one for a request is repeated about every 2 s while the request waits.
 - A slot can return to a contribution from before a retracted one, if a later winner is unavailable.

@@ -20,11 +20,11 @@ contributions, and the heads that have replaced its contribution. The pool's sta
 If the first version has waited, it requires what is live once the batch is there.
 
 A retraction still takes effect: a served version with a retracted contribution is withdrawn after 1 s of the wait. The batch may have been lost with its entry node, so the wait
-ends after 20 s, once the node has [every record of its peers](bug-rollback-without-late-add.md).
+ends after 20 s, once the node has [every record of its peers](bugs/rollback-without-late-add.md).
 
 ## Costs and limits
 
 - A retraction grows by 1 byte, and by 8 for each batch. Earlier releases' records name nothing, and are applied as before.
 - During a heal, a pool can go unserved from 1 s after such a retraction until its batch arrives.
 - A batch that is lost everywhere delays its pool by 20 s at every start.
-- A rollback's target may rely on every slot, so it has [prerequisites of its own kind](bug-rollback-without-earlier-record.md).
+- A rollback's target may rely on every slot, so it has [prerequisites of its own kind](bugs/rollback-without-earlier-record.md).

@@ -1,6 +1,6 @@
 # Publishing under a stream of retractions
 
-The deferral that this file describes has been removed; see [the bug](bug-new-version-after-acknowledged-retraction.md) that it caused.
+The deferral that this file describes has been removed; see [the bug](bugs/new-version-after-acknowledged-retraction.md) that it caused.
 
 ## Problem
 

@@ -55,7 +55,7 @@ On this CPU the dense loops were evidently not bound by memory, so touching 60 t
 
 ## Copies of the sums
 
-Every version with two additions [copied all sums](bug-late-retraction-undoes-burst.md) into new pages, in shared merges too. I found that by reading the
+Every version with two additions [copied all sums](bugs/late-retraction-undoes-burst.md) into new pages, in shared merges too. I found that by reading the
 node, since the benchmark makes no copy. It is 16 bytes an element of page faults and copying, which I estimate at two replacements, and it would have displaced the outputs.
 Now a burst is copied if it costs more than 4 dense deltas, where each 64 of an adapter's rank count as one more. A retraction that cancels a smaller one subtracts it again.
 

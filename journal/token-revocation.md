@@ -18,7 +18,7 @@ These were compared by reasoning, not by measurement.
 ## Details that needed a decision
 
 - A restarted node cannot tell whether its disk is old, so it may have lost a revocation. Until it has caught up,
-  [a token gets only what is public](bug-starting-node-accepts-revoked-token.md).
+  [a token gets only what is public](bugs/starting-node-accepts-revoked-token.md).
 - With `iat` in whole seconds, `token revoke --team` followed at once by `token create` either revokes the new
   token or spares one from the same second. `iat` has milliseconds.
 - The client chooses `issued_before`. If the node did, a retry would revoke the replacement token.

@@ -5,8 +5,8 @@
 Every node must hold an inactive contribution's payload. So a write that makes one inactive leases it, and a holder then has the record and evicts nothing.
 Two writes must get through without that lease: a rollback past a push whose payload is unreachable, and a team's deactivation with a lost payload.
 
-The first [left an inactive contribution without a payload](bug-partitioned-rollback-keeps-no-payload.md). Its fix covered only a replacement of the head that the
-rollback had observed, so [a move to another slot](bug-partitioned-rollback-of-moved-push-keeps-no-payload.md) escaped it. The second [was refused](bug-lost-payload-blocks-team-deactivation.md).
+The first [left an inactive contribution without a payload](bugs/partitioned-rollback-keeps-no-payload.md). Its fix covered only a replacement of the head that the
+rollback had observed, so [a move to another slot](bugs/partitioned-rollback-of-moved-push-keeps-no-payload.md) escaped it. The second [was refused](bugs/lost-payload-blocks-team-deactivation.md).
 
 ## The rule
 

@@ -1,7 +1,7 @@
 """A node that is cut off still refuses a pool without config files, if the directory has an earlier pull.
 
 Promise 24: a node "serves its last complete version". A pull from a node that is cut off fails only if "it would
-delete files of an earlier pull" (journal/bug-isolated-node-refuses-model-directory.md).
+delete files of an earlier pull" (journal/bugs/isolated-node-refuses-model-directory.md).
 Trigger: a pool without config files is pulled into a directory, and a delta is retracted. Node 0 of 3 publishes
 that, and is then cut off. The same pull is repeated there.
 Expected: the directory gets the model without the delta, as from the release 1060378. No file would be deleted.

@@ -2,7 +2,7 @@
 strace.
 
 Promise 56: a channel always resolves. Only "an overdue unpin or deletion makes the version `catching_up`"
-(journal/bug-failing-disk-serves-removed-pin.md).
+(journal/bugs/failing-disk-serves-removed-pin.md).
 Trigger: a delta is pushed and retracted, which every node stores. The fsyncs of node 3 then take 25 s, and the
 delta is pushed again with --resubmit. The channel and the pin never had that delta.
 Expected: node 3 serves the channel and the pin.

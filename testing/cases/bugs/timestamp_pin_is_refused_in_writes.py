@@ -1,7 +1,7 @@
 """A pin whose name is a timestamp cannot be the target of a rollback, a promotion or a fork.
 
 Promise: `VERSION` is `latest`, a pin, a channel or a digest (cli.md). "Dates and short Git hashes are ordinary
-names" (journal/bug-pin-shadows-prefix-of-other-node.md). The release accepts these commands.
+names" (journal/bugs/pin-shadows-prefix-of-other-node.md). The release accepts these commands.
 Trigger: `pin` accepts the name that `date +%Y%m%d%H%M` prints. No digest starts with it.
 Expected: the writes take the pin, or `pin` refuses the name.
 With the bug: each gives `conflict`, although the command that created the pin has not warned.

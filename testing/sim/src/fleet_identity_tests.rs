@@ -344,7 +344,7 @@ fn a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_every_
     world.unite_into_one_fleet(4);
 }
 
-/// An expected failure of promise 37. See journal/bug-simulated-operator-overlooks-fleets.md.
+/// An expected failure of promise 37. See journal/bugs/simulated-operator-overlooks-fleets.md.
 #[test]
 #[should_panic(expected = "the sides did not converge")]
 fn sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_nodes() {

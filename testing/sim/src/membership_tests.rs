@@ -193,7 +193,7 @@ fn the_peers_of_a_node_that_joined_behind_a_partition_differ_from_a_waiter_until
     assert_wait_fails(world, &[7]);
 }
 
-/// An expected failure; see journal/bug-unknown-node-escapes-wait.md.
+/// An expected failure; see journal/bugs/unknown-node-escapes-wait.md.
 #[test]
 #[should_panic(expected = "the wait succeeds without nodes [7]")]
 fn a_node_that_joined_behind_a_partition_fails_waits_after_its_peers_were_removed() {
@@ -225,7 +225,7 @@ fn waits_skip_a_stopped_minority_after_the_fleet_has_grown() {
     }
 }
 
-/// An expected failure; see journal/bug-unknown-node-escapes-wait.md.
+/// An expected failure; see journal/bugs/unknown-node-escapes-wait.md.
 #[test]
 #[should_panic(expected = "the wait succeeds without nodes [7]")]
 fn an_isolated_node_fails_waits_after_its_disk_snapshot_has_started_at_its_address() {

@@ -334,7 +334,7 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
     assert_eq!(Vec::from_iter(cases.into_iter().filter(is_unreported)), []);
 }
 
-/// `journal/bug-failing-seeds-of-*.md` have the causes. Any change of the protocol may alter a
+/// `journal/bugs/failing-seeds-of-*.md` have the causes. Any change of the protocol may alter a
 /// seed's schedule, so a seed that passes is no evidence of a fix.
 #[test]
 fn the_seeds_of_fixed_bugs_keep_every_promise() {
