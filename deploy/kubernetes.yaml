@@ -1,4 +1,4 @@
-# One region of a fleet. docs/deployment.md has the two secrets that it needs.
+# One region of a fleet. docs/operations/kubernetes.md has the two secrets that it needs.
 apiVersion: v1
 kind: Service
 metadata:
@@ -86,7 +86,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 2
-          # docs/capacity.md has the sizes for other models. These suit one of 4 GB.
+          # docs/reference/capacity.md has the sizes for other models. These suit one of 4 GB.
           resources:
             requests: {cpu: "8", memory: 32Gi}
             limits: {memory: 32Gi}

@@ -39,12 +39,12 @@ Times the entropy, for Gaussian steps after a first update 5 times as large, fro
 The aim of 1.15 is missed below 0.2 bits. About 15 bytes of each frame are sizes, the checksum, parameters and counts, although container 3 halves the checksum and stores sizes as varints. Longer frames would
 remove that, but a merge reads by tile. A fifth class would save 2% of the flags.
 
-Real weights do better than the generated ones that the coding was tuned on: [1.02 to 1.09](../docs/encodings.md#sizes), for the start of the embedding and three layers of SmolLM2-135M-Instruct.
+Real weights do better than the generated ones that the coding was tuned on: [1.02 to 1.09](../docs/internals/encodings.md#sizes), for the start of the embedding and three layers of SmolLM2-135M-Instruct.
 F32 checkpoints keep their byte planes: a step of 1e-5 takes 15.8 bits for an entropy of 14.9, and 18.8 against a base 8 steps' lengths away.
 
 ## Speed
 
-[The manual](../docs/encodings.md#the-time-of-a-chain) has the times, from an idle AMD EPYC with AVX2. Runs of one build differed by up to 45%. AVX-512 was tested, but not timed on an idle machine.
+[The manual](../docs/internals/encodings.md#the-time-of-a-chain) has the times, from an idle AMD EPYC with AVX2. Runs of one build differed by up to 45%. AVX-512 was tested, but not timed on an idle machine.
 
 | Nanoseconds for each element of a link, as the median of 3 runs | Steps of 1e-6 | 1e-5 | 9e-5 |
 |---|---|---|---|

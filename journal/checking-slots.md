@@ -33,4 +33,4 @@ The last also applies to pulls of pins, whose scenarios pull during no such faul
 - Under frequent faults few pairs of writes are ordered, since a link counts only after 10 s without one. The scripted scenarios cover that.
 - A write with an unknown outcome stays a possible explanation until a node has served it.
 - `push-beats-rollback` needs both writes to name one head. If one side pushes and then rolls back, its rollback beats a single push of
-  the other side, which becomes an inactive conflict. That follows from the order, and `docs/slots.md` states it.
+  the other side, which becomes an inactive conflict. That follows from the order, and `docs/reference/slots.md` states it.

@@ -1,6 +1,6 @@
 # Eviction and holds
 
-The design behind the files in `bugs/` that link here. docs/retention.md has the resulting behavior.
+The design behind the files in `bugs/` that link here. docs/reference/retention.md has the resulting behavior.
 
 - **Scope.** The holds of a blob decide what its file may evict (`EvictionScope`). An offer and a read reach only what can be computed again.
   A lease, a record, a publisher and a pin reach retained payloads. Nothing reaches a payload that a read manifest has.

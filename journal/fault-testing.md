@@ -224,7 +224,7 @@ oracle did before the second review. A model that did not write the change revie
 
 ### Promises without a check
 
-The reviewer listed the promises from the user documentation before it read `docs/promises.md`. No run on real processes covered these:
+The reviewer listed the promises from the user documentation before it read `docs/internals/promises.md`. No run on real processes covered these:
 
 | Promise | New scenario |
 |---|---|

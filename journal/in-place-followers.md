@@ -33,7 +33,7 @@ The rules for failover and removals are in `pull/follower.rs`, for files and ten
 
 ## The result
 
-[The measurements](../docs/serving.md#a-loaded-torch-model) meet the goals for the pause and the memory. The delay was over 1 s for one of 12 pushes, and for both failovers. It includes
+[The measurements](../docs/reference/following.md#a-loaded-torch-model) meet the goals for the pause and the memory. The delay was over 1 s for one of 12 pushes, and for both failovers. It includes
 the running request, the node's encoding and both passes, and was not profiled. The pause writes 6.4 GB of model a second. The window's size and the thread count were not tuned.
 
 ## Files

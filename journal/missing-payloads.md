@@ -7,7 +7,7 @@ A node took "my neighbors have not supplied this in time" for "it is gone". It t
 
 ## The search
 
-[docs/distribution.md](../docs/distribution.md#searching-for-holders) has the rule. It is one question over the existing fleet-wide query, which the state machines answer.
+[docs/internals/distribution.md](../docs/internals/distribution.md#searching-for-holders) has the rule. It is one question over the existing fleet-wide query, which the state machines answer.
 
 | Option | Why not |
 |---|---|

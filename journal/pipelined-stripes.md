@@ -27,7 +27,7 @@ of 16 members sends exactly 4 stripes. A fifth would add 0.18 s on a link of 30 
 with 7 stripes of 8, which an exchange now repairs.
 
 The link is now the roofline: 22 MB each way take 0.73 s. Patches are 1.05 times their entropy given the exponent ([patches.md](patches.md)). The bitmap coding of
-[container 3](../docs/encodings.md) might save up to a tenth, but needs a new patch format, and was not tried.
+[container 3](../docs/internals/encodings.md) might save up to a tenth, but needs a new patch format, and was not tried.
 
 ## Sharing the links
 

@@ -260,7 +260,7 @@ merges take 40 s. The longest times include the wait for a lost payload.
 | `--seeds 2000 --threads 8` | `4c70dbc` | 250,712 | 176,663 | 1 / 28 / 49 s | 131 s, dev profile |
 | `--scale 1000 --seeds 2` | `46900f8` | 222 | | 2 / 2 / 2 s | 152 s of CPU |
 
-Of 98,756 refusals, 242 came more than 5 s after the request, within [the limits of promise 6](../docs/promises.md). 1,000
+Of 98,756 refusals, 242 came more than 5 s after the request, within [the limits of promise 6](../docs/internals/promises.md). 1,000
 nodes joined through one seed in at most 3 s.
 
 On `46900f8`, each fuzz target ran for 300 s on one core without a finding: 22,921,526 executions of `decode`, 1,939,419 of `ingest`

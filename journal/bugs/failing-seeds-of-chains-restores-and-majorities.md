@@ -45,7 +45,7 @@ Test: `a_flood_on_a_link_of_wire_5_omits_a_member_that_another_outranks_at_its_a
 
 Clones and wiped disks had left 5 of 10 node ids, so the nodes were right to wait. A new node had replaced a member whose clone was down at another address. That member therefore stays in the directory.
 The operator modelled only the majority of the remembered members, in which a new node stands for the one at its address. It now also models the majority of the whole directory, as
-[the catch-up](../../docs/gossip.md#catch-up) requires, from the disks alone.
+[the catch-up](../../docs/internals/gossip.md#catch-up) requires, from the disks alone.
 
 Test: `a_new_node_stands_for_no_member_that_is_down_at_another_address`, which also checks that no start is declared without the clone.
 

@@ -22,7 +22,7 @@ The oracle had the same broad tie. It now accepts the deferral if the slot had l
 
 ## 91001289: a slot returns to a predecessor (oracle)
 
-The message was the same. A node had lost the served payload and the winner's, so the slot returned to an earlier contribution, as `docs/slots.md` prescribes.
+The message was the same. A node had lost the served payload and the winner's, so the slot returned to an earlier contribution, as `docs/reference/slots.md` prescribes.
 The oracle tied only the values from the last version on. It now adds the one earlier value that the job shows in a tied slot, unless the slot is emptied or its winner is retracted.
 Whether the slot may return to that value is checked as before. Tying all earlier values would have hidden the product's bug above.
 

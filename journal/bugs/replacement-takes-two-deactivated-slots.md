@@ -5,4 +5,4 @@
 - **Cause:** `--replaces` takes every slot of a target that is inactive in all, and inherited the first one's weight.
 - **Fix:** If those weights differ, a push without `--weight` gives `conflict` and asks for `--slot`, since only clocks order the writes of different slots.
 - **Test:** `a_replacement_inherits_no_weight_from_deactivated_slots_that_differ` in `write/plan/slots/tests.rs`, and the script of this name.
-- **Cost:** That refusal. With equal weights or `--weight`, a replacement still takes both slots, as docs/slots.md says.
+- **Cost:** That refusal. With equal weights or `--weight`, a replacement still takes both slots, as docs/reference/slots.md says.

@@ -1,4 +1,4 @@
-"""`mergemesh merge` agrees with mergekit within f32 rounding. docs/merge-engine.md has commands."""
+"""`mergemesh merge` agrees with mergekit within f32 rounding. docs/internals/merge-engine.md has commands."""
 
 import os
 import subprocess

@@ -82,7 +82,7 @@ def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
     # This needs HTTPS, so the system tests `keys` read it.
     assert 'register_with_unit("certificate_expiry_timestamp"' in source
     names.add("mergemesh_certificate_expiry_timestamp_seconds")
-    for path in ["deploy/alerts.yml", "docs/operations.md"]:
+    for path in ["deploy/alerts.yml", "docs/reference/fleet.md"]:
         text = (REPOSITORY_ROOT / path).read_text()
         mentioned = set(re.findall(r"mergemesh_\w+", text))
         assert mentioned
@@ -116,7 +116,7 @@ def test_log_names_the_token_of_each_push(monitored_cluster):
 def test_openapi_document_is_valid_and_lists_the_documented_requests(monitored_cluster):
     document = monitored_cluster.nodes[0].http.get("/openapi.json").json()
     validate(document)
-    manual = (REPOSITORY_ROOT / "docs/http-api.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/reference/http-api.md").read_text()
     requests = re.findall(r"`(GET|HEAD|PUT|POST|DELETE) (/[^`?]*)", manual)
     assert len(requests) > 20
     for method, path in requests:

@@ -65,7 +65,7 @@ def test_reference_reproduces_example_of_specification(parameters, spec_version,
         Contribution({"w": create_tensor("F32", [-1, 0.75, 0.125, 0.5])}, weight=2),
     ]
     model = merge_model(parameters.create_recipe(base), base, contributions)
-    specification = (REPOSITORY_ROOT / "docs/merge-spec.md").read_text(encoding="utf-8")
+    specification = (REPOSITORY_ROOT / "docs/reference/merge-spec.md").read_text(encoding="utf-8")
     assert f"`{model.set_digest.hex()}` `{model.model_hash.hex()}`" in specification
 
 

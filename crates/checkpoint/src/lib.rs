@@ -1,5 +1,5 @@
 //! Converts what teams bring (model directories, shards, fine-tuned checkpoints and LoRA adapters)
-//! into payloads. `docs/checkpoints.md` states the rules and the arithmetic.
+//! into payloads. `docs/reference/checkpoints.md` states the rules and the arithmetic.
 //!
 //! [`Source`] finds an input's files. [`Conversion`] maps its tensors to the base's and gives the
 //! [`Delta`], whose bytes depend only on the tensors of the input and of the base.

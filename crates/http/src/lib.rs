@@ -1,5 +1,5 @@
 //! The HTTP API of a node: authentication, parameters, caching headers and resource limits.
-//! `docs/http-api.md` describes the requests.
+//! `docs/reference/http-api.md` describes the requests.
 
 mod activity;
 mod admission;

@@ -1,5 +1,5 @@
 //! Layer 2: the model as a pure function of a recipe and a set of contributions.
-//! `docs/merge-spec.md` defines every byte.
+//! `docs/reference/merge-spec.md` defines every byte.
 //!
 //! [`Engine`] merges stored payloads incrementally, [`merge_files`] and [`merge_locked_files`] run
 //! it once on files, and [`mod@reference`] is the test oracle.

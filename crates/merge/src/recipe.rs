@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Density, MaskMode, RecipeError, Rounding, Strategy, TieGroups};
 
-/// The default version of `docs/merge-spec.md`.
+/// The default version of `docs/reference/merge-spec.md`.
 pub const SPEC_VERSION: u32 = 2;
 /// The newest version, and the default for a base with a constant shared bias.
 pub(crate) const SHARED_BIAS_VERSION: u32 = 3;

@@ -1,4 +1,4 @@
-//! A node's data directory. `docs/disk-format.md` describes the files.
+//! A node's data directory. `docs/internals/disk-format.md` describes the files.
 //!
 //! All calls block. Everything that is read is verified against a hash, and nothing is reported as
 //! durable before its file and its directory entry are fsynced.

@@ -1,4 +1,4 @@
-"""The client refuses an adapter whose base_model_name_or_path has other weights than the base (docs/checkpoints.md).
+"""The client refuses an adapter whose base_model_name_or_path has other weights than the base (docs/reference/checkpoints.md).
 
 Trigger: a team gets the base with `pull`, fine-tunes it, and pushes that checkpoint to a slot. It then trains a LoRA
 adapter on the checkpoint, and pushes the adapter to the slot. The control starts from the base's original directory.

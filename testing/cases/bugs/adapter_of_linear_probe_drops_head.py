@@ -1,4 +1,4 @@
-"""push refuses an adapter whose base_model_name_or_path has other weights than the base or a version (docs/checkpoints.md).
+"""push refuses an adapter whose base_model_name_or_path has other weights than the base or a version (docs/reference/checkpoints.md).
 
 Trigger: the pool's base is an image classifier with a zero head. A team trains only that head, and saves probe/.
 It then trains LoRA factors on probe/, and pushes the adapter's directory.

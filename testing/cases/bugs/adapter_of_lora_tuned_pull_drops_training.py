@@ -1,4 +1,4 @@
-"""push refuses an adapter whose base_model_name_or_path has other weights than the base or a version (docs/checkpoints.md).
+"""push refuses an adapter whose base_model_name_or_path has other weights than the base or a version (docs/reference/checkpoints.md).
 
 Trigger: a team trains LoRA on q_proj and v_proj of a pull, which are PEFT's defaults, and saves merge_and_unload() as stage-1/.
 It trains a second adapter on stage-1/, and pushes that. In the control, the first adapter targets all linear layers.

@@ -1,4 +1,4 @@
-"""The client refuses an adapter whose base_model_name_or_path has other weights than the base (docs/checkpoints.md).
+"""The client refuses an adapter whose base_model_name_or_path has other weights than the base (docs/reference/checkpoints.md).
 
 Trigger: two pools have unrelated bases of one architecture. A team trains a LoRA adapter on the directory that `pull`
 wrote for the other pool, and pushes it to this one. The control trains on the other base's original directory.

@@ -2,7 +2,7 @@
 
 Trigger: two regions of 3 nodes, joined by a link of 100 Mbit/s with a short queue. There is no fault. Six pushes of
 40 MiB start 0.5 s apart in region 0. A probe measures the round trip through the same link.
-Expected: each acknowledgement names a node of region 1, as docs/architecture.md says for a reachable region.
+Expected: each acknowledgement names a node of region 1, as docs/internals/architecture.md says for a reachable region.
 With the bug: some name only nodes of region 0, and no node of region 1 holds their payload at that time.
 `--control` sends the same pushes one after another.
 """

@@ -1,4 +1,4 @@
-"""With parent=, a run keeps the version that it started from, also if it resumes (docs/python.md). Needs the mergemesh
+"""With parent=, a run keeps the version that it started from, also if it resumes (docs/reference/python.md). Needs the mergemesh
 package on PYTHONPATH.
 
 Trigger: a job trains from the pulled `merged` without the callback, so only the config of its checkpoint names the

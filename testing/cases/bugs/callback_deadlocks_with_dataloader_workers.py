@@ -1,6 +1,6 @@
 """train() with PushCallback never returns if the Trainer forks DataLoader workers while a push starts.
 
-Promise: docs/python.md: "Rank 0 pushes each saved checkpoint to the slot, in order and in the background. ... The end
+Promise: docs/reference/python.md: "Rank 0 pushes each saved checkpoint to the slot, in order and in the background. ... The end
 of the training waits for the remaining pushes". Needs the mergemesh package on PYTHONPATH.
 Trigger: one epoch with dataloader_num_workers=2, dataloader_persistent_workers=True and eval_strategy="epoch". The
 evaluation forks its workers directly after the last save. This is a race, so the script repeats the run.

@@ -1,6 +1,6 @@
 """PushCallback ignores the version mark of a pulled model inside a torch.nn.Module, so a retracted delta returns.
 
-Promise: docs/python.md: "With parent=, the run keeps the version that it started from, even if ... the directory is
+Promise: docs/reference/python.md: "With parent=, the run keeps the version that it started from, even if ... the directory is
 pulled again. ... If the model was loaded from another version than parent= has at the start of train(), the run takes
 the one whose weights the model has. If it has neither, train() refuses". Needs the mergemesh package on PYTHONPATH.
 Trigger: a job loads merged/, and wraps the model in a module with its own loss. Before train(), team-b's contribution

@@ -1,4 +1,4 @@
-"""PushCallback pushes each saved checkpoint (docs/python.md). Needs optuna, and the mergemesh package on PYTHONPATH.
+"""PushCallback pushes each saved checkpoint (docs/reference/python.md). Needs optuna, and the mergemesh package on PYTHONPATH.
 
 Trigger: Trainer.hyperparameter_search with one trial, in an output_dir that has a checkpoint of an earlier run. A trial
 saves to output_dir/run-N/checkpoint-STEP. The control calls train() instead.

@@ -1,4 +1,4 @@
-"""With parent=, a run keeps the version that it started from (docs/python.md). Needs the mergemesh package on PYTHONPATH.
+"""With parent=, a run keeps the version that it started from (docs/reference/python.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: a run loads a pulled directory, and passes its whole digest as parent=. Before the first save, another team
 retracts a contribution of that version, and the directory is pulled again. The control passes 16 digits of the digest.

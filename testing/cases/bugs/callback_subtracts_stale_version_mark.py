@@ -1,4 +1,4 @@
-"""With parent=, a run subtracts the version that it started from (docs/python.md), and a retracted contribution never
+"""With parent=, a run subtracts the version that it started from (docs/reference/python.md), and a retracted contribution never
 reappears (B8). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: a job loads merged/. For its next round it pulls merged/ again, which now has team-c's delta too, and refreshes

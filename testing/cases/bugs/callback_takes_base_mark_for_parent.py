@@ -1,4 +1,4 @@
-"""PushCallback(parent=DIRECTORY) pushes each checkpoint against the version in that directory (docs/python.md). Needs the
+"""PushCallback(parent=DIRECTORY) pushes each checkpoint against the version in that directory (docs/reference/python.md). Needs the
 mergemesh package on PYTHONPATH.
 
 Trigger: the pool's base is a pulled version of an earlier pool, so its config has that pool's mark. A job downloads the

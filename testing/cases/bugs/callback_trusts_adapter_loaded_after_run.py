@@ -3,7 +3,7 @@
 Trigger: team-a trains an adapter with a saved lm_head on merged/. team-b retracts, and merged/ is pulled again. One
 PeftModel of merged/ has a run with PushCallback, loads the earlier adapter with load_adapter, and has a second run.
 Both runs have parent="merged".
-Expected: a refusal (docs/python.md: "The callback refuses another `parent=`"), or a model without team-b's update.
+Expected: a refusal (docs/reference/python.md: "The callback refuses another `parent=`"), or a model without team-b's update.
 With the bug: the first run exempts the model object from that check, and team-b's update returns.
 Control: the second run continues the first run's adapter.
 """

@@ -1,6 +1,6 @@
 """For a model that was loaded through the Hub protocol, PushCallback subtracts parent= without comparing the weights.
 
-Promise: docs/python.md: "If the model was loaded from another version than parent= has at the start of train(), the
+Promise: docs/reference/python.md: "If the model was loaded from another version than parent= has at the start of train(), the
 run takes the one whose weights the model has. If it has neither, train() refuses, even with force=True." A retracted
 contribution never reappears. Needs the mergemesh package on PYTHONPATH.
 Trigger: a job loads from_pretrained("mergemesh/pool", revision="production"). Before train(), team-b's contribution

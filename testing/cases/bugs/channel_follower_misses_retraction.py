@@ -1,4 +1,4 @@
-"""`pull` reports a retracted contribution of a channel until the channel moves (docs/versions.md, "Channels").
+"""`pull` reports a retracted contribution of a channel until the channel moves (docs/reference/versions.md, "Channels").
 
 Trigger: `pull --follow --version production` is running at the retraction. The control starts it afterwards.
 Expected: the follower's output names the retracted contribution within 15 s.

@@ -1,6 +1,6 @@
 """Two first runs of one `pull --lockfile` command get different versions, and the slower one rewrites the lockfile.
 
-Promise: docs/versions.md: "The first run writes it, and later runs pull that version."
+Promise: docs/reference/versions.md: "The first run writes it, and later runs pull that version."
 Trigger: two jobs of one evaluation share a lockfile that does not exist yet. The first job's download is slow.
 Meanwhile a push is published, and the second job runs. The control starts the second job after the first has ended.
 Expected: every run that succeeds has the version of the lockfile, and the lockfile never changes.

@@ -1,4 +1,4 @@
-"""A PeftModel is pushed with each other tensor that differs from the model that was loaded (docs/python.md). Needs the
+"""A PeftModel is pushed with each other tensor that differs from the model that was loaded (docs/reference/python.md). Needs the
 mergemesh package on PYTHONPATH.
 
 Trigger: before a LoRA run, layer 1 is initialized with a copy of layer 0. The control also adds noise of 1e-6 to the copy.

@@ -1,4 +1,4 @@
-"""A PeftModel is pushed with each other tensor that differs from the model that was loaded (docs/python.md). Needs the
+"""A PeftModel is pushed with each other tensor that differs from the model that was loaded (docs/reference/python.md). Needs the
 mergemesh package on PYTHONPATH.
 
 Trigger: as in copied_frozen_tensor_is_omitted, layer 1 is initialized with a copy of layer 0 before a LoRA run. The base's

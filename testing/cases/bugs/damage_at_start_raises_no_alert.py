@@ -1,6 +1,6 @@
 """`MergemeshCorruptFiles` misses the damage that a node finds at its start, unless its counter had another value within an hour.
 
-Promise: the alert fires when "a stored file failed verification"; "Replace the disk if it recurs" (operations.md).
+Promise: the alert fires when "a stored file failed verification"; "Replace the disk if it recurs" (fleet.md).
 Trigger: node 0 finds a truncated payload at a start. Prometheus starts, which stands for the end of that alert after an
 hour. Node 0 is killed, and finds another truncated payload at its next start.
 Expected: the alert fires.

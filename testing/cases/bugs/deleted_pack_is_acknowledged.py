@@ -1,6 +1,6 @@
 """A running node never notices that `payloads/packed` is missing, and acknowledges writes into the unlinked file.
 
-Trigger: the files in `payloads/` of node 1 are deleted while it runs. docs/disk-format.md says that they are
+Trigger: the files in `payloads/` of node 1 are deleted while it runs. docs/internals/disk-format.md says that they are
 fetched again, and the scrub (here every 2 s) does that for all others. Then a push of 1 KiB is acknowledged, which
 names node 1. The disks of the other nodes are lost, node 1 restarts, and 2 empty nodes join it.
 Expected: the survivor serves that contribution.

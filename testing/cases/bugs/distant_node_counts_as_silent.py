@@ -1,6 +1,6 @@
 """A push cannot fail over to a healthy node in a distant region while the local node still answers /healthz.
 
-Promise: docs/cli.md: a command tries the URLs in order, and leaves only a silent node. Rerunning is the remedy
+Promise: docs/reference/cli.md: a command tries the URLs in order, and leaves only a silent node. Rerunning is the remedy
 for status 3.
 Trigger: the client has two URLs. The local node is cut off from the fleet, and refuses writes. The other is healthy
 and uses TLS, behind a relay with a round trip of 280 ms and 2 MB/s for each connection. The delta has 60 MB.

@@ -1,9 +1,9 @@
 """Empty nodes that start before the sole survivor never copy its retained files, so replacing it loses them.
 
-Promise: a new node "fetches everything, including retained files ... and then becomes ready" (operations.md), "so
+Promise: a new node "fetches everything, including retained files ... and then becomes ready" (fleet.md), "so
 replacing every node loses none" (retention.md); U17, U19, U81.
 Trigger: only the disk of node 0 survives. 3 empty nodes have it as their seed, and start 9 s before it. No node gets
-`--whole-fleet-start`. Once all are ready and nothing is pending, node 0 is replaced as operations.md describes.
+`--whole-fleet-start`. Once all are ready and nothing is pending, node 0 is replaced as fleet.md describes.
 Expected: `pool restore` and the activation of a replaced checkpoint work.
 With the bug: the activation gives `version_gone`.
 Control: all 4 nodes start together.

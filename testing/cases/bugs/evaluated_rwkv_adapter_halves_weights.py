@@ -1,4 +1,4 @@
-"""A push sends what was trained (docs/python.md). Needs the mergemesh package on PYTHONPATH.
+"""A push sends what was trained (docs/reference/python.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: a Trainer with PushCallback trains only LoRA factors of an RWKV model with 12 layers, and evaluates before
 it saves. In evaluation mode, RwkvModel divides two frozen matrices of each layer from `rescale_every` on, in place.

@@ -1,7 +1,7 @@
 """`pull --excludes ID` says that a retracted contribution "is live", and does not fail over, for the first 15 s of a
 partition.
 
-Promises: reads with `excludes` reflect the write, docs/versions.md: `conflict` is for a live contribution, and the
+Promises: reads with `excludes` reflect the write, docs/reference/versions.md: `conflict` is for a live contribution, and the
 answer is `catching_up` while 3 or more nodes that may hold the write are missing.
 Trigger: node 0, the first URL, is cut off from 4 peers. `retract` fails over to node 1 and succeeds, and `pull
 --excludes` follows. The control waits until node 0 has marked its peers down.

@@ -1,6 +1,6 @@
 """A pull that cannot write its lockfile replaces the output anyway, so the lockfile names another model.
 
-Promise: docs/versions.md: "A flag that selects a version ... writes the file again". CHANGELOG.md: `pull --follow`
+Promise: docs/reference/versions.md: "A flag that selects a version ... writes the file again". CHANGELOG.md: `pull --follow`
 "keeps its lockfile equal to its output".
 Trigger: the lockfile is on a file system that becomes full while a follower runs. The output is on another one.
 Expected: the output and the lockfile have one version, whether or not the update succeeds.

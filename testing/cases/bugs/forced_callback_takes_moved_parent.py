@@ -1,5 +1,5 @@
 """With parent=, a run keeps the version that it started from, even if the directory is pulled again, and train() refuses
-if the weights confirm neither version (docs/python.md). A retracted contribution never reappears (B8).
+if the weights confirm neither version (docs/reference/python.md). A retracted contribution never reappears (B8).
 
 Trigger: a job loads merged/. Before train(), team-b retracts and a follower updates merged/. The job has
 PushCallback(parent="merged", force=True). The control has no force.

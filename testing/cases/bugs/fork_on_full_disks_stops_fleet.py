@@ -1,6 +1,6 @@
 """A fork that cannot fit is acknowledged, evicts a channel's payload everywhere and makes every node unready.
 
-docs/retention.md: "A push, a pin or a new pool evicts only if it then fits."
+docs/reference/retention.md: "A push, a pin or a new pool evicts only if it then fits."
 Trigger: `pool fork` of a pool with a model of 32 MiB, while each of 4 nodes has 8 MiB free and retains 2 MiB for
 channel `production`. `pool create` with the same base is refused with `disk_full` and evicts nothing.
 Expected: the fork is refused too. In any case the nodes stay ready, a small push to the source pool succeeds, and

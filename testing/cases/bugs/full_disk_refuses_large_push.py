@@ -1,6 +1,6 @@
 """A disk that is full of expirable payloads refuses, for good, every valid push that exceeds the reserve.
 
-Promise: "a disk that is full of expirable payloads still accepts valid pushes". docs/retention.md: the node
+Promise: "a disk that is full of expirable payloads still accepts valid pushes". docs/reference/retention.md: the node
 validates the upload without storing it, evicts and answers `disk_full`, so that the next attempt fits.
 Trigger: 3 nodes with a BF16 base of 8 MiB. Their disks are full, and retain 48 MiB of replaced payloads. A valid
 F32 delta of 16 MiB is pushed 3 times over HTTP, and then with the command line.

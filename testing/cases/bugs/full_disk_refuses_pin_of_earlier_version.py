@@ -1,6 +1,6 @@
 """On disks that are full of expirable payloads, no earlier version can be pinned or promoted.
 
-docs/retention.md: "A push, a pin or a new pool evicts only if it then fits, and otherwise gets `disk_full`."
+docs/reference/retention.md: "A push, a pin or a new pool evicts only if it then fits, and otherwise gets `disk_full`."
 Trigger: the disks of 3 nodes are full, and retain 72 MiB of replaced payloads. The model has 8 MiB. An admin pins
 the version before `latest` by its digest, and promotes the one before that. Every node holds their payloads.
 Expected: both evict other payloads, as a pin of `latest` does. The release 1060378 gives no `disk_full`.

@@ -1,6 +1,6 @@
 """On disks that have little space beside their headroom, chained checkpoints make every node rebase payloads.
 
-Promise: docs/retention.md, "Chains" and "Free space".
+Promise: docs/reference/retention.md, "Chains" and "Free space".
 Trigger: three nodes have 4 MiB free beside their headroom. Six runs push five more checkpoints of an 8 MiB model each.
 Expected: a node rebases at most twice, and its headroom is free in the end.
 With the bug: each node rebases 7 times.

@@ -1,6 +1,6 @@
 """A full node stays ready with an old checkpoint, as long as a run replaces its slot more often than every 20 s.
 
-Promise: "After 20 s without a live [payload], it is not ready" (operations.md); D12, U46.
+Promise: "After 20 s without a live [payload], it is not ready" (fleet.md); D12, U46.
 Trigger: one of 4 nodes has no room for a payload. A run pushes to one slot every 10 s, through another node.
 Expected: the node is not ready within 40 s of its first omission.
 With the bug: it stays ready, and serves the first checkpoint.

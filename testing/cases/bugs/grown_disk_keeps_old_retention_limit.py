@@ -1,7 +1,7 @@
 """After the operator adds disk space, nodes keep the retention limit of the old size, and evict a deleted pool at
 once.
 
-Promises: a deleted pool's files stay for 7 days within `--retention-percent` of the file system, and operations.md,
+Promises: a deleted pool's files stay for 7 days within `--retention-percent` of the file system, and fleet.md,
 "Full disks": "add space. No restart is needed."
 Trigger: each node's file system grows from 32 to 512 MiB while the node runs. A pool of 21 MB, 4% of it, is
 deleted.

@@ -1,4 +1,4 @@
-"""A frozen tensor is pushed if it differs from the files that were loaded (docs/python.md). Needs the mergemesh
+"""A frozen tensor is pushed if it differs from the files that were loaded (docs/reference/python.md). Needs the mergemesh
 package on PYTHONPATH.
 
 Trigger: a LoRA run loads the pool through the Hub protocol, also trains lm_head, and freezes it before the push

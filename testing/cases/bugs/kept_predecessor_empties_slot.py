@@ -1,7 +1,7 @@
 """A replacement is one version: none has both deltas, or neither. A missing payload removes no other contribution.
 
 Trigger: 4 nodes, of which node 3 has a link of 8 Mbit/s. A push of 20 MB replaces delta 1 in a slot. The team then
-keeps delta 1 for longer than the retention period, with `deactivate`, as docs/slots.md advises. Nothing is
+keeps delta 1 for longer than the retention period, with `deactivate`, as docs/reference/slots.md advises. Nothing is
 retracted or lost.
 Expected: node 3 serves delta 1 until it holds delta 2.
 With the bug: node 3 publishes a version with neither delta, and serves it until its transfer ends.

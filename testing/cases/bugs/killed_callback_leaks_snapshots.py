@@ -1,6 +1,6 @@
 """Each killed run with PushCallback leaves hidden copies of models in output_dir, which no later run deletes.
 
-Promise: docs/python.md presents the callback as working with save_total_limit and with resumption, and names no files
+Promise: docs/reference/python.md presents the callback as working with save_total_limit and with resumption, and names no files
 that a user must delete. Needs the mergemesh package on PYTHONPATH.
 Trigger: a job with save_total_limit=1 gets SIGKILL during a push, is resumed, and finishes.
 Expected: output_dir has only the last checkpoint.

@@ -1,6 +1,6 @@
 """After a rebuild, a node keeps its wrong model hashes if its wall clock has stepped back.
 
-Promise: nodes report one model hash for one set digest (14), and no guarantee depends on clocks (operations.md).
+Promise: nodes report one model hash for one set digest (14), and no guarantee depends on clocks (fleet.md).
 versions.md: `model_hash` is null for the versions before the node's last rebuild.
 Trigger: as in log_keeps_wrong_hash, node 0 merges wrongly, as with faulty hardware. Its clock is 60 s ahead, and is
 corrected between the wrong publication and the rebuild.

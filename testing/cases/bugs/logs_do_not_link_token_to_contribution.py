@@ -1,6 +1,6 @@
 """No log entry has both a token's id and the id of a contribution that the token has pushed.
 
-Promise: "A token leaked. Run `token revoke TOKEN`, search the logs for its `token_id`, and retract what it pushed" (operations.md).
+Promise: "A token leaked. Run `token revoke TOKEN`, search the logs for its `token_id`, and retract what it pushed" (fleet.md).
 Trigger: a leaked token and a valid one of one team each push a delta. The operator searches the logs for the leaked token's id.
 Expected: an entry that the search finds, or the listing, names its contribution.
 With the bug: those entries have only the pool's path, and `pushed a contribution` has only the team.

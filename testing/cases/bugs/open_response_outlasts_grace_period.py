@@ -1,6 +1,6 @@
 """A response that is open at a retraction sends the retracted version for as long as its reader likes.
 
-Promise: docs/versions.md: a running download may continue for 60 s, and the node then closes its responses.
+Promise: docs/reference/versions.md: a running download may continue for 60 s, and the node then closes its responses.
 Trigger: a reader takes 100 kB/s of a model of 64 MB for 65 s after a retraction, and then the rest at once.
 Expected: the body is truncated.
 With the bug: the reader gets the whole model.

@@ -1,6 +1,6 @@
 """Reads of other pools end the 60 s in which a Hub load may complete after a retraction.
 
-Promise: docs/versions.md: a token's running download may continue for 60 s after a retraction. A download starts
+Promise: docs/reference/versions.md: a token's running download may continue for 60 s after a retraction. A download starts
 with its first response that has weights.
 Trigger: a Hub client resolves `main` of one pool to a commit, and receives 1,000 bytes of its weights file. That
 response has ended when `latest` of 8 other pools is read from that node, and a contribution of the first pool is

@@ -1,4 +1,4 @@
-"""A model that was loaded in BF16 from an F32 base does not add the base's rounding error (docs/checkpoints.md).
+"""A model that was loaded in BF16 from an F32 base does not add the base's rounding error (docs/reference/checkpoints.md).
 
 Trigger: one element of a key bias of the F32 base is 36.8, as in facebook/dinov2-small. A team loads the base in
 BF16, trains briefly with F32 master weights, and pushes its checkpoint.

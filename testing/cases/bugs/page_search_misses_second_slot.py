@@ -1,6 +1,6 @@
 """The fleet page's search shows a slot as empty if its live contribution is in a second slot too.
 
-Promise: `slot:NAME` matches exactly (operations.md, U88).
+Promise: `slot:NAME` matches exactly (fleet.md, U88).
 Trigger: a team pushes one checkpoint to its slots `daily` and `best`.
 Expected: `slot:daily` and `slot:best` each list one contribution.
 With the bug: one of them lists none.

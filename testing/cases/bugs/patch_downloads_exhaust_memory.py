@@ -1,7 +1,7 @@
 """Each download of a patch chain buffers up to 4 MiB of every patch of the chain, twice, so a few readers abort the
 node.
 
-Promise: memory stays within the documented bounds, also under memory limits (docs/capacity.md: concurrent downloads
+Promise: memory stays within the documented bounds, also under memory limits (docs/reference/capacity.md: concurrent downloads
 share up to 256 MiB, and at most a twelfth of the memory).
 Trigger: plain use with the default settings. The nodes have a resource limit of 2 GiB (ulimit -d). The deltas of a
 pool change one tensor of a 128 MiB model, and a follower pulls each of 24 versions. Then 32 clients that have the

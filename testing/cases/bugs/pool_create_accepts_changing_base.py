@@ -1,6 +1,6 @@
 """`pool create` accepts a single-file base that is overwritten during its upload, and the pool's base mixes two saves.
 
-Promise: docs/checkpoints.md: `pool create --base`, `push` and `merge` refuse "a file that changes while it is
+Promise: docs/reference/checkpoints.md: `pool create --base`, `push` and `merge` refuse "a file that changes while it is
 read".
 Trigger: another process saves the same model again, with other values, into the file while it uploads. The control
 leaves the file unchanged.

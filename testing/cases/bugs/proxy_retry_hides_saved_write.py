@@ -2,7 +2,7 @@
 published.
 
 Promises: a write answered with 503 never takes effect; `UnavailableError`: nothing was changed.
-Trigger: nginx balances over 3 nodes as docs/operations.md describes, and otherwise has its defaults. The entry node
+Trigger: nginx balances over 3 nodes as docs/reference/fleet.md describes, and otherwise has its defaults. The entry node
 dies after its commit and before its response arrives. nginx then repeats the DELETE at the next node, which has the
 retraction but only one peer. The control gives the client the nodes' URLs instead.
 Expected: status 3 with `outcome_unknown`, as in the control.

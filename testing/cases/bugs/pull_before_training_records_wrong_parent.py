@@ -1,5 +1,5 @@
 """With parent=, a run and its resumption keep the version that the run started from, even if the directory is pulled
-again (docs/python.md). Needs the mergemesh package on PYTHONPATH.
+again (docs/reference/python.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: a job loads merged/. Before it calls train(), as while it tokenizes its data, team-c pushes and merged/ is pulled
 again. The job is preempted after its first checkpoint, and resumes. The control pulls again only after the preemption.

@@ -1,6 +1,6 @@
 """A pull of an earlier version evicts the payload of a channel's current version.
 
-docs/retention.md: "A pull of an earlier version evicts only up to step 4", which excludes the payloads of pins and
+docs/reference/retention.md: "A pull of an earlier version evicts only up to step 4", which excludes the payloads of pins and
 channels.
 Trigger: node 3 joined late without a retention share, so the channel's is its only replaced payload. Its disk is
 nearly full, and a client with a `read` token pulls an earlier version whose payload node 3 must fetch.

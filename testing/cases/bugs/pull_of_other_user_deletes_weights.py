@@ -1,6 +1,6 @@
 """A killed pull leaves a directory without weights, on a file system that has symbolic links.
 
-Promise: docs/cli.md: "The output changes from one whole version to another ... even if the command is killed. ... On a
+Promise: docs/reference/cli.md: "The output changes from one whole version to another ... even if the command is killed. ... On a
 file system without symbolic links, the weights are absent while several files change."
 Trigger: root has pulled into a shared directory, and another user pulls the next version. fs.protected_hardlinks=1,
 the default of distributions, refuses links to root's files. The command gets SIGKILL at each of its renames in turn.

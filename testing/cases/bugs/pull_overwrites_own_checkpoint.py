@@ -1,6 +1,6 @@
 """`pull` overwrites a user's own checkpoint, config and tokenizer if they have the usual file names.
 
-Promise: docs/cli.md: `pull` "refuses a directory with other weights, adapters, configs or tokenizers", and deletes
+Promise: docs/reference/cli.md: `pull` "refuses a directory with other weights, adapters, configs or tokenizers", and deletes
 only unedited files that it wrote.
 Trigger: `--output` is a directory that `pull` never wrote, with a fine-tuned `model.safetensors`, `config.json` and
 `tokenizer.json`, as `save_pretrained` writes them. The control saves the same weights as a shard, which is refused.

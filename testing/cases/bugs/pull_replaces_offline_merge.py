@@ -1,4 +1,4 @@
-"""`pull` replaces only the unedited files that it wrote, and refuses a directory with other weights (docs/cli.md).
+"""`pull` replaces only the unedited files that it wrote, and refuses a directory with other weights (docs/reference/cli.md).
 
 Trigger: `mergemesh merge` writes own/model.safetensors from deltas that no pool has. Then `pull --output own` runs.
 The control has other weights in own/. Expected: a refusal.

@@ -1,6 +1,6 @@
 """Two ordinary faults of `Client.push` raise none of the documented error classes.
 
-Promise: docs/python.md: "Each error is a `MergemeshError`", of a class in its table.
+Promise: docs/reference/python.md: "Each error is a `MergemeshError`", of a class in its table.
 Trigger: the temporary copy of a state dict cannot be written (a file size limit stands in for a full TMPDIR); and a
 proxy closes an upload's other connections, with a retry timeout of 0. The control has neither. Needs the project's
 Python package on the path.

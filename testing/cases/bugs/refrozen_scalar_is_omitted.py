@@ -1,4 +1,4 @@
-"""Of a PeftModel, each other tensor that differs from the loaded model is pushed (docs/python.md). Needs the mergemesh
+"""Of a PeftModel, each other tensor that differs from the loaded model is pushed (docs/reference/python.md). Needs the mergemesh
 package on PYTHONPATH.
 
 Trigger: a CLIP model trains LoRA factors and its scalar `logit_scale`, is frozen, and is pushed.

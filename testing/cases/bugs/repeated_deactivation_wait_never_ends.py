@@ -1,7 +1,7 @@
 """A repeated `deactivate --wait` of a contribution that another team also owns runs into its timeout (10 minutes by
 default).
 
-Promise: docs/versions.md: a command that changes nothing waits too, and returns when the node serves the write.
+Promise: docs/reference/versions.md: a command that changes nothing waits too, and returns when the node serves the write.
 Trigger: team b pushes delta 1, and team a pushes it to slot y. Team a deactivates it twice, as a retry of a script
 would.
 Expected: the second command succeeds like the first one, which leaves the contribution live for team b.

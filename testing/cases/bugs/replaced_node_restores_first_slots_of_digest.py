@@ -3,7 +3,7 @@
 Promise: "A digest restores the last [slots] with which the answering node, or else a peer, published it", and a model
 never has two checkpoints of one slot (slots.md, D29).
 Trigger: checkpoint 1 is pushed without a slot, deactivated, and pushed to the slot `run`. Checkpoint 2 replaces it.
-One node is replaced as operations.md describes. Through it, the pool is rolled back to the digest of checkpoint 1, and
+One node is replaced as fleet.md describes. Through it, the pool is rolled back to the digest of checkpoint 1, and
 checkpoint 3 is pushed to `run`.
 Expected: the model has only checkpoint 3.
 With the bug: checkpoint 1 is back in its unnamed slot, so every node serves checkpoints 1 and 3.

@@ -1,6 +1,6 @@
 """Replacing the nodes one at a time loses every earlier version's manifest.
 
-Trigger: each of 4 nodes is replaced as operations.md describes. All contributions stay live, so every payload is on
+Trigger: each of 4 nodes is replaced as fleet.md describes. All contributions stay live, so every payload is on
 every node.
 Expected: `pull --version DIGEST`, `pull --lockfile` and `rollback DIGEST` work, as after restarts with the data
 (--control).

@@ -1,4 +1,4 @@
-"""With parent=, a run keeps the version that it started from, also if it resumes (docs/python.md). Needs the mergemesh
+"""With parent=, a run keeps the version that it started from, also if it resumes (docs/reference/python.md). Needs the mergemesh
 package on PYTHONPATH.
 
 Trigger: a job pulls `merged`, and trains with PushCallback(parent="merged", stage=True). team-b pushes. The

@@ -1,6 +1,6 @@
 """A restarted job succeeds although the last checkpoint of its run was never pushed.
 
-Promise: docs/python.md: "Rank 0 pushes each saved checkpoint to the slot ... train() raises the error of the last
+Promise: docs/reference/python.md: "Rank 0 pushes each saved checkpoint to the slot ... train() raises the error of the last
 checkpoint if that was not pushed." Needs the mergemesh package on PYTHONPATH.
 Trigger: a job saves each of 2 epochs. The fleet is down during the second push, so train() raises. The fleet returns,
 and the scheduler runs the same job again, which resumes from the last checkpoint.

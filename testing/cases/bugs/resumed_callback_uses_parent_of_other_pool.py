@@ -1,4 +1,4 @@
-"""A run that resumes from its checkpoint keeps the version that it started from (docs/python.md). Needs the mergemesh
+"""A run that resumes from its checkpoint keeps the version that it started from (docs/reference/python.md). Needs the mergemesh
 package on PYTHONPATH.
 
 Trigger: the pool `second` is created from `merged`, a version of `pool`. One run has a PushCallback for each: with

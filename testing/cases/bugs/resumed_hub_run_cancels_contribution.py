@@ -1,4 +1,4 @@
-"""With parent=, a run keeps the version that it started from, also if it resumes (docs/python.md). Needs the mergemesh
+"""With parent=, a run keeps the version that it started from, also if it resumes (docs/reference/python.md). Needs the mergemesh
 package on PYTHONPATH.
 
 Trigger: each launch of a job pins the latest version under a new name, loads that pin through the Hub protocol, and

@@ -1,6 +1,6 @@
 """Under a stream of replacements, retained payloads take all free space, and nodes evict only after a write has failed.
 
-Promise: docs/retention.md, "Free space".
+Promise: docs/reference/retention.md, "Free space".
 Trigger: nodes 0 and 1 each have a file system of 600 MiB, of which another program occupies half. Nodes 2 and 3 share
 one that is twice as large. Three runs replace their deltas of a 16 MiB model concurrently, 12 times each. After each
 round, the other program needs room for one model on each file system.

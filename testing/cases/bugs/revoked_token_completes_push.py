@@ -1,4 +1,4 @@
-"""A revocation ends the token's streams and transfers, and the procedure of operations.md for a leaked token removes
+"""A revocation ends the token's streams and transfers, and the procedure of fleet.md for a leaked token removes
 what it pushed.
 
 Trigger: a push of 16 MB has been uploaded, and is being replicated over a link of 25 Mbit/s. The operator follows

@@ -1,7 +1,7 @@
 """`rollback --wait` fails with a conflict on a healthy fleet without a concurrent write, although every node serves
 the target.
 
-Promise: 49 and 53; docs/versions.md says that the wait returns when the node serves the write, and fails only for a
+Promise: 49 and 53; docs/reference/versions.md says that the wait returns when the node serves the write, and fails only for a
 concurrent one.
 Trigger: delta 1 is pushed to slot x (the target version), and then also to slot y. The admin rolls back to the
 target.

@@ -1,6 +1,6 @@
 """With FSDP, PushCallback silently omits trained tensors that are frozen. With DDP it pushes them.
 
-Promise: docs/python.md: "A model with an adapter is pushed like a PeftModel, and may be split over ranks", that is with
+Promise: docs/reference/python.md: "A model with an adapter is pushed like a PeftModel, and may be split over ranks", that is with
 "each other tensor that differs from the model that was loaded". Only quantized, offloaded and generated tensors are
 listed as omitted. Needs the mergemesh package on PYTHONPATH.
 Trigger: 2 gloo ranks load the base with DistributedConfig(fsdp_size=2), fine-tune it, and then train a LoRA adapter

@@ -1,6 +1,6 @@
 """Two fleets with one cluster key become one fleet, for good, once an address passes from one to the other.
 
-Promises: 2 and 26: a contribution leaves a node's versions only by a retraction or a write to its slot. operations.md now
+Promises: 2 and 26: a contribution leaves a node's versions only by a retraction or a write to its slot. fleet.md now
 requires a key for each fleet, but no node enforces that.
 Trigger: production (nodes 0 to 3) and staging (nodes 4 to 6) share a key, and have only their own seeds. Both have the pool
 `sum`. Production stops node 3 with SIGTERM. Staging then adds an empty node at that address.

@@ -1,6 +1,6 @@
 """In a shared merge, each session keeps its own patches outside every budget, and nodes with a memory limit abort.
 
-Promise: memory stays within the documented bounds, also under memory limits (docs/shared-merges.md: computed
+Promise: memory stays within the documented bounds, also under memory limits (docs/internals/shared-merges.md: computed
 stripes and their patches take a quarter of --merge-memory, and the patches in flight 64 MiB).
 Trigger: plain use with the default --merge-memory. Five nodes, each with a resource limit of 768 MiB (ulimit -d),
 have a ties pool whose F32 model has 256 MiB. Adapters are pushed until the nodes choose to share their merges.

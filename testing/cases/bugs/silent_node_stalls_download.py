@@ -1,6 +1,6 @@
 """A node that becomes silent during a response's body holds `pull` and `pull --follow` for 30 s.
 
-Promise: docs/cli.md: a command "leaves a silent node after about 1 s if another answers".
+Promise: docs/reference/cli.md: a command "leaves a silent node after about 1 s if another answers".
 Trigger: the first URL's node is paused with SIGSTOP while it sends the model, or while a follower's event stream is
 open. The control pauses it before the commands start.
 Expected: both continue at the second URL within a few seconds.

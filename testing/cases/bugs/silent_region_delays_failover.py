@@ -1,6 +1,6 @@
 """A command waits 30 s at a silent node if the next three URLs are down too, although a later one answers.
 
-Promise: docs/cli.md: a command "leaves a silent node after about 1 s if another answers".
+Promise: docs/reference/cli.md: a command "leaves a silent node after about 1 s if another answers".
 Trigger: the client lists four nodes of one region, and then a healthy one. The four are paused.
 Expected: `status` answers within 10 s.
 With the bug: it takes over 30 s.

@@ -1,6 +1,6 @@
 """A region that cannot keep up with one slot stops advancing, because writes select its nodes as replicas.
 
-Promise: "the node finishes one payload, publishes it, and skips to the newest one" (docs/distribution.md).
+Promise: "the node finishes one payload, publishes it, and skips to the newest one" (docs/internals/distribution.md).
 Trigger: 3 of 9 nodes are a region that receives at 4 Mbit/s, so a 2 MB delta takes it 4 s. A team replaces one slot
 every second for 70 s.
 Expected: each node of that region serves one of the last 30 pushes.

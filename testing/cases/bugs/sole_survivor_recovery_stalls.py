@@ -1,6 +1,6 @@
 """The documented recovery from one surviving node takes more than 60 s if the fleet was large.
 
-Promise: one surviving replica restores the fleet; connected nodes converge within 60 s, and operations.md: "If only
+Promise: one surviving replica restores the fleet; connected nodes converge within 60 s, and fleet.md: "If only
 one node survives, start 2 empty nodes with it as their seed."
 Trigger: all nodes of a fleet of 600 but one are lost, and their hosts are silent. Two empty nodes start with the
 survivor as their seed.

@@ -1,7 +1,7 @@
 """`pool delete --purge` destroys another pool than the one that has the name, if the first URL is a node that is cut
 off.
 
-Promises: an acknowledged write is never lost; a deleted pool can be restored, and docs/pools.md: "An ambiguous name
+Promises: an acknowledged write is never lost; a deleted pool can be restored, and docs/reference/pools.md: "An ambiguous name
 gives `conflict`".
 Trigger: node 0 is cut off from its peers, and is the first of the client's URLs. With these URLs, an admin deletes
 the pool `sum`, creates a new pool of that name with a wrong recipe, and runs `pool delete sum --purge` to remove

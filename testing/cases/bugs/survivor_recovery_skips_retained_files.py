@@ -1,10 +1,10 @@
 """Empty nodes with `--whole-fleet-start` become ready without the sole survivor's retained files, and never copy them.
 
-Promise: a new node "fetches everything, including retained files ... and then becomes ready" (operations.md), "so
+Promise: a new node "fetches everything, including retained files ... and then becomes ready" (fleet.md), "so
 replacing every node loses none" (retention.md); U17, U19, U81.
 Trigger: 8 nodes in 4 regions stop, and only the disk of node 0 survives. It starts with 2 empty nodes, which have it as
 their seed and get `--whole-fleet-start`. Once all are ready and nothing is pending, the survivor is replaced as
-operations.md describes.
+fleet.md describes.
 Expected: `pool restore` and the activation of a replaced checkpoint work, a minute after the deletion and the replacement.
 With the bug: both give `version_gone`, since only the survivor had those files.
 Control: the survivor gets the flag instead.

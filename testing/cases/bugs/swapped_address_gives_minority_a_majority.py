@@ -1,6 +1,6 @@
 """A node that starts at another member's address counts for both, so half of a fleet serves a retracted delta.
 
-Promise: a stopped fleet starts only "once more than half of the nodes that it remembers run" (operations.md, gossip.md,
+Promise: a stopped fleet starts only "once more than half of the nodes that it remembers run" (fleet.md, gossip.md,
 D28), and a retracted contribution is in no later version (B8).
 Trigger: nodes 0 to 2 of 6 stop. The others acknowledge a retraction and a revocation, and stop. Nodes 2 and 3 swap their
 addresses, as with DHCP or pod addresses. The nodes with disks 0 to 2 start first. No disk is lost or restored, and there

@@ -1,4 +1,4 @@
-"""Only an admin resubmits what an admin has retracted (promise 43, docs/slots.md).
+"""Only an admin resubmits what an admin has retracted (promise 43, docs/reference/slots.md).
 
 Trigger: as in barely_trained_bf16_save_changes_id, a BF16 save with 8 changed elements has a contribution relative to the
 stored base. MERGEMESH_PREVIOUS_BIN (1060378) pushes that checkpoint if it is set; otherwise its delta is pushed. An admin

@@ -1,6 +1,6 @@
 """One failed read of `members`, `payloads/packed` or `records.log` at the start makes the node exit. Needs strace.
 
-docs/disk-format.md: if such a file is damaged, "the node joins through its seeds", or it is "fetched again from
+docs/internals/disk-format.md: if such a file is damaged, "the node joins through its seeds", or it is "fetched again from
 peers".
 Trigger: the first read of the file gives EIO, as a bad sector does.
 Expected: the node starts, and serves the pool.

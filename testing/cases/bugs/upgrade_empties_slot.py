@@ -1,7 +1,7 @@
 """A rolling upgrade from e6447fa, without a fault, empties a slot on every upgraded node.
 
 Trigger: 5 of 9 nodes are upgraded and ready. The sixth is restarted while it receives an acknowledged 16 MB push of
-the old side over 50 Mbit/s. The rollout is the loop of operations.md, which waits for /readyz and has no pause.
+the old side over 50 Mbit/s. The rollout is the loop of fleet.md, which waits for /readyz and has no pause.
 Expected: the upgraded nodes serve the slot's previous contribution until they get the new one, as with no transfer
 at the restart (--control).
 With the bug: the sixth node is not ready for 20 s, which holds the loop. Then the upgraded nodes serve a model with

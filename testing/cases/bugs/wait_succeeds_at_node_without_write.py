@@ -1,6 +1,6 @@
 """A wait for a team's retraction is complete at a node that lacks the retraction and serves the retracted delta.
 
-Promise: 49, and docs/versions.md: a wait returns when the answering node serves the write; with
+Promise: 49, and docs/reference/versions.md: a wait returns when the answering node serves the write; with
 `allow_unreachable`, every node that is not marked down does.
 Trigger: 6 nodes in 2 partitioned regions. In one region an admin deactivates a team, and then retracts it. The wait
 for the retraction's `write_id` goes to the other region, as after a failover of --url or through a load balancer.

@@ -26,7 +26,7 @@ def widen_to_f32(values):
 
 
 def serialize_canonical(tensors):
-    """Returns the canonical form of docs/merge-spec.md. An array of dtype uint16 is stored as BF16."""
+    """Returns the canonical form of docs/reference/merge-spec.md. An array of dtype uint16 is stored as BF16."""
     dtypes = {name: "BF16" if values.dtype == np.uint16 else "F32" for name, values in tensors.items()}
     names, header, offset = sorted(tensors, key=lambda name: (DTYPE_ORDER.index(dtypes[name]), name)), {}, 0
     for name in names:

@@ -1,4 +1,4 @@
-"""Extends the helper module `encoded_inputs` with the procedures of docs/operations.md."""
+"""Extends the helper module `encoded_inputs` with the procedures of docs/reference/fleet.md."""
 
 import traceback
 

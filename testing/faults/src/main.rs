@@ -1,4 +1,4 @@
-//! Fault scenarios on real node processes. `docs/fault-testing.md` describes them.
+//! Fault scenarios on real node processes. `docs/internals/fault-testing.md` describes them.
 
 mod api;
 mod case;

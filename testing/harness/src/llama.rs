@@ -1,7 +1,7 @@
 //! A seeded Llama-shaped BF16 base, with fine-tuned checkpoints and LoRA adapters.
 //!
 //! Each tensor has its own random stream, so tensors are generated in parallel and no delta is
-//! held whole. Deltas follow `docs/checkpoints.md`, without the product's conversion.
+//! held whole. Deltas follow `docs/reference/checkpoints.md`, without the product's conversion.
 
 use std::{
     fs::{self, File},

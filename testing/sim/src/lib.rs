@@ -1,6 +1,6 @@
 //! A seeded, deterministic simulation of a fleet. Each node is the production state machine of
 //! `mergemesh-protocol`; time, the network, disks, merges and clients are simulated.
-//! `docs/simulation.md` describes the model and its limits.
+//! `docs/internals/simulation.md` describes the model and its limits.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -1,5 +1,5 @@
 //! The one rule for a tensor that an input omits: it gets the update of another tensor only if the
-//! trained model shared the two. `docs/checkpoints.md` lists the evidence.
+//! trained model shared the two. `docs/reference/checkpoints.md` lists the evidence.
 
 use std::collections::BTreeSet;
 

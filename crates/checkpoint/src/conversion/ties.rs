@@ -1,4 +1,4 @@
-//! Matrices that the base or the input ties. `docs/checkpoints.md` lists every pairing.
+//! Matrices that the base or the input ties. `docs/reference/checkpoints.md` lists every pairing.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! `mergemesh backup`. `docs/backups.md` describes the format.
+//! `mergemesh backup`. `docs/reference/backups.md` describes the format.
 
 mod create;
 mod repository;

@@ -1,4 +1,4 @@
-//! A patch turns a byte range of one model into the same range of another. `docs/patches.md`
+//! A patch turns a byte range of one model into the same range of another. `docs/reference/patches.md`
 //! defines every byte.
 //!
 //! Successive versions of a pool differ in a minority of their elements, and mostly by one unit in

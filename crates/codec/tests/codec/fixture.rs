@@ -45,7 +45,7 @@ pub fn sample_values(rng: &mut StdRng, count: usize, scale: f32) -> Vec<f32> {
     (0..count).map(|_| (0..3).map(|_| rng.random_range(-scale..scale)).sum()).collect()
 }
 
-/// The arithmetic of `docs/checkpoints.md`, for a checkpoint of `dtype` that is `base + updates`.
+/// The arithmetic of `docs/reference/checkpoints.md`, for a checkpoint of `dtype` that is `base + updates`.
 pub fn compute_delta(base: &[f32], updates: &[f32], dtype: FloatDtype) -> Vec<f32> {
     let sums: Vec<f32> = base.iter().zip(updates).map(|(base, update)| base + update).collect();
     subtract_values(&round_values(dtype, &sums), base)
@@ -59,7 +59,7 @@ pub fn subtract_values(checkpoint: &[f32], base: &[f32]) -> Vec<f32> {
     checkpoint.iter().zip(base).map(subtract).collect()
 }
 
-/// The arithmetic of `docs/checkpoints.md` for LoRA factors.
+/// The arithmetic of `docs/reference/checkpoints.md` for LoRA factors.
 pub fn multiply_factors(left: &[f32], right: &[f32], rank: usize, scale: f64) -> Vec<f32> {
     let (column_count, mut values) = (right.len() / rank, Vec::new());
     for row in left.chunks(rank) {

@@ -1,4 +1,4 @@
-//! The incremental merge. `docs/merge-engine.md` explains the design.
+//! The incremental merge. `docs/internals/merge-engine.md` explains the design.
 //!
 //! The model file is divided into tiles. A tile's accumulators carry the set that they describe, and
 //! are in memory, in the snapshot, or absent, which is the empty set. A merge takes each tile from

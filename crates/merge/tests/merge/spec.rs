@@ -1,4 +1,4 @@
-//! Results derived from `docs/merge-spec.md`, independently of the code that `merge_set` shares
+//! Results derived from `docs/reference/merge-spec.md`, independently of the code that `merge_set` shares
 //! with the reference fold.
 
 use mergemesh_merge::compute_set_digest;
@@ -9,7 +9,7 @@ use crate::fixture::{TestSet, build_payload, build_vector, merge_vectors, read_v
 
 #[test]
 fn reproduces_the_example_in_the_spec() {
-    let spec = include_str!("../../../../docs/merge-spec.md");
+    let spec = include_str!("../../../../docs/reference/merge-spec.md");
     let example = spec.split_once("## Example").unwrap().1;
     let assert_listed = |hash: Hash| assert!(example.contains(&hash.to_string()), "{hash}");
     for options in [

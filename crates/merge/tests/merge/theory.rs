@@ -1,4 +1,4 @@
-//! Produces each counterexample in `docs/merge-theory.md`.
+//! Produces each counterexample in `docs/internals/merge-theory.md`.
 
 use std::collections::BTreeSet;
 

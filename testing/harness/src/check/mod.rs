@@ -1,4 +1,4 @@
-//! Checks a history against `docs/promises.md`.
+//! Checks a history against `docs/internals/promises.md`.
 
 mod channels;
 mod convergence;
@@ -44,7 +44,7 @@ pub const CONVERGENCE_LIMIT: Micros = 60 * SECOND;
 const RECOVERY_MARGIN: Micros = 10 * SECOND;
 const EXAMPLE_LIMIT: usize = 5;
 
-/// `docs/promises.md` maps each promise to these checks.
+/// `docs/internals/promises.md` maps each promise to these checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Check {

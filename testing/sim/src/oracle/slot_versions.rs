@@ -1,5 +1,5 @@
 //! Each version must be explained by one value of each slot, and that value must be the one that
-//! `docs/slots.md` prescribes.
+//! `docs/reference/slots.md` prescribes.
 //!
 //! A node may show a slot's earlier value while it fetches the head's payload, so the oracle does not
 //! predict a set. It infers from a set which values each slot can have, and fails if there is none.
