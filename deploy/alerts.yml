@@ -1,4 +1,4 @@
-# Prometheus alerting rules. docs/reference/fleet.md says what to do about each.
+# Prometheus alerting rules. docs/operations/alerts.md says what to do about each.
 groups:
   - name: mergemesh
     rules:

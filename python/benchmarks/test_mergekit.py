@@ -1,4 +1,7 @@
-"""`mergemesh merge` agrees with mergekit within f32 rounding. docs/internals/merge-engine.md has commands."""
+"""`mergemesh merge` agrees with mergekit within f32 rounding.
+
+docs/internals/merge-engine.md has the commands.
+"""
 
 import os
 import subprocess

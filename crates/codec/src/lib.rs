@@ -1,4 +1,5 @@
-//! Lossless encodings of a payload's canonical form. `docs/internals/encodings.md` defines every byte.
+//! Lossless encodings of a payload's canonical form. `docs/internals/encodings.md` defines every
+//! byte.
 //!
 //! | Module | Job |
 //! |---|---|

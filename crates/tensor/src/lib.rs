@@ -1,8 +1,9 @@
 //! Safetensors input, the canonical form of a payload, and chunk hashes.
 //!
-//! The canonical form (`docs/reference/merge-spec.md`) is itself a safetensors file, which [`Layout`]
-//! describes. [`Ingest`] validates an upload and maps it to canonical offsets, [`ChunkAssembler`]
-//! turns those writes into hashed chunks, and [`PayloadWriter`] combines the two.
+//! The canonical form (`docs/reference/merge-spec.md`) is itself a safetensors file, which
+//! [`Layout`] describes. [`Ingest`] validates an upload and maps it to canonical offsets,
+//! [`ChunkAssembler`] turns those writes into hashed chunks, and [`PayloadWriter`] combines the
+//! two.
 
 mod assembler;
 mod checkpoint;

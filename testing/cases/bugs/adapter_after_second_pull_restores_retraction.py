@@ -1,5 +1,5 @@
 """A retracted contribution never reappears (B8), and push refuses an adapter with saved modules that was trained from a
-version with other teams' contributions (docs/reference/governance.md).
+version with other teams' contributions (docs/reference/parents.md).
 
 Trigger: team-a trains an adapter with modules_to_save on merged/, which has team-b's delta. team-b retracts, and merged/ is
 pulled again, as a follower does. team-a pushes the adapter's directory without --parent. The control does not pull again.

@@ -1,5 +1,5 @@
 """If `pull` has written several versions to its parent's directory, an adapter with saved modules needs the digest
-(docs/reference/governance.md), and a retracted contribution never reappears (B8).
+(docs/reference/parents.md), and a retracted contribution never reappears (B8).
 
 Trigger: merged/ has the team's own config, so it is updated with `pull --output merged/model.safetensors`, as pull's refusal
 advises. team-a trains an adapter on it, team-b retracts, and merged/ is updated again. team-a pushes with --parent merged.

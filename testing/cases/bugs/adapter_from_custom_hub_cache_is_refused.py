@@ -1,4 +1,4 @@
-"""An adapter with only LoRA factors needs no parent (docs/reference/governance.md). Needs the mergemesh package on PYTHONPATH.
+"""An adapter with only LoRA factors needs no parent (docs/reference/parents.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: team-c loads the latest version through the Hub protocol with `cache_dir=`, trains only LoRA factors, and
 calls Client.push with the PeftModel. The loaded version is still the pool's latest.

@@ -1,4 +1,4 @@
-"""Replacing a contribution of the version that an input was trained from gives `conflict` (docs/reference/governance.md).
+"""Replacing a contribution of the version that an input was trained from gives `conflict` (docs/reference/parents.md).
 
 Trigger: a team trains a new LoRA adapter on a pulled version, and pushes it to its usual slot without --parent, which
 the manual says such an adapter does not need. Its base_model_name_or_path names the pulled directory.

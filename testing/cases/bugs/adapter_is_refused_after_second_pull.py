@@ -1,4 +1,4 @@
-"""An adapter with only LoRA factors needs no parent (docs/reference/governance.md). Needs the mergemesh package on PYTHONPATH.
+"""An adapter with only LoRA factors needs no parent (docs/reference/parents.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: team-c trains only LoRA factors on the pulled directory `merged`. During the training, the directory is
 pulled again with a later version, as a follower does. team-c then calls Client.push with the PeftModel.

@@ -1,4 +1,4 @@
-"""An adapter with only LoRA factors needs no parent (docs/reference/governance.md), and ordinary inputs need no --force.
+"""An adapter with only LoRA factors needs no parent (docs/reference/parents.md), and ordinary inputs need no --force.
 
 Trigger: a team saves a pulled merge again in BF16, trains LoRA factors on that copy, and pushes the adapter. The
 copy's config has _mergemesh_version, but its weights have lost the set digest.

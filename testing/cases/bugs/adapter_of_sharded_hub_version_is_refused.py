@@ -1,4 +1,4 @@
-"""An adapter with only LoRA factors needs no parent (docs/reference/governance.md).
+"""An adapter with only LoRA factors needs no parent (docs/reference/parents.md).
 
 Trigger: a version above --hub-file-limit is downloaded through the Hub protocol, and plain LoRA is trained on it. The control
 has the default limit. Expected: the push succeeds.

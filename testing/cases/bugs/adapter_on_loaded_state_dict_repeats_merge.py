@@ -1,5 +1,5 @@
 """An adapter with only LoRA factors needs no parent, and a retracted contribution leaves the model
-(docs/reference/governance.md). Needs the mergemesh package on PYTHONPATH.
+(docs/reference/parents.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: team-c pulls the weights to `merged.safetensors`, and loads them with from_pretrained("base") and
 load_state_dict. It trains only LoRA factors, and pushes the PeftModel at another node after team-d's push. Then the

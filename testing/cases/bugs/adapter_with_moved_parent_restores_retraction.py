@@ -1,4 +1,4 @@
-"""`push --parent` refuses a directory that has another version than the training started from (docs/reference/governance.md), and a
+"""`push --parent` refuses a directory that has another version than the training started from (docs/reference/parents.md), and a
 retracted contribution never reappears (B8).
 
 Trigger: team-a trains an adapter with modules_to_save on merged/. team-b retracts, and merged/ is pulled again, as a follower

@@ -1,6 +1,6 @@
 """A follower exits and keeps a retracted contribution, after another user's plain pull has created the `.follow` file.
 
-Promise: docs/reference/patches.md: "`--follow` keeps the output at `latest`", and "All followers of one output share" that file.
+Promise: docs/reference/following.md: "`--follow` keeps the output at `latest`", and "All followers of one output share" that file.
 Trigger: root pulls twice into the directory of a service user, and the second pull removes a contribution.
 That user then follows the output, and another contribution is retracted.
 Expected: the follower applies the retraction, as a plain pull of that user does.

@@ -1,5 +1,5 @@
 """A follower retries through outages of any length, and exits only if the pool is deleted, the token is refused or the
-output cannot be written (docs/reference/patches.md).
+output cannot be written (docs/reference/following.md).
 
 Trigger: after a power loss, a follower restarts while its node accepts connections but waits for its peers for longer than
 --retry-timeout. The control restarts the follower before the outage.

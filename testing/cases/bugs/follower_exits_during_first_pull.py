@@ -1,6 +1,6 @@
 """`pull --follow` exits if an outage begins during its first download.
 
-Promise: docs/reference/patches.md: the follower "retries through outages of any length", and exits with an error only if the
+Promise: docs/reference/following.md: the follower "retries through outages of any length", and exits with an error only if the
 pool is deleted, the token is refused or the output cannot be written.
 Trigger: the follower's node dies while it sends the first model, and is back after 40 s. The control kills it after
 the first pull.

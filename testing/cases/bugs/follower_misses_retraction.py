@@ -1,6 +1,6 @@
 """After a failover, `pull --follow` undoes the only retraction that has changed its output.
 
-Promise: docs/reference/patches.md: `latest` may go back on a node that lags, "but not past the last retraction that changed
+Promise: docs/reference/following.md: `latest` may go back on a node that lags, "but not past the last retraction that changed
 the output". Unlike in follower_regains_retracted_contribution, there is one plain retraction, and the follower
 records no id.
 Trigger: 6 nodes in 2 regions, and a follower with one URL in each. During a partition, region 0 retracts delta 1,

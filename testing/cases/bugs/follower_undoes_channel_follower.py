@@ -1,6 +1,6 @@
 """A follower of `latest` brings back a retracted contribution that a channel's follower has removed from the output.
 
-Promise: docs/reference/patches.md: "A contribution that a write has removed from the output returns only by a later activation,
+Promise: docs/reference/following.md: "A contribution that a write has removed from the output returns only by a later activation,
 push or rollback."
 Trigger: an output follows a channel, which moves past a retraction. The output then follows `latest` at a node that is
 cut off and lacks the retraction.

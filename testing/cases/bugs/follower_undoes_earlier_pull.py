@@ -1,6 +1,6 @@
 """A follower that starts after a plain pull brings a retracted contribution back into the output.
 
-Promise: docs/reference/patches.md: "A contribution that a write has removed from the output returns only by a later activation,
+Promise: docs/reference/following.md: "A contribution that a write has removed from the output returns only by a later activation,
 push or rollback."
 Trigger: a service runs `pull`, to have a model before its server starts, and then `pull --follow`. While it was
 stopped, a contribution was retracted, so the pull removes that from the output. The follower's node is cut off and

@@ -1,6 +1,6 @@
 """A follower undoes the retraction that a pull has applied, if the pull's node failed after the download.
 
-Promise: docs/reference/patches.md: "A contribution that a write has removed from the output returns only by a later activation,
+Promise: docs/reference/following.md: "A contribution that a write has removed from the output returns only by a later activation,
 push or rollback."
 Trigger: a plain pull downloads the version without a retracted contribution, and its node fails before the pull has read
 the state of that contribution. A follower then starts at a node that is cut off and lacks the retraction.

@@ -1,6 +1,6 @@
 """A follower undoes the retraction that a pull has applied at a node that lacks the output's earlier version.
 
-Promise: docs/reference/patches.md: "A contribution that a write has removed from the output returns only by a later activation,
+Promise: docs/reference/following.md: "A contribution that a write has removed from the output returns only by a later activation,
 push or rollback."
 Trigger: one side of a partition publishes a push, and the output gets that version. The other side retracts an earlier
 contribution, and a plain pull there removes it from the output. A follower then starts on the first side.

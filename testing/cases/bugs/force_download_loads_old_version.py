@@ -1,6 +1,6 @@
 """The documented protection against a Hub client's stale cache loads a version with a retracted contribution.
 
-Promise: docs/reference/checkpoints.md: a load by the commit from `model_info` gives the node's version or an error. No new
+Promise: docs/reference/hub-protocol.md: a load by the commit from `model_info` gives the node's version or an error. No new
 download gets a retracted version, so the same holds for `force_download=True` with huggingface_hub 2.9.
 Trigger: a client has loaded `main`, and then once more from its cache. A contribution is then retracted with
 `--wait fleet`, and one request of the next load loses its connection: the first, or for a load by commit also the first

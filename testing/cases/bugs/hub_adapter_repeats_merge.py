@@ -1,4 +1,4 @@
-"""A push sends what was trained, and an adapter with only LoRA factors needs no parent (docs/reference/governance.md). Needs the
+"""A push sends what was trained, and an adapter with only LoRA factors needs no parent (docs/reference/parents.md). Needs the
 mergemesh package on PYTHONPATH.
 
 Trigger: team-c loads the channel `production` through the Hub protocol while `latest` is a later version, trains

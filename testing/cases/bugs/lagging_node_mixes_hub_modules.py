@@ -1,4 +1,4 @@
-"""A cookie keeps a sentence-transformers 3.3 load at one version on every node (docs/reference/checkpoints.md).
+"""A cookie keeps a sentence-transformers 3.3 load at one version on every node (docs/reference/hub-protocol.md).
 
 Trigger: a client has cached a version with one contribution. Node 3 is cut off from its peers, another delta is pushed, and the
 first is retracted. A load balancer that forwards cookies sends the next load to node 0, and from the tokenizer on to node 3.

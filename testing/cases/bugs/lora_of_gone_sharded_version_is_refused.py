@@ -1,4 +1,4 @@
-"""An adapter with only LoRA factors needs no parent (docs/reference/governance.md).
+"""An adapter with only LoRA factors needs no parent (docs/reference/parents.md).
 
 Trigger: a version above --hub-file-limit is downloaded through the Hub protocol, and plain LoRA is trained on it. Meanwhile
 another team retracts a contribution of that version. The control has no retraction. Expected: the push succeeds, as it does

@@ -1,4 +1,4 @@
-"""An adapter with only LoRA factors needs no parent (docs/reference/governance.md). Needs the mergemesh package on PYTHONPATH.
+"""An adapter with only LoRA factors needs no parent (docs/reference/parents.md). Needs the mergemesh package on PYTHONPATH.
 
 Trigger: team-c trains only the LoRA factors of the attention layers of a pulled Qwen3-MoE merge, and calls
 Client.push with the PeftModel. transformers fuses the experts at loading, so they equal no tensor of the pulled

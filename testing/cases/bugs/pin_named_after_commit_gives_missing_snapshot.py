@@ -1,4 +1,4 @@
-"""`snapshot_download` accepts a pin as its revision (docs/reference/checkpoints.md), also one that is named after a Git commit.
+"""`snapshot_download` accepts a pin as its revision (docs/reference/hub-protocol.md), also one that is named after a Git commit.
 
 Trigger: huggingface_hub 2.9 downloads a pin whose name has 40 hexadecimal digits. The control's name has the prefix `git-`.
 Expected: the returned directory has the model, or the call fails with the commit to pass, which gives the model.

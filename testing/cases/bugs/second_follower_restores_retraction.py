@@ -1,6 +1,6 @@
 """With two followers of one output, a retracted contribution returns to the output.
 
-Promise: docs/reference/patches.md: "A contribution that a write has removed from the output returns only by a later activation,
+Promise: docs/reference/following.md: "A contribution that a write has removed from the output returns only by a later activation,
 push or rollback."
 Trigger: two processes follow one pool into one directory, through different nodes. The first removes a retracted
 contribution from the output, and records that in the .follow file. The second one's node is in a partition that

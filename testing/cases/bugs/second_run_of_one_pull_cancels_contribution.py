@@ -1,4 +1,4 @@
-"""A push with --parent adds only its training (docs/reference/governance.md, "Training from a merge").
+"""A push with --parent adds only its training (docs/reference/parents.md, "Training from a merge").
 
 Trigger: in an `average` pool, team-a trains two runs from one pull of merged/, and pushes the first. team-b pushes an
 update from the same data, and merged/ is pulled again. team-a pushes the second run's weights without their config,

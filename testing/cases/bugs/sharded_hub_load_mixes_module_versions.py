@@ -1,4 +1,4 @@
-"""A name is redirected to its commit, so a download keeps one version while writes flow (docs/reference/checkpoints.md).
+"""A name is redirected to its commit, so a download keeps one version while writes flow (docs/reference/hub-protocol.md).
 
 Trigger: a model above --hub-file-limit is loaded with sentence-transformers 5.1, transformers 4.57 and huggingface_hub 0.36,
 which HUB_0_36_PYTHON names. A push is published between the index and the shards. One node, no fault. The control has no push.

@@ -1,6 +1,6 @@
 """A Hub load that has run for over 60 s gets no grace period after a retraction.
 
-Promise: docs/reference/checkpoints.md: "After a retraction, a node serves the affected version's file for 60 s more, so that
+Promise: docs/reference/hub-protocol.md: "After a retraction, a node serves the affected version's file for 60 s more, so that
 a load in progress ends."
 Trigger: the weights have been downloading at 400 kB/s for 65 s when a contribution is retracted. The client then
 sends its next request for that commit, as it does for the next shard or module, or to resume. The control retracts

@@ -1,4 +1,4 @@
-"""Without --parent, push refuses a BF16 continuation of a version with other teams' contributions (docs/reference/governance.md),
+"""Without --parent, push refuses a BF16 continuation of a version with other teams' contributions (docs/reference/parents.md),
 and a retracted contribution never reappears (B8).
 
 Trigger: in round 1 a job loads merged/, which is still the base. In round 2 it pulls again, refreshes the model with

@@ -1,4 +1,4 @@
-"""A cookie keeps a sentence-transformers 3.3 load at one version, while writes flow (docs/reference/checkpoints.md).
+"""A cookie keeps a sentence-transformers 3.3 load at one version, while writes flow (docs/reference/hub-protocol.md).
 
 Trigger: tokenizer_config.json has no tokenizer_class, so AutoTokenizer reads config.json again. A worker loads its cached
 transformer. Before it loads the tokenizer, a push is published. A second worker with the same cache loads that version

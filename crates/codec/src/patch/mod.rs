@@ -1,5 +1,5 @@
-//! A patch turns a byte range of one model into the same range of another. `docs/reference/patches.md`
-//! defines every byte.
+//! A patch turns a byte range of one model into the same range of another.
+//! `docs/reference/patches.md` defines every byte.
 //!
 //! Successive versions of a pool differ in a minority of their elements, and mostly by one unit in
 //! the last place. A patch therefore has a bitmap of the changed elements, and a residual for each.

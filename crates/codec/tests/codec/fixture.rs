@@ -45,7 +45,8 @@ pub fn sample_values(rng: &mut StdRng, count: usize, scale: f32) -> Vec<f32> {
     (0..count).map(|_| (0..3).map(|_| rng.random_range(-scale..scale)).sum()).collect()
 }
 
-/// The arithmetic of `docs/reference/checkpoints.md`, for a checkpoint of `dtype` that is `base + updates`.
+/// The arithmetic of `docs/reference/checkpoints.md`, for a checkpoint of `dtype` that is `base +
+/// updates`.
 pub fn compute_delta(base: &[f32], updates: &[f32], dtype: FloatDtype) -> Vec<f32> {
     let sums: Vec<f32> = base.iter().zip(updates).map(|(base, update)| base + update).collect();
     subtract_values(&round_values(dtype, &sums), base)

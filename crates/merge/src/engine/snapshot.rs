@@ -1,6 +1,6 @@
 //! The snapshot file: each tile's sums, then a manifest, its size and its hash.
-//! `docs/internals/disk-format.md` describes the bytes. Nothing in it is used before it is verified, so a torn
-//! or damaged file costs only a rebuild.
+//! `docs/internals/disk-format.md` describes the bytes. Nothing in it is used before it is
+//! verified, so a torn or damaged file costs only a rebuild.
 
 use std::{
     fs::File,

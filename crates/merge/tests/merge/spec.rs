@@ -1,5 +1,5 @@
-//! Results derived from `docs/reference/merge-spec.md`, independently of the code that `merge_set` shares
-//! with the reference fold.
+//! Results derived from `docs/reference/merge-spec.md`, independently of the code that `merge_set`
+//! shares with the reference fold.
 
 use mergemesh_merge::compute_set_digest;
 use mergemesh_tensor::{Dtype, Layout};

@@ -1,7 +1,8 @@
 //! The one function that decides what a node may publish for a slot.
 //!
 //! A push without a slot has an implicit one, so every contribution of a version was selected here.
-//! A start, a restore and a full disk only change the inputs. `docs/reference/slots.md` states the rules.
+//! A start, a restore and a full disk only change the inputs. `docs/reference/slots.md` states the
+//! rules.
 
 use mergemesh_crdt::SlotOrder;
 

@@ -1,4 +1,5 @@
-//! Divides the merge of a large model among nodes. `docs/internals/shared-merges.md` explains the design.
+//! Divides the merge of a large model among nodes. `docs/internals/shared-merges.md` explains the
+//! design.
 //!
 //! The fleet is divided into cells, and a model into stripes. Two members of a cell own each stripe.
 //! A node asks both for the stripe's hash and one for a patch, and accepts the result if it has

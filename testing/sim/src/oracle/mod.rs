@@ -1,7 +1,7 @@
 //! The promises, as checks of what the simulated disks hold and what the nodes answer and serve.
 //!
-//! The oracle follows `docs/internals/promises.md`. It interprets records with its own [`Ledger`], and reads
-//! the state machine's state only to find leaks and to learn that a node has caught up.
+//! The oracle follows `docs/internals/promises.md`. It interprets records with its own [`Ledger`],
+//! and reads the state machine's state only to find leaks and to learn that a node has caught up.
 
 mod assignments;
 mod bindings;
