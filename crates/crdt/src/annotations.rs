@@ -6,21 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::Hash;
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    Operation, Record,
+    Annotation, Operation, Record,
     lazy_map::{Cache, DerivedValue, Group, LazyMap},
 };
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Annotation {
-    pub pool_id: Hash,
-    pub set_digest: Hash,
-    pub sequence: u64,
-    pub team: String,
-    pub values: BTreeMap<String, String>,
-}
 
 #[derive(Clone, Debug, PartialEq)]
 struct VersionWrites {

@@ -6,41 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{Hash, defects::Defect};
-use serde::{Deserialize, Serialize};
 
-use crate::{PinnedVersion, Record, SlotOrder};
+use crate::{
+    ChannelVersion, PinnedVersion, Promotion, Record, SlotOrder, record::PINNED_VERSION_COUNT,
+};
 
-/// The current version and the two previous ones.
-const PINNED_VERSION_COUNT: usize = 3;
 /// Keeps a promotion far below the record size limit. The next promotion resolves the rest.
 const MAX_RESOLVED_HEADS: usize = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChannelVersion {
-    /// The number of the move that selected the version, from 1.
-    pub sequence: u64,
-    pub version: PinnedVersion,
-}
-
-/// The whole state of a channel after one write, so a replica needs no earlier record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promotion {
-    pub pool_id: Hash,
-    pub name: String,
-    /// Identifies the client's request.
-    pub write_id: Hash,
-    pub observed_head: Hash,
-    /// The promotions that had lost against `observed_head`, whose versions this one unpins.
-    pub resolved_heads: Vec<Hash>,
-    /// Counts the promotions of `current` since its move, so that they lose against the next move.
-    pub minor: u64,
-    /// The team that created the channel.
-    pub owner: String,
-    pub team: String,
-    pub current: ChannelVersion,
-    /// The most recent first, each with another digest.
-    pub previous: Vec<ChannelVersion>,
-}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Channel {
@@ -54,28 +26,6 @@ pub struct Channel {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ChannelSet(BTreeMap<String, Channel>);
-
-impl Promotion {
-    /// Every attempt of a request has the same order, whose id clients name as the head.
-    pub fn compute_order(&self) -> SlotOrder {
-        let content = (self.write_id, self.observed_head, self.minor, self.current);
-        let bytes = postcard::to_stdvec(&content).expect("a promotion is serializable");
-        let id = Hash::hash_parts(&[b"mergemesh promotion v1\0", &bytes]);
-        SlotOrder { major: self.current.sequence, minor: self.minor, id }
-    }
-
-    /// Returns whether the last move undid the one before it. Only then does `previous` lack the
-    /// version of two moves ago.
-    pub fn is_reversal(&self) -> bool {
-        let sequence = self.current.sequence.saturating_sub(2);
-        sequence > 0 && self.previous.iter().all(|earlier| earlier.sequence != sequence)
-    }
-
-    /// Iterates over the current version, and then the previous ones.
-    pub fn iter_versions(&self) -> impl Iterator<Item = &ChannelVersion> {
-        [&self.current].into_iter().chain(&self.previous).take(PINNED_VERSION_COUNT)
-    }
-}
 
 impl Channel {
     fn apply_promotion(&mut self, record: &Record, promotion: Promotion) {

@@ -27,7 +27,6 @@ pub use self::{
     assignment::{Assignment, AssignmentError},
     deactivations::{clear_deactivation_digest, is_same_head},
     index::{ContributionCounts, TeamSummary},
-    restrictions::RestrictionId,
     rollback_prerequisites::RollbackPrerequisite,
     selection::{Membership, Status},
     staging::Staging,

@@ -1,99 +1,19 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use mergemesh_types::{BlobRef, Hash};
-use serde::{Deserialize, Serialize};
 
-use crate::{Operation, Pool, Record};
+use crate::{Operation, Pin, Record};
 
 /// Keeps an unpin within one record.
 const MAX_OBSERVED_TEAM_COUNT: usize = 512;
 
 type ObservedTeams = (Vec<String>, Vec<(String, u32)>);
 
-/// The files that keep a version available without its payloads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PinnedVersion {
-    pub set_digest: Hash,
-    pub model: BlobRef,
-    pub manifest: BlobRef,
-}
-
 /// The name that pins a version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PinOwner<'a> {
     Pin(&'a str),
     Channel(&'a str),
-}
-
-impl PinnedVersion {
-    pub fn get_blobs(&self) -> [BlobRef; 2] {
-        [self.manifest, self.model]
-    }
-
-    /// The manifests of one model differ if its contributions had different slots.
-    pub fn has_same_model(&self, other: &Self) -> bool {
-        (self.set_digest, self.model) == (other.set_digest, other.model)
-    }
-
-    pub fn has_blob(&self, blob_hash: &Hash) -> bool {
-        self.get_blobs().iter().any(|blob| blob.hash == *blob_hash)
-    }
-}
-
-impl Pool {
-    fn iter_channel_versions(
-        &self,
-    ) -> impl Iterator<Item = (&Record, PinOwner<'_>, PinnedVersion)> {
-        self.channels.iter_channels().flat_map(|(name, channel)| {
-            channel
-                .iter_pinned()
-                .map(|(record, version)| (record, PinOwner::Channel(name), version))
-        })
-    }
-
-    /// Iterates over the versions of the pins and the channels, each with the record that pins it.
-    pub fn iter_pinned(&self) -> impl Iterator<Item = (&Record, PinOwner<'_>, PinnedVersion)> {
-        (self.pins.iter_live_records())
-            .map(|(record, pin)| (record, PinOwner::Pin(&pin.name), pin.get_version()))
-            .chain(self.iter_channel_versions())
-    }
-
-    /// Returns whether the blob is the model or the manifest of a pin or a channel.
-    pub fn is_pinned(&self, blob_hash: &Hash) -> bool {
-        self.pins.is_referenced(blob_hash)
-            || self.iter_channel_versions().any(|(.., version)| version.has_blob(blob_hash))
-    }
-
-    /// Like [`Self::is_pinned`], but without the channels' previous versions, which no command unpins.
-    pub fn is_pinned_as_current(&self, blob_hash: &Hash) -> bool {
-        let mut promotions = (self.channels.iter_channels())
-            .flat_map(|(_, channel)| channel.iter_conflicts().chain([channel.get_head()]));
-        self.pins.is_referenced(blob_hash)
-            || promotions.any(|(_, promotion)| promotion.current.version.has_blob(blob_hash))
-    }
-}
-
-/// Keeps the bytes of one version on every node, under a name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pin {
-    pub pool_id: Hash,
-    pub name: String,
-    pub set_digest: Hash,
-    /// How often this name and digest were unpinned before.
-    pub revision: u32,
-    pub model: BlobRef,
-    pub manifest: BlobRef,
-    pub team: String,
-}
-
-impl Pin {
-    pub fn get_version(&self) -> PinnedVersion {
-        PinnedVersion { set_digest: self.set_digest, model: self.model, manifest: self.manifest }
-    }
-
-    pub fn get_blobs(&self) -> [BlobRef; 2] {
-        self.get_version().get_blobs()
-    }
 }
 
 /// One pool's pins, as an observed-remove set whose element is (name, set digest) and whose tags
@@ -246,7 +166,7 @@ impl PinSet {
         self.iter_elements().filter_map(PinElement::get_live)
     }
 
-    fn iter_live_records(&self) -> impl Iterator<Item = (&Record, &Pin)> {
+    pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = (&Record, &Pin)> {
         self.iter_elements()
             .filter_map(|element| Some((&element.pin.as_ref()?.0, element.get_live()?)))
     }

@@ -1,15 +1,21 @@
+mod ancestry;
+mod pinned;
+mod push_rate;
 mod storage;
 
 use std::collections::BTreeMap;
 
 use mergemesh_types::{BlobRef, Hash};
 
-pub use self::storage::PoolsSnapshot;
-use self::storage::Storage;
 pub(crate) use self::storage::Uncompared;
+use self::{ancestry::Ancestries, storage::Storage};
+pub use self::{
+    ancestry::{BaseRetraction, Origin},
+    storage::PoolsSnapshot,
+};
 use crate::{
     AnnotationSet, ChannelSet, ContributionChange, Lifecycle, Operation, OrSet, PinElement, PinSet,
-    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage, ancestry::Ancestries,
+    PolicyRegister, PoolDefinition, PoolFiles, Record, Stage,
 };
 
 /// The state that a set of records describes.
@@ -18,7 +24,7 @@ pub struct Pools {
     pools: BTreeMap<Hash, Pool>,
     /// The highest generation of each name and recipe hash, and its pool id.
     newest_generations: BTreeMap<(String, Hash), (u32, Hash)>,
-    pub(crate) ancestries: Ancestries,
+    ancestries: Ancestries,
     storage: Uncompared<Storage>,
 }
 
@@ -39,7 +45,7 @@ pub struct Pool {
     pub channels: ChannelSet,
     pub policy: PolicyRegister,
     pub annotations: AnnotationSet,
-    pub(crate) recent_pushes: crate::push_rate::RecentPushes,
+    pub(crate) recent_pushes: crate::pools::push_rate::RecentPushes,
 }
 
 /// What a record changed. `Files`, `Contributions` and `Pin` concern only pools that exist.

@@ -2,22 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Operation, Record};
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum RevokedTokens {
-    Token { token_id: String },
-    Team { team: String, issued_before_ms: u64 },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub tokens: RevokedTokens,
-    /// The team of the admin who sent the request.
-    pub revoked_by: String,
-}
+use crate::{Operation, Record, Revocation, RevokedTokens};
 
 /// Of several records for the same tokens, it keeps the one with the lowest sort key.
 #[derive(Clone, Debug, Default, PartialEq)]

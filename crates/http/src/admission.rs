@@ -18,8 +18,8 @@ use crate::{
     activity::Activity,
     error::HttpResult,
     extract::take_write_message,
+    state::PayloadForm,
     state::{RequestState, SharedState},
-    write_counting::PayloadForm,
 };
 
 /// A pool's summary counts too, since a client reads the generation from it before a removal.

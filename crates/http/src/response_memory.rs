@@ -12,11 +12,9 @@ use mergemesh_quota::{Account, FairLimit};
 use crate::{
     download::attach_permit,
     error::{HttpError, HttpResult},
-    state::RequestState,
+    state::{MAX_RESPONSE_MEMORY, RequestState},
 };
 
-/// One team's share, in bytes.
-pub(crate) const MAX_RESPONSE_MEMORY: usize = 128 << 20;
 /// The limit on requests bounds the smaller responses.
 const MIN_CHARGED_SIZE: usize = 64 << 10;
 

@@ -9,16 +9,7 @@ use mergemesh_types::{Hash, derive_contribution_id};
 use serde::{Deserialize, Serialize};
 
 use super::{ContributionChange, OrSet, SUPERSEDED_REVISION_COUNT};
-use crate::Record;
-
-/// The encoding is positional.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum RestrictionId {
-    /// A record of an earlier build names no id, and has only its odd sequence.
-    Sequence(u32),
-    /// The prefix of a write id, which is the same in every attempt of the deactivation.
-    Request(u64),
-}
+use crate::{Record, RestrictionId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Restrictions {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::OrSet;
 use crate::{
     BatchKey, BatchPrefix, Operation, Record, SlotBatchPart, SlotKey, SlotWrite,
-    slots::split_batch_with_details, sorted_set::get_short_id,
+    record::split_batch_with_details, sorted_set::get_short_id,
 };
 
 pub(super) const MAX_NAMED_WRITE_COUNT: usize = 1024;

@@ -6,7 +6,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Pool, Pools};
-use crate::{Operation, OrSet, Record, SharedArchive, push_rate::RecentPushes};
+use crate::{Operation, OrSet, Record, SharedArchive, pools::push_rate::RecentPushes};
 
 const BATCH_LENGTH: usize = 2048;
 const BATCH_CAPACITY_DIVISOR: usize = 16;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::AppliedWrite;
 use crate::{
-    Operation, Record, SlotAction, SlotBatchPart, SlotWrite,
+    BatchPrefix, Operation, Record, SlotAction, SlotBatchPart, SlotWrite, derive_rollback_id,
     lazy_map::{Cache, DerivedValue, Group, LazyMap},
 };
 
@@ -20,25 +20,6 @@ pub struct BatchKey {
     pub write_id: Hash,
     batch_id: Hash,
     part_count: u32,
-}
-
-/// The start of a write id, by which another record names that request's batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BatchPrefix([u8; 8]);
-
-impl BatchPrefix {
-    pub fn from_write_id(write_id: &Hash) -> Self {
-        Self(write_id.get_prefix().to_le_bytes())
-    }
-}
-
-/// Ends the write id of a rollback, whose records could otherwise be those of a deactivation.
-const ROLLBACK_TAG: &[u8; 8] = b"rollback";
-
-/// Returns the write id of the rollback whose request has `request_hash`.
-pub fn derive_rollback_id(mut request_hash: Hash) -> Hash {
-    *request_hash.0.last_chunk_mut().expect("a hash has 32 bytes") = *ROLLBACK_TAG;
-    request_hash
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -171,7 +152,8 @@ impl Batches {
     }
 
     pub fn is_rollback(&self, key: BatchKey) -> bool {
-        key.write_id.0.ends_with(ROLLBACK_TAG) || self.untagged_rollback_ids.contains(&key.write_id)
+        derive_rollback_id(key.write_id) == key.write_id
+            || self.untagged_rollback_ids.contains(&key.write_id)
     }
 
     fn get_request_records(&self, prefix: u64) -> &[Record] {

@@ -4,12 +4,9 @@ use std::{cmp::Ordering, sync::Arc};
 
 use mergemesh_types::{Hash, Weight};
 
-use super::{
-    AppliedWrite, BatchKey, SlotAction, SlotKey, SlotOrder, batches::decode_position,
-    derive_rollback_id,
-};
+use super::{AppliedWrite, BatchKey, batches::decode_position};
 use crate::{
-    Operation, Record,
+    Operation, Record, SlotAction, SlotKey, SlotOrder, derive_rollback_id,
     lazy_map::{DerivedValue, Group},
 };
 

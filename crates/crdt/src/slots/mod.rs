@@ -6,21 +6,17 @@
 mod batches;
 mod history;
 mod older;
-mod write;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_types::{Hash, Weight};
 use serde::{Deserialize, Serialize};
-pub use write::{
-    Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite, Stage, split_batch,
-};
 
-pub use self::batches::{BatchKey, BatchPrefix, derive_rollback_id};
+pub use self::batches::BatchKey;
+pub(crate) use self::older::get_rank;
 use self::{batches::Batches, history::History, older::OlderSelections};
-pub(crate) use self::{older::get_rank, write::split_batch_with_details};
 use crate::{
-    Record,
+    Record, SlotAction, SlotKey, SlotOrder, SlotWrite,
     lazy_map::{Cache, LazyMap},
 };
 

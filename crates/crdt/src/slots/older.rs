@@ -3,8 +3,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AppliedWrite, derive_rollback_id};
-use crate::sorted_set::{ShortId, SortedSet, get_short_id};
+use super::AppliedWrite;
+use crate::{
+    derive_rollback_id,
+    sorted_set::{ShortId, SortedSet, get_short_id},
+};
 
 /// Descends as the `major` of a write ascends. Those from `u32::MAX` on share one.
 pub(crate) fn get_rank(major: u64) -> u32 {

@@ -31,8 +31,6 @@ use axum::{
     middleware::{from_fn, from_fn_with_state},
     routing::get,
 };
-pub(crate) use fleet::FleetCache;
-pub(crate) use hub::{ChecksumCache, HubLoads};
 use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 

@@ -36,9 +36,7 @@ use self::{
 };
 use crate::{
     Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION, REPLICA_COUNT,
-    context::Context,
-    peers::Peers,
-    records::{Records, create_identity_record},
+    context::Context, peers::Peers, records::Records, wire::create_identity_record,
 };
 
 pub(crate) struct PendingLink {

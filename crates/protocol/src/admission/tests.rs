@@ -8,11 +8,11 @@ use mergemesh_types::Hash;
 use super::{UnionError, plan_identity_records};
 use crate::{
     Config, Core, Effect, Event, LinkId, Member, Now, PROTOCOL_VERSION, Release, RestoredState,
-    records::create_identity_record,
     test_support::{
         create_context, create_identity, create_payload, create_peers, create_pool_record,
         create_records,
     },
+    wire::create_identity_record,
 };
 
 fn create_record(number: u8) -> Record {

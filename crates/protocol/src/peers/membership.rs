@@ -5,6 +5,7 @@
 //! nothing. Waits cover every other member until its [`removal`], even after a [`succession`].
 
 mod exchange;
+mod previous;
 mod removal;
 mod succession;
 #[cfg(test)]

@@ -7,7 +7,6 @@ mod anti_entropy;
 mod backlog;
 mod catch_up;
 mod cold_start;
-mod fleet_identity;
 mod gossip;
 mod new_pools;
 mod reconciliation;
@@ -32,7 +31,6 @@ pub(crate) use self::{
     anti_entropy::{AntiEntropy, SessionStatus},
     backlog::{IsPresent, Urgency},
     catch_up::{CatchUp, CatchUpOutput},
-    fleet_identity::{FleetIdentity, create_identity_record},
     gossip::{Gossip, decode_removal},
     new_pools::NewPools,
     refresh::{RefreshPurpose, Refreshes},
@@ -42,7 +40,7 @@ pub use self::{
     refresh::RefreshOutcome,
     replay::{RecordSnapshot, ReplayedRecords},
 };
-use crate::{LinkId, Message, context::Context, peers::Links};
+use crate::{LinkId, Message, context::Context, peers::Links, wire::FleetIdentity};
 
 pub(crate) struct Records {
     stored: RecordSet,

@@ -3,8 +3,9 @@
 use mergemesh_crdt::{Pools, PoolsSnapshot, Record, RecordSet, RecordSetSnapshot, SharedArchive};
 use serde::{Deserialize, Serialize};
 
-use super::{Records, fleet_identity::OLDEST_RECORD_COUNT};
+use super::Records;
 use crate::PROTOCOL_VERSION;
+use crate::wire::OLDEST_RECORD_COUNT;
 
 /// The indexes of the stored records. Only the build that has encoded them may decode them.
 #[derive(Serialize, Deserialize)]

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::records::FleetIdentity;
+use super::FleetIdentity;
 
 /// The first message on a link, from which the receiver decides whether both ends are of one fleet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

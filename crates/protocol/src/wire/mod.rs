@@ -3,6 +3,7 @@
 mod binding;
 mod blob;
 mod cut;
+mod fleet_identity;
 mod guard;
 mod hello;
 mod holdings;
@@ -15,7 +16,6 @@ mod release;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use self::previous::PreviousWireLinks;
 pub use self::{
     binding::{Binding, BindingRequest, SummaryBytes},
     blob::{Availability, LeasedBlob, Offer, OfferState, ReplicaKeys, StripeSet, compute_team_id},
@@ -28,6 +28,10 @@ pub use self::{
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
     release::Release,
+};
+pub(crate) use self::{
+    fleet_identity::{FleetIdentity, OLDEST_RECORD_COUNT, create_identity_record},
+    previous::PreviousWireLinks,
 };
 
 /// The highest wire version that this release speaks.

@@ -1,9 +1,8 @@
-//! What a link with the previous release, which speaks wire 5, needs. The next release deletes it.
+//! What a link with the previous release, which speaks wire 5, needs. The next release deletes it,
+//! and `peers/membership/previous.rs`.
 //!
 //! Wire 6 only appends: message kinds, fleet questions and a tail of the greeting. A node of wire 5
 //! skips the last two, but closes the link at a message that it cannot decode.
-
-mod members;
 
 use std::collections::BTreeSet;
 

@@ -15,11 +15,7 @@ use mergemesh_api::ApiError;
 use mergemesh_node::{CONFIG_NAME, Node, WeightFiles};
 use mergemesh_types::Hash;
 
-use super::{
-    HubPath, INDEX_SUFFIX,
-    loads::{Loader, MODULE_LIST_NAME},
-    weights::list_weight_files,
-};
+use super::{HubPath, INDEX_SUFFIX, Loader, loads::MODULE_LIST_NAME, weights::list_weight_files};
 use crate::state::RequestState;
 
 /// The first file that transformers requests for a tokenizer.

@@ -5,88 +5,20 @@
 //! module with a `User-Agent` that identifies only the library. A load ends with its last request by
 //! the name, since a client requests no file by a commit that it has cached.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
-use axum::http::{HeaderMap, header::USER_AGENT};
 use futures::TryStreamExt;
 use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_node::{CONFIG_NAME, OpenPoolFile};
 use mergemesh_types::Hash;
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use serde::Deserialize;
 
 use super::{HubPath, INDEX_SUFFIX};
-use crate::state::RequestState;
+use crate::state::{Load, LoadStage, Loader, RequestState};
 
-/// Of pairs of a token and a pool.
-const MAX_READER_COUNT: usize = 4096;
 const MAX_LOADS_PER_READER: usize = 1024;
 pub(super) const MODULE_LIST_NAME: &str = "modules.json";
 const MAX_MODULE_LIST_SIZE: u64 = 1 << 20;
-
-/// The library that has sent a request.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Loader {
-    Transformers {
-        session_hash: Hash,
-    },
-    /// Releases that resolve the name for each module directory use huggingface_hub 0.x.
-    SentenceTransformers {
-        has_old_hub_client: bool,
-    },
-    Other,
-}
-
-impl Loader {
-    pub fn from_headers(headers: &HeaderMap) -> Self {
-        let agent = headers.get(USER_AGENT).and_then(|value| value.to_str().ok()).unwrap_or("");
-        match agent.split("; ").find_map(|field| field.strip_prefix("session_id/")) {
-            Some(id) => Self::Transformers { session_hash: Hash::hash_bytes(id.as_bytes()) },
-            None if agent.starts_with("sentence-transformers/") => {
-                Self::SentenceTransformers { has_old_hub_client: agent.contains("hf_hub/0.") }
-            }
-            None => Self::Other,
-        }
-    }
-
-    pub fn is_sentence_transformers(self) -> bool {
-        matches!(self, Self::SentenceTransformers { .. })
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LoadStage {
-    /// The process has read the config, and needs no request for weights that it has cached.
-    Config,
-    /// It has requested the model as one file, which it also does if it has cached every shard.
-    Weights,
-    /// It has requested the index or a shard.
-    Shards,
-}
-
-/// A version to which a process has resolved `revision`. Its threads may load several.
-struct Load {
-    loader: Loader,
-    revision: Option<String>,
-    set_digest: Hash,
-    stage: LoadStage,
-    /// The shards that follow the last requested one.
-    pending_shards: BTreeSet<String>,
-    /// The weight files of modules that have not been requested by the name.
-    pending_modules: BTreeSet<String>,
-    /// The module directories for which the name has not been resolved.
-    pending_directory_count: usize,
-}
-
-impl Load {
-    fn has_pending_modules(&self) -> bool {
-        !self.pending_modules.is_empty() && self.pending_directory_count > 0
-    }
-}
 
 /// An entry of `modules.json`.
 #[derive(Deserialize)]
@@ -94,15 +26,6 @@ struct ModuleEntry {
     path: String,
     #[serde(rename = "type")]
     class_name: String,
-}
-
-/// The loads by token hash and pool, least recently used first.
-pub(crate) struct HubLoads(Cache<(Hash, String), Arc<Mutex<VecDeque<Load>>>>);
-
-impl Default for HubLoads {
-    fn default() -> Self {
-        Self(Cache::new(MAX_READER_COUNT))
-    }
 }
 
 impl HubPath {

@@ -1,7 +1,6 @@
 //! The download protocol of the Hugging Face Hub. A pool is the repository `mergemesh/POOL`.
 
 pub(super) mod access;
-mod checksums;
 mod commit;
 mod errors;
 pub(super) mod history;
@@ -29,11 +28,10 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub(crate) use self::{checksums::ChecksumCache, errors::convert_hub_errors, loads::HubLoads};
+pub(crate) use self::errors::convert_hub_errors;
 use self::{
     commit::Commit,
     load_cookie::{LoadCookie, format_cookie_name},
-    loads::Loader,
     redirects::{REDIRECT_QUERY, create_redirect, parse_path_prefix},
     weights::list_weight_files,
 };
@@ -46,6 +44,7 @@ use crate::{
     error::HttpError,
     extract::PathParameters,
     range::is_unconditional_continuation,
+    state::Loader,
     state::RequestState,
     tracking::{has_file_content, hash_token, track_response},
 };

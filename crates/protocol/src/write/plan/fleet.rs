@@ -3,7 +3,7 @@
 use mergemesh_crdt::FleetFact;
 
 use super::{Plan, Planner};
-use crate::records::create_identity_record;
+use crate::wire::create_identity_record;
 
 impl Planner<'_> {
     pub(super) fn plan_fleet_facts(&self, facts: &[FleetFact]) -> Plan {

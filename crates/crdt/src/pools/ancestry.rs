@@ -6,37 +6,8 @@ use std::{
 };
 
 use mergemesh_types::{Hash, derive_contribution_id};
-use serde::{Deserialize, Serialize};
 
-use crate::{Pool, Pools, Record};
-
-/// A contribution's payload hash and revision, by which a retraction names it.
-pub type FoldedContribution = (Hash, u32);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ancestry {
-    pub pool_id: Hash,
-    pub source_id: Hash,
-    /// The source's version that was folded or copied.
-    pub set_digest: Hash,
-    pub base_origin: BaseOrigin,
-    /// With [`BaseOrigin::Fold`], a part of the version's contributions. Further records have the rest.
-    pub folded: Vec<FoldedContribution>,
-}
-
-impl Ancestry {
-    /// This many contributions fit in [`MAX_RECORD_SIZE`](crate::MAX_RECORD_SIZE).
-    pub const MAX_FOLDED_COUNT: usize = 1700;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum BaseOrigin {
-    /// The model of the source's version.
-    Fold,
-    /// The base of the pool with this id.
-    Pool(Hash),
-    Upload,
-}
+use crate::{Ancestry, BaseOrigin, FoldedContribution, Pool, Pools, Record};
 
 /// The fields that all ancestry records of one write share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

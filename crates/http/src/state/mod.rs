@@ -1,3 +1,8 @@
+mod fleet_cache;
+mod hub_checksums;
+mod hub_loads;
+mod payload_form;
+
 use std::{ops::Deref, sync::Arc};
 
 use axum::{
@@ -9,17 +14,21 @@ use mergemesh_node::Node;
 use mergemesh_quota::{Account, FairLimit, FairQueue, Permit};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+use self::{fleet_cache::FleetCache, hub_checksums::ChecksumCache, hub_loads::HubLoads};
+pub(crate) use self::{
+    hub_loads::{Load, LoadStage, Loader},
+    payload_form::PayloadForm,
+};
 use crate::{
     HttpConfig,
     error::{HttpError, HttpResult},
     limits::Limits,
     metrics::Metrics,
-    response_memory::MAX_RESPONSE_MEMORY,
-    routes::{ChecksumCache, FleetCache, HubLoads},
     striping::StripedUploads,
-    write_counting::PayloadForm,
 };
 
+/// One team's share of the buffered responses, in bytes.
+pub(crate) const MAX_RESPONSE_MEMORY: usize = 128 << 20;
 /// A diff has no pages, so it takes memory in proportion to its pool while it is computed.
 const MAX_RUNNING_DIFF_COUNT: usize = 4;
 

@@ -159,3 +159,22 @@ pub(crate) fn split_batch_with_details(
     };
     (0..).zip(groups).map(create_part).collect()
 }
+
+/// The start of a write id, by which another record names that request's batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchPrefix(pub(crate) [u8; 8]);
+
+impl BatchPrefix {
+    pub fn from_write_id(write_id: &Hash) -> Self {
+        Self(write_id.get_prefix().to_le_bytes())
+    }
+}
+
+/// Ends the write id of a rollback, whose records could otherwise be those of a deactivation.
+const ROLLBACK_TAG: &[u8; 8] = b"rollback";
+
+/// Returns the write id of the rollback whose request has `request_hash`.
+pub fn derive_rollback_id(mut request_hash: Hash) -> Hash {
+    *request_hash.0.last_chunk_mut().expect("a hash has 32 bytes") = *ROLLBACK_TAG;
+    request_hash
+}

@@ -1,4 +1,4 @@
-//! Which fleet this node's records belong to.
+//! Which fleet a node's records belong to.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 /// One record that a peer has is enough. The others cover records that never left this node.
-pub(super) const OLDEST_RECORD_COUNT: usize = 8;
+pub(crate) const OLDEST_RECORD_COUNT: usize = 8;
 
 /// It follows from every record that the node has received, stored or not, and never becomes empty again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ impl FleetIdentity {
         self.fleet_ids.iter().copied().map(create_identity_record).collect()
     }
 
-    pub(super) fn apply(&mut self, record: &Record) {
+    pub(crate) fn apply(&mut self, record: &Record) {
         if !record.is_frequent_kind()
             && let Some(Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. }) =
                 record.decode_operation()

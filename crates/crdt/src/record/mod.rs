@@ -1,13 +1,39 @@
+//! The stored form of every operation. It depends on none of the state that records describe.
+
+mod ancestry;
+mod annotation;
+mod attribution;
+mod deletion;
+mod files;
+mod fleet_fact;
+mod pin;
+mod policy;
+mod revocation;
+mod slot_write;
+
 use std::{borrow::Borrow, fmt, hash};
 
 use mergemesh_types::{BlobRef, Hash, Norm, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
-use crate::{
-    Ancestry, Annotation, Attribution, BatchPrefix, Deletion, ExtendedRules, FleetFact, Keep,
-    MAX_ATTRIBUTION_SIZE, Pin, PolicyDetails, PolicyWrite, PoolFiles, Promotion, Purge,
-    RestrictionId, SlotBatchPart, Stage, derive_rollback_id,
+pub use self::{
+    ancestry::{Ancestry, BaseOrigin, FoldedContribution},
+    annotation::Annotation,
+    attribution::{Attribution, Author, MAX_ATTRIBUTION_SIZE, rank_in_write},
+    deletion::{Deletion, Purge},
+    files::{BundledFile, PoolFiles},
+    fleet_fact::FleetFact,
+    pin::{ChannelVersion, Pin, PinnedVersion, Promotion},
+    policy::{ExtendedRules, PolicyDetails, PolicyWrite},
+    revocation::{Revocation, RevokedTokens},
+    slot_write::{
+        BatchPrefix, Keep, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite,
+        Stage, derive_rollback_id, split_batch,
+    },
+};
+pub(crate) use self::{
+    pin::PINNED_VERSION_COUNT, policy::OMITTED_ORIGIN, slot_write::split_batch_with_details,
 };
 
 /// The largest encoded record without attribution.
@@ -49,7 +75,7 @@ pub enum Operation {
         team: String,
     },
     SetFiles(PoolFiles),
-    Revoke(crate::Revocation),
+    Revoke(Revocation),
     Pin(Pin),
     /// Removes the pin of this name, digest and `revision`, and its earlier revisions. The teams whose
     /// pins it has observed follow it. Without them, it removes every team's.
@@ -200,6 +226,15 @@ pub struct RetractionDetails {
     pub observed_prefixes: Vec<[u8; 8]>,
     /// The batches that deselect the rest of a team's contributions, or have replaced this one.
     pub prerequisites: Vec<BatchPrefix>,
+}
+
+/// The encoding is positional.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RestrictionId {
+    /// A record of an earlier build names no id, and has only its odd sequence.
+    Sequence(u32),
+    /// The prefix of a write id, which is the same in every attempt of the deactivation.
+    Request(u64),
 }
 
 /// An immutable, hash-addressed operation: a timestamp followed by an [`Operation`], in postcard.

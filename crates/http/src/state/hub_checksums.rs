@@ -33,7 +33,7 @@ async fn compute_checksum(parts: impl Stream<Item = io::Result<BlobPart>>) -> io
 
 impl ChecksumCache {
     /// Returns the checksum of the file with `tag`. Only if it is unknown, `read_file` is called.
-    pub(super) async fn get_checksum<S: Stream<Item = io::Result<BlobPart>>>(
+    pub(crate) async fn get_checksum<S: Stream<Item = io::Result<BlobPart>>>(
         &self,
         tag: Hash,
         read_file: impl FnOnce() -> S,
