@@ -52,3 +52,9 @@ The same seeds on other machines of the same kind, again one run each without th
 - **Its p99 was two stragglers.** Their hosts took 60 to 75% of their CPU time for about 30 s. Each fell behind, started a set that no owner would compute, and computed the whole model alone, for 32 and 20 s.
   Without those writes the maximum was 22 s.
 - **My wrong guess** was a single-threaded stage behind the uploads at 60 MB/s. The entry node that I examined had lost a third of its CPU time to its host, and its tunnel needs that.
+
+## Third question
+
+The customer's machines have two cores, and its regions about 150 nodes. There each region has cells of its own, a payload passes several relays, and decoding, stripes and the tunnel share two cores.
+One machine holds no more than 16 nodes with a model of that size. Does time to fleet stay within the limit with a 1 GB model? 64 machines are the fewest with cells inside regions; 600 then show what the fleet's size adds.
+And on the machines of `train`: does the straggler's fix hold, what do kills in a burst cost, and does `train-large` fit in 16 GiB?
