@@ -145,6 +145,7 @@ Each file is one design decision: the problem, the options that were tried with 
 - [The components of the state machine](protocol-components.md)
 - [The node's components](node-components.md)
 - [1,000 nodes on one machine](node-footprint.md)
+- [The order of the manual](manual.md)
 
 ## Tests and benchmarks
 

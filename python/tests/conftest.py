@@ -2,7 +2,7 @@ import shutil
 
 import pytest
 
-pytest.register_assert_rewrite("manifests", "product")
+pytest.register_assert_rewrite("manifests", "manual_pages", "product")
 
 from product import BINARY_PATH, start_cluster  # noqa: E402
 

@@ -82,7 +82,7 @@ def test_alerts_and_documentation_name_existing_metrics(monitored_cluster):
     # This needs HTTPS, so the system tests `keys` read it.
     assert 'register_with_unit("certificate_expiry_timestamp"' in source
     names.add("mergemesh_certificate_expiry_timestamp_seconds")
-    for path in ["deploy/alerts.yml", "docs/reference/monitoring.md"]:
+    for path in ["deploy/alerts.yml", "docs/reference/monitoring.md", "docs/operations/monitor.md"]:
         text = (REPOSITORY_ROOT / path).read_text()
         mentioned = set(re.findall(r"mergemesh_\w+", text))
         assert mentioned
