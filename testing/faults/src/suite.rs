@@ -30,13 +30,19 @@ pub struct SuiteOptions {
     /// The previous release, for the upgrade scenarios [default: built from the git history].
     #[arg(long, env = PREVIOUS_BINARY_VARIABLE)]
     previous_binary: Option<PathBuf>,
-    /// Cases that run at once [default: half the core count, from 3 to 16].
+    /// Cases that run at once [default: one for each 8 cores, from 1 to 4].
     #[arg(long = "jobs")]
     job_count: Option<std::num::NonZeroUsize>,
     /// Keep every case's steps, history and node logs here [default: a temporary directory, which
     /// keeps only those of failed cases].
     #[arg(long)]
     output_directory: Option<PathBuf>,
+}
+
+/// The checker excuses only recorded faults, so the cases must not starve each other. Each runs up to
+/// 8 nodes, and may write 30 MB a second to the one disk, which more cores do not make faster.
+fn compute_default_job_count() -> usize {
+    (count_cores() / 8).clamp(1, 4)
 }
 
 /// Returns whether the case passed, and its summary.
@@ -104,7 +110,7 @@ pub async fn run_cases(cases: &[Case], options: &SuiteOptions) -> Result<bool> {
         }
         anyhow::Ok(has_passed)
     };
-    let job_count = options.job_count.map_or((count_cores() / 2).clamp(3, 16), usize::from);
+    let job_count = options.job_count.map_or_else(compute_default_job_count, usize::from);
     let results = stream::iter(cases).map(run_and_report).buffer_unordered(job_count);
     let results: Vec<bool> = results.try_collect().await?;
     let passed_count = results.iter().filter(|&&has_passed| has_passed).count();
