@@ -39,10 +39,9 @@ def create_pool(admin, pool, value=0):
     admin.create_pool(pool, "base.safetensors", strategy="task_arithmetic")
 
 
-def push_checkpoint(admin, pool, value, parent="base"):
-    tensors = create_tensors(value)
-    result = admin.push(pool, tensors, checkpoint=True, parent=parent, force=True, wait="node")
-    return result.contribution_id
+def push_checkpoint(admin, pool, value, parent="base", **options):
+    options = {"checkpoint": True, "parent": parent, "force": True, "wait": "node"} | options
+    return admin.push(pool, create_tensors(value), **options).contribution_id
 
 
 def assert_model(node, pool, value):
@@ -109,15 +108,49 @@ def test_the_loss_falls_in_each_of_three_rounds(cluster):
     admin.push("round-3", "late", checkpoint=True, parent="round-1")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, known issues")
 def test_refuses_a_late_successor_of_a_folded_checkpoint(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "successor-0")
-    options = {"checkpoint": True, "slot": "run", "force": True, "wait": "node"}
-    admin.push("successor-0", create_tensors(4), parent="base", **options)
+    folded_id = push_checkpoint(admin, "successor-0", 4, slot="run")
     admin.fork_pool("successor-0", "successor-1", fold=True, wait="fleet")
-    with pytest.raises(mergemesh.ConflictError):
-        admin.push("successor-1", create_tensors(5), parent="successor-0", **options)
+    message = f"{folded_id} of pool successor-0"
+    with pytest.raises(mergemesh.ConflictError, match=message):
+        push_checkpoint(admin, "successor-1", 5, parent="successor-0", slot="run")
+    push_checkpoint(admin, "successor-1", 6, slot="run")
+    admin.fork_pool("successor-1", "successor-2", fold=True, wait="fleet")
+    push_checkpoint(admin, "successor-2", 7, slot="run")
+    for options in [{}, {"stage": True}]:
+        with pytest.raises(mergemesh.ConflictError, match=message):
+            push_checkpoint(admin, "successor-2", 5, parent="successor-0", slot="run", **options)
+    for value in [8, 16]:
+        push_checkpoint(admin, "successor-2", value, parent="successor-0", slot="other")
+    assert_model(cluster.nodes[1], "successor-2", 7 + 16)
+
+
+def test_refuses_a_fork_onto_a_base_that_contains_its_training(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "carried-0", 500)
+    folded_id = push_checkpoint(admin, "carried-0", 504, slot="run")
+    admin.fork_pool("carried-0", "carried-1", fold=True, wait="fleet")
+    admin.pull("carried-1", "folded.safetensors")
+    for value in [504, 505]:
+        push_checkpoint(admin, "carried-0", value, slot="run")
+        for options in [{"base_pool": "carried-1"}, {"base": "folded.safetensors"}]:
+            with pytest.raises(mergemesh.ConflictError, match=f"{folded_id} of pool carried-0"):
+                admin.fork_pool("carried-0", "carried-twice", **options)
+
+
+def test_a_run_keeps_its_start_in_a_fork_onto_another_base(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "moved-0", 600)
+    push_checkpoint(admin, "moved-0", 601, slot="run")
+    save_file(create_tensors(700), "newer.safetensors")
+    admin.fork_pool("moved-0", "moved-1", base="newer.safetensors", wait="fleet")
+    admin.fork_pool("moved-1", "moved-2", fold=True, wait="fleet")
+    with pytest.raises(mergemesh.ConflictError, match="of pool moved-1"):
+        push_checkpoint(admin, "moved-2", 602, parent="moved-0", slot="run")
+    push_checkpoint(admin, "moved-1", 602, parent="moved-0", slot="run")
+    assert_model(cluster.nodes[1], "moved-1", 702)
 
 
 @pytest.mark.parametrize("options", [{"fold": True}, {"base": "newer.safetensors"}])

@@ -34,7 +34,7 @@ pub use or_set::{
 };
 pub use pins::{PinElement, PinOwner, PinSet};
 pub use policy::PolicyRegister;
-pub use pools::{BaseRetraction, Change, Origin, Pool, Pools, PoolsSnapshot};
+pub use pools::{BaseRetraction, Change, Origin, Overlap, Pool, Pools, PoolsSnapshot, UnknownRun};
 pub use record::{
     ADMIN_SEQUENCE, Add, AddDetails, Ancestry, Annotation, Attribution, Author, BaseOrigin,
     BatchPrefix, BundledFile, ChannelVersion, Deletion, ExtendedRules, FleetFact,

@@ -90,8 +90,8 @@ pub use self::{
         Action, ActionKind, AnnotateRequest, AnnotationError, BlobOwner, ChannelError,
         ForkAncestry, ForkRequest, GONE_TIMEOUT, GoneBlobs, PinError, PolicyError, PoolError,
         PromoteRequest, Requester, SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget,
-        TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken, check_requirements,
-        compute_rollback_write_id,
+        TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken, check_folded_run,
+        check_requirements, compute_rollback_write_id,
     },
 };
 

@@ -1,5 +1,7 @@
 //! The pool from which a pool was forked, and the contributions that are folded into its base.
 
+mod overlap;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeBounds,
@@ -7,6 +9,7 @@ use std::{
 
 use mergemesh_types::{Hash, derive_contribution_id};
 
+pub use self::overlap::{Overlap, UnknownRun};
 use crate::{Ancestry, BaseOrigin, FoldedContribution, Pool, Pools, Record};
 
 /// The fields that all ancestry records of one write share.
@@ -179,15 +182,6 @@ impl Pools {
         origins.any(|(.., state)| {
             state.source_ids.contains(source_id) && state.folded.contains(folded)
         })
-    }
-
-    /// Returns the id of a contribution with this payload that the base of `pool_id` contains.
-    pub fn find_folded_id(&self, pool_id: &Hash, payload_hash: Hash) -> Option<Hash> {
-        let revisions = (payload_hash, 0)..=(payload_hash, u32::MAX);
-        let mut origins = self.ancestries.list_base_origins(pool_id).into_iter();
-        let (_, revision) =
-            origins.find_map(|(.., it)| it.folded.range(revisions.clone()).next())?;
-        Some(derive_contribution_id(&payload_hash, *revision))
     }
 
     /// Lists the records that decide [`Self::list_base_retractions`], the pool's own first.

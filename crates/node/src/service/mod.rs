@@ -66,7 +66,8 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::PayloadsGone(_) => ErrorCode::VersionGone,
         WriteError::RecipeConflict { .. }
         | WriteError::WeightConflict { .. }
-        | WriteError::Folded { .. } => ErrorCode::Conflict,
+        | WriteError::Folded { .. }
+        | WriteError::FoldedRun { .. } => ErrorCode::Conflict,
         WriteError::FilesConflict => ErrorCode::Conflict,
         WriteError::Retracted { .. } => ErrorCode::Retracted,
         WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {

@@ -57,9 +57,13 @@ pub enum WriteError {
     )]
     WeightConflict { contribution_id: Hash, weight: Weight },
     #[error(
-        "contribution {contribution_id} of an earlier round is folded into the pool's base, so the push would count it twice"
+        "contribution {contribution_id} of pool {pool_name} is folded into the base, so the model would have it twice"
     )]
-    Folded { contribution_id: Hash },
+    Folded { contribution_id: Hash, pool_name: String },
+    #[error(
+        "contribution {contribution_id} of pool {pool_name} is folded into the base, and had the same slot and parent, so the model would have that run's training twice; restart the run from the base, or push its later checkpoint to {pool_name} and fold that pool again. A different run needs another slot"
+    )]
+    FoldedRun { contribution_id: Hash, pool_name: String },
     #[error(
         "contribution {contribution_id} was retracted; to push these bytes again, use --resubmit, or revision={open_revision} over HTTP"
     )]

@@ -33,7 +33,7 @@ pub use self::{
         AnnotationError, BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError,
         WriteError,
     },
-    plan::compute_rollback_write_id,
+    plan::{check_folded_run, compute_rollback_write_id},
     policy::{Action, ActionKind, PolicyError, check_requirements},
     request::{
         AnnotateRequest, ForkAncestry, ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard,

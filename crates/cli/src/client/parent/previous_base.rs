@@ -119,7 +119,7 @@ impl PoolBase {
         for (pool, version) in pools.iter().zip(join_all(searches).await) {
             let (Some(set_digest), name) = (version, &pool.pool) else { continue };
             let message = format!(
-                "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; push it to {name}. If it started from this pool's base, pass --parent base"
+                "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; name its start with --parent, which takes the name of an ancestor or PATH@DIGEST of a pulled copy, or push it to {name}. If it started from this pool's base, pass --parent base"
             );
             bail!(ApiError::new(ErrorCode::InvalidPayload, message));
         }

@@ -9,6 +9,7 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
+use mergemesh_protocol::{WriteError, check_folded_run};
 use mergemesh_tensor::Layout;
 use mergemesh_types::{BlobFile, Contribution, Hash};
 use parking_lot::Mutex;
@@ -16,7 +17,8 @@ use tokio::sync::OnceCell;
 
 use super::plausibility::FORCE_HINT;
 use crate::{
-    Node, OpenBlob, ResolvedVersion, VersionDescription, service::pools::policy::find_target_slot,
+    Node, OpenBlob, ResolvedVersion, VersionDescription,
+    service::{convert_write_error, pools::policy::find_target_slot},
     threads::run_and_wait,
 };
 
@@ -340,7 +342,7 @@ impl Node {
     }
 
     /// Fails if the push would replace a run that its parent contains. The delta lacks that run's
-    /// training, so the model would lose it.
+    /// training, so the model would lose it. It also refuses a folded run before the upload.
     pub(crate) async fn check_parent_slot(
         &self,
         address: &PoolAddress,
@@ -359,15 +361,34 @@ impl Node {
         if !has_named_head && (parameters.slot.is_some() || parameters.replaces.is_some()) {
             self.refresh_heads().await?;
         }
-        let replaced = self.read_set(address, &pool_id, |set| {
-            let slot =
-                find_target_slot(set, team, parameters).filter(|slot| set.is_slot_live(slot))?;
-            let id = set.get_selection(&slot)?.contribution_id;
-            // A run's next checkpoint has the parent of its previous one.
-            let slot_parent = set.get_tag(&id)?.decode_details().parent;
-            (slot_parent != Some(parent)).then_some((slot, id, slot_parent))
+        let target = self.read_set(address, &pool_id, |set| {
+            let slot = find_target_slot(set, team, parameters)?;
+            let selection = set.get_selection(&slot).filter(|_| set.is_slot_live(&slot));
+            let replaced = selection.and_then(|it| {
+                Some((
+                    it.contribution_id,
+                    set.get_tag(&it.contribution_id)?.decode_details().parent,
+                ))
+            });
+            Some((slot, replaced))
         })?;
-        let Some((slot, replaced_id, slot_parent)) = replaced else { return Ok(()) };
+        let Some((slot, replaced)) = target else { return Ok(()) };
+        let replaced = {
+            let state = self.read_state();
+            let pools = state.core.get_pools();
+            // The write's plan asks the peers for the push of an unknown run.
+            if let Err(error @ WriteError::FoldedRun { .. }) =
+                check_folded_run(pools, &pool_id, &slot, parent)
+            {
+                return Err(convert_write_error(error));
+            }
+            // A run's next checkpoint has the start of its previous one.
+            let find_start = |parent| pools.find_start(&pool_id, parent);
+            replaced.filter(|(_, it)| {
+                *it != Some(parent) && find_start(*it) != find_start(Some(parent))
+            })
+        };
+        let Some((replaced_id, slot_parent)) = replaced else { return Ok(()) };
         let cause = match self.find_description(address, parent).await? {
             Some(version) => {
                 let find_run = |_: &_, set: &OrSet, entry: &Contribution| {

@@ -57,9 +57,6 @@ impl SlotPlanner<'_> {
             return Err(WriteError::Retracted { contribution_id, open_revision });
         } else if revision > open_revision {
             return Err(WriteError::RevisionNotObserved { revision, open_revision });
-        } else if let Some(contribution_id) = self.pools.find_folded_id(&add.pool_id, payload_hash)
-        {
-            return Err(WriteError::Folded { contribution_id });
         }
         let Some(previous_revision) = revision.checked_sub(1) else { return Ok(add) };
         let previous_id = derive_contribution_id(&payload_hash, previous_revision);

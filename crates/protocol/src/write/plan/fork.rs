@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
-    Add, BatchPrefix, Operation, OrSet, PoolFiles, Record, SlotKey, SlotName, Stage,
+    Add, AddDetails, BatchPrefix, Operation, OrSet, PoolFiles, Record, SlotKey, SlotName, Stage,
     derive_rollback_id, split_batch,
 };
 use mergemesh_types::{Contribution, Hash};
@@ -20,15 +20,19 @@ use crate::{
 
 /// Returns one staging in the pool `pool_id` for the contribution's owner and each team in `slots`. They
 /// keep the time of its pushes, and so the order of its owners. `fork_time_ms` makes them differ from
-/// those of a concurrent fork, so that a purge of that one has not observed them.
+/// those of a concurrent fork, so that a purge of that one has not observed them. `default_parent` is
+/// the digest of the source's base, if the fork has another.
 fn copy_adds(
     source: &OrSet,
     pool_id: Hash,
     entry: &Contribution,
     slots: &BTreeSet<SlotKey>,
+    default_parent: Option<Hash>,
     fork_time_ms: u64,
 ) -> Vec<Record> {
     let Some(tag) = source.get_tag(&entry.contribution_id) else { return Vec::new() };
+    let details = tag.decode_details();
+    let details = AddDetails { parent: details.parent.or(default_parent), ..details };
     let (mut records, mut teams, mut min_time_ms) = (Vec::new(), BTreeSet::new(), 0);
     for (record, add) in tag.decode_adds().filter(|(_, add)| teams.insert(add.team.clone())) {
         let slot = slots.iter().find(|slot| slot.team == add.team);
@@ -40,7 +44,7 @@ fn copy_adds(
         let stage =
             Operation::Stage(Stage { add: Add { pool_id, weight: entry.weight, ..add }, slot });
         let time_ms = record.get_timestamp_ms().max(min_time_ms);
-        records.push(Record::with_details(time_ms, &stage, (tag.decode_details(), fork_time_ms)));
+        records.push(Record::with_details(time_ms, &stage, (details, fork_time_ms)));
         min_time_ms = time_ms + 1;
     }
     records
@@ -87,10 +91,19 @@ impl Planner<'_> {
             source.contributions.assign_slots(&request.contributions, &request.slots)?,
             Vec::new(),
         );
+        let definition = source.get_definition().filter(|it| it.base != base);
+        let parent = definition.map(|it| it.compute_base_digest());
         for entry in request.contributions.iter() {
             let Contribution { contribution_id, weight, .. } = *entry;
             let slots = slots.remove(&contribution_id).unwrap_or_default();
-            records.extend(copy_adds(&source.contributions, pool_id, entry, &slots, self.unix_ms));
+            records.extend(copy_adds(
+                &source.contributions,
+                pool_id,
+                entry,
+                &slots,
+                parent,
+                self.unix_ms,
+            ));
             writes.extend(
                 slots
                     .into_iter()

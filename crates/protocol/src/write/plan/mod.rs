@@ -10,6 +10,7 @@ mod files;
 mod fleet;
 mod fork;
 mod inactive_payloads;
+mod overlap;
 mod pinned_payloads;
 mod pins;
 mod policy;
@@ -27,8 +28,8 @@ use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
 use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
 pub(super) use self::sizes::compute_message_size;
-pub use self::slots::compute_rollback_write_id;
 use self::{contributions::check_weight, slots::SlotPlanner};
+pub use self::{overlap::check_folded_run, slots::compute_rollback_write_id};
 use super::{
     error::WriteError,
     request::{SlotAck, WriteRequest},
@@ -185,6 +186,7 @@ impl<'a> Planner<'a> {
                 })?,
         };
         self.check_policy(request, &mut plan)?;
+        self.check_overlap(request, &plan)?;
         self.lease_inactive_payloads(request, &mut plan)?;
         sizes::check_record_sizes(&plan.records)?;
         plan.blobs.extend(request.list_uploaded_blobs().into_iter().map(|blob| LeasedBlob {
@@ -204,14 +206,7 @@ impl<'a> Planner<'a> {
         let (plan, set) = self.plan_pool_copy(&pool_id)?;
         let plan = Plan { lost_ids: self.lost_ids.clone(), ..plan };
         let is_finalized = self.records.get_fleet_facts().is_finalized(6);
-        plan_write(SlotPlanner {
-            pools: self.pools,
-            pool_id,
-            set,
-            plan,
-            unix_ms: self.unix_ms,
-            is_finalized,
-        })
+        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms, is_finalized })
     }
 
     fn create_record(&self, operation: &Operation) -> Record {

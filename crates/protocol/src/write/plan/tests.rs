@@ -19,6 +19,7 @@ mod annotations;
 mod attribution;
 mod concurrency;
 mod governance;
+mod overlap;
 
 const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
 

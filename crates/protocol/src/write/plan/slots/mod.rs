@@ -16,8 +16,8 @@ mod tests;
 use std::collections::HashSet;
 
 use mergemesh_crdt::{
-    BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Pools, Record, SlotAction,
-    SlotKey, SlotOrder, SlotWrite, Staging, Status, is_same_head, split_batch,
+    BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
+    SlotOrder, SlotWrite, Staging, Status, is_same_head, split_batch,
 };
 use mergemesh_types::{Hash, Weight};
 use serde::Serialize;
@@ -34,7 +34,6 @@ const INACTIVE: Status = Status::Inactive { is_conflict: false };
 
 /// Extends the plan that copies a pool with one write to its slots.
 pub(super) struct SlotPlanner<'a> {
-    pub pools: &'a Pools,
     pub pool_id: Hash,
     pub set: &'a OrSet,
     pub plan: Plan,

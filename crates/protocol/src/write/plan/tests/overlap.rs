@@ -1,0 +1,165 @@
+//! No write gives a pool the training that its base contains.
+
+use mergemesh_crdt::{AddDetails, BaseOrigin, Pool, PoolDefinition};
+
+use super::*;
+use crate::{ForkAncestry, ForkRequest, SlotPush, SlotTarget};
+
+fn create_blob(number: u8) -> BlobRef {
+    BlobRef { hash: Hash([number; 32]), size: 8 }
+}
+
+fn get_pool<'a>(node: &'a Node, pool_id: &Hash) -> &'a Pool {
+    node.records.get_pools().get_pool(pool_id).unwrap()
+}
+
+fn compute_base_digest(node: &Node, pool_id: &Hash) -> Hash {
+    get_pool(node, pool_id).get_definition().unwrap().compute_base_digest()
+}
+
+fn create_slot_push(pool_id: Hash, payload: u8, slot: &str, parent: Option<Hash>) -> SlotPush {
+    SlotPush {
+        pool_id,
+        payload: create_blob(payload),
+        revision: Some(0),
+        weight: None,
+        label: None,
+        details: AddDetails { parent, ..AddDetails::default() },
+        requester: create_requester("vision"),
+        target: SlotTarget::Named(slot.into()),
+        is_staged: false,
+        guard: SlotGuard::default(),
+    }
+}
+
+fn commit_push(node: &mut Node, push: SlotPush) -> Hash {
+    commit_write(node, WriteRequest::SlotPush(push)).0
+}
+
+/// Forks the live contributions onto blob `base`. `number` gives the name and the version's digest.
+fn create_fork(
+    node: &Node,
+    source_id: Hash,
+    origin: BaseOrigin,
+    base: u8,
+    number: u8,
+) -> WriteRequest {
+    let live = get_pool(node, &source_id).contributions.iter_live();
+    let live = live.map(|it| it.contribution).collect();
+    let (contributions, folded) = match origin {
+        BaseOrigin::Fold => (Default::default(), live),
+        _ => (live, Default::default()),
+    };
+    let (name, recipe, base) = (format!("pool-{number}"), vec![number], create_blob(base));
+    let (set_digest, base_origin) = (Hash([!number; 32]), Some(origin));
+    WriteRequest::Fork(ForkRequest {
+        source_id,
+        definition: PoolDefinition { name, recipe, base, generation: 0 },
+        contributions,
+        slots: Default::default(),
+        ancestry: Box::new(ForkAncestry { set_digest, base_origin, folded, ..Default::default() }),
+    })
+}
+
+fn commit_fold(node: &mut Node, source_id: Hash, number: u8) -> Hash {
+    commit_write(node, create_fork(node, source_id, BaseOrigin::Fold, number, number)).0
+}
+
+/// Returns a node, its first round, the contribution in that round's slot "run", and the next round.
+fn create_rounds() -> (Node, Hash, Hash, Hash) {
+    let (mut node, first_id) = create_finalized_node();
+    let folded_id = commit_push(&mut node, create_slot_push(first_id, 10, "run", None));
+    let second_id = commit_fold(&mut node, first_id, 2);
+    (node, first_id, folded_id, second_id)
+}
+
+fn create_error(contribution_id: Hash, pool_name: &str) -> Option<WriteError> {
+    Some(WriteError::FoldedRun { contribution_id, pool_name: pool_name.into() })
+}
+
+#[test]
+fn a_push_is_refused_only_with_the_team_the_slot_and_the_start_of_a_folded_run() {
+    let (mut node, first_id, folded_id, second_id) = create_rounds();
+    let second_folded_id = commit_push(&mut node, create_slot_push(second_id, 11, "run", None));
+    let third_id = commit_fold(&mut node, second_id, 3);
+    let [first, second, third] =
+        [first_id, second_id, third_id].map(|id| Some(compute_base_digest(&node, &id)));
+    let find_error = |push| node.plan_write(&WriteRequest::SlotPush(push)).err();
+    let late = create_slot_push(third_id, 12, "run", first);
+    assert_eq!(find_error(late.clone()), create_error(folded_id, "p"));
+    assert_eq!(
+        find_error(SlotPush { is_staged: true, ..late.clone() }),
+        create_error(folded_id, "p")
+    );
+    assert_eq!(find_error(SlotPush { requester: create_requester("speech"), ..late }), None);
+    assert_eq!(find_error(create_slot_push(third_id, 12, "other", first)), None);
+    // The folded version of the first round equals the base of the second.
+    for parent in [second, Some(Hash([!2; 32]))] {
+        let error = find_error(create_slot_push(third_id, 12, "run", parent));
+        assert_eq!(error, create_error(second_folded_id, "pool-2"));
+    }
+    for parent in [None, third, Some(Hash([99; 32]))] {
+        assert_eq!(find_error(create_slot_push(third_id, 12, "run", parent)), None);
+    }
+    let expected = WriteError::Folded { contribution_id: folded_id, pool_name: "p".into() };
+    assert_eq!(find_error(create_slot_push(third_id, 10, "other", None)), Some(expected));
+}
+
+#[test]
+fn a_staged_replacement_cannot_follow_its_predecessor_into_the_slot_of_a_folded_run() {
+    let (mut node, first_id, folded_id, pool_id) = create_rounds();
+    let predecessor = create_slot_push(pool_id, 11, "other", None);
+    let target = SlotTarget::Replaces(commit_push(&mut node, predecessor));
+    let late = create_slot_push(pool_id, 12, "", Some(compute_base_digest(&node, &first_id)));
+    let contribution_id = commit_push(&mut node, SlotPush { target, is_staged: true, ..late });
+    let (requester, guard) = (create_requester("vision"), SlotGuard::default());
+    let activation =
+        WriteRequest::Activate { pool_id, contribution_id, weight: None, requester, guard };
+    assert_eq!(node.plan_write(&activation).err(), None);
+    commit_push(&mut node, create_slot_push(pool_id, 11, "run", None));
+    assert_eq!(node.plan_write(&activation).err(), create_error(folded_id, "p"));
+}
+
+#[test]
+fn a_rollback_cannot_select_a_checkpoint_of_a_folded_run() {
+    let (mut node, first_id, folded_id, pool_id) = create_rounds();
+    // Only a node without the pool's ancestry record accepts this staging.
+    let late = create_slot_push(pool_id, 12, "run", Some(compute_base_digest(&node, &first_id)));
+    let creation = get_pool(&node, &pool_id).get_creation().unwrap().0.as_bytes();
+    let mut stale = create_node(&[&[Record::from_bytes(creation)]]);
+    let (id, records) =
+        commit_write(&mut stale, WriteRequest::SlotPush(SlotPush { is_staged: true, ..late }));
+    node.records.restore_records(&records);
+    let set = &get_pool(&node, &pool_id).contributions;
+    let contributions = [set.get_saved_by_id(&id).unwrap().contribution].into_iter().collect();
+    let heads = set.list_slots(&id).iter().map(|slot| set.get_slot_head(slot)).collect();
+    let (slots, request_id) = Default::default();
+    let rollback = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
+    assert_eq!(node.plan_write(&rollback).err(), create_error(folded_id, "p"));
+}
+
+#[test]
+fn a_fork_cannot_carry_a_folded_payload_or_run_onto_the_base() {
+    let (mut node, first_id, folded_id, second_id) = create_rounds();
+    let find_error = |node: &Node| {
+        node.plan_write(&create_fork(node, first_id, BaseOrigin::Pool(second_id), 2, 3)).err()
+    };
+    let expected = WriteError::Folded { contribution_id: folded_id, pool_name: "p".into() };
+    assert_eq!(find_error(&node), Some(expected));
+    let successor_id = commit_push(&mut node, create_slot_push(first_id, 11, "run", None));
+    assert_eq!(find_error(&node), create_error(folded_id, "p"));
+    commit_write(&mut node, create_retraction(first_id, successor_id, "vision"));
+    commit_push(&mut node, create_slot_push(first_id, 12, "other", None));
+    assert_eq!(find_error(&node), None);
+}
+
+#[test]
+fn a_node_without_the_push_of_a_folded_contribution_accepts_no_late_checkpoint() {
+    let (mut node, first_id) = create_finalized_node();
+    let contribution_id = commit_push(&mut node, create_slot_push(first_id, 10, "run", None));
+    let fold = create_fork(&node, first_id, BaseOrigin::Fold, 2, 2);
+    let (pool_id, records) = commit_write(&mut node, fold);
+    let late = create_slot_push(pool_id, 11, "run", Some(compute_base_digest(&node, &first_id)));
+    let error = create_node(&[&records]).plan_write(&WriteRequest::SlotPush(late)).err();
+    assert_eq!(error, Some(WriteError::NotObserved { contribution_id }));
+}
