@@ -81,6 +81,7 @@ Each file is one design decision: the problem, the options that were tried with 
 - [Pushing what was trained](pushing-what-was-trained.md)
 - [Detecting a checkpoint that was trained from a merge](lineage.md)
 - [Rounds: folding a version into a base](rounds.md)
+- [Refusing training that a base contains](folded-runs.md)
 
 ## Readers
 

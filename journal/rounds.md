@@ -39,4 +39,4 @@ A team that retracts in the original pool only to tidy it up therefore flags the
 
 The same test got four wrong models. Three were state dicts or unmarked directories of an earlier base, which the statistical check only catches one round late, and never after `--base`.
 A pool with another base than an ancestor's now refuses every checkpoint that has no mark and no `--parent`. The fourth repeated a folded checkpoint with `--parent`, which counted it twice;
-the first test of late checkpoints had asserted that. The planner now refuses a payload that the base contains. A run's later checkpoint, pushed as late after an earlier one was folded, still repeats that training.
+the first test of late checkpoints had asserted that. The planner now refuses a payload that the base contains. A run's later checkpoint, pushed as late after an earlier one was folded, repeated that training until [runs were compared](folded-runs.md).

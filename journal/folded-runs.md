@@ -1,0 +1,30 @@
+# Refusing training that a base contains
+
+## Problem
+
+A slot keeps one checkpoint of a run in a model, and a fold ends the slot. A later checkpoint that was pushed to the next round with `--parent` of the run's start
+therefore added the folded training again. Only an equal payload was refused, and only in a push. Tests against the previous code showed two more paths:
+`pool fork round-0 new --base-pool round-1` carried even the equal payloads onto their own fold, and a fork onto another base forgot where its runs had started.
+
+## Rule
+
+A **run** is a team's slot and a start. No new record may add a folded payload, or stage or select a contribution in the run of a folded one.
+A start is a base's hash if the parent equals any base, and otherwise the parent's digest, since one base has a digest for each recipe and one as a folded version.
+
+| Option | Verdict |
+|---|---|
+| Check only in the node, before the upload | Misses forks, and the activation of a staged `--replaces` whose predecessor has moved into the slot. It stays as an early call of the same function, which saves the upload |
+| Check in each request's plan | Five call sites, each with its own retries |
+| **Check the new records of every plan** | One call site. A retry reuses stored records, so it is never refused |
+| Refuse the slot, whatever the start | Refuses ordinary rounds, which reuse their slots' names |
+| Subtract the folded checkpoint | Its payload may be purged, and under `average` or `ties` the base has only a part of it |
+| Store each run's hash in the ancestry record | Needs no old record, but a start may become a base only after that write. The folded pushes have the same facts |
+
+A node that lacks a folded push asks its peers, and then answers `not_observed`. A push from the pool's own base reads no folded push, and a late one only those since its start.
+
+A fork onto another base writes the old base's digest as the parent of each contribution that had none. The alternative, searching the forks for the first pool with the contribution,
+would have left the listing wrong.
+
+## Limit
+
+Pushes without a slot are separate runs, in one pool too, and no record relates them.
