@@ -83,14 +83,7 @@ impl Node {
     ) -> Result<Plan, WriteError> {
         let (pool_id, set) = (create_definition().compute_pool_id(), self.get_set());
         let (plan, is_finalized) = (Plan::default(), true);
-        let plan = plan_write(SlotPlanner {
-            pools: &self.0,
-            pool_id,
-            set,
-            plan,
-            unix_ms: 0,
-            is_finalized,
-        })?;
+        let plan = plan_write(SlotPlanner { pool_id, set, plan, unix_ms: 0, is_finalized })?;
         self.store_records(&plan.records);
         Ok(plan)
     }
