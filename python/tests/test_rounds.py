@@ -247,7 +247,7 @@ def test_a_retraction_reaches_every_later_round_until_the_base_is_repaired(clust
     # An upload of the same bytes repairs nothing.
     with pytest.warns(UserWarning, match=harmful_id):
         admin.pull("bad-2", "same.safetensors")
-    admin.fork_pool("bad-1", "bad-upload", base="same.safetensors", wait="node")
+    admin.fork_pool("repaired-base", "bad-upload", base="same.safetensors", wait="node")
     assert admin.get_pool("bad-upload").base_retracted == [harmful_id]
 
 
