@@ -152,6 +152,7 @@ Each file is one design decision: the problem, the options that were tried with 
 
 - [Deterministic simulation](simulation.md)
 - [Fault testing on real processes](fault-testing.md)
+- [How many tests run at once](test-concurrency.md)
 - [Injection points for the deliberate defects](injected-defects.md)
 - [Checking slots and channels from outside](checking-slots.md)
 - [The checks of publishing](checks-of-publishing.md)
