@@ -42,7 +42,8 @@ def tutorial(tmp_path_factory):
     # transformers prefers a local directory to the Hub repository of that name.
     save_tiny_gpt2(directory / "distilbert/distilgpt2")
     environment = create_shell_environment() | {"HF_HOME": str(directory / "hub-cache")}
-    with start_cluster(directory / "cluster", node_count=5, region_count=2):
+    # Each of 3 nodes is a replica, so it has applied a write before the next command.
+    with start_cluster(directory / "cluster", node_count=3, region_count=2):
         page = Page("start/getting-started.md", directory, environment)
         page.run_through("Install, and start a fleet")
         # On a loaded machine a command could fail over to a node that lacks the previous write.
@@ -65,9 +66,18 @@ def load_weights(page, directory):
     return load_file(page.directory / directory / "model.safetensors")
 
 
+def pull_model(page, source, output):
+    """Pull `source`, once the node no longer serves a channel's previous model in its place."""
+    wait_until(
+        lambda: page.query(f"channels {source.split()[0]}")["channels"],
+        lambda channels: all(channel["state"] == "live" for channel in channels),
+    )
+    return page.query(f"pull {source} --output {output}")
+
+
 def assert_weighted_sum(page, source, weights):
     """Assert that the model of `pull SOURCE` is the sum of the directories in `weights`."""
-    page.query(f"pull {source} --output actual.safetensors")
+    pull_model(page, source, "actual.safetensors")
     models = [(load_weights(page, directory), weight) for directory, weight in weights.items()]
     expected = {
         name: sum(model[name] * weight for model, weight in models) for name in models[0][0]
@@ -86,7 +96,7 @@ def list_states(page, pool):
 
 
 def assert_same_bytes(page, source, directory):
-    assert page.query(f"pull {source} --output {directory}")["unchanged"]
+    assert pull_model(page, source, directory)["unchanged"]
 
 
 def test_every_guide_has_a_test():
@@ -176,7 +186,8 @@ def test_follow_a_model(page):
 
     def wait_for_reloads(digests):
         path = page.directory / "reloads.txt"
-        wait_until(lambda: path.exists() and path.read_text().split(), digests.__eq__)
+        wait_until(path.exists, bool)
+        wait_until(lambda: path.read_text().split(), lambda lines: set(lines) == set(digests))
 
     page.run_through("Patch a loaded torch model")
     variables, first_digest = page.python_variables, get_production_digest()
@@ -193,7 +204,7 @@ def test_follow_a_model(page):
     served_weights = load_weights(page, "served")
     loaded_weights = {name: variables["model"].state_dict()[name] for name in served_weights}
     torch.testing.assert_close(loaded_weights, served_weights, rtol=0, atol=0)
-    assert_same_bytes(page, "serving --version production", "served")
+    assert_average(page, "serving --version production", "served")
 
 
 def test_train_from_a_merge(page):

@@ -18,9 +18,10 @@ from product import BINARY_PATH, REPOSITORY_ROOT, start_cluster, wait_until
 
 
 @pytest.fixture
-def fleet(tmp_path):
-    """Four nodes that serve the pool `chat`. The pages' directory has a copy of their key."""
-    with start_cluster(tmp_path / "cluster", node_count=4) as cluster:
+def fleet(tmp_path, request):
+    """Nodes that serve the pool `chat`. The pages' directory has a copy of their key."""
+    # Each of 3 nodes is a replica, so it has applied a write before the next command.
+    with start_cluster(tmp_path / "cluster", getattr(request, "param", 3)) as cluster:
         shutil.copy(cluster.cluster_key_file, tmp_path)
         http, model = cluster.nodes[0].http, save({"weight": np.ones(16, np.float32)})
         http.put("/v1/pools/chat?strategy=average", content=model).raise_for_status()
@@ -44,6 +45,11 @@ def open_page(fleet, tmp_path):
 def get_version(node):
     version = node.http.get("/v1/pools/chat/version").json()
     return version.get("set_digest"), version.get("model_hash")
+
+
+def wait_for_version(node, expected_version):
+    assert all(expected_version)
+    wait_until(lambda: get_version(node), lambda version: version == expected_version)
 
 
 def test_every_alert_has_an_action():
@@ -107,6 +113,7 @@ def test_upgrade(open_page):
     assert page.query("status")["finalized"]
 
 
+@pytest.mark.parametrize("fleet", [4], indirect=True)
 def test_replace_nodes(open_page, fleet):
     node_id = fleet.nodes[3].run_command("status")["node_id"]
     os.kill(fleet.nodes[3].process_id, signal.SIGTERM)
@@ -121,7 +128,7 @@ def test_manage_keys(open_page, fleet):
     def wait_for_keys(is_expected):
         wait_until(
             lambda: [node["keys"] for node in page.query("status --fleet")["nodes"]],
-            lambda rows: len(rows) == 4 and all(row and is_expected(row) for row in rows),
+            lambda rows: len(rows) == 3 and all(row and is_expected(row) for row in rows),
         )
 
     page = open_page("manage-keys")
@@ -148,13 +155,13 @@ def test_back_up_and_recover(open_page, fleet, tmp_path):
     page = open_page("back-up", BACKUP_LOCATION="backup", DATA_DIRECTORY="cluster/node-0")
     page.run_through("Test the backup")
     with start_cluster(tmp_path / "drill", node_count=3) as drill:
-        wait_until(lambda: get_version(drill.nodes[2]), expected_version.__eq__)
+        wait_for_version(drill.nodes[2], expected_version)
 
     page = open_page("recover", BACKUP_LOCATION="backup", DATA_DIRECTORY="recovered/node-0")
     page.run_through("Every disk is lost")
     shutil.copy(fleet.cluster_key_file, tmp_path / "recovered")
     with start_cluster(tmp_path / "recovered", node_count=3) as recovered:
-        wait_until(lambda: get_version(recovered.nodes[2]), expected_version.__eq__)
+        wait_for_version(recovered.nodes[2], expected_version)
         page.query(f"list chat --url {recovered.nodes[2].url}")
 
 
@@ -164,7 +171,7 @@ def test_delete_a_pool(open_page, fleet):
     assert "chat" in page.run_through("Delete it")
     assert page.query("pool list")["pools"] == []
     page.run_through("Restore it")
-    wait_until(lambda: get_version(fleet.nodes[0]), expected_version.__eq__)
+    wait_for_version(fleet.nodes[0], expected_version)
     page.query("pool delete chat")
     page.run_through("Free its space")
     assert page.query("pool list")["pools"] == page.query("pool list --deleted")["pools"] == []
