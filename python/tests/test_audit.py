@@ -133,6 +133,24 @@ def test_pages_continue_at_any_node_and_have_a_channels_whole_history(fleet):
     assert (versions[2]["annotations"], last_page["next_cursor"]) == ({"step": "299"}, None)
 
 
+@pytest.mark.parametrize(("command", "field"), [("list", "contributions"), ("audit", "writes")])
+def test_since_takes_an_age_or_a_time(fleet, command, field):
+    node, pool = fleet.nodes[0], f"since-{command}"
+    create_pool(node, pool)
+    entries = node.run_command(command, pool)[field]
+    assert entries
+    for value, expected in [
+        ("2h", entries),
+        ("2020-01-31 12:00:00", entries),
+        ("2999-01-31T12:00:00Z", []),
+    ]:
+        assert node.run_command(command, pool, f"--since={value}")[field] == expected
+    result = subprocess.run(
+        [BINARY_PATH, command, pool, "--since=2x"], capture_output=True, text=True
+    )
+    assert (result.returncode, "or an age such as 2h" in result.stderr) == (2, True)
+
+
 def test_a_promotion_needs_the_required_scores(fleet):
     admin, digest = create_pool(fleet.nodes[0], "gate")
     team = create_team_client(fleet, fleet.nodes[1], "release", "ci")
@@ -228,6 +246,41 @@ def test_exec_gets_each_events_type_and_the_terminal_gets_only_text(fleet, tmp_p
     assert [json.loads(line)["type"] for line in lines] == ["promotion", "retraction", "promotion"]
     assert list(tmp_path.iterdir()) == [path]
     assert next(admin.watch("events")).type == "version"
+
+
+def test_a_subject_a_message_and_a_key_stay_text_in_the_card_the_logs_and_blame(fleet, tmp_path):
+    node = fleet.nodes[0]
+    admin, _ = create_pool(node, "text")
+    flags = [f"--cluster-key-file={fleet.cluster_key_file}", "--team=text", "--role=write"]
+    for subject in ["a\nforged line", "a\x1b[2J"]:
+        command = [BINARY_PATH, "token", "create", *flags, f"--subject={subject}"]
+        result = subprocess.run(command, capture_output=True, text=True)
+        assert (result.stdout, "control characters" in result.stderr) == ("", True)
+    team = create_team_client(fleet, node, "text", HOSTILE_TEXT)
+    team.push("text", create_tensors(3), label=HOSTILE_TEXT, message=HOSTILE_TEXT, wait="fleet")
+    team.annotate("text", "latest", {HOSTILE_KEY: HOSTILE_TEXT}, message=HOSTILE_TEXT)
+    team.promote("text", "production", require=HOSTILE_KEY, message=HOSTILE_TEXT)
+
+    def run_in_directory(*arguments):
+        environment = create_environment() | {"MERGEMESH_TOKEN": node.admin_token}
+        command = [BINARY_PATH, *arguments, f"--url={node.url}"]
+        return subprocess.check_output(command, env=environment, cwd=tmp_path, text=True)
+
+    # Each row has the subject and the message. The annotation adds a value, the push a label.
+    rows = run_in_directory("audit", "text", "--team=text").splitlines()[1:]
+    assert [row.count(HOSTILE_TEXT) for row in rows] == [2, 3, 3]
+    assert HOSTILE_TEXT in run_in_directory("blame", "text", "--exec", "env >> variables; echo 1")
+    assert list(tmp_path.iterdir()) == [tmp_path / "variables"]
+    assert "executed" not in (tmp_path / "variables").read_text()
+
+    admin.pull("text", tmp_path / "model", card=True)
+    lines = (tmp_path / "model/README.md").read_text().splitlines()
+    assert [line[:4] for line in lines if "executed" in line] == ["    "] * 2
+
+    # A node logs a subject as a quoted string, and neither a message nor a key.
+    logs = "".join(path.read_text() for path in fleet.cluster_key_file.parent.rglob("*node*.log"))
+    quoted_subject = f" subject={json.dumps(HOSTILE_TEXT, ensure_ascii=False)} "
+    assert logs.count("executed") == logs.count(quoted_subject) >= 3
 
 
 def test_survives_a_partition_and_the_replacement_of_every_node(tmp_path):

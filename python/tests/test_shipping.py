@@ -11,7 +11,15 @@ import pytest
 from safetensors.numpy import load_file
 
 import mergemesh
-from product import BINARY_PATH, TIMEOUT_SECONDS, create_client, run_command, start_cluster
+from product import (
+    BINARY_PATH,
+    TIMEOUT_SECONDS,
+    create_client,
+    create_environment,
+    run_command,
+    start_cluster,
+    wait_until,
+)
 
 ELEMENT_COUNT = 600_000
 
@@ -77,6 +85,23 @@ def test_promote_without_removes_a_contribution_from_the_channels_own_version(fl
     admin.promote("without", "staging", version="latest", without=harmful)
     assert pull_sum(admin, "without", tmp_path, version="staging") == 5
     assert pull_sum(admin, "without", tmp_path) == 7
+
+
+def test_a_repeated_promotion_is_a_duplicate_and_the_audit_lists_no_second_move(fleet):
+    admin = create_pool(fleet, "repeated")
+    results = []
+    for value in (1, 2):
+        push_delta(admin, "repeated", value)
+        results += [admin.promote("repeated", "production") for _ in range(2)]
+    expected = [(1, False), (1, True), (2, False), (2, True)]
+    assert [(result.sequence, result.duplicate) for result in results] == expected
+    writes = admin.list_writes("repeated", channel="production")
+    assert [write.description.split(", ")[-1] for write in writes] == [
+        "confirms move 2",
+        f"move 2 from {results[0].set_digest[:12]}",
+        "confirms move 1",
+        "move 1",
+    ]
 
 
 def test_a_retraction_moves_each_channel_that_has_the_contribution(fleet, tmp_path):
@@ -197,6 +222,38 @@ def test_a_card_describes_the_pulled_version_and_keeps_text_in_code_blocks(fleet
         admin.pull("card", tmp_path, card=True)
     admin.pull("card", tmp_path, weights=weights)
     assert card_path.read_text() == "notes"
+
+
+def test_a_follower_updates_the_card_with_the_weights_before_its_command(fleet, tmp_path):
+    admin, node = create_pool(fleet, "followed"), fleet.nodes[0]
+    (tmp_path / "updates").mkdir()
+    script = 'cp -r model copy && mv copy "updates/$MERGEMESH_SET_DIGEST"'
+    command = [BINARY_PATH, "pull", "followed", "--output=model", "--version=production"]
+    command += ["--card", "--follow", f"--url={node.url}", "--exec", script]
+    environment = create_environment() | {"MERGEMESH_TOKEN": node.admin_token}
+
+    def promote_delta(value):
+        contribution_id = push_delta(admin, "followed", value)
+        admin.annotate("followed", "latest", {"loss": value})
+        return contribution_id, admin.promote("followed", "production")
+
+    def check_update(promotion, contribution_ids, loss, expected_sum):
+        directory = tmp_path / "updates" / promotion.set_digest
+        wait_until(directory.exists, bool)
+        rows = [line.split() for line in (directory / "README.md").read_text().splitlines()]
+        assert ["model", "hash:", promotion.model_hash] in rows
+        assert ["loss:", str(loss)] in rows
+        assert {row[0] for row in rows if row and len(row[0]) == 64} == contribution_ids
+        assert read_sum(directory) == expected_sum
+
+    first_id, first = promote_delta(1)
+    with subprocess.Popen(command, env=environment, cwd=tmp_path) as process:
+        try:
+            check_update(first, {first_id}, loss=1, expected_sum=1)
+            second_id, second = promote_delta(2)
+            check_update(second, {first_id, second_id}, loss=2, expected_sum=3)
+        finally:
+            process.terminate()
 
 
 def test_blame_ranks_contributions_and_teams_and_downloads_one_model(fleet, tmp_path):

@@ -338,6 +338,8 @@ class Promotion(_Result):
     set_digest: str
     model_hash: str
     sequence: int
+    duplicate: bool
+    """Whether the channel already had this version."""
     moved_from: str | None
     """The set digest that the channel had before."""
     removed: list[str]

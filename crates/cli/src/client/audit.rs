@@ -5,14 +5,15 @@ use std::num::NonZeroUsize;
 use anyhow::Result;
 use clap::{
     Args,
-    builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser},
+    builder::{PossibleValuesParser, TypedValueParser},
 };
-use mergemesh_api::{AuditEntry, AuditParameters, TimeCursor, get_unix_time_ms};
+use mergemesh_api::{AuditEntry, AuditParameters, TimeCursor};
 use mergemesh_client::Client;
 use mergemesh_types::WriteAction;
 
 use super::{
     prefix::resolve_pool,
+    time::parse_time_or_age,
     versions::{create_table, format_time},
 };
 use crate::output::Output;
@@ -43,25 +44,17 @@ pub struct AuditArguments {
     #[arg(long, value_name = "DIGEST")]
     version: Option<String>,
     /// A UTC time such as 2026-03-01T09:30:00Z, or an age such as 2h
-    #[arg(long, value_name = "TIME", value_parser = NonEmptyStringValueParser::new().map(convert_age))]
-    since: Option<String>,
+    #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
+    since: Option<u64>,
     /// Like --since
-    #[arg(long, value_name = "TIME", value_parser = NonEmptyStringValueParser::new().map(convert_age))]
-    until: Option<String>,
+    #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
+    until: Option<u64>,
     /// The most writes to list
     #[arg(long, value_name = "N", default_value = "50")]
     limit: NonZeroUsize,
     /// Continue an earlier listing, at any node
     #[arg(long)]
     cursor: Option<TimeCursor>,
-}
-
-/// Returns the time at which a write has the age `text`. Any other text is left to the node.
-fn convert_age(text: String) -> String {
-    humantime::parse_duration(&text).map_or(text, |age| {
-        let age_ms = u64::try_from(age.as_millis()).unwrap_or(u64::MAX);
-        mergemesh_api::format_time(get_unix_time_ms().saturating_sub(age_ms))
-    })
 }
 
 fn format_row(entry: &AuditEntry) -> Vec<String> {
@@ -98,8 +91,8 @@ pub async fn list_writes(client: &Client, arguments: AuditArguments, output: Out
         channel,
         contribution,
         version,
-        since,
-        until,
+        since: since.map(mergemesh_api::format_time),
+        until: until.map(mergemesh_api::format_time),
     };
     let pool = match &arguments.pool {
         Some(pool) => Some(resolve_pool(client, pool).await?),

@@ -88,7 +88,7 @@ pub async fn promote_version(
         .promote_version(&pool, &name, observed.as_ref(), set_digest, slots_from, conditions)
         .await;
     let previous_digest = observed.as_ref().and_then(|channel| channel.previous.first());
-    let promoted = match (result, previous_digest.filter(|_| previous)) {
+    let mut promoted = match (result, previous_digest.filter(|_| previous)) {
         (Err(error), Some(digest)) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => {
             let advice =
                 format!("repeat the command with --version {digest}, which confirms the move");
@@ -96,16 +96,23 @@ pub async fn promote_version(
         }
         (result, _) => result?,
     };
+    // A node stores a repetition as a write, whose new head rejects delayed requests, but the
+    // channel does not move.
+    promoted.duplicate |= observed.as_ref().is_some_and(|channel| {
+        channel.set_digest == promoted.set_digest && channel.conflicts.is_empty()
+    });
     let replaced = observed.map(|channel| channel.set_digest);
     let mut rows = format_fields!(
         "channel" => promoted.name,
         "set digest" => promoted.set_digest,
         "model hash" => promoted.model_hash,
         "sequence" => promoted.sequence,
+        "duplicate" => promoted.duplicate,
         "replicas" => join_values(&promoted.replicas, " "),
         "regions" => join_values(&promoted.replica_regions, " "),
     );
-    rows.extend(replaced.iter().flat_map(|digest| format_fields!("moved from" => digest)));
+    let moved_from = replaced.iter().filter(|digest| **digest != promoted.set_digest);
+    rows.extend(moved_from.flat_map(|digest| format_fields!("moved from" => digest)));
     rows.extend(removed.iter().flat_map(|id| format_fields!("removed" => id)));
     let mut value = json!(promoted);
     value["removed"] = json!(removed);

@@ -1,7 +1,5 @@
 //! The command `list`.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use anyhow::Result;
 use clap::{
     Args, ValueEnum,
@@ -18,6 +16,7 @@ use strum::VariantNames;
 use super::{
     contributions::{CONTRIBUTION_HEADER, format_contribution_row},
     prefix::resolve_pool,
+    time::parse_time_or_age,
     versions::create_table,
 };
 use crate::output::Output;
@@ -50,9 +49,9 @@ pub struct ListArguments {
     /// Only those in this state
     #[arg(long, value_parser = PossibleValuesParser::new(ContributionState::VARIANTS).try_map(|name| name.parse::<ContributionState>()))]
     state: Option<ContributionState>,
-    /// Only those pushed since this UTC time, such as 2027-01-31T12:00:00Z, however many
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
-    since: Option<SystemTime>,
+    /// Only those pushed since a UTC time such as 2027-01-31T12:00:00Z, or an age such as 2h, however many
+    #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
+    since: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -95,14 +94,12 @@ pub async fn list_contributions(
 ) -> Result<()> {
     use ContributionState::{Inactive, Live, Pending};
 
-    let ListArguments { pool, sort, all, team, slot, state, since } = arguments;
+    let ListArguments { pool, sort, all, team, slot, state, since: since_ms } = arguments;
     let pool = resolve_pool(client, &pool).await?;
-    let since_ms =
-        since.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
-    let scope = since.map(|_| ListingScope::Recent);
+    let scope = since_ms.map(|_| ListingScope::Recent);
     let filter = PageParameters { scope, team, slot, state, since_ms, ..PageParameters::default() };
     let (mut contributions, is_truncated) =
-        if all || since.is_some() || matches!(state, Some(Pending | Live | Inactive)) {
+        if all || since_ms.is_some() || matches!(state, Some(Pending | Live | Inactive)) {
             (client.list_contributions(&pool, filter).await?, false)
         } else {
             fetch_latest_entries(client, &pool, filter).await?

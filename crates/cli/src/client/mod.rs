@@ -25,6 +25,7 @@ mod shell;
 mod slots;
 mod start_model;
 mod teams;
+mod time;
 mod upload;
 mod variant;
 pub mod version_mark;

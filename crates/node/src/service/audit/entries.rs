@@ -112,12 +112,14 @@ fn describe_named_version(name: String, set_digest: Hash) -> AuditTarget {
     }
 }
 
-fn describe_promotion(Promotion { name, current, previous, .. }: Promotion) -> AuditTarget {
+fn describe_promotion(Promotion { name, current, previous, minor, .. }: Promotion) -> AuditTarget {
     let mut target = describe_named_version(name, current.version.set_digest);
-    target.description += &format!(", move {}", current.sequence);
-    target
-        .description
-        .extend(previous.first().map(|it| format!(" from {:.12}", it.version.set_digest)));
+    let sequence = current.sequence;
+    target.description += &match previous.first() {
+        _ if minor > 0 => format!(", confirms move {sequence}"),
+        Some(source) => format!(", move {sequence} from {:.12}", source.version.set_digest),
+        None => format!(", move {sequence}"),
+    };
     AuditTarget { sequence: Some(current.sequence), ..target }
 }
 
