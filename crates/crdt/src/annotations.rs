@@ -6,10 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::Hash;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Annotation, Operation, Record,
     lazy_map::{Cache, DerivedValue, Group, LazyMap},
+    pools::Uncompared,
+    sorted_set::{ShortId, SortedSet, get_short_id},
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,11 +23,17 @@ struct VersionWrites {
     records: Box<[Record]>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AnnotationSet {
     versions: LazyMap<VersionWrites>,
-    /// The `first_time_ms` and the set digest of each version.
-    timeline: BTreeSet<(u64, Hash)>,
+    /// The [`compute_time_key`] of each version's `first_time_ms`, and below it the short id of its
+    /// digest. An entry stays if an earlier write arrives, so a reader compares it with `versions`.
+    timeline: Uncompared<SortedSet<u64>>,
+}
+
+/// Returns one key for each second, in the upper 32 bits. A later time has a lower key.
+fn compute_time_key(time_ms: u64) -> u64 {
+    u64::from(!u32::try_from(time_ms / 1000).unwrap_or(u32::MAX)) << 32
 }
 
 fn decode_annotation(record: &Record) -> Option<(&Record, Annotation)> {
@@ -79,9 +88,10 @@ impl AnnotationSet {
 
     pub(crate) fn apply_annotation(&mut self, record: &Record, set_digest: Hash) {
         let writes = self.versions.get_or_insert(set_digest, record, VersionWrites::new);
-        self.timeline.remove(&(writes.first_time_ms, set_digest));
         writes.apply_record(record);
-        self.timeline.insert((writes.first_time_ms, set_digest));
+        self.timeline
+            .0
+            .insert(compute_time_key(writes.first_time_ms) | u64::from(get_short_id(&set_digest)));
     }
 
     /// Iterates over the writes that decide the value of a key, the prevailing one first.
@@ -95,7 +105,18 @@ impl AnnotationSet {
 
     /// Returns the last annotated version before `position`: the time of its first write, and its digest.
     pub fn find_version_before(&self, position: (u64, Hash)) -> Option<(u64, Hash)> {
-        self.timeline.range(..position).next_back().copied()
+        let mut last: Option<(u64, Hash)> = None;
+        for entry in self.timeline.0.iter_from(compute_time_key(position.0)) {
+            let time_key = entry >> 32 << 32;
+            if last.is_some_and(|(time_ms, _)| compute_time_key(time_ms) != time_key) {
+                break;
+            }
+            let candidates = (self.versions.iter_group(entry as ShortId))
+                .map(|(set_digest, writes)| (writes.first_time_ms, *set_digest))
+                .filter(|it| *it < position && compute_time_key(it.0) == time_key);
+            last = last.max(candidates.max());
+        }
+        last
     }
 
     /// Returns the highest sequence of the version's writes, or 0 without any.
@@ -152,7 +173,33 @@ mod tests {
     }
 
     #[test]
-    fn derives_evicted_versions_from_the_archive() {
+    fn lists_each_version_once_at_the_time_of_its_earliest_write() {
+        let (mut pools, pool_id) = (Pools::default(), Hash([1; 32]));
+        let mut first_times = BTreeMap::new();
+        // The versions share seconds, times and short ids, and get their writes in any order.
+        for number in 0..200u64 {
+            let mut set_digest = Hash([(number % 7) as u8; 32]);
+            set_digest.0[31] = (number % 9) as u8;
+            let time_ms = match number % 21 {
+                0 => u64::MAX - 1 - number,
+                _ => number * 37 % 101 * 250,
+            };
+            let (team, values) = (String::new(), [("loss".to_owned(), "1".to_owned())].into());
+            let annotation = Annotation { pool_id, set_digest, sequence: 1, team, values };
+            pools.apply(&Record::new(time_ms, &Operation::Annotate(annotation)));
+            let first_time_ms = first_times.entry(set_digest).or_insert(time_ms);
+            *first_time_ms = time_ms.min(*first_time_ms);
+        }
+        let expected =
+            BTreeSet::from_iter(first_times.into_iter().map(|(digest, time)| (time, digest)));
+        let annotations = &pools.get_pool(&pool_id).unwrap().annotations;
+        let latest = annotations.find_version_before((u64::MAX, Hash::default()));
+        let listed = std::iter::successors(latest, |it| annotations.find_version_before(*it));
+        assert_eq!(Vec::from_iter(listed), Vec::from_iter(expected.into_iter().rev()));
+    }
+
+    #[test]
+    fn derives_evicted_versions_from_the_archive_after_a_snapshot() {
         let mut records = crate::RecordSet::default();
         let (mut pools, pool_id) = (Pools::new(records.get_archive().clone()), Hash([1; 32]));
         for (sequence, number) in (1..=2).flat_map(|it| (0..50).map(move |number| (it, number))) {
@@ -164,6 +211,10 @@ mod tests {
         }
         let mut annotations = pools.get_pool(&pool_id).unwrap().annotations.clone();
         assert!(annotations.get_cache().count_new_groups() < 10);
+        let snapshot = postcard::to_stdvec(&pools.create_snapshot()).unwrap();
+        let mut restored = Pools::new(records.get_archive().clone());
+        restored.restore_snapshot(postcard::from_bytes(&snapshot).unwrap());
+        let annotations = &restored.get_pool(&pool_id).unwrap().annotations;
         assert_eq!(annotations.get_values(&Hash([7; 32]))["loss"], "2.7");
         assert_eq!(
             annotations.find_version_before((993, Hash([7; 32]))),

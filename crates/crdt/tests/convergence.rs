@@ -3,8 +3,8 @@
 mod support;
 
 use mergemesh_crdt::{
-    Add, AddDetails, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Purge, Record,
-    RecordSet, RetractionDetails,
+    Add, AddDetails, Annotation, Deletion, Operation, Pin, PoolDefinition, PoolFiles, Pools, Purge,
+    Record, RecordSet, RetractionDetails,
 };
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
@@ -106,6 +106,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         2 => (0..2u32, 0..3u32).prop_map(|(generation, revision)| Operation::RestorePool { pool_id: create_definition(generation).compute_pool_id(), revision }),
         1 => (0..4u8, 0..3u32).prop_map(|(payload, sequence)| Operation::RestrictActivation { pool_id: create_definition(0).compute_pool_id(), payload_hash: Hash([payload; 32]), sequence }),
         1 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| Operation::RestrictResubmission { pool_id: create_definition(0).compute_pool_id(), payload_hash: Hash([payload; 32]), revision }),
+        2 => (0..2u8, 1..3u64, 0..2u8, 0..2u8).prop_map(|(digest, sequence, key, value)| Operation::Annotate(Annotation { pool_id: create_definition(0).compute_pool_id(), set_digest: Hash([digest; 32]), sequence, team: "0".to_owned(), values: [(key.to_string(), value.to_string())].into() })),
     ];
     let record = prop_oneof![
         10 => (0..4u64, operation).prop_map(|(timestamp, operation)| Record::new(timestamp, &operation)),

@@ -1,4 +1,4 @@
-//! What replaced contributions cost. The test counts this process's allocations, so it is the only one.
+//! What replaced contributions, messages and annotations cost. The test counts this process's allocations, so it is the only one.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -9,10 +9,12 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, AddDetails, Operation, OrSet, Pools, Record, RecordArchive, RecordSet, SlotKey, SlotName,
-    Stage, split_batch,
+    Add, AddDetails, Annotation, Attribution, Author, Operation, OrSet, Pools, Record,
+    RecordArchive, RecordSet, SlotKey, SlotName, Stage, split_batch,
 };
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Norm, Weight, derive_contribution_id};
+use mergemesh_types::{
+    BlobRef, ContributionSet, Hash, Norm, Weight, WriteAction, derive_contribution_id,
+};
 
 const POOL_ID: Hash = Hash([1; 32]);
 const SLOT_COUNT: u32 = 40;
@@ -48,11 +50,11 @@ unsafe impl GlobalAlloc for CountingAllocator {
 }
 
 /// Has its memory from the start, as a disk does.
-struct PreallocatedArchive(Mutex<Vec<(usize, [u8; 300])>>);
+struct PreallocatedArchive(Mutex<Vec<(usize, [u8; 600])>>);
 
 impl RecordArchive for PreallocatedArchive {
     fn append_record(&self, record: &Record) {
-        let (size, mut bytes) = (record.as_bytes().len(), [0; 300]);
+        let (size, mut bytes) = (record.as_bytes().len(), [0; 600]);
         bytes[..size].copy_from_slice(record.as_bytes());
         self.0.lock().unwrap().push((size, bytes));
     }
@@ -71,13 +73,16 @@ struct Replica {
     records: RecordSet,
     pools: Pools,
     push_count: u32,
+    annotation_count: u32,
+    attribution: Option<Attribution>,
 }
 
 impl Replica {
     fn new() -> Self {
-        let records = Vec::with_capacity(5 * REPLACEMENT_COUNT as usize);
+        let records = Vec::with_capacity(11 * REPLACEMENT_COUNT as usize);
         let archive = Arc::new(PreallocatedArchive(Mutex::new(records)));
-        Self { records: RecordSet::new(archive.clone()), pools: Pools::new(archive), push_count: 0 }
+        let (records, pools) = (RecordSet::new(archive.clone()), Pools::new(archive));
+        Self { records, pools, push_count: 0, annotation_count: 0, attribution: None }
     }
 
     fn get_set(&self) -> &OrSet {
@@ -85,7 +90,30 @@ impl Replica {
     }
 
     fn store_record(&mut self, record: Record) {
+        let record = match &self.attribution {
+            Some(attribution) => record.with_attribution(Some(attribution.clone())),
+            None => record,
+        };
         self.pools.apply(&self.records.insert(&record).unwrap());
+    }
+
+    /// Annotates `count` new versions, at 3,000 a day.
+    fn annotate_versions(&mut self, count: u32) {
+        for number in self.annotation_count..self.annotation_count + count {
+            let (pool_id, set_digest) = (POOL_ID, Hash::hash_bytes(&number.to_le_bytes()));
+            let (team, values) = ("evaluation".to_owned(), [("loss".into(), "3.25".into())].into());
+            let annotation = Annotation { pool_id, set_digest, sequence: 1, team, values };
+            let time_ms = (1 << 41) + 28_800 * u64::from(number);
+            self.store_record(Record::new(time_ms, &Operation::Annotate(annotation)));
+        }
+        self.annotation_count += count;
+    }
+
+    /// Returns the heap bytes that remain for each of `REPLACEMENT_COUNT` writes.
+    fn measure_write_size(&mut self, write: fn(&mut Self, u32)) -> usize {
+        let initial_size = HEAP_SIZE.load(Relaxed);
+        write(self, REPLACEMENT_COUNT);
+        (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize
     }
 
     /// Pushes `count` new payloads to the slots in turn.
@@ -129,17 +157,30 @@ impl Replica {
 }
 
 #[test]
-fn a_replacement_costs_little_memory_and_no_later_work() {
+fn a_past_write_costs_little_memory_and_no_later_work() {
     let mut replica = Replica::new();
     replica.push_payloads(SLOT_COUNT);
     let initial_count = replica.count_rollback_allocations();
     // The first replacements fill the indexes of each slot's recent writes.
     for max_size in [1200, 140] {
-        let initial_size = HEAP_SIZE.load(Relaxed);
-        replica.push_payloads(REPLACEMENT_COUNT);
-        let size = (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize;
+        let size = replica.measure_write_size(Replica::push_payloads);
         assert!(size < max_size, "a replacement takes {size} bytes, expected under {max_size}");
     }
     let allocation_count = replica.count_rollback_allocations();
     assert!(allocation_count < 2 * initial_count, "{allocation_count} after {initial_count}");
+
+    let (subject, message) = (Some("s".repeat(40)), Some("m".repeat(200)));
+    let author = Author { team: "research".to_owned(), is_admin: false, subject, message };
+    replica.attribution = Some(Attribution { action: WriteAction::Push, author });
+    // The slots' recent writes stay in memory, and get their messages first.
+    replica.push_payloads(REPLACEMENT_COUNT);
+    let size = replica.measure_write_size(Replica::push_payloads);
+    assert!(size < 140, "a replacement with a message takes {size} bytes");
+    // The first annotations fill the cache.
+    replica.annotate_versions(REPLACEMENT_COUNT);
+    let size = replica.measure_write_size(Replica::annotate_versions);
+    // A year of 1.1 million pushes leaves 45 of the target's 250 MiB.
+    assert!(size < 43, "an annotated version takes {size} bytes");
+    let replayed_count = replica.pools.create_snapshot().get_replayed_indexes().len();
+    assert_eq!(replayed_count, 0, "a start applies {replayed_count} records again");
 }

@@ -6,13 +6,15 @@ use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Pool, Pools};
-use crate::{Operation, OrSet, Record, SharedArchive, pools::push_rate::RecentPushes};
+use crate::{
+    AnnotationSet, Operation, OrSet, Record, SharedArchive, pools::push_rate::RecentPushes,
+};
 
 const BATCH_LENGTH: usize = 2048;
 const BATCH_CAPACITY_DIVISOR: usize = 16;
 
 /// A value that depends on the order of records, and changes no answer.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Uncompared<T>(pub T);
 
 impl<T> PartialEq for Uncompared<T> {
@@ -37,7 +39,7 @@ pub(super) struct Storage {
     replayed_indexes: Arc<Vec<u32>>,
 }
 
-/// What the records of contributions have given the pools. It shares their memory until they change.
+/// What the records of contributions and annotations have given the pools. It shares their memory until they change.
 #[derive(Serialize, Deserialize)]
 pub struct PoolsSnapshot {
     replayed_indexes: Arc<Vec<u32>>,
@@ -48,6 +50,7 @@ pub struct PoolsSnapshot {
 struct PoolSnapshot {
     pool_id: Hash,
     contributions: OrSet,
+    annotations: AnnotationSet,
     recent_pushes: RecentPushes,
     unpurged_payload: Option<Hash>,
 }
@@ -63,7 +66,7 @@ impl PoolsSnapshot {
 /// Returns whether the operation changes only what a [`PoolSnapshot`] has.
 fn is_in_snapshot(operation: &Operation) -> bool {
     use Operation::{
-        Add, Keep, RestrictActivation, RestrictResubmission, Retract, Stage, WriteSlots,
+        Add, Annotate, Keep, RestrictActivation, RestrictResubmission, Retract, Stage, WriteSlots,
     };
 
     matches!(
@@ -72,10 +75,23 @@ fn is_in_snapshot(operation: &Operation) -> bool {
             | Stage(_)
             | WriteSlots(_)
             | Keep(_)
+            | Annotate(_)
             | Retract { .. }
             | RestrictActivation { .. }
             | RestrictResubmission { .. }
     )
+}
+
+impl Pool {
+    fn set_archive(&mut self, archive: &SharedArchive) {
+        self.contributions.set_archive(archive);
+        self.annotations.get_cache().set_archive(archive);
+    }
+
+    fn evict_entries(&mut self) {
+        self.contributions.evict_entries();
+        self.annotations.get_cache().evict_values(&|_| false);
+    }
 }
 
 impl Pools {
@@ -101,8 +117,7 @@ impl Pools {
         });
         if counts.sum::<usize>() > archive.get_cache_capacity() / capacity_divisor {
             for pool in self.pools.values_mut() {
-                pool.contributions.evict_entries();
-                pool.annotations.get_cache().evict_values(&|_| false);
+                pool.evict_entries();
             }
         }
     }
@@ -123,10 +138,7 @@ impl Pools {
         let Storage { archive, is_in_batch, .. } = &self.storage.0;
         let pool = self.pools.entry(pool_id).or_insert_with(|| {
             let mut pool = Pool::default();
-            if let Some(archive) = archive {
-                pool.contributions.set_archive(archive);
-                pool.annotations.get_cache().set_archive(archive);
-            }
+            archive.iter().for_each(|archive| pool.set_archive(archive));
             pool
         });
         is_in_batch.then(|| pool.contributions.start_batch());
@@ -148,10 +160,11 @@ impl Pools {
 
     pub fn create_snapshot(&mut self) -> PoolsSnapshot {
         let pools = self.pools.iter_mut().map(|(pool_id, pool)| {
-            pool.contributions.evict_entries();
+            pool.evict_entries();
             PoolSnapshot {
                 pool_id: *pool_id,
                 contributions: pool.contributions.clone(),
+                annotations: pool.annotations.clone(),
                 recent_pushes: pool.recent_pushes.clone(),
                 unpurged_payload: pool.unpurged_payload.0,
             }
@@ -164,13 +177,14 @@ impl Pools {
 
     /// The pools must have had exactly the records of [`PoolsSnapshot::get_replayed_indexes`].
     pub fn restore_snapshot(&mut self, snapshot: PoolsSnapshot) {
-        for PoolSnapshot { pool_id, contributions, recent_pushes, unpurged_payload } in
+        for PoolSnapshot { pool_id, contributions, annotations, recent_pushes, unpurged_payload } in
             snapshot.pools
         {
             let archive = self.storage.0.archive.clone();
             let pool = self.get_or_create_pool(pool_id);
             (pool.contributions, pool.recent_pushes) = (contributions, recent_pushes);
-            archive.iter().for_each(|archive| pool.contributions.set_archive(archive));
+            pool.annotations = annotations;
+            archive.iter().for_each(|archive| pool.set_archive(archive));
             pool.unpurged_payload.0 = unpurged_payload;
             pool.update_spared_writes(None, false);
         }
