@@ -15,9 +15,17 @@ No option was timed.
 | A request id in each record | Recognizing a delayed retry needs the id of every superseded write in memory |
 | **One sequence for the version, compared for each key** | The client reads it, so every attempt is the same operation, and a delayed one is below any later write. Only the same key conflicts. Chosen |
 
-A node first kept the records that decide a key in memory, which grew with each evaluated version. They are now a cache over the log, and only each version's digest and first time stay. A node refuses a sequence that it has not observed, since `u64::MAX` would make a value permanent.
+A node first kept the records that decide a key in memory, which grew with each evaluated version. They are now a cache over the log, and only [indexes](#growth) stay. A node refuses a sequence that it has not observed, since `u64::MAX` would make a value permanent.
 
 Values are stored as text, and are numbers only where they are compared or plotted. Guessing the type at the write would turn the commit id `0123e45` into another text.
+
+## Growth
+
+`watch --exec` invites a score for every version, which is 1.1 million a year, and that year's pushes leave 45 of the target's 250 MiB. The cache was assumed to be enough, until
+`history_cost.rs` counted the heap: 110 bytes for each annotated version, mostly in a `BTreeSet` of times and digests. Annotations were also not in the snapshot, so each start applied all of them.
+
+The timeline now has 8 bytes for a version: the second of its first write, and 4 bytes of its digest. A listing derives that second's versions to order them. That gives 32 bytes, and a start applies none.
+Walking the pool's records by time would need no index, but would read a year of pushes to find a few annotations. A message of 200 bytes adds no memory to a push.
 
 ## Requirements
 

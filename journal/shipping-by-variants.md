@@ -11,5 +11,15 @@ remaining ones from their manifests. `--without` starts from the channel's versi
 Only a reference under another recipe failed, since no history has it. Its description now comes from the cache entry. A larger default cache was rejected, since no size fits every model.
 That second derivation costs a merge and has a timeout of 15 s, so `blame` avoids it: it keeps the whole version, links its files into a new directory for each variant, and so always asks for a patch from a model that the node normally serves or pins.
 
+**A repeated promotion** reported `duplicate: false`. Making it a duplicate at the node was rejected: its new head is what refuses a delayed request that observed the old one.
+So the command compares the digests, and the audit lists a confirmation instead of a second move.
+
+**The lambda of `ties`.** The manual's range of 0.2 to 0.5 was a guess. One run gave these held-out losses, with the data and adapters of `examples/train_in_rounds.py`, 16 steps each and density 0.2. The base has 5.61.
+
+| Contributions | `average` | 0.2 | 0.35 | 0.5 | 0.75 | 1 | 1.5 |
+|---|---|---|---|---|---|---|---|
+| 3 | 2.42 | 3.65 | 2.74 | 2.50 | 2.69 | 3.03 | 3.89 |
+| 12 | 2.03 | 2.63 | 2.13 | 2.25 | 3.01 | 3.79 | 5.64 |
+
 **Cards.** Escapes in Markdown tables differ between renderers, and autolinks ignore some. An indented code block ends only at a line break, which the table formatter escapes.
 The card is one of the pull's files, so it changes with the weights and never replaces a user's file.
