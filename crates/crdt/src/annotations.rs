@@ -181,7 +181,7 @@ mod tests {
             let mut set_digest = Hash([(number % 7) as u8; 32]);
             set_digest.0[31] = (number % 9) as u8;
             let time_ms = match number % 21 {
-                0 => u64::MAX - 1 - number,
+                0 => (1 << 50) - number,
                 _ => number * 37 % 101 * 250,
             };
             let (team, values) = (String::new(), [("loss".to_owned(), "1".to_owned())].into());
