@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use mergemesh_codec::{Codec, Container, EncodeOptions, Factors};
+use mergemesh_codec::{Codec, Container, EncodeOptions, Factors, Reference};
 use mergemesh_merge::list_simd_levels;
 use mergemesh_tensor::FloatDtype::{self, BF16, F16, F32};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -11,6 +11,7 @@ use crate::fixture::*;
 
 const SHAPE: [u64; 2] = [256, 512];
 const COUNT: usize = 256 * 512;
+const RANK: usize = 32;
 
 fn create_payload(dtype: FloatDtype, values: &[f32]) -> TestPayload {
     TestPayload::new(&[create_tensor("w", dtype, &SHAPE, values)])
@@ -68,6 +69,45 @@ fn an_adapter_is_no_larger_than_its_factors_and_needs_no_base() {
         assert!(encoded.len() <= factor_size, "{dtype:?}: {} bytes", encoded.len());
         assert_eq!(Container::read(&encoded).unwrap().get_base_hash(), None);
     }
+}
+
+fn create_adapter(left: &[f32], right: &[f32], scale: f64) -> TestPayload {
+    let shape = [left, right].map(|factor| (factor.len() / RANK) as u64);
+    let values = multiply_factors(left, right, RANK, scale);
+    let mut payload = TestPayload::new(&[create_tensor("w", F32, &shape, &values)]);
+    let factors = Factors::new(left.to_vec(), right, RANK, scale);
+    payload.factors.insert("w".into(), (RANK, Arc::new(factors)));
+    payload
+}
+
+#[test]
+fn bf16_factors_cost_little_more_than_their_entropy_without_a_predecessor() {
+    const FACTOR_LENGTH: usize = 1 << 15;
+    let rng = &mut StdRng::seed_from_u64(7);
+    let factors = [0.003, 0.02].map(|s| round_values(BF16, &sample_values(rng, FACTOR_LENGTH, s)));
+    let entropy: f64 = factors.iter().map(|it| compute_entropy(&[0.0; FACTOR_LENGTH], it)).sum();
+    let encoded = create_adapter(&factors[0], &factors[1], 2.0).encode_with(&Default::default());
+    let ratio = (8 * encoded.len()) as f64 / (entropy * FACTOR_LENGTH as f64);
+    assert!(ratio < 1.04, "{ratio} times the entropy");
+}
+
+/// Two nodes may store one reference payload as different factors.
+#[test]
+fn the_encoding_of_an_adapter_does_not_depend_on_the_factors_of_its_reference() {
+    let rng = &mut StdRng::seed_from_u64(8);
+    let [left, right] =
+        SHAPE.map(|n| round_values(BF16, &sample_values(rng, n as usize * RANK, 0.02)));
+    let doubled_left: Vec<f32> = left.iter().map(|value| 2.0 * value).collect();
+    let forms = [create_adapter(&left, &right, 2.0), create_adapter(&doubled_left, &right, 1.0)];
+    assert_eq!(forms[0].compute_hash(), forms[1].compute_hash());
+    let base = create_payload(BF16, &[1.0; COUNT]).open_as_base();
+    let successor = create_adapter(&left, &right, 3.0);
+    let [first, second] = forms.map(|form| {
+        let decoder = open_decoder(&form.encode_for(&base), &base).unwrap();
+        let reference = Reference::from_decoder(form.compute_hash(), decoder.into());
+        successor.encode_against(&base, &reference)
+    });
+    assert!(first == second);
 }
 
 #[test]
