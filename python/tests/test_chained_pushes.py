@@ -21,6 +21,9 @@ from product import BINARY_PATH, create_client
 MAX_ENTROPY_RATIO = 1.3
 MAX_CHAIN_LENGTH = 3
 POOL_NAME_LENGTH = 50
+MODELED_BIT_COUNT = 8
+
+for_each_dtype = pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32], ids=str)
 
 
 def build_model():
@@ -41,16 +44,23 @@ def client(cluster):
 
 
 @pytest.fixture
-def pool(client, request, tmp_path, monkeypatch):
+def pool(client, dtype, request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("MERGEMESH_CACHE_DIR", str(tmp_path / "cache"))
     build_model().save_pretrained("base")
     name = re.sub(r"[^a-z0-9]", "", request.node.name.lower())[-POOL_NAME_LENGTH:]
-    return client.create_pool(name, "base", strategy="task_arithmetic").pool
+    # An F32 checkpoint's model is then its BF16 conversion.
+    options = {"rounding": "nearest"} if dtype == torch.float32 else {}
+    return client.create_pool(name, "base", strategy="task_arithmetic", **options).pool
 
 
 @pytest.fixture
-def run(pool):
+def dtype():
+    return torch.bfloat16
+
+
+@pytest.fixture
+def run(pool, dtype):
     """Successive checkpoints, whose first step is much larger than the others."""
     generator = torch.Generator().manual_seed(int.from_bytes(pool.encode()) % (1 << 63))
     weights = {name: it.float() for name, it in load_file("base/model.safetensors").items()}
@@ -60,17 +70,21 @@ def run(pool):
         while True:
             for value in weights.values():
                 value += scale * torch.randn(value.shape, generator=generator)
-            yield {name: value.bfloat16() for name, value in weights.items()}
+            yield {name: value.to(dtype, copy=True) for name, value in weights.items()}
             scale = 1e-5
 
     return generate_checkpoints()
 
 
 def compute_entropy(previous, current):
-    """Return the bytes of the change in units in the last place, given the previous exponent."""
+    """Return the bytes of the change in units in the last place, given the previous exponent.
+
+    The low bits of a large F32 change count as uniform, since nearly each such change occurs once.
+    """
+    is_f32 = next(iter(previous.values())).dtype == torch.float32
 
     def concatenate_bits(tensors):
-        parts = [tensors[name].flatten().view(torch.int16) for name in sorted(previous)]
+        parts = [tensors[name].flatten().float().view(torch.int32) for name in sorted(previous)]
         return torch.cat(parts).numpy().astype(np.int64)
 
     def sum_code_lengths(symbols):
@@ -78,10 +92,12 @@ def compute_entropy(previous, current):
         return -(counts * np.log2(counts / counts.sum())).sum()
 
     old, new = concatenate_bits(previous), concatenate_bits(current)
-    old_ordinals, new_ordinals = (np.where(it < 0, it ^ 0x7FFF, it) for it in (old, new))
-    exponents = old >> 7 & 0xFF
-    pairs = (new_ordinals - old_ordinals) * 256 + exponents
-    return (sum_code_lengths(pairs) - sum_code_lengths(exponents)) / 8
+    old_ordinals, new_ordinals = (np.where(it < 0, it ^ 0x7FFF_FFFF, it) for it in (old, new))
+    changes = new_ordinals - old_ordinals if is_f32 else (new_ordinals >> 16) - (old_ordinals >> 16)
+    shifts = np.maximum(np.frexp(changes)[1] - MODELED_BIT_COUNT, 0) if is_f32 else 0
+    exponents = old >> 23 & 0xFF
+    pairs = (changes >> shifts << shifts) * 256 + exponents
+    return (sum_code_lengths(pairs) - sum_code_lengths(exponents) + np.sum(shifts)) / 8
 
 
 def list_cached_files():
@@ -105,7 +121,14 @@ def push_with_command(cluster, pool, checkpoint, *options, **process_options):
 
 def assert_pool_has(client, pool, contribution_id, checkpoint):
     path = client.pull(pool, "out.safetensors", includes=contribution_id).path
-    torch.testing.assert_close(load_file(path), checkpoint, rtol=0, atol=1e-8)
+    base = load_file("base/model.safetensors")
+    # The delta of an F32 checkpoint is rounded to F32.
+    expected = {
+        name: value if value.dtype == torch.bfloat16 else value - base[name] + base[name]
+        for name, value in checkpoint.items()
+    }
+    expected = {name: value.bfloat16() for name, value in expected.items()}
+    torch.testing.assert_close(load_file(path), expected, rtol=0, atol=1e-8)
 
 
 def assert_next_push_is_small(client, pool, previous, run):
@@ -116,6 +139,7 @@ def assert_next_push_is_small(client, pool, previous, run):
     return checkpoint
 
 
+@for_each_dtype
 def test_python_pushes_each_successor_near_its_entropy_from_a_bounded_cache(client, pool, run):
     checkpoint = next(run)
     push_checkpoint(client, pool, checkpoint)
@@ -124,6 +148,7 @@ def test_python_pushes_each_successor_near_its_entropy_from_a_bounded_cache(clie
         assert len(list_cached_files()) <= MAX_CHAIN_LENGTH
 
 
+@for_each_dtype
 @pytest.mark.parametrize("option", ["--slot", "--replaces"])
 def test_the_command_pushes_a_successor_near_its_entropy(option, cluster, client, pool, run):
     first, second = next(run), next(run)
@@ -134,7 +159,8 @@ def test_the_command_pushes_a_successor_near_its_entropy(option, cluster, client
     assert_pool_has(client, pool, pushed["contribution_id"], second)
 
 
-def test_the_callback_pushes_a_successor_near_its_entropy(client, pool):
+@for_each_dtype
+def test_the_callback_pushes_a_successor_near_its_entropy(client, pool, dtype):
     checkpoints = {}
 
     class CopyCallback(transformers.TrainerCallback):
@@ -148,7 +174,7 @@ def test_the_callback_pushes_a_successor_near_its_entropy(client, pool):
     )
     tokens = torch.randint(512, (96, 8), generator=torch.Generator().manual_seed(0))
     dataset = [{"input_ids": row, "labels": row} for row in tokens]
-    model = transformers.AutoModelForCausalLM.from_pretrained("base")
+    model = transformers.AutoModelForCausalLM.from_pretrained("base", dtype=dtype)
     callbacks = [CopyCallback(), callback]
     transformers.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
     assert not Path("run/checkpoint-11").exists()
