@@ -23,10 +23,10 @@ def get_ip(index: int) -> str:
     return f"127.77.{index // 250}.{index % 250 + 1}"
 
 
-def create_session(index: int, arguments: argparse.Namespace) -> Any:
+def create_session(address: str, port: int, overrides: dict[str, Any]) -> Any:
     settings = {
-        "listen_interfaces": f"{get_ip(index)}:0",
-        "outgoing_interfaces": get_ip(index),
+        "listen_interfaces": f"{address}:{port}",
+        "outgoing_interfaces": address,
         "enable_dht": False,
         "dht_bootstrap_nodes": "",
         "enable_lsd": False,
@@ -51,7 +51,16 @@ def create_session(index: int, arguments: argparse.Namespace) -> Any:
         "aio_threads": 0,
         "hashing_threads": 0,
     }
-    return lt.session(settings | json.loads(arguments.settings), flags=0)
+    return lt.session(settings | overrides, flags=0)
+
+
+def create_metadata(directory: Path, piece_size: int) -> Any:
+    """Return the torrent of the file `payload` in `directory`."""
+    files = lt.file_storage()
+    files.add_file("payload", (directory / "payload").stat().st_size)
+    torrent = lt.create_torrent(files, piece_size, lt.create_torrent.v1_only)
+    lt.set_piece_hashes(torrent, str(directory))
+    return torrent.generate()
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -68,13 +77,10 @@ def measure_spread(arguments: argparse.Namespace, directory: Path) -> dict[str, 
         path.mkdir()
     payload = os.urandom(arguments.size)
     (directories[0] / "payload").write_bytes(payload)
-    files = lt.file_storage()
-    files.add_file("payload", arguments.size)
-    torrent = lt.create_torrent(files, arguments.piece_size, lt.create_torrent.v1_only)
-    lt.set_piece_hashes(torrent, str(directories[0]))
-    metadata = torrent.generate()
+    metadata = create_metadata(directories[0], arguments.piece_size)
 
-    sessions = [create_session(index, arguments) for index in range(arguments.peers)]
+    overrides = json.loads(arguments.settings)
+    sessions = [create_session(get_ip(index), 0, overrides) for index in range(arguments.peers)]
     handles = [
         session.add_torrent({"ti": lt.torrent_info(metadata), "save_path": str(path), "flags": 0})
         for session, path in zip(sessions, directories, strict=True)

@@ -13,7 +13,7 @@ use crate::{
     clock::{FOREVER, Micros},
     faults::{DownCause, Fault, FaultIndex, FaultKind},
     governance::{FinalPool, GovernedWrite},
-    post_load::{FollowMeasurement, PromotionMeasurement},
+    post_load::{FollowMeasurement, PromotionMeasurement, TorrentComparison},
     probe::{LinkMeasurement, MachineRates},
     record::{
         CommandUsage, Download, PayloadProbe, Progress, Record, RunInfo, Sample, SequenceProbe,
@@ -95,6 +95,7 @@ pub struct History {
     pub load_end: Micros,
     pub follows: Vec<FollowMeasurement>,
     pub promotions: Vec<PromotionMeasurement>,
+    pub torrent_comparisons: Vec<TorrentComparison>,
     pub writes: Vec<Timed<Write>>,
     pub guarded_writes: Vec<Timed<GuardedWrite>>,
     pub governed_writes: Vec<Timed<GovernedWrite>>,
@@ -126,6 +127,7 @@ impl History {
             load_end: FOREVER,
             follows: Vec::new(),
             promotions: Vec::new(),
+            torrent_comparisons: Vec::new(),
             writes: Vec::new(),
             guarded_writes: Vec::new(),
             governed_writes: Vec::new(),
@@ -204,6 +206,7 @@ impl History {
             Record::LoadEnd => self.load_end = self.load_end.min(time),
             Record::Follow(measurement) => self.follows.push(measurement),
             Record::Promotion(measurement) => self.promotions.push(measurement),
+            Record::TorrentComparison(comparison) => self.torrent_comparisons.push(comparison),
             Record::Progress(node, value) => {
                 self.get_node(node)?.progress.push(Timed { time, value })
             }

@@ -68,7 +68,7 @@ impl Hosts {
         self.find_client_host(client).and_then(|(network, host)| network.read_sent_size(host).ok())
     }
 
-    fn find_client_host(&self, client: usize) -> Option<(&Network, usize)> {
+    pub(crate) fn find_client_host(&self, client: usize) -> Option<(&Network, usize)> {
         let host = self.node_count + client;
         self.network.as_ref().zip((host < self.regions.len()).then_some(host))
     }

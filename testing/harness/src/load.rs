@@ -174,7 +174,7 @@ fn compute_preparation_lead(workload: &Workload) -> Micros {
 }
 
 /// What an operation sends.
-enum Prepared {
+pub(crate) enum Prepared {
     Write(PreparedWrite),
     Step(SlotStep, Option<(SlotDelta, Bytes)>),
     Download,
@@ -281,7 +281,7 @@ pub(crate) async fn send_operation(client: &Client, action: Action, node: usize)
     send_prepared(client, write, client.build_delivery(node), &CancellationToken::new()).await
 }
 
-async fn send_prepared(
+pub(crate) async fn send_prepared(
     client: &Client,
     write: Prepared,
     delivery: Delivery,
@@ -295,7 +295,7 @@ async fn send_prepared(
     Ok(())
 }
 
-async fn prepare_operation(client: &Client, operation: Operation) -> Result<Prepared> {
+pub(crate) async fn prepare_operation(client: &Client, operation: Operation) -> Result<Prepared> {
     Ok(match operation.action {
         Action::Push(delta) => Prepared::Write(client.prepare_push(delta).await?),
         Action::Retract(delta) => {

@@ -110,6 +110,15 @@ impl InputStore {
         Ok(description)
     }
 
+    /// Returns the largest index among the generated inputs of `slot`, or 0.
+    pub fn find_last_index(&self, slot: u32) -> u32 {
+        let get_index = |key: &DeltaKey| match *key {
+            DeltaKey::Slot(other, index) if other == slot => index,
+            _ => 0,
+        };
+        self.descriptions.lock().keys().map(get_index).max().unwrap_or(0)
+    }
+
     pub fn get_floor_size(&self, key: DeltaKey) -> u64 {
         self.descriptions.lock().get(&key).map_or(0, |description| description.floor_size)
     }

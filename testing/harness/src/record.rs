@@ -11,7 +11,7 @@ use crate::{
     deltas::DeltaKey,
     faults::FaultKind,
     governance::{FinalPool, GovernedWrite},
-    post_load::{FollowMeasurement, PromotionMeasurement},
+    post_load::{FollowMeasurement, PromotionMeasurement, TorrentComparison},
     probe,
     slots::{GuardedWrite, Listing, LostConflict},
     training::load::StartDelay,
@@ -83,6 +83,7 @@ pub enum Record {
     FollowerUpdate(usize, ShortHash),
     /// The node was slowed on purpose, so time to fleet leaves it out.
     SlowNode(usize),
+    TorrentComparison(TorrentComparison),
 }
 
 /// The costs of one `mergemesh push` or `retract`.

@@ -1,7 +1,9 @@
-//! Measurements that follow the load: a reader's pulls, a promotion, and the rejoin of a node. The
-//! warm-up before the load is here too, since it also waits for the fleet after each write.
+//! Measurements that follow the load: a reader's pulls, a promotion, the rejoin of a node, and a
+//! comparison with libtorrent. The warm-up before the load is here too, since it also waits for the
+//! fleet after each write.
 
 mod follow;
+mod libtorrent;
 mod promotion;
 
 use std::{
@@ -12,6 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 pub use follow::FollowMeasurement;
+pub use libtorrent::TorrentComparison;
 pub use promotion::PromotionMeasurement;
 use rand::Rng;
 use tokio::process::Command;
@@ -40,6 +43,8 @@ pub enum Measurement {
     Promote,
     /// The restart of a node that was down for 5 pushes, and then one with an empty disk.
     Rejoin,
+    /// The next checkpoints of 8 training runs, beside libtorrent on the links of --link-rate.
+    Libtorrent,
 }
 
 #[derive(Args, Clone, Debug, Default)]
@@ -51,6 +56,9 @@ pub struct PostLoadOptions {
     /// directory].
     #[arg(long)]
     pub pull_directory: Option<PathBuf>,
+    /// A Python interpreter that has the package libtorrent [default: python3].
+    #[arg(long)]
+    pub libtorrent_python: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +88,10 @@ pub async fn measure_operations(
             Measurement::Follow => target.measure_pulls(&directory).await?,
             Measurement::Promote => target.measure_promotion(&directory).await?,
             Measurement::Rejoin => target.rejoin_node(node, &control_node).await?,
+            Measurement::Libtorrent => {
+                let python = options.libtorrent_python.as_deref().unwrap_or(Path::new("python3"));
+                target.compare_with_libtorrent(python, &directory).await?
+            }
         }
     }
     Ok(())

@@ -9,13 +9,14 @@ use crate::{
     clock::{FOREVER, Micros, to_seconds},
     faults::{DownCause, FaultIndex},
     history::History,
-    post_load::{FollowMeasurement, PromotionMeasurement},
+    post_load::{FollowMeasurement, PromotionMeasurement, TorrentComparison},
 };
 
 #[derive(Debug, Serialize)]
 pub struct OperationReport {
     pub follows: Vec<FollowMeasurement>,
     pub promotions: Vec<PromotionMeasurement>,
+    pub torrent_comparisons: Vec<TorrentComparison>,
     /// For each restart after a kill, the time until the node serves a version that a node without a
     /// fault served at the restart or later.
     pub rejoin: Summary,
@@ -45,6 +46,7 @@ impl OperationReport {
         Self {
             follows: history.follows.clone(),
             promotions: history.promotions.clone(),
+            torrent_comparisons: history.torrent_comparisons.clone(),
             rejoin: measure_rejoins(DownCause::Killed),
             wiped_rejoin: measure_rejoins(DownCause::DiskLost),
         }
@@ -91,6 +93,16 @@ impl fmt::Display for OperationReport {
                 promotion.received_size as f64 / 1e6,
                 promotion.received_size as f64 / promotion.model_size as f64
             )?;
+        }
+        for TorrentComparison { slot, fleet_duration, xor, whole_file } in &self.torrent_comparisons
+        {
+            write!(formatter, "run {slot}: served after {:.2} s", to_seconds(*fleet_duration))?;
+            for (name, delivery) in [("XOR", Some(*xor)), ("whole file", *whole_file)] {
+                let Some(delivery) = delivery else { continue };
+                let (size, seconds) = (delivery.size as f64 / 1e6, to_seconds(delivery.duration));
+                write!(formatter, "; libtorrent {name}, {size:.1} MB: {seconds:.2} s")?;
+            }
+            writeln!(formatter)?;
         }
         let rejoins = [("after a kill", self.rejoin), ("with an empty disk", self.wiped_rejoin)];
         for (name, summary) in rejoins.into_iter().filter(|(_, summary)| summary.count > 0) {
