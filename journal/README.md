@@ -39,6 +39,7 @@ Each file is one design decision: the problem, the options that were tried with 
 - [A payload's id, its stored blob and an upload's key](payload-identity.md)
 - [Payload codecs](payload-codecs.md)
 - [Chained frames](chained-frames.md)
+- [Adapters are not chained](unchained-adapters.md)
 - [Holding chained payloads](holding-chains.md)
 - [The client's reference for a slot's next push](client-slot-cache.md)
 - [Chains on a full disk](chains-on-a-full-disk.md)

@@ -40,6 +40,7 @@ The aim of 1.15 is missed below 0.2 bits. About 15 bytes of each frame are sizes
 remove that, but a merge reads by tile. A fifth class would save 2% of the flags.
 
 Real weights do better than the generated ones that the coding was tuned on: [1.02 to 1.09](../docs/internals/encodings.md#sizes), for the start of the embedding and three layers of SmolLM2-135M-Instruct.
+Bitmaps lose to container 2's split residuals when nearly every element changes by many units: 7.7 bits against 7.3, and 12.4 against 10.9 for an update two thirds as large as the weights.
 F32 checkpoints keep their byte planes: a step of 1e-5 takes 15.8 bits for an entropy of 14.9, and 18.8 against a base 8 steps' lengths away.
 
 ## Speed
@@ -65,9 +66,7 @@ Mapping the base instead of copying it [would gain little](kernel-limits.md#what
 
 ## Adapters are not chained
 
-In the harness's runs, BF16 factors have 10.9 bits of entropy alone, and 5.9 to 7.6 given their predecessors. So a successor would be 30 to 45% smaller, and adapters miss the limit of 1.3. I estimate that at 1 MB of the
-mean push's 15. But factors are no function of a payload's canonical values: another node may hold the same payload as elements or as other factors. A chain of factors would have to name stored bytes, and needs its own
-rules for transfer and repair. That does not pay for 7% of the bytes.
+Factors are no function of a payload's canonical values. [That entry](unchained-adapters.md) has the options.
 
 ## Wrong guesses
 

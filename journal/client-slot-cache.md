@@ -63,6 +63,8 @@ In `train-local` on AVX2, one run of each build, the client took 1.8 CPU seconds
 with a step of under about 30 MB. SIMD kernels take 0.54 s of the push, and the reads 0.25 s. Every frame is still subtracted in F32 for its checksum, and classified, however little it changed.
 On 8 cores, the start and the thread that sends take 9% of the samples of a push of SmolLM2-135M.
 
+- On one core, that model's pushes against 1, 2 and 3 containers took 1,500, 1,600 and 2,900 samples, the last with its rebase. Copying from the page cache is 14% of the second, and the largest kernel 17%.
+  So a push without any rebase would still miss the goal, and no single change halves it.
 - Mapping the two files would save part of the two reads, but turn a checkpoint that a trainer truncates into a crash. It was not tried.
 - A delta from a merged version is no difference from the base, so its frames hold F32 residuals. A generated successor took 0.67 MB instead of 2.4 MB, but 2.5 times
   its entropy. A container that names the parent would close that gap, but nodes don't keep a parent's model.
