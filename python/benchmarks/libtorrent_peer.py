@@ -1,4 +1,4 @@
-"""One libtorrent peer of `mergemesh-harness run --measure libtorrent`, in its own network namespace.
+"""One peer of `mergemesh-harness run --measure libtorrent`, in its own network namespace.
 
 It prints `listening`, reads a line with the addresses to connect to, prints `connected`, and prints
 `complete` once it has verified every piece. It then seeds until its input ends.
