@@ -294,8 +294,9 @@ impl SharedMerge {
                             && (now > deadline || self.is_late(now, candidate))
                 };
                 outcome.late.extend(is_late_by(self.deadline).then(address));
-                // Discarded jobs can leave a deadline that is too short for a healthy member.
-                let is_slow = is_late_by(self.deadline.max(self.start_time + MIN_FALLBACK_DELAY));
+                // The deadline is too short for a healthy member after discarded jobs, or for a replacement.
+                let is_slow =
+                    is_late_by(self.deadline.max(candidate.request_time + MIN_FALLBACK_DELAY));
                 outcome.suspects.extend((is_outvoted || is_slow).then(address));
             }
         }
@@ -516,9 +517,10 @@ impl SharedMerge {
     }
 }
 
-/// Accepts written bytes that have the trusted hash, and discards those that have another.
+/// Accepts written bytes that have the trusted hash, and discards those that have another. Two peers
+/// can still outvote the bytes that a fallback has accepted.
 fn accept_content(stripe: &mut Stripe, own_index: usize) {
-    if let Content::Written(hash) = stripe.content
+    if let Content::Written(hash) | Content::Accepted(hash) = stripe.content
         && let Some(trusted_hash) = stripe.find_trusted_hash(own_index)
     {
         stripe.content =

@@ -42,7 +42,9 @@ impl Suspects {
         let is_suspect = |address: &&Arc<str>| {
             let History { failure_count, late_time } = self.histories[*address];
             let duration = SUSPECT_DURATIONS[failure_count.clamp(1, SUSPECT_DURATIONS.len()) - 1];
-            outcome.suspects.contains(*address) || now < late_time + duration
+            // The outvoted members do not count toward the limit.
+            !outcome.outvoted.contains(*address)
+                && (outcome.suspects.contains(*address) || now < late_time + duration)
         };
         let mut addresses = Vec::from_iter(self.addresses.iter().filter(is_suspect).cloned());
         addresses.sort_by_key(|address| {

@@ -8,7 +8,7 @@ use mergemesh_types::Hash;
 
 use super::{
     tuning::{
-        FETCH_TIMEOUT, MAX_QUEUE_DELAY, MIN_LATE_DELAY, SAMPLE_COUNT, STALL_TIMEOUT,
+        FETCH_TIMEOUT, MAX_QUEUE_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, SAMPLE_COUNT, STALL_TIMEOUT,
         SUSPECT_DURATIONS,
     },
     *,
@@ -344,6 +344,81 @@ fn a_node_that_is_outvoted_in_a_fallback_takes_the_bytes_of_its_peers() {
     let outcome = run_merge(&behaviors, &addresses.iter().cloned().collect()).outcome.unwrap();
     assert_eq!(outcome.received_size, MODEL_SIZE);
     assert_eq!(outcome.outvoted, BTreeSet::from([addresses[0].clone()]));
+}
+
+#[test]
+fn two_late_peers_outvote_a_stripe_that_a_fallback_has_accepted() {
+    let fleet = create_fleet(&[3]);
+    let cell = Cell::new(&fleet[0], fleet.iter(), 1);
+    let (own_index, now) = (cell.get_own_index(), Duration::ZERO);
+    let suspects = fleet.iter().map(|node| node.address.clone()).collect();
+    let mut merge = SharedMerge::new(&cell, StripeLayout::new(1), &suspects, now);
+    let [wrong_hash, right_hash] = [1, 2].map(|byte| Hash([byte; 32]));
+    let supply_patch = |merge: &mut SharedMerge, member, hash| {
+        let reply = StripeReply::Patch { stripe_index: 0, hash, patch: Arc::default() };
+        assert!(merge.handle_reply(now, member, &reply));
+        merge.handle_applied_patch(0, Some(hash));
+        merge.poll_requests(now);
+    };
+    merge.poll_requests(now);
+    merge.handle_reply(
+        now,
+        own_index,
+        &StripeReply::Computed { stripe_index: 0, hash: wrong_hash },
+    );
+    merge.poll_requests(now);
+    supply_patch(&mut merge, own_index, wrong_hash);
+    assert_eq!(merge.get_outcome(now).unwrap().fallback_size, 1);
+
+    for peer in (0..3).filter(|member| *member != own_index) {
+        merge.handle_reply(now, peer, &StripeReply::Computed { stripe_index: 0, hash: right_hash });
+    }
+    let requests = merge.poll_requests(now);
+    assert_eq!(merge.get_outcome(now), None);
+    supply_patch(&mut merge, requests[0].0, right_hash);
+    let outcome = merge.get_outcome(now).unwrap();
+    assert_eq!((outcome.received_size, outcome.outvoted), (1, [fleet[0].address.clone()].into()));
+}
+
+#[test]
+fn replacements_that_were_asked_at_the_deadline_are_not_suspects() {
+    let fleet = create_fleet(&[7]);
+    let (cell, layout) = (Cell::new(&fleet[0], fleet.iter(), 1 << 22), StripeLayout::new(1 << 22));
+    let (own_index, hash) = (cell.get_own_index(), Hash::default());
+    let silent_member = (own_index + 1) % fleet.len();
+    let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO)
+        .limit_wait(TICK, Duration::ZERO);
+    // At the second time, the node answers itself before the replacements of the silent member do.
+    for now in [Duration::ZERO, OPEN_TIMEOUT + TICK] {
+        for _ in 0..4 * layout.count_stripes() {
+            for (member, request) in merge.poll_requests(now) {
+                let StripeRequest::Compute(queries) = request else { continue };
+                if member == silent_member || member != own_index && !now.is_zero() {
+                    continue;
+                }
+                merge.handle_reply(now, member, &StripeReply::Accepted);
+                for StripeQuery { stripe_index, .. } in queries {
+                    let reply = StripeReply::Patch { stripe_index, hash, patch: Arc::default() };
+                    if merge.handle_reply(now, member, &reply) {
+                        merge.handle_applied_patch(stripe_index, Some(hash));
+                    }
+                }
+            }
+        }
+    }
+    let outcome = merge.get_outcome(OPEN_TIMEOUT + TICK).unwrap();
+    assert!(outcome.late.len() > outcome.suspect_limit, "{outcome:?}");
+    assert_eq!(outcome.suspects, [cell.get_members()[silent_member].address.clone()].into());
+}
+
+#[test]
+fn outvoted_members_do_not_displace_a_late_one_from_the_suspects() {
+    let outvoted = BTreeSet::from(["a".into(), "b".into()]);
+    let suspects = &outvoted | &["c".into()].into();
+    let outcome = ShareOutcome { outvoted, suspects, suspect_limit: 2, ..ShareOutcome::default() };
+    let mut suspects = Suspects::default();
+    suspects.record_outcome(Duration::ZERO, &outcome);
+    assert_eq!(*suspects.get_addresses(), outcome.suspects);
 }
 
 #[test]
