@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::SlotKey;
+use mergemesh_crdt::{SlotKey, SlotName};
 use mergemesh_types::Hash;
 
 use super::{ContributionState, PoolView, Slots};
@@ -41,7 +41,10 @@ impl Slots {
     /// Lists the unsettled slots that have the contribution `id` in the last version or afterwards.
     fn list_tied_slots(&self, view: PoolView, id: Hash) -> BTreeSet<SlotKey> {
         let mut keys = view.set.list_slots(&id);
-        keys.retain(|key| self.unsettled.contains_key(key));
+        // No version has it through a slot for which it is only staged.
+        let is_named =
+            |key: &SlotKey| key.name == SlotName::Implicit(id) || view.set.has_slot_write(&id, key);
+        keys.retain(|key| self.unsettled.contains_key(key) && is_named(key));
         // The last version may have it through a slot that it has since left, and so through any of them.
         if self.last_version.as_ref().is_some_and(|version| version.contains_id(&id))
             && keys.iter().all(|key| self.unsettled[key].published.get_id() != Some(id))

@@ -92,6 +92,21 @@ fn the_job_of_a_retraction_defers_a_contribution_that_is_only_staged_for_its_slo
 }
 
 #[test]
+fn the_job_of_a_retraction_defers_a_slot_for_which_its_contribution_is_only_staged() {
+    let mut node = Node::with_slots();
+    node.push_payload(3);
+    assert_eq!(node.publish_version(), Some(vec![1, 2, 3]));
+    let selections = [("a", create_payload(3))];
+    let records = create_slot_records(node.records.get_pools(), node.pool_id, &selections);
+    node.apply_record(&records[0]);
+    node.hold_payload(4);
+    node.write_slots(&[("a", 4)]);
+    (5..=6).for_each(|number| node.push_payload(number));
+    node.retract_payload(3);
+    assert_eq!(node.publish_version(), Some(vec![1, 2]));
+}
+
+#[test]
 fn the_job_of_a_retraction_splits_no_rollback() {
     let mut node = Node::with_slots();
     (3..=4).for_each(|number| node.hold_payload(number));
