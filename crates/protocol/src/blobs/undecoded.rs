@@ -41,6 +41,10 @@ impl Blobs {
         self.undecoded.0.insert(get_key(blob), decoding_start);
     }
 
+    pub fn mark_all_decoded(&mut self) {
+        self.undecoded.0.clear();
+    }
+
     /// Notes that a decoding of the blob has ended.
     pub fn finish_decoding(&mut self, blob: &StoredBlob, is_success: bool) {
         if is_success {

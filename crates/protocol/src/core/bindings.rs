@@ -138,14 +138,15 @@ impl Core {
         }
     }
 
-    /// Marks the files of a start that no stored binding shows to be decoded.
+    /// Marks the files of a start that no stored binding shows to be decoded. A damaged log may lack
+    /// the finalization, so only the catch-up shows that the fleet has used no binding.
     pub(super) fn mark_undecoded_files(
         &mut self,
         files: &[BlobFile],
         decoded_file_ids: &BTreeSet<u64>,
     ) {
         for file in files {
-            if self.uses_binding(&file.blob) && !decoded_file_ids.contains(&file.file_id) {
+            if is_bindable(&file.blob) && !decoded_file_ids.contains(&file.file_id) {
                 self.blobs.mark_undecoded(&file.blob, None);
             }
         }

@@ -217,6 +217,9 @@ impl Core {
                 self.peers.dial_random_member(&mut self.context, &filter)
             }
             Some(CatchUpOutput::Completed) => {
+                if !self.is_finalized() {
+                    self.blobs.mark_all_decoded();
+                }
                 self.peers.start_saving_members();
                 self.broadcast_summary();
                 self.new_pools.awaits_first_pool = record_count == 0;

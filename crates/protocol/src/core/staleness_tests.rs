@@ -33,7 +33,7 @@ impl Fixture {
         fixture
     }
 
-    fn start_node(restored: RestoredState, peers: &[u64]) -> Self {
+    pub fn start_node(restored: RestoredState, peers: &[u64]) -> Self {
         let (seeds, retention, now) = Default::default();
         let (identity, scrub_interval) = (create_identity(0), Duration::from_secs(3600));
         let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };

@@ -295,6 +295,19 @@ fn a_restart_repeats_no_decoding_and_forgets_no_missing_one() {
 }
 
 #[test]
+fn a_start_without_the_finalization_takes_files_for_decoded_only_if_the_fleet_lacks_it_too() {
+    for is_finalized in [true, false] {
+        let mut state = create_state(false, true);
+        state.durable_files.push(BlobFile { blob: BLOB, file_id: 5 });
+        let mut fixture = Fixture::start_node(state, &[1, 2, 3]);
+        fixture.run_event(Event::RecordsStored(create_state(is_finalized, true).records));
+        fixture.run_for(Duration::from_secs(10));
+        assert!(fixture.core.is_caught_up() && fixture.core.is_finalized() == is_finalized);
+        assert_eq!(fixture.request_handover(), (!is_finalized, usize::from(is_finalized)));
+    }
+}
+
+#[test]
 fn a_node_that_missed_the_flood_asks_a_holder_which_answers_from_its_disk() {
     let request = BindingRequest { blob: BLOB, known_hash: None };
     let (_, effects) = Fixture::new(create_state(true, true), &[1, 2, 3]).fetch_file();
