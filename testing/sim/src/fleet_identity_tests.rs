@@ -381,3 +381,29 @@ fn seed_510003675_fails_only_with_two_unfinalized_fleets_that_both_have_an_alarm
     assert_eq!(world.list_foreign_ids(world.list_nodes()).len(), 2, "{violation}");
     assert!(world.list_nodes().all(|node| !world.get_core(node).is_finalized()), "{violation}");
 }
+
+/// Node 2 is the seed of the first group. The seeds 3 and 4 start later, and may first find each other.
+#[test]
+fn a_starting_group_dials_every_seed_before_its_first_write() {
+    for seed in 0..40 {
+        let scenario = Scenario { region_count: 1, ..Scenario::create_scale_test(seed, 6) };
+        let mut world = World::new(scenario, None);
+        for (nodes, seed_nodes) in [(0..3, 2..3), (3..6, 2..5)] {
+            for node in nodes.clone() {
+                world.hosts[node].seed_nodes = seed_nodes.clone();
+                world.start_process(node);
+            }
+            let writer = loop {
+                world.run_for(Duration::from_millis(1)).unwrap();
+                if let Some(node) = nodes.clone().find(|it| world.get_core(*it).is_caught_up()) {
+                    break node;
+                }
+            };
+            world.create_pool_at(writer);
+            world.run_for(Duration::from_secs(1)).unwrap();
+        }
+        world.run_for(PHASE_DURATION / 3).unwrap();
+        assert_eq!(world.list_foreign_ids(world.list_nodes()), [].into(), "seed {seed}");
+        assert_eq!(world.list_pool_counts(), [2; 6], "seed {seed}");
+    }
+}

@@ -216,6 +216,7 @@ impl Core {
             Some(CatchUpOutput::Dial(filter)) => {
                 self.peers.dial_random_member(&mut self.context, &filter)
             }
+            Some(CatchUpOutput::DialSeeds) => self.peers.dial_awaited_seeds(&mut self.context),
             Some(CatchUpOutput::Completed) => {
                 if !self.is_finalized() {
                     self.blobs.mark_all_decoded();

@@ -238,6 +238,20 @@ impl Peers {
         self.overlay.dial_random_member(context, &self.membership, &self.links, filter);
     }
 
+    /// Returns whether a seed may be running without any link to this node's part of the fleet.
+    pub fn has_detached_seed(&self) -> bool {
+        self.overlay.has_detached_seed(&self.membership, &self.links)
+    }
+
+    /// Dials those seeds. [`Self::is_awaiting_seed`] holds until each dial has ended.
+    pub fn dial_awaited_seeds(&mut self, context: &mut Context) {
+        self.overlay.dial_awaited_seeds(context, &self.membership, &self.links);
+    }
+
+    pub fn is_awaiting_seed(&self) -> bool {
+        self.overlay.is_awaiting_seed()
+    }
+
     pub fn handle_dial_failed(&mut self, context: &mut Context, address: &Arc<str>) {
         if self.overlay.handle_dial_failed(context, &self.membership, &self.links, address) {
             self.membership.mark_address_down(address, context.get_time());

@@ -47,6 +47,8 @@ pub(super) struct Overlay {
     failures: BTreeMap<Arc<str>, DialFailure>,
     /// The advertised address behind each seed that has answered.
     seed_members: BTreeMap<Arc<str>, Arc<str>>,
+    /// The seeds whose dial in progress the catch-up waits for.
+    awaited_seeds: BTreeSet<Arc<str>>,
     /// The membership view that `neighbors` reflects; 0 forces an update.
     view_number: u64,
     next_update: Duration,
@@ -194,6 +196,7 @@ impl Overlay {
 
     pub fn handle_dial_succeeded(&mut self, dialed: &Arc<str>, advertised: &Arc<str>) {
         self.dialing.remove(dialed);
+        self.awaited_seeds.remove(dialed);
         self.failures.remove(advertised);
     }
 
@@ -206,6 +209,7 @@ impl Overlay {
         address: &Arc<str>,
     ) -> bool {
         let dialed_incarnation = self.dialing.remove(address).flatten();
+        self.awaited_seeds.remove(address);
         // One failure may be a short stall or a delayed first packet. Marking the member down would
         // shift the ranks in its region, and the dials that follow could fail in the same way.
         let failure = self.failures.entry(address.clone()).or_default();
@@ -546,6 +550,25 @@ impl Overlay {
         let failure = self.failures.get(address);
         let has_failed = failure.is_some_and(|other| other.incarnation == Some(member.incarnation));
         member.down_at_ms.is_some() || has_failed || is_region_lost
+    }
+
+    pub fn has_detached_seed(&self, membership: &Membership, links: &Links) -> bool {
+        self.seeds.iter().any(|seed| self.may_seed_be_detached(membership, links, seed))
+    }
+
+    pub fn dial_awaited_seeds(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        links: &Links,
+    ) {
+        self.probe_seeds(context, membership, links, false);
+        let dialed_seeds = self.seeds.iter().filter(|seed| self.dialing.contains_key(*seed));
+        self.awaited_seeds = dialed_seeds.cloned().collect();
+    }
+
+    pub fn is_awaiting_seed(&self) -> bool {
+        !self.awaited_seeds.is_empty()
     }
 
     fn probe_seeds(

@@ -31,6 +31,7 @@ pub(crate) struct CatchUp {
     quorum_time: Option<Duration>,
     next_dial: Duration,
     was_last_dial_heard: bool,
+    has_dialed_seeds: bool,
     /// Until when the last report of a node that has caught up is valid.
     caught_up_report_expiry: Duration,
     cold_start: ColdStart,
@@ -40,6 +41,8 @@ pub(crate) struct CatchUp {
 pub(crate) enum CatchUpOutput {
     /// The catch-up needs a link to another node.
     Dial(MemberFilter),
+    /// The catch-up needs the result of a dial to each seed that is no live member.
+    DialSeeds,
     Completed,
 }
 
@@ -105,6 +108,18 @@ impl CatchUp {
         if self.synced_nodes.len() >= REPLICA_COUNT - 1 {
             if !self.check_wait(now, peers, anti_entropy, record_count, are_all_links_synced) {
                 return None;
+            }
+            // Without the wait of a cold start, a group around other seeds could found a second fleet.
+            if self.is_whole_fleet_start
+                && !self.has_synced_with_caught_up_node
+                && record_count == 0
+            {
+                if !std::mem::replace(&mut self.has_dialed_seeds, true) && peers.has_detached_seed()
+                {
+                    return Some(CatchUpOutput::DialSeeds);
+                } else if peers.is_awaiting_seed() {
+                    return None;
+                }
             }
             tracing::info!(record_count, "caught up with peers");
             self.is_complete = true;
