@@ -319,6 +319,31 @@ fn a_wiped_node_raises_the_alarm_for_a_lost_payload_whose_link_is_retracted() {
     }
 }
 
+/// The link is intact on the other nodes, which withhold it although another pool had it until its purge.
+#[test]
+fn a_purged_link_of_a_lost_payload_is_not_repaired() {
+    let mut fleet = Fleet::start_with_chain(0, 2);
+    let pool_id = fleet.world.create_pool_everywhere("other").unwrap();
+    let push = Push { pool_id, ..fleet.pushes[0] };
+    fleet.world.workload.add_push(push);
+    fleet.write_request(push.create_request(Some(0)));
+    fleet.run_for(10);
+    fleet.write_request(WriteRequest::PurgePool {
+        pool_id,
+        revision: Some(0),
+        purge_count: Some(0),
+    });
+    fleet.world.observe_disturbance();
+    (0..NODE_COUNT).for_each(|node| fleet.damage_step(node, 1));
+    fleet.world.observe_destruction(fleet.pushes[1].payload.hash);
+    fleet.retract_step(0);
+    fleet.run_for(1);
+    fleet.damage_step(5, 0);
+    fleet.run_for(90);
+    assert!(fleet.get_blob(0, 0).is_some() && fleet.get_blob(5, 0).is_none());
+    fleet.wait_for_cleanup();
+}
+
 #[test]
 fn a_write_that_lacks_space_has_the_links_rebased_away() {
     let mut fleet = Fleet::start_with_chain(0, 4);

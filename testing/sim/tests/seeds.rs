@@ -409,27 +409,6 @@ fn a_stopped_fleet_with_new_nodes_of_the_previous_release_starts_by_itself() {
     run_scenario(scenario, None).unwrap();
 }
 
-/// The README's known issues describe this.
-#[test]
-fn the_seed_of_a_miscomputing_node_with_a_failed_owner_still_fails() {
-    let violation = run_scenario(Scenario::generate_from_seed(1065).with_ephemeral_nodes(), None);
-    assert_eq!(violation.err().map(|violation| violation.check), Some(Check::NoStarvation));
-}
-
-/// The README's known issues describe this.
-#[test]
-fn the_seed_of_two_first_writes_in_a_starting_fleet_still_fails() {
-    let violation = run_scenario(generate_scenario(821_000_206, true), None);
-    assert_eq!(violation.err().map(|violation| violation.check), Some(Check::Convergence));
-}
-
-/// The README's known issues describe this.
-#[test]
-fn the_seed_of_a_transfer_that_never_ends_still_fails() {
-    let violation = run_scenario(generate_scenario(831_000_515, true), None);
-    assert_eq!(violation.err().map(|violation| violation.check), Some(Check::NoLeak));
-}
-
 #[test]
 fn no_client_aborts_the_founding_write_of_a_fleet_with_ephemeral_nodes() {
     run_scenario(Scenario::generate_from_seed(820_000_576), None).unwrap();

@@ -14,18 +14,34 @@ const REVIEW_TIME: Duration = Duration::from_secs(1);
 const MAX_FINAL_LINK_COUNT: usize = 7;
 
 /// Returns whether a pool has retracted the payload, and no pool has any other use for it.
-pub(super) fn is_retracted_everywhere(ledger: &Ledger, payload_hash: Hash) -> bool {
+fn is_retracted_everywhere(ledger: &Ledger, payload_hash: Hash) -> bool {
+    is_removed_everywhere(ledger, payload_hash, |_| false)
+}
+
+/// Like [`is_retracted_everywhere`], where a pool that `is_purged` has removed all its payloads.
+fn is_removed_everywhere(
+    ledger: &Ledger,
+    payload_hash: Hash,
+    is_purged: impl Fn(Hash) -> bool,
+) -> bool {
     let pool_ids = || ledger.iter_definitions().map(|(pool_id, _)| pool_id);
     pool_ids().any(|pool_id| {
         let tag = Tag { pool_id, payload_hash, revision: 0 };
-        ledger.has_add(&tag) && ledger.is_retracted(&tag)
-    }) && pool_ids().all(|pool_id| {
+        ledger.has_add(&tag) && (ledger.is_retracted(&tag) || is_purged(pool_id))
+    }) && pool_ids().filter(|pool_id| !is_purged(*pool_id)).all(|pool_id| {
         let mut hashes = ledger.iter_blobs(pool_id).chain(ledger.iter_spared_payloads(&pool_id));
         ledger.find_saved(pool_id, payload_hash).is_none() && !hashes.any(|it| it == payload_hash)
     })
 }
 
 impl World {
+    /// Returns whether retractions and purges have ended every use of the payload in the final `ledger`.
+    pub(super) fn is_finally_removed(&self, ledger: &Ledger, payload_hash: Hash) -> bool {
+        is_removed_everywhere(ledger, payload_hash, |pool_id| {
+            self.has_purged_all_records(ledger, pool_id) && !ledger.requires_upgrade(&pool_id)
+        })
+    }
+
     /// Returns whether a fault has touched a file of the payload, or of a link of its chain.
     pub(super) fn has_damaged_chain(&self, node: usize, hash: Hash) -> bool {
         let disk = &self.hosts[node].disk;
@@ -73,7 +89,7 @@ impl World {
         }
     }
 
-    /// Fails if the idle node keeps a retracted link, or a long chain. A payload without an intact copy
+    /// Fails if the idle node keeps a retracted or purged link, or a long chain. A payload without an intact copy
     /// on the node cannot be rebased, so its links stay.
     pub(super) fn check_final_chains(&self, node: usize, process: &Process) -> Result<(), String> {
         let (disk, ledger) = (&self.hosts[node].disk, &process.observation.ledger);
@@ -85,8 +101,8 @@ impl World {
                 || ledger.iter_pools().any(|(id, _)| ledger.iter_blobs(id).any(|it| it == hash));
             if links.is_empty() || !disk.has_intact_copy(hash) {
                 continue;
-            } else if let Some(id) = links.iter().find(|id| is_retracted_everywhere(ledger, id.0)) {
-                return Err(format!("keeps the retracted link {id:?} of blob {hash:?}"));
+            } else if let Some(id) = links.iter().find(|id| self.is_finally_removed(ledger, id.0)) {
+                return Err(format!("keeps the removed link {id:?} of blob {hash:?}"));
             } else if links.len() > MAX_FINAL_LINK_COUNT && is_needed() {
                 return Err(format!("keeps {} links of blob {hash:?}", links.len()));
             }

@@ -155,6 +155,11 @@ impl World {
         self.oracle.deletions.get(&key).filter(|_| lifecycle.get_purge_count() > 0)
     }
 
+    pub(super) fn has_purged_all_records(&self, ledger: &Ledger, pool_id: Hash) -> bool {
+        let purged_count = self.get_purge(ledger, pool_id).and_then(|it| it.purged_record_count);
+        purged_count == Some(ledger.count_content_records(&pool_id))
+    }
+
     fn get_deletion(&self, ledger: &Ledger, pool_id: Hash) -> Option<&Deletion> {
         let lifecycle = ledger.get_lifecycle(&pool_id);
         let is_in_effect = lifecycle.is_deleted() && !lifecycle.has_unknown_record;
@@ -279,9 +284,7 @@ impl World {
         let (mut blobs, config) = (RetainedBlobs::default(), self.scenario.retention);
         let is_lost = |hash| !self.hosts.iter().any(|host| host.disk.has_intact_copy(hash));
         for pool_id in ledger.iter_unpurged_pools() {
-            let purged_count =
-                self.get_purge(ledger, pool_id).and_then(|it| it.purged_record_count);
-            if purged_count == Some(ledger.count_content_records(&pool_id)) {
+            if self.has_purged_all_records(ledger, pool_id) {
                 continue;
             }
             blobs.kept.extend(ledger.iter_spared_payloads(&pool_id));

@@ -6,8 +6,8 @@ use mergemesh_protocol::PoolProblem;
 use mergemesh_types::{Contribution, Hash, PayloadId};
 
 use super::{
-    Ledger, Observation, chains::is_retracted_everywhere, deletions::RetainedBlobs,
-    state::check_reported_state, versions::contains_id,
+    Ledger, Observation, deletions::RetainedBlobs, state::check_reported_state,
+    versions::contains_id,
 };
 use crate::{
     Check,
@@ -335,10 +335,10 @@ impl World {
         // A node also seeks the base and the reference of each encoded file that it keeps.
         let files = self.hosts[node].disk.files.values();
         let dependency_hashes: Vec<_> = files.flat_map(File::iter_dependency_hashes).collect();
-        // No peer sends a retracted link, so only the node's own copy counts.
+        // No peer sends a retracted or purged link, so only the node's own copy counts.
         let is_withheld = |hash: Hash| {
             dependency_hashes.contains(&hash)
-                && is_retracted_everywhere(&process.observation.ledger, hash)
+                && self.is_finally_removed(&process.observation.ledger, hash)
                 && !self.hosts[node].disk.has_intact_copy(hash)
         };
         let damaged = retained.chain(&dependency_hashes).filter(|hash| {
