@@ -439,9 +439,14 @@ impl SharedMerge {
         let has_own_patch = stripe.is_fallback
             && (self.iter_sources(now, stripe))
                 .any(|index| stripe.candidates[index].member == self.own_index);
+        // Nor is that of a peer without a hash, if others have computed the stripe by then.
+        let is_computed = stripe.is_fallback && stripe.find_trusted_hash(self.own_index).is_some();
+        let is_awaited = |it: &Candidate| {
+            (!is_computed || it.hash.is_some() || it.member == self.own_index)
+                && self.is_fetching(now, it, timeout)
+        };
         stripe.content == Content::Missing
-            && (has_own_patch
-                || !stripe.candidates.iter().any(|it| self.is_fetching(now, it, timeout)))
+            && (has_own_patch || !stripe.candidates.iter().any(is_awaited))
     }
 
     /// Asks for a patch before any hash is known, since the second hash nearly always confirms it.
@@ -461,7 +466,7 @@ impl SharedMerge {
             let Candidate { member, hash, is_overdue, .. } = stripe.candidates[index];
             let (is_needless, is_peer) = (is_confirmed && hash.is_none(), member != self.own_index);
             (
-                is_needless && !stripe.is_fallback,
+                is_needless && (is_peer || !stripe.is_fallback),
                 is_peer,
                 self.members[member].is_suspect || is_overdue,
             )

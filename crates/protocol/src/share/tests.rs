@@ -381,6 +381,30 @@ fn two_late_peers_outvote_a_stripe_that_a_fallback_has_accepted() {
 }
 
 #[test]
+fn an_outvoted_node_waits_for_no_silent_owner_in_a_fallback() {
+    let fleet = create_fleet(&[4]);
+    let (cell, now) = (Cell::new(&fleet[0], fleet.iter(), 1), Duration::ZERO);
+    let own_index = cell.get_own_index();
+    let [silent_member, peers @ ..] = [1, 2, 3].map(|offset| (own_index + offset) % fleet.len());
+    let mut suspects = BTreeSet::from_iter(fleet.iter().map(|node| node.address.clone()));
+    suspects.remove(&cell.get_members()[silent_member].address);
+    let mut merge = SharedMerge::new(&cell, StripeLayout::new(1), &suspects, now);
+    let list_senders = |merge: &mut SharedMerge| {
+        let requests = merge.poll_requests(now).into_iter();
+        Vec::from_iter(requests.filter_map(|(member, request)| {
+            matches!(request, StripeRequest::Compute(it) if it[0].needs_patch).then_some(member)
+        }))
+    };
+    assert_eq!(list_senders(&mut merge), [silent_member]);
+    for (member, byte) in [(own_index, 1), (peers[0], 2), (peers[1], 2)] {
+        let reply = StripeReply::Computed { stripe_index: 0, hash: Hash([byte; 32]) };
+        merge.handle_reply(now, member, &reply);
+    }
+    let senders = list_senders(&mut merge);
+    assert!(senders.len() == 1 && peers.contains(&senders[0]), "{senders:?}");
+}
+
+#[test]
 fn replacements_that_were_asked_at_the_deadline_are_not_suspects() {
     let fleet = create_fleet(&[7]);
     let (cell, layout) = (Cell::new(&fleet[0], fleet.iter(), 1 << 22), StripeLayout::new(1 << 22));
