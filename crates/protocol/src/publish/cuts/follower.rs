@@ -46,6 +46,8 @@ pub(in crate::publish) struct Follower {
     groups: Vec<ReadyGroup>,
     /// The start of a job that has just ended, if `groups` did not follow the writes during it.
     untracked_time: Option<Duration>,
+    /// The earliest `ready_time` of the writes that were waiting for a job when a rollback arrived.
+    deferred_time: Option<Duration>,
     pending_keys: BTreeSet<WriteKey>,
     /// The items of the last job, and its start. Later writes to them have waited at most since then.
     job: (BTreeSet<Item>, Duration),
@@ -138,8 +140,16 @@ impl Follower {
     }
 
     /// Replaces the unpublished writes. Both are empty if the next job can follow no cut.
-    pub fn set_writes(&mut self, now: Duration, groups: Vec<WriteGroup>, pending_ids: &[Hash]) {
+    pub fn set_writes(&mut self, now: Duration, mut groups: Vec<WriteGroup>, pending_ids: &[Hash]) {
         let previous = std::mem::take(&mut self.groups);
+        // Every member publishes a rollback together with all earlier writes, so it needs no cut.
+        if groups.iter().any(WriteGroup::has_rollback) {
+            let deferred = previous.iter().filter(|it| it.writes.items.is_disjoint(&self.job.0));
+            self.deferred_time = deferred.map(|it| it.ready_time).chain(self.deferred_time).min();
+            groups.clear();
+        } else {
+            self.deferred_time = None;
+        }
         let first_time = self.untracked_time.take().unwrap_or(now);
         let ready_times = BTreeMap::from_iter(
             previous
@@ -158,9 +168,10 @@ impl Follower {
         self.has_changed = true;
     }
 
-    /// Returns how long the oldest ready write has waited beyond its timeout.
-    pub fn get_overdue_time(&self, now: Duration) -> Duration {
-        let ready_time = self.groups.iter().map(|group| group.ready_time).min();
+    /// Returns how long the oldest ready write has waited beyond its timeout. A job must start now.
+    pub fn take_overdue_time(&mut self, now: Duration) -> Duration {
+        let ready_times = self.groups.iter().map(|group| group.ready_time);
+        let ready_time = ready_times.chain(self.deferred_time.take()).min();
         let deadline = ready_time.zip(self.cut_timeout).map(|(time, timeout)| time + timeout);
         now.saturating_sub(deadline.unwrap_or(now))
     }

@@ -270,6 +270,17 @@ fn a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue() {
 }
 
 #[test]
+fn a_deferred_write_stays_overdue_when_a_rollback_arrives() {
+    let (mut follower, deadline) = (Follower::create_idle(START), START + CUT_TIMEOUTS.start);
+    follower.set_pushes(START, &[1], &[]);
+    let rollback = WriteGroup { items: [Item::Rollback].into(), ..WriteGroup::default() };
+    (0..2).for_each(|_| follower.set_writes(START + STEP, vec![rollback.clone()], &[]));
+    assert!(!follower.is_following());
+    assert_eq!(follower.take_overdue_time(deadline + MERGE_TIME), MERGE_TIME);
+    assert_eq!(follower.take_overdue_time(deadline + MERGE_TIME), Duration::ZERO);
+}
+
+#[test]
 fn a_cut_gets_no_other_write_before_a_local_merge_would_have_ended() {
     let (mut follower, local_time) = (Follower::create_idle(Duration::ZERO), MERGE_TIME * 20);
     follower.finish_job_with_local_time(Duration::ZERO, local_time);

@@ -15,7 +15,7 @@ use crate::{
             MAX_ADDITIONS_WITH_RETRACTION, MAX_REPORTED_WRITE_COUNT, RECEPTION_WINDOW,
             TIMEOUT_CHECK_INTERVAL,
         },
-        write_groups::{DeferredWrites, WriteGroup, list_write_groups},
+        write_groups::{DeferredWrites, list_write_groups},
     },
     records::Gossip,
 };
@@ -110,7 +110,7 @@ impl Publisher {
         self.slots.record_job(view, &deferred);
         let slots = self.assignments.record_job(&deferred.ids);
         self.update_ready_set(view);
-        let overdue_time = self.cuts.follower.get_overdue_time(now);
+        let overdue_time = self.cuts.follower.take_overdue_time(now);
         context.emit_effect(Effect::Merge(MergeJob {
             pool_id,
             number: job_number,
@@ -215,10 +215,6 @@ impl Publisher {
         if self.cuts.follower.is_sharing() && write_count <= MAX_REPORTED_WRITE_COUNT {
             groups = list_write_groups(view, &self.slots, &self.ready);
             pending_ids.extend(self.slots.iter_pending_ids());
-        }
-        // Every member publishes a rollback together with all earlier writes, so it needs no cut.
-        if groups.iter().any(WriteGroup::has_rollback) {
-            groups.clear();
         }
         self.cuts.follower.set_writes(view.now, groups, &pending_ids);
     }
