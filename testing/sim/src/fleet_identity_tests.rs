@@ -320,7 +320,7 @@ fn a_stopped_fleet_whose_majority_has_founded_another_is_started_and_united_by_t
 }
 
 #[test]
-fn a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_every_disk() {
+fn a_side_without_a_common_record_heals_although_it_has_replaced_every_disk() {
     let mut world = World::start_upgraded_fleet(false);
     world.partition_groups(8 * PHASE_DURATION);
     world.run_for(PHASE_DURATION).unwrap();
@@ -340,13 +340,10 @@ fn a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_every_
     assert!(!world.are_in_separate_fleets(0, 5), "no write has followed the last disk loss");
     world.create_pool_at(6);
     world.run_for(3 * PHASE_DURATION).unwrap();
-    assert_eq!(world.list_foreign_ids(world.list_nodes()).len(), 2);
-    world.unite_into_one_fleet(4);
+    world.wait_for_one_fleet(4);
 }
 
-/// An expected failure of promise 37. See journal/bugs/simulated-operator-overlooks-fleets.md.
 #[test]
-#[should_panic(expected = "the sides did not converge")]
 fn sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_nodes() {
     const ORIGINAL_COUNT: usize = 6;
     let mut world = World::new(Scenario::create_scale_test(0, 30), None);
@@ -366,20 +363,7 @@ fn sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_no
     }
     world.run_for(PHASE_DURATION).unwrap();
     assert!(!world.are_in_separate_fleets(0, 1));
-    let result = world.wait_until(Check::Convergence, TIMEOUT, |world| world.check_convergence());
-    let alarm_count = world.list_foreign_ids(world.list_nodes()).len();
-    assert!(result.is_ok() || alarm_count == 2, "expected 2 alarms, found {alarm_count}");
-    result.expect("the sides did not converge");
-}
-
-/// Some schedules of this seed reach the bug of the previous test. Any other failure is a regression.
-#[test]
-fn seed_510003675_fails_only_with_two_unfinalized_fleets_that_both_have_an_alarm() {
-    let mut world = World::new(Scenario::generate_from_seed(510_003_675), None);
-    let Err(violation) = world.catch_panic(World::run_phases) else { return };
-    assert_eq!(violation.check, Check::Convergence, "{violation}");
-    assert_eq!(world.list_foreign_ids(world.list_nodes()).len(), 2, "{violation}");
-    assert!(world.list_nodes().all(|node| !world.get_core(node).is_finalized()), "{violation}");
+    world.wait_until(Check::Convergence, TIMEOUT, World::check_convergence).unwrap();
 }
 
 /// Node 2 is the seed of the first group. The seeds 3 and 4 start later, and may first find each other.

@@ -355,6 +355,7 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (510_001_498, false),
         (510_003_025, false),
         (510_003_388, false),
+        (510_003_675, false),
         (510_003_902, false),
         (510_004_388, false),
         (520_003_423, true),

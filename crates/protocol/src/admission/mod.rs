@@ -5,7 +5,7 @@
 //! | Empty | Empty | Is admitted. Both belong to the fleet that the first write of either founds |
 //! | Empty | Of a fleet | Is admitted if the seeds let this node adopt that fleet. Its other links then close |
 //! | Of a fleet | Empty | Waits until the peer has adopted this fleet |
-//! | Of a fleet | Of a fleet | Is admitted if either has an id, or most of the members, that the other names, and else raises an alarm |
+//! | Of a fleet | Of a fleet | Is admitted if either has an id, or the members, that the other names, and else raises an alarm |
 //!
 //! A link with an ephemeral node waits until the fleet is finalized, since the previous release would count that node.
 
@@ -60,20 +60,22 @@ pub(crate) struct Admission {
     foreign_fleets: ForeignFleets,
     deferral_end: Duration,
     has_refused_adoption: bool,
-    /// The members that this node met before an adoption may belong to another fleet.
-    has_adopted: bool,
 }
 
 /// Before the finalization, two sides of a partition that each have a first write share only their members.
 fn find_shared_id(peers: &Peers, records: &Records, hello: &FleetHello) -> Option<Hash> {
+    let identity = records.get_fleet_identity();
+    // Only the adoption of a fleet without an id forgets the members that a node has met while empty.
+    let has_common_member = !identity.is_identified()
+        && hello.down_member_ids.iter().any(|id| peers.get_membership().is_node_known(*id));
     let has_same_members =
-        !records.get_fleet_identity().is_empty() && are_members_known(peers, &hello.member_ids);
+        !identity.is_empty() && (has_common_member || are_members_known(peers, &hello.member_ids));
     let mut ids = hello.identity.iter_ids().chain(hello.shared_id);
     ids.find(|id| has_same_members || records.has_fleet_id(id))
 }
 
-/// Nodes that met while they were empty may have joined two fleets, so the sender, which has joined
-/// none, must be known too. The others need only a majority, since each side may have gained nodes.
+/// Nodes that met while they were empty may have joined two fleets, so the sender, which has
+/// forgotten those, must be known too. The others need only a majority, since each side may have gained nodes.
 fn are_members_known(peers: &Peers, member_ids: &[Hash]) -> bool {
     let is_known = |id: &&Hash| peers.get_membership().is_node_known(**id);
     let known_count = member_ids.iter().filter(is_known).count();
@@ -145,7 +147,6 @@ impl Admission {
             foreign_fleets: ForeignFleets::default(),
             deferral_end: Duration::ZERO,
             has_refused_adoption: false,
-            has_adopted: false,
         }
     }
 
@@ -208,13 +209,15 @@ impl Admission {
         received: Option<&FleetHello>,
     ) {
         let identity = records.get_fleet_identity().clone();
-        let member_ids = match identity.is_empty() || identity.is_identified() || self.has_adopted {
-            true => Vec::new(),
-            false => list_hello_member_ids(peers),
-        };
+        let (mut member_ids, mut down_member_ids) = (Vec::new(), Vec::new());
+        if !identity.is_empty() && !identity.is_identified() {
+            member_ids = list_hello_member_ids(peers);
+            down_member_ids = peers.get_membership().list_longest_down_ids(HELLO_MEMBER_COUNT);
+        }
         let hello = FleetHello {
             identity,
             member_ids,
+            down_member_ids,
             has_seen_previous_release: context.has_seen_previous_release,
             is_upgraded_below_quorum: is_upgraded_below_quorum(peers),
             seed_keys: self.seeds.list_keys(),
@@ -265,7 +268,6 @@ impl Admission {
         match self.seeds.check_adoption(peers, peer, &hello.seed_keys) {
             Adoption::Allowed if !is_committing => {
                 tracing::info!(%fleet_id, address = %peer.address, "joined the fleet of a peer");
-                self.has_adopted = true;
                 Some(Decision::Adopt)
             }
             Adoption::Allowed | Adoption::Deferred => {

@@ -283,6 +283,30 @@ fn two_sides_without_a_common_record_link_if_one_knows_the_peer_and_most_of_its_
 }
 
 #[test]
+fn a_member_that_is_down_links_two_sides_only_if_neither_is_finalized() {
+    for (records, expected) in [(vec![create_record(2)], true), (create_fleet_records(2), false)] {
+        let mut network = Network::default();
+        let down_member = Member { down_at_ms: Some(0), ..Member::new(create_identity(9), 1) };
+        restore_unfinalized_node(&mut network, 1, vec![down_member]);
+        let members = create_members(&[1, 9]).into_iter().map(Into::into).collect();
+        network.restore_node(&[], RestoredState { records, members, ..RestoredState::default() });
+        assert_eq!(network.dial_node(0, 1), expected);
+    }
+}
+
+#[test]
+fn a_node_forgets_its_members_when_it_adopts_a_fleet_without_an_id() {
+    let mut network = Network::default();
+    restore_unfinalized_node(&mut network, 1, create_members(&[0, 9]));
+    let second_fleet = network.add_node(&[], vec![create_record(2)]);
+    let down_member = Member { down_at_ms: Some(0), ..Member::new(create_identity(9), 1) };
+    let restored = RestoredState { members: vec![down_member.into()], ..RestoredState::default() };
+    let empty = network.restore_node(&[second_fleet], restored);
+    assert!(network.dial_node(empty, second_fleet) && !network.dial_node(empty, 0));
+    assert_eq!(network.list_record_counts(), [1; 3]);
+}
+
+#[test]
 fn a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize() {
     let previous_member = Member { wire_version: 5, ..Member::new(create_identity(2), 1) };
     let down_member = Member { down_at_ms: Some(0), ..Member::new(create_identity(3), 1) };

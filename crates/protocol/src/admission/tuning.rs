@@ -17,5 +17,5 @@ pub const FOREIGN_FLEET_TIMEOUT: Duration = Duration::from_secs(150);
 /// Bounds a node's status and its row of a fleet query.
 pub const MAX_FOREIGN_FLEETS: usize = 16;
 
-/// How many node ids the hello of a fleet without an id lists.
+/// How many node ids each list has in the hello of a fleet without an id.
 pub const HELLO_MEMBER_COUNT: usize = 8;

@@ -56,6 +56,10 @@ impl Core {
             for other in links.concat().into_iter().filter(|other| *other != link) {
                 self.close_link(other);
             }
+            // Such a fleet is recognized by its members, and the known ones may join another.
+            if !hello.identity.is_identified() {
+                self.peers.forget_members();
+            }
             self.records.adopt_fleet(&mut self.context, &hello.identity);
         }
         if !hello.is_reply || decision == Some(Decision::Adopt) {

@@ -1,7 +1,7 @@
 //! The storage of the members, by node id.
 //!
 //! A member has an entry for each address at which a process has had its id, since copies of a data
-//! directory may run side by side. No entry displaces another one, and none is deleted.
+//! directory may run side by side. No entry displaces another one, and none is deleted alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

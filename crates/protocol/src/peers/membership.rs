@@ -122,6 +122,15 @@ impl Membership {
         membership
     }
 
+    /// Keeps only this node's entry.
+    pub(super) fn forget_members(&mut self) {
+        let own = self.get_own_member();
+        self.directory = Directory::new(self.directory.own_key);
+        self.suspects.clear();
+        self.updates.clear();
+        self.store_member(own, true);
+    }
+
     fn store_member(&mut self, member: Arc<Member>, is_live: bool) {
         let key = EntryKey::new(&member.identity);
         let state = match is_live {
@@ -301,6 +310,13 @@ impl Membership {
     /// Returns whether the directory has any entry of `node_id`, even a removed or superseded one.
     pub fn is_node_known(&self, node_id: Hash) -> bool {
         self.directory.iter_node_entries(node_id).next().is_some()
+    }
+
+    /// Lists the `count` nodes that have been down longest, superseded and removed ones included.
+    pub fn list_longest_down_ids(&self, count: usize) -> Vec<Hash> {
+        let members = self.directory.iter_entries().map(|(_, entry)| &entry.member);
+        let down = members.filter_map(|it| Some((it.down_at_ms?, it.identity.node_id)));
+        BTreeSet::from_iter(down).into_iter().take(count).map(|(_, node_id)| node_id).collect()
     }
 
     /// Iterates over the members, this node included. Copies of a data directory each have an entry.

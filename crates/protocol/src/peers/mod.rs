@@ -135,6 +135,10 @@ impl Peers {
         self.membership.apply_removals(context, facts, is_caught_up);
     }
 
+    pub fn forget_members(&mut self) {
+        self.membership.forget_members();
+    }
+
     pub fn start_saving_members(&mut self) {
         self.membership.start_saving_members();
     }

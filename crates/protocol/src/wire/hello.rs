@@ -15,9 +15,10 @@ pub struct FleetHello {
     pub is_reply: bool,
     /// In a reply, an id of the receiver's identity that the sender has as a fleet id or a record.
     pub shared_id: Option<Hash>,
-    /// The sender's node id and then the lowest others, if its fleet has records but no `Identified` fact,
-    /// and it has not adopted that fleet.
+    /// The sender's node id and then the lowest others, if its fleet has records but no `Identified` fact.
     pub member_ids: Vec<Hash>,
+    /// The members that have been down longest, if the fleet has records but no `Identified` fact.
+    pub down_member_ids: Vec<Hash>,
     /// The fleet has run the previous release, so its first write must not finalize it.
     pub has_seen_previous_release: bool,
     /// The sender's members have all been upgraded, but too few are live to store a finalization.
