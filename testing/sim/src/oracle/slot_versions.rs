@@ -545,10 +545,14 @@ impl<'a> JobCheck<'a> {
     }
 
     /// Returns the slot's last selection that the job has, unless the head has emptied the slot or its
-    /// contribution is retracted. `infer_values` checks whether the slot may return to it.
+    /// contribution is retracted. A partial job applies no rollback, so that has done neither.
+    /// `infer_values` checks whether the slot may return to the selection.
     fn find_shown_selection(&self, slot: &SlotKey) -> Option<Hash> {
         let values = self.slots.list_values(slot);
-        values.last()?.selected_id.filter(|id| !self.is_retracted(*id))?;
+        let head = values.last()?;
+        if head.write.is_none_or(|it| !it.is_rollback() || self.may_have_published_batch(it)) {
+            head.selected_id.filter(|id| !self.is_retracted(*id))?;
+        }
         values.iter().rfind(|value| self.is_in_job(value))?.selected_id
     }
 

@@ -148,6 +148,36 @@ fn the_job_of_a_retraction_must_not_advance_another_slot() {
     assert_eq!(check_retraction_job(false, 1, &[1]), Some(Check::SlotOrder));
 }
 
+/// Team 0's slot had payload 1 and serves payload 2. An unpublished rollback empties it and team 1's slot.
+#[test]
+fn the_job_of_a_retraction_may_return_a_slot_to_a_predecessor_while_a_rollback_waits() {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
+    let mut world = World::new(scenario, None);
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    [(0, 1), (0, 2), (1, 3)]
+        .into_iter()
+        .for_each(|it| world.push_to_team_slot(pool_id, it.0, it.1));
+    world.scenario.merge_time = Duration::from_secs(60);
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let (set, contributions, slots) = (&pool.contributions, create_set(&[]), Default::default());
+    let writes =
+        set.plan_rollback(&contributions, &set.assign_slots(&contributions, &slots).unwrap());
+    let (heads, request_id) =
+        (set.list_rollback_heads(&writes).into_iter().collect(), Hash([9; 32]));
+    world.run_write(WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id });
+    let (contribution_id, requester) =
+        (derive_contribution_id(&Hash([2; 32]), 0), create_requester(0));
+    world.run_write(WriteRequest::Retract {
+        pool_id,
+        contribution_id,
+        requester,
+        conflict_id: None,
+    });
+    let job = MergeJob { is_deferring: true, ..world.create_partial_job(pool_id, &[1, 3]) };
+    assert_eq!(world.check_slots(0, &job).err(), None);
+}
+
 /// Team 0's slot had payload 1, serves payload 2, and has payload 3 ready.
 #[test]
 fn a_cut_may_add_an_earlier_contribution_of_a_deferred_slot_only_through_another_slot() {
