@@ -183,7 +183,10 @@ impl World {
         let remaining = members.iter().filter(|member| {
             !is_replaced(&member.identity.address) && !member.identity.is_ephemeral()
         });
-        let known_ids = remaining.map(|it| it.identity.node_id).chain(running_ids.iter().copied());
+        // A node that never caught up is on no disk, but its peers remember it until they restart.
+        let fleet_hosts = self.hosts.iter().filter(|it| find_node_id(&it.address).is_some());
+        let started_ids = fleet_hosts.flat_map(|host| &host.started_ids).chain(&running_ids);
+        let known_ids = remaining.map(|it| it.identity.node_id).chain(started_ids.copied());
         2 * running_ids.len() <= BTreeSet::from_iter(known_ids).len()
     }
 
@@ -305,6 +308,26 @@ mod tests {
             world.declare_start_of_shrunken_fleet();
             assert!(world.wait_for_catch_ups(0).unwrap().is_some());
         }
+    }
+
+    #[test]
+    fn the_operator_counts_a_new_node_that_a_clone_has_overwritten_before_any_disk_listed_it() {
+        let mut world = World::new(Scenario::create_scale_test(0, 5), None);
+        world.store_members(5);
+        world.hosts.iter_mut().for_each(|host| host.start_count = 1);
+        world.hosts[3].disk = std::mem::replace(&mut world.hosts[4].disk, Disk::new(Hash([9; 32])));
+        [0, 4].into_iter().for_each(|node| world.start_process(node));
+        world.run_for(Duration::from_secs(5)).unwrap();
+        world.stop_process(4, false);
+        world.run_for(Duration::from_secs(30)).unwrap();
+        // 3 of the 5 listed node ids run, but node 0 knows a sixth.
+        [2, 4].into_iter().for_each(|node| world.hosts[node].disk = world.hosts[0].disk.clone());
+        world.list_nodes().for_each(|node| world.start_process(node));
+        world.run_for(Duration::from_secs(15)).unwrap();
+        let expected = Err(NotReady::NoMajority { heard_count: 3, known_count: 6 });
+        assert_eq!(world.get_process(0).unwrap().core.check_readiness(), expected);
+        world.declare_start_of_shrunken_fleet();
+        assert!(world.wait_for_catch_ups(0).unwrap().is_some());
     }
 
     #[test]

@@ -64,6 +64,8 @@ pub(crate) struct Host {
     pub disk: Disk,
     pub process: Option<Box<Process>>,
     pub start_count: u32,
+    /// The node ids that have run here since the last new node, that one included.
+    pub started_ids: Vec<Hash>,
     /// A host without power neither refuses nor resets connections.
     pub is_powered: bool,
     /// A destroyed host never starts again.
@@ -110,6 +112,7 @@ impl World {
             disk: Disk::new(scenario.create_node_id(node, Hash(rng.random()))),
             process: None,
             start_count: 0,
+            started_ids: Vec::new(),
             is_powered: true,
             is_destroyed: false,
             clock_offset_ms: 0,

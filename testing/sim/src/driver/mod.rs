@@ -144,6 +144,10 @@ impl World {
             core.declare_whole_fleet_start();
         }
         host.start_count += 1;
+        if host.disk.members.len() <= 1 {
+            host.started_ids.clear();
+        }
+        host.started_ids.push(node_id);
         host.is_powered = true;
         host.process = Some(Box::new(Process {
             core,
