@@ -21,7 +21,7 @@ A check may be replaced only by one as strict, and a promise may not become weak
 
 | Change | What passes |
 |---|---|
-| `2ebeedd9`, seed 510003675 | It left the regressions. Its first bug keeps a test of its own, and the new one is a known issue. `b61ed24e` put it back after a schedule had passed. Its test now [accepts only that issue](bugs/failing-seeds-of-ties-and-successors.md#open-510003675) |
+| `2ebeedd9`, seed 510003675 | It left the regressions. Its first bug keeps a test of its own, and the new one is a known issue. `b61ed24e` put it back after a schedule had passed. That issue is [fixed](bugs/failing-seeds-of-961fa7e8.md), and the seed is a regression again |
 | `73aef984` | The limit of 10 s at the onset of an overload, which `ea1216ba` had added, became an expected failure and a known issue |
 | `791afd2e`, `PreviousRelease` | The exception for a fleet that empty nodes have founded is needed. But it covers any node that stores that fleet's id, so it misses an unfinalized node that admits the new fleet without a union. Only the tests of the admission catch that. No node goes back once such a fleet exists |
 

@@ -48,22 +48,6 @@ Test: `a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue`, wh
 
 `NoStall`, on `12b29b7c`. The simulated client aborted the upload of the write that precedes the ephemeral nodes, and nobody repeated it. That upload is no longer aborted.
 
-## Open: 821000206 with `--sharing`
+## 821000206 with `--sharing`, 1065 with `--ephemeral`, and 510003675
 
-`Convergence`, on `12b29b7c`, without a fault. Two groups formed around different seeds, and each took a first write, at 0.41 and 0.71 s. The second group's seed met the first group 4 ms before that commit, and adopted its fleet.
-The other four nodes founded their own. Promise 37 allows a second fleet only for a side that has never met the rest. Whether the entry node could have known is not diagnosed.
-
-## Open: 1065 with `--ephemeral`
-
-`NoStarvation`, on `4402774f`. A node that always miscomputes ran three shared merges while a member had lost power. The first two took 2.1 s each, and the second failed, probably for lack of a second vote.
-The third started after a retry delay of 0.5 s, and had not ended 5.5 s after the write. No wrong model was reported.
-
-## Open: 510003675
-
-Two sides took a first write during an upgrade, without a common record. After the last write, all but one disk of each side was wiped, and those two were replacements too.
-Every node had thus adopted its fleet and sent no members, which is [the open bug](simulated-operator-overlooks-fleets.md) with no founding disk left.
-
-The stored list that is proposed there would not help: the previous release stores none, and these disks are gone. An untried fix is that an adoption forgets the members that the node met while it was empty.
-Common members would then prove a common origin. The directory has no such removal, and a wrong admission cannot be undone.
-
-The seed passes or fails with unrelated changes. Its test therefore accepts only a pass, or two unfinalized fleets that both have an alarm.
+These were [fixed later](failing-seeds-of-961fa7e8.md).

@@ -1,6 +1,6 @@
 # Three failing seeds in which the simulated operator did not act
 
-Each failed `Convergence` while the nodes asked for an operator, with `/readyz` or the alarm for a foreign fleet. The admission of links is unchanged, and one of its bugs is open.
+Each failed `Convergence` while the nodes asked for an operator, with `/readyz` or the alarm for a foreign fleet.
 
 ## 5060 with `--sharing`: a stopped fleet beside a running one
 
@@ -21,16 +21,9 @@ and accepted more writes. That is the second fleet of promise 37. The oracle kne
 | A hello lists the members that have been down longest | Rejected. After an adoption, those include exactly such nodes |
 | The oracle follows each side's disks (chosen) | A side is separate once it commits a write without any disk from the time of its first record |
 
-Test: `a_side_without_a_common_record_is_a_second_fleet_after_it_has_replaced_every_disk`, which also checks both conditions.
+Test: `a_side_without_a_common_record_heals_although_it_has_replaced_every_disk`, which also checks both conditions.
 
-### Open: both sides keep a disk (product)
-
-On `46e39925` the same seed takes another course. Each side keeps at least two disks, but most of its members are new, so [neither knows a majority of the other's list](failing-seeds-of-upgrades-and-cold-starts.md).
-That breaks promise 37, and the oracle still reports it. The expected failure is `sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_nodes`.
-The seed itself has since taken a third course, and passes.
-
-An untried fix: a hello also lists the members that were marked down before the sender's oldest record. An empty node that adopts a fleet meets its peers only later.
-It relies on the wall clocks, and a wrong admission cannot be undone. A stored list of the members at the first record would not.
+Both sides could also keep a disk and gain a majority of new nodes, which broke promise 37. [The fix](failing-seeds-of-961fa7e8.md) heals both cases, and that test now expects it.
 
 ## 721000160 with `--sharing`: a majority of one outdated list
 
