@@ -24,4 +24,6 @@ a partition during an upgrade. Following a model was filed under "Patches", and 
 
 Running the pages corrected the text in one place that the old manual had wrong: `fleet remove` refuses not only a node that answers, but any that is not yet marked down.
 
+The first page and seven of the guides were also run once with the real distilgpt2 and the real `evaluate.py`, and passed.
+
 The commands that need root, other machines, an image build or a vLLM server are marked `untested`.
