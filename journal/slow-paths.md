@@ -34,3 +34,11 @@ The other timeouts follow the rule of speculative execution: a stripe is a strag
 
 The cost is a later failover. A silent upstream peer or importer is replaced after up to 8 s, where it was 0.3 s. An importer whose link has
 closed or is quiet is still replaced at once.
+
+## An idle path
+
+On [64 machines](training-load-on-machines.md), a whole region lacked one chunk of a payload and sent nothing for 5.5 s. That write took 12.5 s, and no other over 6 s. Half of the payload had
+taken about 3 s behind the rest of its burst, and the backup importer waited three times as long. Why the importer lacked the chunk is not in the logs.
+
+A silent node shows that no queue is left. So a stripe is also a straggler once no chunk of any payload has arrived for the time that one chunk of each stripe took in the first half, which was about 1 s there.
+On a slow path, a payload of under 32 chunks waits as long as before. The gain is from a unit test with those times, and was not measured by itself on machines.

@@ -2,7 +2,7 @@
 //!
 //! On a slow path every stripe is late, and a second request only adds to its queue. So a stripe is a
 //! straggler only if it takes a multiple of the time in which half of the blob arrived, or if nothing
-//! arrives for longer than a slow path needs for its first chunks.
+//! arrives for longer than the path needs for one chunk of each stripe.
 
 use std::{ops::Range, time::Duration};
 
@@ -23,6 +23,8 @@ pub(super) struct ImportTimer {
     initial_present_count: u64,
     /// How long half of the measured chunks that were missing at `start_time` took.
     median_duration: Option<Duration>,
+    /// When the path counts as idle, unless a chunk of any blob arrives first. It is set with `median_duration`.
+    idle_time: Duration,
     /// The last arrival of a chunk of this transfer, or of one that is ahead of it.
     last_activity: Duration,
 }
@@ -43,6 +45,7 @@ impl ImportTimer {
                 .present
                 .range_cardinality(select_measured_chunks(transfer)),
             median_duration: None,
+            idle_time: Duration::MAX,
             last_activity: now,
         }
     }
@@ -57,12 +60,14 @@ impl ImportTimer {
         let (measured, last_progress) =
             (select_measured_chunks(transfer), transfer.get_last_import());
         self.last_activity = self.last_activity.max(busy_until).max(last_progress);
-        if self.median_duration.is_some() {
-            return;
-        }
         let present_count = transfer.present.range_cardinality(measured.clone());
         if 2 * present_count >= self.initial_present_count + measured.len() as u64 {
-            self.median_duration = Some(self.last_activity - self.start_time);
+            self.median_duration.get_or_insert(self.last_activity - self.start_time);
+        }
+        if let Some(duration) = self.median_duration {
+            let missing_count = (measured.len() as u64).saturating_sub(self.initial_present_count);
+            let round_duration = duration * (2 * STRIPE_COUNT as u32) / missing_count.max(1) as u32;
+            self.idle_time = self.last_activity.max(last_new_chunk) + round_duration;
         } else if measured.start > 0 && 2 * transfer.present.len() >= measured.start.into() {
             // The importers work, and the deferred chunks are queued behind those of later uploads.
             self.last_activity =
@@ -76,7 +81,8 @@ impl ImportTimer {
         let first_chunk_time = Duration::from_secs_f64(size as f64 / SLOW_PATH_BYTES_PER_SECOND);
         let silence_end = self.last_activity + first_chunk_time.min(MAX_SILENCE);
         self.median_duration.map_or(silence_end, |duration| {
-            silence_end.min(self.start_time + duration * (STRAGGLER_FACTOR + delay_count))
+            let late_time = self.start_time + duration * (STRAGGLER_FACTOR + delay_count);
+            silence_end.min(late_time).min(self.idle_time)
         })
     }
 }

@@ -253,3 +253,28 @@ fn a_payload_overtakes_one_of_eight_times_its_size_from_a_second_earlier() {
     });
     assert!(small_deadline < large_deadline);
 }
+
+/// Half of the blob has taken 4 s, as behind the other payloads of a burst.
+#[test]
+fn a_straggler_is_requested_again_soon_after_the_path_becomes_idle() {
+    for is_path_busy in [false, true] {
+        let (context, peers, blobs) =
+            (&mut create_context(), create_peers(&[REMOTE]), create_blobs());
+        let view = create_view(&peers, &blobs);
+        let (mut transfers, file) = start_import(context, view, 288);
+        for index in 0..287 {
+            if index < 160 && index % 8 == 0 {
+                assert_eq!(run_ticks(&mut transfers, context, view, 200), []);
+            }
+            transfers.handle_chunk_stored(context, view, LinkId(REMOTE), file, index);
+        }
+        let mut requests = Vec::new();
+        for _ in 0..10 {
+            requests.extend(run_ticks(&mut transfers, context, view, 250));
+            if is_path_busy {
+                transfers.requests.last_new_chunk = context.now;
+            }
+        }
+        assert_eq!(requests.first(), (!is_path_busy).then_some(&(REMOTE, 287)));
+    }
+}
