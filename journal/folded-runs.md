@@ -25,6 +25,10 @@ A node that lacks a folded push asks its peers, and then answers `not_observed`.
 A fork onto another base writes the old base's digest as the parent of each contribution that had none. The alternative, searching the forks for the first pool with the contribution,
 would have left the listing wrong.
 
-## Limit
+`pool fork chat new --base pulled/` repeated every delta too, without any fold. The client now sends the version that the upload's header, Hub commit or mark names,
+and the node compares that version's runs with the fork's.
 
-Pushes without a slot are separate runs, in one pool too, and no record relates them.
+## Limits
+
+Pushes without a slot are separate runs, in one pool too, and no record relates them. Nor does one relate a base that `pool create` has uploaded to the version that it was pulled from,
+so `--base-pool` with such a pool is not checked.

@@ -41,6 +41,23 @@ A node cannot sample an old version without merging it again. A sample of every 
 of 3,000 a day, on the critical path. A record that `pull` keeps on the client would miss `from_pretrained` and other machines. So a node
 samples what is downloaded from it, in the background and in at most 16 MiB. The search overlaps with the upload, whose last bytes wait for it.
 
+## The next checkpoint after a retraction
+
+A run's next checkpoint resembles every version with its previous one, so the search first excludes the team's own payloads. After a retraction the node had deleted that payload,
+and took the run's own update for the merge's noise.
+
+| Option | Result |
+|---|---|
+| Accept the checkpoint if an own payload is missing | Rejected by reasoning. It accepts a true continuation of that version, and so restores the retraction |
+| Use only the plain slope then | Rejected by reasoning. That misses continuations which only the noise shows |
+| Keep the sample of each search as the team's own | The earlier push may have used another node, and a refused continuation would excuse its own retry |
+| Sample a payload before its deletion | It costs nothing without retractions, but puts reads before a deletion, whose chain of references goes at once too |
+| Sample only the downloading team's payloads | Every team's downloads are candidates, and a server's are the most frequent |
+| **Sample a downloaded version's payloads** | Chosen. The statistic gets the same values as before the retraction, so no detection changes |
+
+A node reads each payload once, after the model and one at a time, and later searches reuse the sample. That is one short range of each of at most 256 tensors, and at most 32 MiB of memory. It was not timed.
+A payload that is deleted before its sample still gives the false refusal, as when a channel's version is first downloaded after the retraction.
+
 ## Check on nodes
 
 Three teams trained three layers of distilgpt2 for 8 steps, under `average` and `ties`: in pure BF16 from a BF16 base and from an F32 base, and in F32.
@@ -95,6 +112,8 @@ Its config names the repository and no revision, so `push` reads the cache's `ma
 | Keep the slot's parent while the cache has it | A new adapter on the later version leaves the same config and cache, and would drop the first round from the model |
 | Keep it if the delta continues the slot's | On a small Llama, the next checkpoint had a cosine of 0.99996 with the slot's delta. A new adapter on the merge had 0.06 with another seed, but 1.0 with the same seed and data, and `Trainer` has a default seed |
 | Find another record in the directory | With PEFT 0.22, the run's next checkpoint and a new adapter on the later version had the same model card, config and safetensors header, and shared one cache. Only the factors differed |
+| Serve the digest in a config field that PEFT copies | With PEFT 0.22 and transformers 5.27, none of 13 fields, such as `_name_or_path`, `_commit_hash`, `revision` and `model_tags`, reached any saved file. The model card copies only `quantization_config`, which would change the load |
+| Patch `PeftModel.save_pretrained` at `import mergemesh` | Rejected by reasoning. It changes another library for the whole process, and a training script that pushes with the command line has no such import |
 | Search the Python process for a model with the directory's factors | Rejected by reasoning. An evaluation may have loaded them onto another version, and the command line has no such process |
 
 The first of those two inputs must replace the slot's contribution and the second must not, so only a declaration or a statistic can separate them.

@@ -3,7 +3,6 @@
 import json
 import re
 import shutil
-import time
 from itertools import product
 from pathlib import Path
 
@@ -481,12 +480,9 @@ def test_a_node_refuses_a_delta_that_contains_a_downloaded_version(admin, client
     client.push("trimmed-parent", {"weight": merged + updates[2]}, force=True)
 
 
-@pytest.mark.xfail(
-    strict=False,  # The push is accepted until the node has deleted the payload.
-    raises=mergemesh.InvalidInputError,
-    reason="the parent search cannot sample the team's retracted payload",
-)
-def test_accepts_the_next_checkpoint_after_a_retraction(admin, client, tmp_path, monkeypatch):
+def test_accepts_the_next_checkpoint_after_a_retraction(
+    cluster, admin, client, tmp_path, monkeypatch
+):
     monkeypatch.chdir(tmp_path)
     torch.manual_seed(0)
     pool = "retracted-run"
@@ -501,8 +497,35 @@ def test_accepts_the_next_checkpoint_after_a_retraction(admin, client, tmp_path,
         checkpoint = base | {name: base[name] + drift[name] * step for name in drift}
         return client.push(pool, checkpoint, checkpoint=True, slot="run", wait="fleet")
 
-    contribution_id = push_checkpoint(20).contribution_id
-    client.pull(pool, "downloaded")
-    client.retract(pool, contribution_id, wait="fleet")
-    time.sleep(6)  # The node deletes the retracted payload in the background.
+    node = cluster.nodes[1]
+    retracted = push_checkpoint(20)
+    reader = create_client(node)
+    set_digest = reader.pull(pool, "downloaded.safetensors").set_digest
+    merged = load_file("downloaded.safetensors")
+    continued = {name: it + torch.randn(256, 256) * 4e-4 for name, it in merged.items()}
+    start, length = (256 * 256 - 16384) // 2, 16384
+    tensors = [
+        {
+            "name": name,
+            "start": start,
+            "values": (it - base[name]).flatten()[start:][:length].tolist(),
+        }
+        for name, it in continued.items()
+    ]
+
+    def find_parent():
+        return node.http.post(f"/v1/pools/{pool}/parent", json={"tensors": tensors}).json()[
+            "parent"
+        ]
+
+    # Once another version is served, this answer needs the download's samples to be complete.
+    admin.push(pool, {"other": torch.randn(256, 256) * 0.1}, force=True, wait="fleet")
+    wait_until(find_parent, lambda parent: parent == set_digest)
+    client.retract(pool, retracted.contribution_id, wait="fleet")
+    wait_until(
+        lambda: node.http.get(f"/v1/payloads/{retracted.payload_hash}"),
+        lambda response: response.status_code == 404,
+    )
+    with pytest.raises(mergemesh.InvalidInputError, match="seems to be trained from version"):
+        client.push(pool, continued, checkpoint=True, slot="run")
     push_checkpoint(23)

@@ -140,6 +140,21 @@ def test_refuses_a_fork_onto_a_base_that_contains_its_training(cluster):
                 admin.fork_pool("carried-0", "carried-twice", **options)
 
 
+def test_refuses_a_fork_onto_a_pulled_version_with_its_runs(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "pulled", 800)
+    pulled_id = push_checkpoint(admin, "pulled", 804, slot="run")
+    admin.pull("pulled", "pulled.safetensors")
+    for value in [804, 805]:
+        contribution_id = push_checkpoint(admin, "pulled", value, slot="run")
+        with pytest.raises(mergemesh.ConflictError, match=f"contains contribution {pulled_id}"):
+            admin.fork_pool("pulled", "pulled-2", base="pulled.safetensors")
+    admin.deactivate("pulled", contribution_id, wait="node")
+    push_checkpoint(admin, "pulled", 816, slot="other")
+    admin.fork_pool("pulled", "pulled-2", base="pulled.safetensors", wait="fleet")
+    assert_model(cluster.nodes[1], "pulled-2", 820)
+
+
 def test_a_run_keeps_its_start_in_a_fork_onto_another_base(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "moved-0", 600)

@@ -23,6 +23,10 @@ pub struct ForkParameters {
     pub fold: Option<bool>,
     /// Carry the contributions onto the base of this pool.
     pub base_pool: Option<String>,
+    /// The source's version that an uploaded base is, or was trained from. The fork is refused if
+    /// that has the training of a contribution which it would carry.
+    #[param(value_type = Option<String>)]
+    pub base_version: Option<Hash>,
     /// Leave the source's config and tokenizer files out, so that `PUT files` can store others.
     pub omit_files: Option<bool>,
     /// With another base, instead of `generation`: as in the creation of a pool.

@@ -5,7 +5,7 @@
 
 mod regression;
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use mergemesh_api::TensorSample;
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
@@ -78,7 +78,7 @@ impl Sample {
     }
 
     /// Reads this sample's positions from another file, and omits the tensors that it lacks.
-    fn read_positions(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Self> {
+    pub fn read_positions(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Self> {
         let runs = self.0.values().filter_map(|run| {
             let tensor = layout.find_tensor(&run.name)?;
             read_run(source, layout, tensor, run.start, run.values.len() as u64).transpose()
@@ -124,7 +124,7 @@ impl Sample {
 pub struct SampledCheckpoint {
     base: Sample,
     /// At no other positions than those of `base`.
-    delta: Sample,
+    delta: Arc<Sample>,
     /// The narrowest type that has the checkpoint's values.
     dtype: FloatDtype,
 }
@@ -148,12 +148,11 @@ impl SampledCheckpoint {
             .into_iter()
             .find(is_exact)
             .unwrap_or(FloatDtype::F32);
-        Self { delta: base.combine_values(delta, |_, delta| delta), base, dtype }
+        Self { delta: Arc::new(base.combine_values(delta, |_, delta| delta)), base, dtype }
     }
 
-    /// Reads the checkpoint's positions from another delta, which is zero in a tensor that it lacks.
-    pub fn read_delta(&self, source: &dyn ChunkSource, layout: &Layout) -> io::Result<Sample> {
-        self.delta.read_positions(source, layout)
+    pub fn get_delta(&self) -> &Arc<Sample> {
+        &self.delta
     }
 
     /// Compares the checkpoint with a version's `model`, as a training in its type would load it.

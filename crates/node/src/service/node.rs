@@ -10,7 +10,7 @@ use mergemesh_store::DataDirectory;
 use mergemesh_types::{Hash, create_ephemeral_node_id, is_ephemeral_node_id};
 
 use super::{
-    channels::reads::RetractionCache, contributions::lineage::DownloadedVersions,
+    channels::reads::RetractionCache, contributions::downloaded_versions::DownloadedVersions,
     fleet::HistoryCopyState, limits::ServiceLimits,
 };
 use crate::{

@@ -11,8 +11,8 @@ use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
 
 use super::{
-    Parent, PoolBase, PoolBases, find_model_hash, find_pulled_model, is_unavailable_version,
-    read_metadata_digest, read_origin_name, read_set_digest, resolve_digest,
+    Parent, PoolBase, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
+    is_unavailable_version, read_metadata_digest, read_set_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
 use crate::client::version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config};
@@ -126,14 +126,9 @@ impl<'a> Evidence<'a> {
             |set_digest: &Hash| Some(*set_digest) != base_mark || *set_digest == base_digest;
         let mut adapted_version = None;
         if let Some(path) = find_named_base_path(source)?
-            && let Some(name) = read_origin_name(&path)
+            && let Some(set_digest) = find_origin_digest(client, pool, &path).await?
         {
-            match resolve_digest(client, pool, &name).await {
-                Err(error) if is_unavailable_version(&error) => {}
-                result => {
-                    adapted_version = Some(normalize(result?)).filter(is_version).zip(Some(path))
-                }
-            }
+            adapted_version = Some(normalize(set_digest)).filter(is_version).zip(Some(path));
         }
         let is_adapter = source.is_adapter();
         let has_only_factors = is_adapter && !has_absolute_values(source);

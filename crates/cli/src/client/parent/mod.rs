@@ -98,6 +98,19 @@ fn read_origin_name(path: &Path) -> Option<String> {
         .or_else(|| Some(read_mark(path.parent()?)?.to_string()))
 }
 
+/// Returns the digest of the version that the weights at `path` name. A prefix must be one of `pool`.
+pub(super) async fn find_origin_digest(
+    client: &Client,
+    pool: &PoolAddress,
+    path: &Path,
+) -> Result<Option<Hash>> {
+    let Some(name) = read_origin_name(path) else { return Ok(None) };
+    match resolve_digest(client, pool, &name).await {
+        Err(error) if is_unavailable_version(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 fn find_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
     let code = error.downcast_ref::<ClientError>().and_then(ClientError::get_code);
     code.or(error.downcast_ref::<ApiError>().map(|it| it.code))

@@ -11,6 +11,7 @@ use mergemesh_client::Client;
 use super::store_pool_files;
 use crate::{
     client::{
+        parent::find_origin_digest,
         prefix::{resolve_generation, resolve_version},
         wait::WaitArguments,
     },
@@ -46,18 +47,23 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
     let ForkArguments { pool, new: name, version, fold, base, base_pool, recipe, wait } = arguments;
     let base = base.as_deref().map(Source::open_base).transpose()?;
     let file_paths = base.as_ref().map(Source::list_pool_files).transpose()?.unwrap_or_default();
-    let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;
     let base_pool = match base_pool {
         Some(text) => Some(resolve_generation(client, &text).await?.to_string()),
         None => None,
     };
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
+    let base_version = match &base {
+        Some(base) => find_origin_digest(client, &source, &base.list_shard_paths()[0]).await?,
+        None => None,
+    };
+    let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;
     let parameters = ForkParameters {
         name,
         version,
         fold: fold.then_some(true),
         base_pool,
+        base_version,
         omit_files: (!file_paths.is_empty()).then_some(true),
         recipe: recipe.into(),
         ..Default::default()

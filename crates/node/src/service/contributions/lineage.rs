@@ -1,7 +1,7 @@
 //! Checkpoints that were trained from a merged version: finds that version, and guards the slots
 //! of the runs that it contains.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_api::{
     ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters,
@@ -9,23 +9,21 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
-use mergemesh_protocol::{WriteError, check_folded_run};
+use mergemesh_protocol::{Core, WriteError, check_folded_run};
 use mergemesh_tensor::Layout;
 use mergemesh_types::{BlobFile, Contribution, Hash};
-use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::plausibility::FORCE_HINT;
+use super::{
+    downloaded_versions::{SampledVersion, sample_model},
+    plausibility::FORCE_HINT,
+};
 use crate::{
-    Node, OpenBlob, ResolvedVersion, VersionDescription,
+    Node, ResolvedVersion, VersionDescription,
     service::{convert_write_error, pools::policy::find_target_slot},
     threads::run_and_wait,
 };
 
-/// A sample has 256 KiB.
-const MAX_DOWNLOAD_COUNT: usize = 64;
-/// A team that follows `latest` does not displace the versions from which others train.
-const MAX_TEAM_DOWNLOAD_COUNT: usize = 8;
 /// The most similar versions, which are compared with their contributions.
 const CANDIDATE_COUNT: usize = 2;
 /// The team's latest pushes, one of which a checkpoint may continue.
@@ -42,85 +40,11 @@ enum InputKind {
     Delta,
 }
 
-struct SampledVersion {
-    description: VersionDescription,
-    /// Of the model. It is empty if the model could not be read.
-    sample: OnceCell<Sample>,
-}
-
-/// Each team's last downloads from this node, the latest first. A checkpoint can only be trained
-/// from a version that was downloaded, which the node may no longer have by then.
-#[derive(Default)]
-pub(crate) struct DownloadedVersions(Mutex<VecDeque<(String, Arc<SampledVersion>)>>);
-
-impl DownloadedVersions {
-    fn insert_version(&self, team: &str, description: &VersionDescription) -> Arc<SampledVersion> {
-        let mut entries = self.0.lock();
-        let is_same = |it: &SampledVersion| {
-            (it.description.pool_id, it.description.set_digest)
-                == (description.pool_id, description.set_digest)
-        };
-        let version = entries.iter().find(|(_, other)| is_same(other)).map_or_else(
-            || {
-                Arc::new(SampledVersion {
-                    description: description.clone(),
-                    sample: OnceCell::new(),
-                })
-            },
-            |(_, other)| other.clone(),
-        );
-        let mut earlier_counts = 1..;
-        entries.retain(|(other_team, other)| {
-            other_team != team
-                || !is_same(other) && earlier_counts.next() < Some(MAX_TEAM_DOWNLOAD_COUNT)
-        });
-        entries.truncate(MAX_DOWNLOAD_COUNT - 1);
-        entries.push_front((team.to_owned(), version.clone()));
-        version
-    }
-
-    fn list_team_digests(&self, pool_id: Hash, team: &str) -> Vec<Hash> {
-        let entries = self.0.lock();
-        let versions = entries.iter().filter(|it| it.0 == team).map(|it| &it.1.description);
-        versions.filter(|it| it.pool_id == pool_id).map(|it| it.set_digest).collect()
-    }
-
-    fn list_versions(&self, pool_id: Hash) -> Vec<Arc<SampledVersion>> {
-        let entries = self.0.lock();
-        let versions = entries.iter().filter(|(_, it)| it.description.pool_id == pool_id);
-        versions.map(|(_, version)| version.clone()).collect()
-    }
-}
-
-/// Samples a base or a model. A read error gives an empty sample, which only weakens the search.
-async fn sample_model(model: OpenBlob, base_layout: Arc<Layout>) -> Sample {
-    run_and_wait(move || Sample::read(model.get_reader(), &base_layout)).await.unwrap_or_default()
-}
-
 fn is_owner(set: &OrSet, team: &str, id: &Hash) -> bool {
     set.get_tag(id).is_some_and(|tag| tag.decode_adds().any(|(_, add)| add.team == team))
 }
 
 impl Node {
-    /// Samples the model in the background, unless it has done so before.
-    pub fn record_download(
-        &self,
-        address: &PoolAddress,
-        ResolvedVersion { description, model }: &ResolvedVersion,
-    ) {
-        let version =
-            self.0.downloaded_versions.insert_version(&self.get_account().team, description);
-        if version.sample.initialized() {
-            return;
-        }
-        let (node, address, model) = (self.clone(), address.clone(), model.clone());
-        self.0.components.tasks.spawn_task(async move {
-            if let Ok(layout) = node.load_base_layout(&address, version.description.pool_id).await {
-                version.sample.get_or_init(|| sample_model(model, layout)).await;
-            }
-        });
-    }
-
     /// Returns the version's payloads that `team` has pushed, and the others.
     async fn partition_payloads(&self, team: &str, version: &VersionDescription) -> [Vec<Hash>; 2] {
         let classify = |_: &_, set: &OrSet, entry: &Contribution| {
@@ -149,22 +73,24 @@ impl Node {
         pushes.into_iter().map(|(_, payload_hash)| payload_hash).take(RECENT_PUSH_COUNT).collect()
     }
 
-    /// Samples those of the payloads that this node holds, at the positions of `checkpoint`.
+    /// Samples those of the payloads that this node holds or has sampled at a download. Each sample
+    /// has at least the positions of `checkpoint`. `model` is the sample of a version.
     async fn sample_payloads(
         &self,
-        checkpoint: &Arc<SampledCheckpoint>,
+        pool_id: Hash,
+        (checkpoint, model): (&Arc<SampledCheckpoint>, &Arc<Sample>),
         payload_hashes: &[Hash],
     ) -> Vec<Sample> {
-        let sample_payload = async |payload_hash| {
-            let (payload, checkpoint) =
-                (self.open_payload(payload_hash).await.ok()?, checkpoint.clone());
-            let read_sample = move || {
-                let source = payload.get_reader();
-                checkpoint.read_delta(source, &Layout::read(source).ok()?).ok()
-            };
-            run_and_wait(read_sample).await
+        let sample_payload = async |payload_hash| match self
+            .0
+            .downloaded_versions
+            .get_payload(pool_id, payload_hash)
+        {
+            Some(payload) => self.load_payload_sample(&payload, model).await.cloned(),
+            None => self.sample_payload(payload_hash, checkpoint.get_delta()).await,
         };
         let mut samples = Vec::new();
+        let payload_hashes = &payload_hashes[..payload_hashes.len().min(MAX_PAYLOAD_COUNT)];
         for payload_hashes in payload_hashes.chunks(CONCURRENT_READ_COUNT) {
             let batch =
                 futures::future::join_all(payload_hashes.iter().copied().map(&sample_payload));
@@ -196,14 +122,14 @@ impl Node {
         base_layout: Arc<Layout>,
         checkpoint: Arc<SampledCheckpoint>,
         kind: InputKind,
-    ) -> Vec<(VersionDescription, Sample)> {
+    ) -> Vec<(VersionDescription, Arc<Sample>)> {
         let mut versions = self.0.downloaded_versions.list_versions(pool_id);
         let served =
             self.read_state().pools.get(&pool_id).and_then(|pool| pool.get_served().cloned());
         if let Some(served) = served.filter(|_| kind == InputKind::Checkpoint) {
             let ResolvedVersion { description, model } =
                 ResolvedVersion::for_published(pool_id, &served);
-            let sample = OnceCell::from(sample_model(model, base_layout).await);
+            let sample = OnceCell::from(Arc::new(sample_model(model, base_layout).await));
             versions.push(Arc::new(SampledVersion { description, sample }));
         }
         versions.retain(|version| version.sample.initialized());
@@ -228,24 +154,24 @@ impl Node {
     /// other ones. `model` is the version's sample.
     async fn is_parent(
         &self,
+        pool_id: Hash,
         checkpoint: &Arc<SampledCheckpoint>,
-        model: Sample,
+        model: Arc<Sample>,
         own: &[Hash],
         others: &[Hash],
         kind: InputKind,
     ) -> bool {
-        let own_samples =
-            self.sample_payloads(checkpoint, &own[..own.len().min(MAX_PAYLOAD_COUNT)]).await;
-        let (shared, is_own_complete) = (checkpoint.clone(), own_samples.len() == own.len());
+        let own_samples = self.sample_payloads(pool_id, (checkpoint, &model), own).await;
+        let is_own_complete = own_samples.len() == own.len();
+        let (shared, shared_model) = (checkpoint.clone(), model.clone());
         let compare_model = move || {
-            let mut comparison = shared.compare_with(&model);
+            let mut comparison = shared.compare_with(&shared_model);
             comparison.exclude_deltas(&own_samples);
             comparison.find_correlation().map(|_| comparison)
         };
         // For a run's next checkpoint this usually decides, and no other payload is read.
         let Some(comparison) = run_and_wait(compare_model).await else { return false };
-        let samples =
-            self.sample_payloads(checkpoint, &others[..others.len().min(MAX_PAYLOAD_COUNT)]).await;
+        let samples = self.sample_payloads(pool_id, (checkpoint, &model), others).await;
         let is_complete = samples.len() == others.len();
         run_and_wait(move || match kind {
             InputKind::Checkpoint => comparison.is_parent(&samples, is_complete),
@@ -332,13 +258,41 @@ impl Node {
             recent.retain(|hash| !own.contains(hash));
             own.splice(0..0, recent);
             compared_count += 1;
-            if self.is_parent(&checkpoint, model, &own, &others, kind).await {
+            if self.is_parent(pool_id, &checkpoint, model, &own, &others, kind).await {
                 return Ok(Some(version.set_digest));
             } else if compared_count == CANDIDATE_COUNT {
                 break;
             }
         }
         Ok(None)
+    }
+
+    /// Fails if a fork would carry a contribution of `version` onto a base that contains it, or
+    /// another checkpoint of its run, since the base is or was trained from `base_version`.
+    pub(crate) async fn check_base_version(
+        &self,
+        address: &PoolAddress,
+        base_version: Hash,
+        version: &VersionDescription,
+    ) -> Result<(), ApiError> {
+        let Some(base) = self.find_description(address, base_version).await? else { return Ok(()) };
+        let pool_id = version.pool_id;
+        let list_runs = |core: &Core, set: &OrSet, entry: &Contribution| {
+            let id = entry.contribution_id;
+            let parent = set.get_tag(&id)?.decode_details().parent;
+            let start = core.get_pools().find_start(&pool_id, parent);
+            Some(Vec::from_iter(set.list_slots(&id).into_iter().map(|slot| ((slot, start), id))))
+        };
+        let base_runs = self.map_in_batches(pool_id, &base.contributions.to_vec(), list_runs).await;
+        let base_runs = BTreeMap::from_iter(base_runs.into_iter().flatten());
+        let runs = self.map_in_batches(pool_id, &version.contributions.to_vec(), list_runs).await;
+        let Some(id) = runs.iter().flatten().find_map(|(run, _)| base_runs.get(run)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "the new base is version {base_version} or was trained from it, and so contains contribution {id}, whose run the fork would add again; use --fold, or create a pool with that base"
+        );
+        Err(ApiError::new(ErrorCode::Conflict, message))
     }
 
     /// Fails if the push would replace a run that its parent contains. The delta lacks that run's

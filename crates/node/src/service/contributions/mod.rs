@@ -1,7 +1,8 @@
 //! Contributions: pushes, retractions, slots and listings.
 
+pub(super) mod downloaded_versions;
 pub(super) mod duplicates;
-pub(super) mod lineage;
+mod lineage;
 pub(super) mod listing;
 mod pages;
 mod plausibility;

@@ -36,6 +36,7 @@ impl Node {
             manifest_hash,
             fold,
             base_pool,
+            base_version,
             omit_files,
             deletion_count,
             recipe,
@@ -51,6 +52,9 @@ impl Node {
             self.find_named_manifest(&version, selector.as_deref()).or(manifest_hash);
         // An invalid recipe is refused before a base is read.
         derive_recipe(&version.recipe, recipe.clone())?;
+        if let Some(base_version) = base_version {
+            self.check_base_version(address, base_version, &version).await?;
+        }
         let is_fold = fold == Some(true);
         let new_base = match (is_fold, base_pool, body) {
             (false, None, None) => None,
