@@ -15,6 +15,7 @@
 //! | `patch` | Turns a range of one model into that of another |
 
 mod base;
+mod bit_stream;
 mod container;
 mod decoder;
 mod difference;

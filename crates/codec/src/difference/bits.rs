@@ -5,18 +5,12 @@ use std::io;
 use fearless_simd::Level;
 use mergemesh_merge::AlignedBuffer;
 
-use crate::fields::Input;
+use crate::{bit_stream::store_word, fields::Input};
 
 /// The bits of 8 bytes and a position within a byte must fit 64 bits.
 pub(super) const MAX_BIT_COUNT: u16 = 7;
 /// Packed bits are read up to 64 bytes at a time, so their buffer has this many to spare.
 const PADDING_SIZE: usize = 64;
-
-/// `copy_from_slice` may become a call here, which takes longer than the loop around it.
-#[inline(always)]
-pub(super) fn store_word(bytes: &mut [u8], offset: usize, word: u64) {
-    bytes[offset..offset + 8].as_chunks_mut().0[0] = word.to_le_bytes();
-}
 
 fn extract_bits(value: u64, mask: u64) -> u64 {
     let fields = value.to_be_bytes().into_iter().zip(mask.to_be_bytes());

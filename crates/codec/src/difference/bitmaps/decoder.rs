@@ -6,10 +6,12 @@ use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x64};
 use mergemesh_tensor::FloatDtype;
 
 use super::{
-    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, CLASS_COUNT, Parameters, bit_stream::BitReader,
-    gaps::read_gaps, get_classes, list_ones, load_halves,
+    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, CLASS_COUNT, Parameters, gaps::read_gaps,
+    get_classes, list_ones, load_halves,
 };
-use crate::{difference::bits::unpack_bits, error::describe_malformed, fields::Input};
+use crate::{
+    bit_stream::BitReader, difference::bits::unpack_bits, error::describe_malformed, fields::Input,
+};
 
 /// With fewer changes than one in this many elements, visiting only those is faster.
 const ELEMENTS_PER_SPARSE_CHANGE: usize = 24;

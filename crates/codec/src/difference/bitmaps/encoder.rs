@@ -4,10 +4,10 @@ use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x64};
 use mergemesh_tensor::FloatDtype;
 
 use super::{
-    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, Parameters, bit_stream::BitWriter,
-    gaps::write_gaps, get_classes, list_ones, load_halves, parameters::Sample,
+    BLOCK_COUNT, BLOCK_LENGTH, BitmapCoder, Block, Parameters, gaps::write_gaps, get_classes,
+    list_ones, load_halves, parameters::Sample,
 };
-use crate::difference::bits::pack_bits;
+use crate::{bit_stream::BitWriter, difference::bits::pack_bits};
 
 /// Bounds the bytes before the raw bits: two Tunstall words and an escape for each element.
 const MAX_SIZE_PER_ELEMENT: usize = 8;

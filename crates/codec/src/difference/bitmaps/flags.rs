@@ -7,12 +7,14 @@ use fearless_simd::Simd;
 
 use super::{
     BLOCK_COUNT, Indexes,
-    bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits},
     gaps::{read_gaps, write_gaps},
     list_ones,
     tunstall::TunstallCode,
 };
-use crate::error::describe_malformed;
+use crate::{
+    bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits},
+    error::describe_malformed,
+};
 
 /// With fewer flags, rounding to whole Tunstall words loses what they gain.
 const MIN_TUNSTALL_LENGTH: usize = 32;

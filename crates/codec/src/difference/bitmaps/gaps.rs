@@ -1,7 +1,7 @@
 //! Ascending indexes as the Rice codes of their gaps. All low parts come before all high parts, so that
 //! no read waits for the length of another.
 
-use super::bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits};
+use crate::bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits};
 
 /// Returns the length of a low part, for `count` indexes below `length`.
 #[inline(always)]

@@ -5,7 +5,6 @@
 //! elements changed, in one flag stream for each class of exponents. Each changed element has raw
 //! bits, and a flag for the bit above them. The few that have higher bits are listed as escapes.
 
-mod bit_stream;
 mod decoder;
 mod encoder;
 mod flags;

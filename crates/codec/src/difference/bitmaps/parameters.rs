@@ -4,11 +4,8 @@
 use fearless_simd::{prelude::*, u8x64};
 use mergemesh_tensor::FloatDtype;
 
-use super::{
-    Block, CLASS_COUNT, MAX_BIT_COUNT,
-    bit_stream::{BitReader, BitWriter},
-    load_halves,
-};
+use super::{Block, CLASS_COUNT, MAX_BIT_COUNT, load_halves};
+use crate::bit_stream::{BitReader, BitWriter};
 
 /// A boundary is stored as its distance from the one before.
 const DISTANCE_BIT_COUNT: usize = 3;

@@ -3,8 +3,7 @@
 
 use std::{cmp::Reverse, sync::OnceLock};
 
-use super::bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits};
-use crate::difference::bits::store_word;
+use crate::bit_stream::{BitReader, BitWriter, MAX_FIELD_LENGTH, keep_low_bits, store_word};
 
 /// The probability of a one for each code, in 256ths.
 const PROBABILITIES: [u64; 7] = [20, 27, 36, 47, 60, 75, 92];

@@ -1,18 +1,22 @@
 //! Fields of any bit length, packed from the least significant bit on.
 
-use crate::difference::bits::store_word;
-
 /// The most bits that one access reads or writes.
-pub(super) const MAX_FIELD_LENGTH: usize = 56;
+pub(crate) const MAX_FIELD_LENGTH: usize = 56;
 
 #[inline(always)]
-pub(super) fn keep_low_bits(bits: u64, count: usize) -> u64 {
+pub(crate) fn keep_low_bits(bits: u64, count: usize) -> u64 {
     bits & !(u64::MAX << count)
+}
+
+/// `copy_from_slice` may become a call here, which takes longer than the loop around it.
+#[inline(always)]
+pub(crate) fn store_word(bytes: &mut [u8], offset: usize, word: u64) {
+    bytes[offset..offset + 8].as_chunks_mut().0[0] = word.to_le_bytes();
 }
 
 /// Reads zeros past the end, so the caller checks the position once, after the last field.
 #[derive(Clone, Copy)]
-pub(super) struct BitReader<'a> {
+pub(crate) struct BitReader<'a> {
     pub bytes: &'a [u8],
     pub position: usize,
 }
@@ -51,7 +55,7 @@ impl BitReader<'_> {
 }
 
 /// `bytes` must have 8 to spare.
-pub(super) struct BitWriter<'a> {
+pub(crate) struct BitWriter<'a> {
     bytes: &'a mut [u8],
     pub position: usize,
     /// The bits of the incomplete byte.
