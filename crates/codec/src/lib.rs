@@ -27,6 +27,7 @@ mod fields;
 mod frame;
 mod hashes;
 mod low_rank;
+mod ones;
 mod parallel;
 mod patch;
 mod planes;

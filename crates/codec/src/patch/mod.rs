@@ -2,10 +2,12 @@
 //! `docs/reference/patches.md` defines every byte.
 //!
 //! Successive versions of a pool differ in a minority of their elements, and mostly by one unit in
-//! the last place. A patch therefore has a bitmap of the changed elements, and a residual for each.
+//! the last place. A patch therefore has a list or a bitmap of the changed elements, and a residual for each.
 //! Other bytes, which are the header and integers, hardly ever change and are stored literally.
 
+mod ans;
 mod bitmap;
+mod list;
 mod model;
 mod section;
 mod shuffles;
@@ -20,7 +22,10 @@ use twox_hash::XxHash3_64;
 pub use self::model::{
     MAX_CHAIN_LENGTH, append_stored_frame, apply_model_patches, encode_model_patch,
 };
-use self::section::SectionCoder;
+use self::{
+    list::{ListDecoder, ListEncoder},
+    section::SectionCoder,
+};
 use crate::{
     Codec,
     entropy::EntropyEncoder,
@@ -39,16 +44,30 @@ const HEADER_SIZE: usize = 1 + 2 * size_of::<u32>();
 /// Tensors are ordered by dtype, so a range has at most 3 sections of floats, and bytes around them.
 const MAX_SECTION_COUNT: usize = 7;
 
-/// The dtype of a section's floats, or `None` for literal bytes.
-type SectionKind = Option<FloatDtype>;
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum SectionKind {
+    Literal,
+    Bitmap(FloatDtype),
+    /// Clients of release `d9e2014f` refuse it.
+    List(FloatDtype),
+}
 
 /// The kinds by their number in a patch.
-const SECTION_KINDS: [SectionKind; 4] =
-    [None, Some(FloatDtype::BF16), Some(FloatDtype::F16), Some(FloatDtype::F32)];
+const SECTION_KINDS: [SectionKind; 6] = [
+    SectionKind::Literal,
+    SectionKind::Bitmap(FloatDtype::BF16),
+    SectionKind::Bitmap(FloatDtype::F16),
+    SectionKind::Bitmap(FloatDtype::F32),
+    SectionKind::List(FloatDtype::BF16),
+    SectionKind::List(FloatDtype::F16),
+];
+
+/// The dtype of a range's floats, or `None` for other bytes.
+type Section = (Option<FloatDtype>, Range<usize>);
 
 /// Divides the `size` bytes at `offset` into runs of whole floats of one dtype, and other bytes.
-fn list_sections(layout: &Layout, offset: u64, size: usize) -> Vec<(SectionKind, Range<usize>)> {
-    let (mut sections, mut end) = (Vec::<(SectionKind, Range<usize>)>::new(), 0);
+fn list_sections(layout: &Layout, offset: u64, size: usize) -> Vec<Section> {
+    let (mut sections, mut end) = (Vec::<Section>::new(), 0);
     for (tensor_index, overlap) in layout.find_overlaps(offset..offset + size as u64) {
         let Some(dtype) = layout.get_tensors()[tensor_index].dtype.to_float() else { continue };
         // Every tensor is aligned to its element size.
@@ -85,8 +104,10 @@ pub fn compute_patch_checksum(bytes: &[u8]) -> u64 {
 pub struct PatchEncoder {
     planes: PlaneEncoder,
     sections: SectionCoder,
+    lists: Option<ListEncoder>,
 }
 
+/// Its patches are for this build and for nodes of this wire version.
 impl Default for PatchEncoder {
     fn default() -> Self {
         Self::with_level(Level::new())
@@ -96,7 +117,31 @@ impl Default for PatchEncoder {
 impl PatchEncoder {
     fn with_level(level: Level) -> Self {
         let planes = PlaneEncoder::new(level, EntropyEncoder::new(Codec::Huffman));
-        Self { planes, sections: SectionCoder::default() }
+        Self { planes, sections: SectionCoder::default(), lists: Some(ListEncoder::default()) }
+    }
+
+    /// Returns an encoder without lists, whose patches every release can apply.
+    fn for_clients() -> Self {
+        Self { lists: None, ..Self::default() }
+    }
+
+    fn write_floats(
+        &mut self,
+        dtype: FloatDtype,
+        range: Range<usize>,
+        [reference, target]: [&[u8]; 2],
+        output: &mut Vec<u8>,
+    ) {
+        if let Some(lists) = self.lists.as_mut().filter(|_| dtype != FloatDtype::F32) {
+            let start = output.len();
+            write_header(SectionKind::List(dtype), range.clone(), output);
+            if lists.write_section(self.planes.level, dtype, [reference, target], output) {
+                return;
+            }
+            output.truncate(start);
+        }
+        write_header(SectionKind::Bitmap(dtype), range, output);
+        self.sections.write_section(&mut self.planes, dtype, reference, target, output);
     }
 
     /// Appends the patch from `reference` to `target`, which are the bytes at `offset` of two files.
@@ -122,8 +167,7 @@ impl PatchEncoder {
             }
             let start = output.len();
             if let Some(dtype) = kind {
-                write_header(kind, range.clone(), output);
-                self.sections.write_section(&mut self.planes, dtype, reference, target, output);
+                self.write_floats(dtype, range.clone(), [reference, target], output);
             }
             if kind.is_none() || output.len() - start > HEADER_SIZE + target.len() {
                 let is_equal = |(old, new): &(&u8, &u8)| old == new;
@@ -131,7 +175,7 @@ impl PatchEncoder {
                 let end =
                     target.len() - reference.iter().zip(target).rev().take_while(is_equal).count();
                 output.truncate(start);
-                write_header(None, range.start + first..range.start + end, output);
+                write_header(SectionKind::Literal, range.start + first..range.start + end, output);
                 output.extend_from_slice(&target[first..end]);
             }
         }
@@ -143,6 +187,7 @@ pub struct PatchDecoder {
     level: Level,
     planes: PlaneDecoder,
     sections: SectionCoder,
+    lists: ListDecoder,
 }
 
 impl Default for PatchDecoder {
@@ -153,7 +198,12 @@ impl Default for PatchDecoder {
 
 impl PatchDecoder {
     fn with_level(level: Level) -> Self {
-        Self { level, planes: PlaneDecoder::default(), sections: SectionCoder::default() }
+        Self {
+            level,
+            planes: PlaneDecoder::default(),
+            sections: SectionCoder::default(),
+            lists: ListDecoder::default(),
+        }
     }
 
     /// Turns the reference in `bytes` into the patch's target. A damaged patch or another reference
@@ -212,10 +262,14 @@ impl PatchDecoder {
             let old = reference.map(|old| &old[start..end]);
             let (planes, section) = ((self.level, &mut self.planes), &mut bytes[start..end]);
             match kind {
-                Some(dtype) => {
+                SectionKind::List(dtype) => {
+                    old.inspect(|old| section.copy_from_slice(old));
+                    self.lists.read_section(self.level, dtype, &mut input, section)?
+                }
+                SectionKind::Bitmap(dtype) => {
                     self.sections.read_section(planes, dtype, &mut input, old, section)?
                 }
-                None => section.copy_from_slice(input.read_bytes(size)?),
+                SectionKind::Literal => section.copy_from_slice(input.read_bytes(size)?),
             }
         }
         copy_unchanged(bytes, end..range_size);

@@ -28,6 +28,15 @@ pub const MAX_CHAIN_LENGTH: usize = 32;
 const BATCH_LENGTH: u32 = 16;
 const PREFIX_SIZE: usize = size_of::<u32>();
 
+/// These patches go to clients, which may be of any release.
+struct ClientEncoder(PatchEncoder);
+
+impl Default for ClientEncoder {
+    fn default() -> Self {
+        Self(PatchEncoder::for_clients())
+    }
+}
+
 /// Passes the frames from `reference` to `target` to `consume`, in batches.
 pub fn encode_model_patch(
     reference: &dyn ChunkSource,
@@ -41,8 +50,9 @@ pub fn encode_model_patch(
     }
     let (layout, chunk_count) =
         (Layout::read_model(target).map_err(io::Error::other)?, count_chunks(size));
-    let encode_batch = |state: &mut (PatchEncoder, Vec<u8>, Vec<u8>), batch_index: usize| {
-        let ((encoder, reference_buffer, target_buffer), mut frames) = (state, Vec::new());
+    let encode_batch = |state: &mut (ClientEncoder, Vec<u8>, Vec<u8>), batch_index: usize| {
+        let ((ClientEncoder(encoder), reference_buffer, target_buffer), mut frames) =
+            (state, Vec::new());
         for index in (batch_index as u32 * BATCH_LENGTH..chunk_count).take(BATCH_LENGTH as usize) {
             let reference = read_whole_chunk(reference, index, reference_buffer)?;
             let target = read_whole_chunk(target, index, target_buffer)?;

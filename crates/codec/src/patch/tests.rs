@@ -1,4 +1,4 @@
-use std::collections::HashMap;
+use std::{collections::HashMap, iter::repeat};
 
 use mergemesh_tensor::{Dtype, TensorSpec};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -14,10 +14,13 @@ fn create_layout(tensors: impl IntoIterator<Item = (Dtype, u64)>) -> Layout {
     Layout::new(tensors.into_iter().enumerate().map(create_spec).collect()).unwrap()
 }
 
-fn encode_patch(layout: &Layout, offset: usize, reference: &[u8], target: &[u8]) -> Vec<u8> {
-    let mut patch = Vec::new();
-    PatchEncoder::default().write_patch(layout, offset as u64, reference, target, &mut patch);
-    patch
+/// Returns the patch for a node, and that for a client.
+fn encode_patches(layout: &Layout, offset: usize, reference: &[u8], target: &[u8]) -> [Vec<u8>; 2] {
+    [PatchEncoder::default(), PatchEncoder::for_clients()].map(|mut encoder| {
+        let mut patch = Vec::new();
+        encoder.write_patch(layout, offset as u64, reference, target, &mut patch);
+        patch
+    })
 }
 
 /// Returns random bytes, and a copy in which each byte changes with `probability`.
@@ -34,10 +37,15 @@ fn create_pair(random: &mut StdRng, size: usize, probability: f64) -> [Vec<u8>; 
 
 #[test]
 fn restores_any_range_of_any_dtypes_at_every_simd_level() {
+    check_round_trips(PatchEncoder::with_level);
+    check_round_trips(|level| PatchEncoder { lists: None, ..PatchEncoder::with_level(level) });
+}
+
+fn check_round_trips(create_encoder: impl Fn(Level) -> PatchEncoder) {
     let random = &mut StdRng::seed_from_u64(1);
     let levels = [Level::new(), Level::baseline()];
     let (mut encoders, mut decoders) =
-        (levels.map(PatchEncoder::with_level), levels.map(PatchDecoder::with_level));
+        (levels.map(create_encoder), levels.map(PatchDecoder::with_level));
     for case in 0..400 {
         let max_length = [3, 70, 5_000, 300_000][case % 4];
         let dtypes = (0..random.random_range(1..12)).map(|_| {
@@ -69,10 +77,57 @@ fn restores_any_range_of_any_dtypes_at_every_simd_level() {
     }
 }
 
+fn get_first_kind(patch: &[u8]) -> SectionKind {
+    SECTION_KINDS[usize::from(patch[MIN_PATCH_SIZE])]
+}
+
+#[test]
+fn a_list_restores_every_difference_and_the_longest_gap() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let (length, mut decoder) = (CHUNK_SIZE / 2, PatchDecoder::default());
+    let mut cases = vec![vec![(0, 1)], vec![(length - 1, 0x8000)], vec![(0, 7), (length - 1, 7)]];
+    // Equal numbers give one symbol every state, and powers of two reach each bit length.
+    cases.push(Vec::from_iter((0..length).step_by(8).map(|index| (index, 1))));
+    cases.push(Vec::from_iter((0..17).map(|shift| (1 << shift, 1 << (shift % 16)))));
+    cases.extend((0..4).map(|start| {
+        Vec::from_iter((0..length).step_by(8).zip((1 + start..=u16::MAX).step_by(4)))
+    }));
+    for (dtype, changes) in [Dtype::BF16, Dtype::F16].iter().flat_map(|it| repeat(it).zip(&cases)) {
+        let reference: Vec<u16> = (0..length).map(|_| random.random()).collect();
+        let mut target = reference.clone();
+        for &(index, difference) in changes {
+            target[index] = target[index].wrapping_add(difference);
+        }
+        let [reference, target]: [&[u8]; 2] = [&reference[..], &target].map(bytemuck::cast_slice);
+        let layout = create_layout([(*dtype, 1 << 20)]);
+        let [patch, _] = encode_patches(&layout, CHUNK_SIZE, reference, target);
+        assert_eq!(get_first_kind(&patch), SectionKind::List(dtype.to_float().unwrap()));
+        let mut bytes = reference.to_vec();
+        decoder.apply_patch(&patch, &mut bytes).unwrap();
+        assert!(bytes == target, "{:?}", changes[0]);
+    }
+}
+
+#[test]
+fn the_patch_of_a_model_has_no_list_since_released_clients_refuse_it() {
+    let layout = create_layout([(Dtype::BF16, 5000)]);
+    let reference = [layout.get_header(), &[7; 10_000]].concat();
+    let (mut target, mut frames) = (reference.clone(), Vec::new());
+    target[layout.get_header().len()..].iter_mut().step_by(100).for_each(|byte| *byte += 1);
+    let append_frames = |batch| {
+        frames.extend(batch);
+        Ok(())
+    };
+    encode_model_patch(&reference, &target, 1, append_frames).unwrap();
+    assert_eq!(get_first_kind(&frames[size_of::<u32>()..]), SectionKind::Bitmap(FloatDtype::BF16));
+    let [patch, _] = encode_patches(&layout, 0, &reference, &target);
+    assert_eq!(get_first_kind(&patch), SectionKind::List(FloatDtype::BF16));
+}
+
 #[test]
 fn an_unchanged_range_costs_only_the_checksum_and_still_detects_another_reference() {
     let mut bytes = vec![7; CHUNK_SIZE];
-    let patch = encode_patch(&create_layout([(Dtype::BF16, 1 << 20)]), 0, &bytes, &bytes);
+    let [patch, _] = encode_patches(&create_layout([(Dtype::BF16, 1 << 20)]), 0, &bytes, &bytes);
     assert_eq!(patch.len(), MIN_PATCH_SIZE);
     PatchDecoder::default().apply_patch(&patch, &mut bytes).unwrap();
     bytes[1000] = 8;
@@ -86,10 +141,10 @@ fn refuses_a_damaged_patch_unless_it_still_gives_the_target() {
     let layout =
         create_layout([Dtype::I64, Dtype::F32, Dtype::BF16, Dtype::F16].map(|dtype| (dtype, 3001)));
     let mut refused_count = 0;
-    for case in 0..60 {
+    for case in 0..120 {
         let probability = [0.002, 0.05, 0.2][case % 3];
         let [reference, target] = create_pair(random, layout.get_size() as usize, probability);
-        let patch = encode_patch(&layout, 0, &reference, &target);
+        let patch = &encode_patches(&layout, 0, &reference, &target)[case % 2];
         for _ in 0..300 {
             let (mut damaged, mut bytes) = (patch.clone(), reference.clone());
             let index = random.random_range(0..patch.len());
@@ -108,7 +163,7 @@ fn refuses_a_damaged_patch_unless_it_still_gives_the_target() {
             }
         }
     }
-    assert!(refused_count > 15_000, "{refused_count}");
+    assert!(refused_count > 30_000, "{refused_count}");
 }
 
 /// Returns the bytes that the residuals need if each exponent of the reference has an ideal code.
@@ -130,9 +185,16 @@ fn stays_near_the_entropy_of_successive_versions() {
     let random = &mut StdRng::seed_from_u64(3);
     let layout = create_layout([(Dtype::BF16, 1 << 20)]);
     // The share of weights that an update affects, and its standard deviation. Where a small update
-    // affects all, their exponents predict which ones change, and the bitmap makes no use of that.
-    let cases = [(0.1, 2e-4, 1.1), (0.25, 1e-4, 1.1), (0.5, 4e-5, 1.15), (1.0, 5e-6, 1.4)];
-    for (density, scale, max_ratio) in cases {
+    // affects all, their exponents predict which ones change, and neither coding makes use of that.
+    // The limits are those of a node's patch and of a client's.
+    let cases = [
+        (0.02, 5e-4, [1.08, 1.15]),
+        (0.1, 2e-4, [1.05, 1.1]),
+        (0.25, 1e-4, [1.05, 1.1]),
+        (0.5, 4e-5, [1.15, 1.15]),
+        (1.0, 5e-6, [1.32, 1.4]),
+    ];
+    for (density, scale, max_ratios) in cases {
         let (mut reference, mut target) = (vec![0; CHUNK_SIZE], vec![0; CHUNK_SIZE]);
         for (reference, target) in reference.chunks_mut(2).zip(target.chunks_mut(2)) {
             let is_updated = f32::from(random.random_bool(density));
@@ -141,8 +203,10 @@ fn stays_near_the_entropy_of_successive_versions() {
             FloatDtype::BF16.encode_element(weight, reference);
             FloatDtype::BF16.encode_element(weight + is_updated * scale * sample_normal(), target);
         }
-        let size = encode_patch(&layout, CHUNK_SIZE, &reference, &target).len() as f64;
-        let ratio = size / compute_entropy(&reference, &target);
-        assert!(ratio < max_ratio, "density {density}, scale {scale}: {ratio}");
+        let patches = encode_patches(&layout, CHUNK_SIZE, &reference, &target);
+        for (patch, max_ratio) in patches.iter().zip(max_ratios) {
+            let ratio = patch.len() as f64 / compute_entropy(&reference, &target);
+            assert!(ratio < max_ratio, "density {density}, scale {scale}: {ratio}");
+        }
     }
 }

@@ -19,13 +19,14 @@ use mergemesh_merge::AlignedBuffer;
 
 use self::{flags::Flags, parameters::Parameters};
 use super::{BLOCK_LENGTH, bits::MAX_BIT_COUNT};
-use crate::FRAME_LENGTH;
+use crate::{
+    FRAME_LENGTH,
+    ones::{Indexes, list_ones},
+};
 
 /// The most blocks in a frame.
 const BLOCK_COUNT: usize = FRAME_LENGTH as usize / BLOCK_LENGTH;
 const CLASS_COUNT: usize = 4;
-/// Writing this many indexes, needed or not, costs less than a mispredicted branch.
-const GROUP_LENGTH: usize = 4;
 
 /// One bit for each element of a frame.
 type Bitmap = [u64; BLOCK_COUNT];
@@ -34,9 +35,6 @@ type Block<T> = [T; BLOCK_LENGTH];
 /// One byte for each element of a frame.
 #[repr(align(64))]
 struct Bytes([Block<u8>; BLOCK_COUNT]);
-
-/// Indexes of a frame's elements, with room for those that [`list_ones`] writes in excess.
-struct Indexes([u16; FRAME_LENGTH as usize + GROUP_LENGTH]);
 
 /// The buffers of one frame, which the encoder and the decoder fill in opposite orders.
 pub(crate) struct BitmapCoder {
@@ -68,7 +66,7 @@ impl Default for BitmapCoder {
             escaped: [0; _],
             streams: Default::default(),
             escapes: Vec::new(),
-            indexes: Indexes([0; _]),
+            indexes: Indexes::default(),
             bytes: AlignedBuffer::default(),
         }
     }
@@ -83,28 +81,6 @@ fn load_halves<S: Simd>(simd: S, block: &Block<u16>) -> [u16x32<S>; 2] {
 #[inline(always)]
 fn get_classes(below: [u64; CLASS_COUNT - 1]) -> [u64; CLASS_COUNT] {
     [below[0], below[1] ^ below[0], below[2] ^ below[1], !below[2]]
-}
-
-/// Returns the indexes of the ones of `bitmap`.
-#[inline(always)]
-fn list_ones<'a>(bitmap: &[u64], Indexes(indexes): &'a mut Indexes) -> &'a [u16] {
-    let mut count = 0;
-    for (start, &word) in (0..).step_by(BLOCK_LENGTH).zip(bitmap) {
-        let (mut word, mut position) = (word, count);
-        count += word.count_ones() as usize;
-        loop {
-            // The remainder only removes the bounds check.
-            for index in &mut indexes[position % FRAME_LENGTH as usize..][..GROUP_LENGTH] {
-                *index = start + word.trailing_zeros() as u16;
-                word &= word.wrapping_sub(1);
-            }
-            if word == 0 {
-                break;
-            }
-            position += GROUP_LENGTH;
-        }
-    }
-    &indexes[..count]
 }
 
 impl BitmapCoder {
