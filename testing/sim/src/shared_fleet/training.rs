@@ -190,8 +190,9 @@ impl World {
         for (id, start_time, is_retraction) in starts {
             let versions = &self.oracle.versions;
             if is_retraction {
-                max_retraction_time =
-                    max_retraction_time.max(versions.last_removal[&id] - start_time);
+                // In a burst, the slot's next push may have replaced it before its retraction began.
+                let time = versions.last_removal[&id].saturating_sub(start_time);
+                max_retraction_time = max_retraction_time.max(time);
             } else {
                 group.fleet_times.push(versions.last_addition[&id] - start_time);
             }
