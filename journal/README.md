@@ -10,6 +10,7 @@ Each file is one design decision: the problem, the options that were tried with 
 - [The training load on separate machines](training-load-on-machines.md)
 - [Where a burst's time goes on real links](bursts-on-real-links.md)
 - [The time of one shared version](version-latency.md)
+- [The bytes of patches between nodes](patch-bytes.md)
 - [The limits of the kernels](kernel-limits.md)
 - [Cuts: agreeing on the next set](cuts.md)
 - [Pipelined stripes](pipelined-stripes.md)
