@@ -26,7 +26,7 @@ The bitmap coding loses about 1.5 MB a version at any size, so the large version
 
 ## What smaller patches are worth
 
-`mergemesh-sim training` has one patch size, so an experiment gave a version of k writes 12 MB times k^0.8. These are means of seeds 0, 1, 2, 3 and 5, in simulated seconds.
+`mergemesh-sim training` has one patch size, so an experiment gave a version of k writes 12 MB times k^0.8. These are means of seeds 0, 1, 2, 3 and 5, in simulated seconds. Seed 4 panicked in its report, which is now fixed.
 
 | Variant | p50 | Slowest 6 writes | Maximum | Slowest retraction |
 |---|---|---|---|---|
