@@ -53,6 +53,7 @@ impl Contexts {
     }
 
     /// `references` are the old values of the changed elements, of which there is at least one.
+    #[inline(always)]
     fn select(dtype: FloatDtype, references: &[u16]) -> Self {
         let contexts = Self::new(dtype, references.len(), 0);
         let mut exponents: [_; SAMPLE_COUNT] = std::array::from_fn(|index| {
@@ -125,9 +126,8 @@ impl ListEncoder {
                 *new = u16::from_le_bytes(targets[index as usize]);
             }
         });
-        let contexts = Contexts::select(dtype, tokens);
-        dispatch!(level, _ => {
-            let contexts = contexts;
+        let contexts = dispatch!(level, _ => {
+            let contexts = Contexts::select(dtype, tokens);
             for (token, field) in tokens.iter_mut().zip(&mut *differences) {
                 let difference = field.wrapping_sub(*token) as i16;
                 let symbol = compute_symbol(difference.unsigned_abs().into()) as u16;
@@ -139,6 +139,7 @@ impl ListEncoder {
                 let gap = index.wrapping_sub(previous);
                 (*token, *field) = (compute_symbol(gap) as u16, gap as u16);
             }
+            contexts
         });
         let bytes =
             self.bytes.ensure_length(2 * (MAX_OVERHEAD_SIZE + count * MAX_NUMBER_BIT_COUNT / 8));
