@@ -161,4 +161,5 @@ Each file is one design decision: the problem, the options that were tried with 
 - [Review of replaced checks](review-of-replaced-checks.md)
 - [The baseline](baseline.md)
 - [Benchmarks on hundreds of machines](large-benchmarks.md)
+- [Earlier benchmarks](earlier-benchmarks.md)
 - [Cost of the correctness fixes](cost-of-the-correctness-fixes.md)

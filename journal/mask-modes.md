@@ -8,7 +8,7 @@ Randomized drop is seeded from the set digest, so every write changes every mask
 ## Cost
 
 Milliseconds for one addition of 10 MB to `dare_linear` at density 0.2 (J = 5), on one thread of the machine in
-`docs/benchmarks/merge.md`, from the page cache:
+[the merge benchmarks](earlier-benchmarks.md#merge-benchmarks), from the page cache:
 
 | Live | `redraw` | `rotate` |
 |---|---|---|

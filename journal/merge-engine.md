@@ -4,7 +4,7 @@
 
 The baseline merged the whole set for every version. With 256 KB deltas a write took 40 to 90 ms at 100 live, and seconds
 at 1,000. [merge-arithmetic.md](merge-arithmetic.md) explains why exact sums can be updated instead. Figures marked *idle*
-are from the AVX2 machine of `docs/benchmarks/merge.md`, and *loaded* from a shared one with AVX-512, where only large
+are from the AVX2 machine of [the merge benchmarks](earlier-benchmarks.md#merge-benchmarks), and *loaded* from a shared one with AVX-512, where only large
 differences mean anything.
 
 ## Layout

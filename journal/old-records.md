@@ -37,7 +37,7 @@ Each of these would have loaded everything again.
 
 ## Measurements
 
-[The manual](../docs/benchmarks.md#growth) has the table. Its times are from before the changes of the index and of a slot's evaluation below, which were measured only in memory and on a busy machine.
+[The earlier benchmarks](earlier-benchmarks.md#growth) have the table. Its times are from before the changes of the index and of a slot's evaluation below, which were measured only in memory and on a busy machine.
 There, the first took a year from 281 to 205 MiB, and the second the longest hold of the lock from over 250 ms to under 100 ms.
 
 ## What failed, and what remains

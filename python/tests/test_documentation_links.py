@@ -86,5 +86,4 @@ def test_manual_paths_in_files_resolve():
 def test_index_lists_every_page():
     index = MANUAL_DIRECTORY / "README.md"
     listed_pages = {resolve_link(index, link) for link in list_links(index)}
-    pages = {page for page in list_files("docs/*/*.md") if page.parent.name != "benchmarks"}
-    assert pages - listed_pages == set()
+    assert set(list_files("docs/*/*.md")) - listed_pages == set()

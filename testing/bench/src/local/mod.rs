@@ -1,4 +1,4 @@
-//! Benchmarks of the network and disk paths on one machine. `docs/benchmarks/local.md` has results.
+//! Benchmarks of the network and disk paths on one machine. `docs/benchmarks.md` has results.
 
 mod fleet;
 pub mod process;

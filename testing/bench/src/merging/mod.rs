@@ -1,4 +1,4 @@
-//! Benchmarks of the merge. `docs/benchmarks/merge.md` has results.
+//! Benchmarks of the merge. `docs/benchmarks.md` has results.
 
 mod cold;
 mod large;
