@@ -66,3 +66,11 @@ MB for each write, and the time of applying in one thread with AVX2, relative to
 
 A list's time follows its changes, at about 50 instructions for each, so a section keeps the bitmap once over a sixth of it changes. With AVX-512, whose bitmaps are faster, the first form of lists gained no time.
 Clients still get bitmaps, since those of `d9e2014f` refuse other kinds.
+
+## Wasted patches
+
+Temporary log lines classified every received patch, in two runs of 16 nodes at a sixth of the model, on a saturated machine. Duplicates were 0.2 and 0.9% of the bytes, and patches of cancelled or finished jobs 1.8 and 4.7%.
+But 8 and 16% were against the base, at about ten times the size, nearly all in one sweep. There the cell split over five or six sets, probably because a cut's timeout is only 2 s at that scale, and the stripe cache holds about four.
+
+The second run had a change that evicts a stripe last while a member needs it as its reference. It did not help, since every set was some member's reference, and I dropped it.
+Keeping earlier stripes as patches would make the cache several times as deep. That was not built.
