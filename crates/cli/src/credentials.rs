@@ -31,16 +31,19 @@ pub struct KeygenArguments {
 
 #[derive(Subcommand)]
 pub enum TokenCommand {
-    /// Print a signed token for a team
+    /// Print a signed token for a team, without calling a node
     Create {
+        /// The fleet's cluster key, which signs the token
         #[arg(long, env = "MERGEMESH_CLUSTER_KEY_FILE", value_name = "FILE")]
         #[arg(required_unless_present = "signing_key_file")]
         cluster_key_file: Option<PathBuf>,
         /// Sign with this key instead, which `keygen --public-output` created
         #[arg(long, env = "MERGEMESH_SIGNING_KEY_FILE", value_name = "FILE")]
         signing_key_file: Option<PathBuf>,
+        /// The team for which the token acts
         #[arg(long, value_name = "NAME")]
         team: String,
+        /// A reader lists and pulls, a writer also pushes and promotes, and an admin may change anything
         #[arg(long, value_parser = create_role_parser())]
         role: Role,
         /// The person or the program that holds the token, which `audit` shows with its writes
@@ -52,6 +55,7 @@ pub enum TokenCommand {
     },
     /// Show a token's id, team, role and times, without verifying it
     Show {
+        /// The token, as `token create` printed it
         #[arg(value_name = "TOKEN")]
         text: String,
     },

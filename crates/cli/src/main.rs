@@ -4,6 +4,8 @@ mod backup;
 mod byte_rate;
 mod client;
 mod cluster;
+#[cfg(test)]
+mod command_reference;
 mod credentials;
 mod defects;
 mod demo;
@@ -46,12 +48,14 @@ enum Command {
     /// Run a local cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Create a cluster key
+    /// Create a cluster key, or a token signing key
     Keygen(credentials::KeygenArguments),
     /// Manage team tokens
     #[command(subcommand)]
     Token(credentials::TokenCommand),
     /// Run a node
+    ///
+    /// A flag overrides its variable, which overrides the file of --config.
     Node(node::NodeArguments),
     /// Back up a node's data directory, or restore one
     #[command(subcommand)]

@@ -49,15 +49,16 @@ pub struct MergeArguments {
     /// One weight for each DELTA, in their order [default: 1 for each]
     #[arg(long, value_name = "W,...", value_delimiter = ',', conflicts_with = "lockfile")]
     weights: Vec<Weight>,
-    /// Does not affect the result [default: the core count]
+    /// The number of threads, which does not affect the result [default: the core count]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Reproduce the version that this manifest describes, with its recipe and weights
+    /// Reproduce the version that this lockfile describes, with its recipe and weights
     #[arg(long, value_name = "FILE")]
     lockfile: Option<PathBuf>,
     /// The output of a `pull` that an input was trained from and pushed with. Repeat it for several
     #[arg(long = "parent", value_name = "PATH", requires = "lockfile")]
     parents: Vec<PathBuf>,
+    /// The safetensors file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     #[command(flatten)]

@@ -26,13 +26,13 @@ pub struct CreateArguments {
     /// The backup: a directory, or s3://BUCKET/PREFIX
     location: String,
     /// The data directory of a node, which may be running
-    #[arg(long)]
+    #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// Also read back the payloads of earlier backups, and replace corrupt ones
     #[arg(long)]
     verify_all: bool,
     /// How long to retry after the first failure, such as a payload that the node is still fetching
-    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
 }
 

@@ -19,13 +19,13 @@ pub struct RestoreArguments {
     /// The backup: a directory, or s3://BUCKET/PREFIX
     location: String,
     /// The empty or new data directory to write
-    #[arg(long)]
+    #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// Restore a separate fleet for tests, which exchanges nothing with the original one
     #[arg(long, requires = "cluster_key_file")]
     as_new_fleet: bool,
     /// The new fleet's cluster key, which the original fleet must never have had
-    #[arg(long, requires = "as_new_fleet")]
+    #[arg(long, value_name = "FILE", requires = "as_new_fleet")]
     cluster_key_file: Option<PathBuf>,
 }
 

@@ -15,6 +15,7 @@ use crate::output::{Output, format_fields, join_values};
 
 #[derive(Args)]
 pub struct AnnotateArguments {
+    /// The pool's name or address
     pool: String,
     /// A set digest, a unique prefix of one, a pin, a channel or latest
     version: String,

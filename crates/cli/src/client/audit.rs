@@ -20,12 +20,13 @@ use crate::output::Output;
 
 #[derive(Args)]
 pub struct AuditArguments {
-    /// NAME@RECIPE_HASH.GENERATION also selects a deleted pool
+    /// The pool's name, or its address NAME@RECIPE_HASH.GENERATION, which also selects a deleted pool
     #[arg(required_unless_present = "fleet")]
     pool: Option<String>,
     /// List the revocations and the changes of the fleet instead (admin)
     #[arg(long, conflicts_with = "pool")]
     fleet: bool,
+    /// Only the writes of this kind
     #[arg(long, value_parser = PossibleValuesParser::new(WriteAction::NAMES).try_map(|it| it.parse::<WriteAction>()))]
     action: Option<WriteAction>,
     /// Only the writes with a token of this team
@@ -43,10 +44,10 @@ pub struct AuditArguments {
     /// Only the promotions, pins and annotations of this set digest, or of a prefix of one
     #[arg(long, value_name = "DIGEST")]
     version: Option<String>,
-    /// A UTC time such as 2026-03-01T09:30:00Z, or an age such as 2h
+    /// Only the writes since a UTC time such as 2026-03-01T09:30:00Z, or an age such as 2h
     #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
     since: Option<u64>,
-    /// Like --since
+    /// Only the writes until this time, in the form of --since
     #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
     until: Option<u64>,
     /// The most writes to list

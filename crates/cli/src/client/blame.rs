@@ -37,6 +37,7 @@ enum Grouping {
 
 #[derive(Args)]
 pub struct BlameArguments {
+    /// The pool's name or address
     pool: String,
     /// A shell command that scores the model in MERGEMESH_MODEL_DIRECTORY, and prints a number as its last line
     #[arg(long, value_name = "COMMAND")]

@@ -16,6 +16,7 @@ use crate::output::{Output, format_fields, join_values, print_warning};
 
 #[derive(Args)]
 pub struct PromoteArguments {
+    /// The pool's name or address
     pool: String,
     /// The channel, which the first promotion creates
     name: String,
@@ -32,7 +33,7 @@ pub struct PromoteArguments {
     #[arg(long, value_name = "VERSION")]
     expect: Option<String>,
     /// Fail unless the version's annotations meet this, such as 'loss<=3.4'. It may be repeated
-    #[arg(long, value_name = "KEY>=VALUE")]
+    #[arg(long, value_name = "REQUIREMENT")]
     require: Vec<Requirement>,
 }
 

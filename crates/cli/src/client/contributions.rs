@@ -33,6 +33,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct PushArguments {
+    /// The pool's name or address
     pool: String,
     /// A safetensors file, a model directory or a PEFT adapter directory
     path: PathBuf,
@@ -48,7 +49,7 @@ pub struct PushArguments {
     /// How the upload is compressed. It changes no id and no model
     #[arg(long, env = "MERGEMESH_CODEC", default_value = "huffman", value_parser = create_codec_parser())]
     codec: Codec,
-    /// From 2^-10 to 2^20 [default: the slot's weight, or 1]
+    /// The weight in the merge, from 2^-10 to 2^20 [default: the slot's weight, or 1]
     #[arg(long, value_name = "W", allow_negative_numbers = true)]
     weight: Option<Weight>,
     /// One line of text for the listing
@@ -57,10 +58,10 @@ pub struct PushArguments {
     /// Push retracted bytes again, as a new contribution
     #[arg(long)]
     resubmit: bool,
-    /// Become the only live contribution of this slot of your team
+    /// Replace the live contribution of this slot of your team. Use one slot for each training run
     #[arg(long, value_name = "NAME", conflicts_with = "replaces")]
     slot: Option<String>,
-    /// Become the only live contribution of this contribution's slot
+    /// Push to the slot of this contribution, and replace that slot's live one
     #[arg(long, value_name = "ID")]
     replaces: Option<String>,
     /// Save and spread the contribution, but leave it inactive until `activate`

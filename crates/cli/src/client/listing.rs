@@ -33,6 +33,7 @@ enum SortKey {
 
 #[derive(Args)]
 pub struct ListArguments {
+    /// The pool's name or address
     pool: String,
     /// The order of the rows
     #[arg(long, value_name = "KEY", default_value = "id")]
@@ -49,7 +50,7 @@ pub struct ListArguments {
     /// Only those in this state
     #[arg(long, value_parser = PossibleValuesParser::new(ContributionState::VARIANTS).try_map(|name| name.parse::<ContributionState>()))]
     state: Option<ContributionState>,
-    /// Only those pushed since a UTC time such as 2027-01-31T12:00:00Z, or an age such as 2h, however many
+    /// Only those pushed since a UTC time such as 2027-01-31T12:00:00Z, or an age such as 2h. It implies --all
     #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
     since: Option<u64>,
 }

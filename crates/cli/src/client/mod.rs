@@ -47,11 +47,11 @@ use crate::output::{Output, format_fields};
 #[derive(Args)]
 #[command(next_help_heading = "Options of the commands that call a node")]
 pub struct ClientOptions {
-    /// Nodes' URLs, comma-separated for failover
+    /// The URLs of nodes, comma-separated and tried in order
     #[arg(long, env = "MERGEMESH_URL", global = true, value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:7480", hide_env_values = true)]
     url: Vec<String>,
-    /// A team token
+    /// A team's token, from `token create`
     #[arg(long, env = "MERGEMESH_TOKEN", global = true, hide_env_values = true)]
     token: Option<String>,
     /// PEM certificates to trust instead of the system's roots
@@ -61,7 +61,7 @@ pub struct ClientOptions {
     #[arg(long, env = "MERGEMESH_RETRY_TIMEOUT", global = true, value_name = "DURATION")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
-    /// Why the command writes, as one line that `audit` shows
+    /// The reason for a write, as one line that `audit` shows
     #[arg(long, short, global = true, value_name = "TEXT", allow_hyphen_values = true)]
     message: Option<String>,
 }
@@ -78,13 +78,14 @@ pub enum ClientCommand {
     FetchStart(start_model::StartArguments),
     /// Remove a contribution, or all of a team, from a pool for good
     Retract {
+        /// The pool's name or address
         pool: String,
         #[command(flatten)]
         target: teams::TargetArguments,
         /// Also delete the payload of the concurrent pushes for which an earlier `retract` printed this id
         #[arg(long, value_name = "ID", conflicts_with = "team")]
         conflict_id: Option<mergemesh_types::Hash>,
-        /// Also move each channel that has it to the same version without it
+        /// Also move each channel whose version has the contribution to that version without it
         #[arg(long)]
         update_channels: bool,
         #[command(flatten)]
@@ -101,6 +102,7 @@ pub enum ClientCommand {
     FollowTensors(pull::tensors::TensorArguments),
     /// Print each version that is published, until interrupted
     Watch {
+        /// The pool's name or address
         pool: String,
         /// Print the versions of this channel instead
         #[arg(long, value_name = "NAME")]
@@ -116,7 +118,10 @@ pub enum ClientCommand {
     /// List a pool's writes with their times, actors and messages, latest first
     Audit(audit::AuditArguments),
     /// List a pool's channels
-    Channels { pool: String },
+    Channels {
+        /// The pool's name or address
+        pool: String,
+    },
     /// List a pool's contributions
     List(listing::ListArguments),
     #[command(flatten)]

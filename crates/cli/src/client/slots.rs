@@ -20,10 +20,11 @@ use crate::output::{Output, format_fields, join_values};
 pub enum SlotCommand {
     /// Make an inactive or replaced contribution live, or change a live one's weight
     Activate {
+        /// The pool's name or address
         pool: String,
         /// The contribution id, or a unique prefix of it
         id: String,
-        /// From 2^-10 to 2^20 [default: the contribution's last weight]
+        /// The weight in the merge, from 2^-10 to 2^20 [default: the contribution's last weight]
         #[arg(long, value_name = "W", allow_negative_numbers = true)]
         weight: Option<Weight>,
         /// Bring back a retracted contribution that is listed as a conflict, under a new id
@@ -34,14 +35,16 @@ pub enum SlotCommand {
     },
     /// Take a contribution, or all of a team, out of the model, and keep it until it is retracted
     Deactivate {
+        /// The pool's name or address
         pool: String,
         #[command(flatten)]
         target: TargetArguments,
         #[command(flatten)]
         wait: WaitArguments,
     },
-    /// Make a pool's live set that of an earlier version (admin)
+    /// Return a pool's live contributions to those of an earlier version (admin)
     Rollback {
+        /// The pool's name or address
         pool: String,
         /// A set digest, a unique prefix of one, a pin or a channel
         version: String,

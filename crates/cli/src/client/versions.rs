@@ -22,7 +22,9 @@ use crate::output::{Output, format_fields, join_values};
 pub enum VersionCommand {
     /// Keep a version's bytes on every node, under a name
     Pin {
+        /// The pool's name or address
         pool: String,
+        /// The pin's name
         name: String,
         /// A set digest, a unique prefix of one, another pin or a channel [default: latest]
         #[arg(long, value_name = "DIGEST")]
@@ -33,18 +35,24 @@ pub enum VersionCommand {
     },
     /// Remove a pin (admin)
     Unpin {
+        /// The pool's name or address
         pool: String,
+        /// The pin's name
         name: String,
         /// Which version to unpin, if several were pinned concurrently under the name
         #[arg(long, value_name = "DIGEST")]
         version: Option<String>,
     },
     /// List a pool's pins
-    Pins { pool: String },
+    Pins {
+        /// The pool's name or address
+        pool: String,
+    },
     /// List the versions that one node has published, latest first
     Log {
+        /// The pool's name or address
         pool: String,
-        /// From 1 to 10,000
+        /// The most versions to list, from 1 to 10,000
         #[arg(long, value_name = "N", default_value_t = 20)]
         limit: usize,
         /// List only versions with a lower sequence number
@@ -56,9 +64,11 @@ pub enum VersionCommand {
     },
     /// List the contributions by which two versions differ
     Diff {
+        /// The pool's name or address
         pool: String,
         /// A set digest, a unique prefix of one, a pin, a channel or latest
         from: String,
+        /// The version to compare it with
         #[arg(default_value = "latest")]
         to: String,
     },

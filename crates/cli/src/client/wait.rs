@@ -30,7 +30,8 @@ enum Scope {
 
 #[derive(Args)]
 pub struct WaitArguments {
-    /// Return when this node, or every node, serves the write
+    /// Return only when the node that answers, or the whole fleet, serves the write. Without a value,
+    /// the scope is node
     #[arg(long, value_name = "SCOPE", num_args = 0..=1, default_missing_value = "node")]
     wait: Option<Scope>,
     /// How long the wait may take

@@ -23,11 +23,14 @@ const FAILOVER_URL_COUNT: usize = 3;
 pub enum ClusterCommand {
     /// Run one process per node on loopback, until interrupted
     Up {
+        /// The number of nodes, at least 3
         #[arg(long, value_name = "N")]
         nodes: usize,
+        /// The number of regions over which the nodes are spread
         #[arg(long, value_name = "R", default_value_t = 1)]
         regions: usize,
-        /// Holds the key, the logs and each node's data. An existing cluster is restarted
+        /// Gets each node's data and log, cluster.key, and cluster.env with the URLs and an admin token.
+        /// A cluster that is already there is restarted, and may grow
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
     },

@@ -31,8 +31,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct DemoArguments {
+    /// The number of nodes, at least 3
     #[arg(long, value_name = "N", default_value_t = 6)]
     nodes: usize,
+    /// The number of regions over which the nodes are spread
     #[arg(long, value_name = "R", default_value_t = 3)]
     regions: usize,
 }

@@ -47,13 +47,13 @@ const FILE_LIMIT_DIVISOR: u64 = 4;
 
 #[derive(Args)]
 pub struct NodeArguments {
-    /// A TOML file whose keys are these flags' names, with underscores
+    /// A TOML file whose keys are these flags' names, with underscores. Its paths are relative to it
     #[arg(long, env = "MERGEMESH_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
     settings: NodeSettings,
-    /// Every node of the fleet is starting now, so don't wait 6 s for a running one. It has no TOML
-    /// key, because a node that keeps it may serve a restored backup
+    /// Skip the waits for a running fleet and for most known nodes. Pass it only when every remaining
+    /// node is starting, since a restored node may otherwise serve its backup. It has no TOML key
     #[arg(long, env = "MERGEMESH_WHOLE_FLEET_START")]
     whole_fleet_start: bool,
     /// Shut down when the pipe on standard input is closed. For the children of `cluster up`

@@ -22,10 +22,11 @@ pub enum LogFormat {
 #[derive(Args, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeSettings {
-    /// The node's state. Created if absent
+    /// The directory of the node's state, which is created if absent. Required
     #[arg(long, env = "MERGEMESH_DATA_DIR", value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// The file that `keygen` wrote. During a rotation it has several keys, of which the first is used
+    /// The key that `keygen` wrote, which is the same on every node. Required. During a rotation the
+    /// file has several keys, of which the first is used
     #[arg(long, env = "MERGEMESH_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
     /// After a change of the cluster key, accept a --data-dir that was last used with this key
@@ -38,16 +39,19 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_REFUSE_CLUSTER_KEY_TOKENS", value_name = "BOOL", num_args = 0..=1)]
     #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
     pub refuse_cluster_key_tokens: Option<bool>,
-    /// The address for other nodes [default: 127.0.0.1:7400]
+    /// The address for other nodes. Unless it is a wildcard, the node also connects from this IP
+    /// [default: 127.0.0.1:7400]
     #[arg(long, env = "MERGEMESH_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
-    /// The address for clients [default: 127.0.0.1:7480]
+    /// The address for clients. Outside loopback it needs --tls-cert or --allow-plaintext-http
+    /// [default: 127.0.0.1:7480]
     #[arg(long, env = "MERGEMESH_HTTP_LISTEN", value_name = "IP:PORT")]
     pub http_listen: Option<SocketAddr>,
     /// The address at which other nodes reach --listen. Required if that is a wildcard
+    /// [default: --listen]
     #[arg(long, env = "MERGEMESH_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// [default: default]
+    /// The node's region. A write's replicas span two regions when they can [default: default]
     #[arg(long, env = "MERGEMESH_REGION", value_name = "NAME")]
     pub region: Option<String>,
     /// Another node's --listen address. Repeatable, or comma-separated
@@ -59,11 +63,11 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_EPHEMERAL", value_name = "BOOL", num_args = 0..=1)]
     #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
     pub ephemeral: Option<bool>,
-    /// Threads that compute merges [default: the core count]
+    /// Threads that compute merges. Fewer also keep less memory after a burst [default: the core count]
     #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
     pub merge_threads: Option<NonZeroUsize>,
-    /// The memory of the whole node, of which a model may take half [default: that of the machine or
-    /// the cgroup, and at most 3 times --merge-memory]
+    /// The memory of the whole node, at least 128, of which its models may take half [default: that of
+    /// the machine or the cgroup, and at most 3 times --merge-memory]
     #[arg(long, env = "MERGEMESH_MEMORY_LIMIT", value_name = "MIB")]
     pub memory_limit: Option<u32>,
     /// The part of --memory-limit that the merge's accumulators may take, over all pools [default: a
@@ -88,7 +92,7 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_IO_THREADS", value_name = "N")]
     pub io_threads: Option<NonZeroUsize>,
     /// The most bytes per second of payloads and patches to and from other nodes, in each direction,
-    /// such as 50MB [default: no limit]
+    /// such as 50MB and at least 1MB. Control messages and clients are not limited [default: no limit]
     #[arg(long, env = "MERGEMESH_MAX_BANDWIDTH", value_name = "SIZE")]
     pub max_bandwidth: Option<String>,
     /// Hub clients get a larger model as 8 shards; give every node the same value [default: 47104]
@@ -110,7 +114,7 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_RETENTION_PERCENT", value_name = "N")]
     pub retention_percent: Option<u8>,
     /// Disk space for the model files of recently requested versions [default: 256]
-    #[arg(long, env = "MERGEMESH_VERSION_CACHE_MIB", value_name = "N")]
+    #[arg(long, env = "MERGEMESH_VERSION_CACHE_MIB", value_name = "MIB")]
     pub version_cache_mib: Option<u32>,
     /// A PEM certificate chain, to serve HTTPS
     #[arg(long, env = "MERGEMESH_TLS_CERT", value_name = "FILE")]
@@ -122,8 +126,8 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_ALLOW_PLAINTEXT_HTTP", value_name = "BOOL", num_args = 0..=1)]
     #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
     pub allow_plaintext_http: Option<bool>,
-    /// [default: text]
-    #[arg(long, env = "MERGEMESH_LOG_FORMAT")]
+    /// The format of the log [default: text]
+    #[arg(long, env = "MERGEMESH_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
     /// A level, or a filter such as info,mergemesh_http=debug [default: info]
     #[arg(long, env = "MERGEMESH_LOG_LEVEL", value_name = "FILTER")]

@@ -21,7 +21,7 @@ pub enum FleetCommand {
     /// Use it for a region that was wiped and cut off, and then accepted a write. Each fleet gets every
     /// pool, push, retraction and purge of the other, which cannot be undone.
     Unite(unite::UniteArguments),
-    /// State that members have stopped, so that waits and starts no longer count them (admin)
+    /// Remove members that have stopped, so that waits and starts no longer count them (admin)
     Remove(remove::RemoveArguments),
 }
 

@@ -22,6 +22,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct ForkArguments {
+    /// The name or address of the pool to fork
     pool: String,
     /// The name of the new pool
     new: String,

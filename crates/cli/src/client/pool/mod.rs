@@ -26,8 +26,11 @@ use crate::{
 #[derive(Subcommand)]
 pub enum PoolCommand {
     /// Create a pool from a base model and a recipe (admin)
+    ///
+    /// Neither can change later. Repeating the command changes nothing.
     #[command(mut_arg("strategy", |argument| argument.required(true)))]
     Create {
+        /// The new pool's name
         pool: String,
         /// The base model: a safetensors file, or a model directory with its config and tokenizer
         #[arg(long, value_name = "PATH")]
@@ -42,17 +45,22 @@ pub enum PoolCommand {
         deleted: bool,
     },
     /// Show a pool's recipe, counts and served version
-    Show { pool: String },
+    Show {
+        /// The pool's name or address
+        pool: String,
+    },
     /// Create a pool with the contributions of a version, or with its model as the base (admin)
     Fork(fork::ForkArguments),
     /// Show a pool's policy, or change it (admin)
     Policy {
+        /// The pool's name or address
         pool: String,
         #[command(flatten)]
         changes: policy::PolicyChanges,
     },
     /// Stop serving a pool on every node. Its bytes are retained for `pool restore` (admin)
     Delete {
+        /// The pool's name or address
         pool: String,
         /// Free the space at once and for good, also of a pool that is already deleted
         #[arg(long)]
@@ -60,6 +68,7 @@ pub enum PoolCommand {
     },
     /// Bring back a deleted pool with its contributions, retractions and pins (admin)
     Restore {
+        /// The pool's name or address
         pool: String,
         /// Restore it even if some bytes are gone. They are pending until they are pushed again
         #[arg(long)]

@@ -52,7 +52,7 @@ pub struct PolicyChanges {
     #[arg(long, value_name = "SIZE", value_parser = crate::byte_rate::parse_byte_rate)]
     max_rate: Option<NonZeroU64>,
     /// What a version's annotations must meet before a team promotes it, such as 'loss<=3.4'. It may be repeated
-    #[arg(long, value_name = "KEY>=VALUE")]
+    #[arg(long, value_name = "REQUIREMENT")]
     require: Option<Vec<Requirement>>,
     /// Teams must push with --stage, and only admins activate
     #[arg(long)]

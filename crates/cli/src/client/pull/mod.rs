@@ -42,6 +42,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct PullArguments {
+    /// The pool's name or address
     pool: String,
     /// A file if the path ends in .safetensors, otherwise a model directory
     #[arg(long, value_name = "PATH")]
@@ -49,7 +50,8 @@ pub struct PullArguments {
     /// A set digest, a unique prefix of one, a pin, a channel or latest [default: the lockfile's, else latest]
     #[arg(long, value_name = "DIGEST|NAME")]
     version: Option<String>,
-    /// Pull the version in this file if it exists. Otherwise, or with a flag that selects a version, write it
+    /// Pull the version that this lockfile names. If the file is absent or a flag selects a version,
+    /// write the file instead
     #[arg(long, value_name = "FILE")]
     lockfile: Option<PathBuf>,
     /// Require the latest version to contain this contribution
