@@ -30,7 +30,8 @@ fn format_row(argument: &Arg) -> String {
     let mut parts = vec![help];
     if argument.get_action().takes_values() {
         let values = argument.get_possible_values();
-        let names = Vec::from_iter(values.iter().map(|value| value.get_name()));
+        let visible_values = values.iter().filter(|value| !value.is_hide_set());
+        let names = Vec::from_iter(visible_values.map(|value| value.get_name()));
         if !names.is_empty() {
             parts.push(format!("[values: {}]", names.join(", ")));
         }
@@ -51,7 +52,7 @@ fn format_table(command: &Command, is_global: bool) -> String {
             && argument.get_id() != "help"
     };
     let mut arguments = Vec::from_iter(command.get_arguments().filter(is_listed));
-    arguments.sort_by_key(|argument| !argument.is_positional());
+    arguments.sort_by_key(|argument| (!argument.is_positional(), !argument.is_required_set()));
     let rows: String = arguments.into_iter().map(format_row).collect();
     if rows.is_empty() { rows } else { format!("\n{TABLE_HEADER}{rows}") }
 }
