@@ -52,7 +52,7 @@ fn format_table(command: &Command, is_global: bool) -> String {
             && argument.get_id() != "help"
     };
     let mut arguments = Vec::from_iter(command.get_arguments().filter(is_listed));
-    arguments.sort_by_key(|argument| (!argument.is_positional(), !argument.is_required_set()));
+    arguments.sort_by_key(|argument| (!argument.is_positional(), argument.get_display_order()));
     let rows: String = arguments.into_iter().map(format_row).collect();
     if rows.is_empty() { rows } else { format!("\n{TABLE_HEADER}{rows}") }
 }

@@ -94,6 +94,9 @@ pub enum ClientCommand {
     #[command(flatten)]
     Slot(slots::SlotCommand),
     /// Download and verify a pool's merged model
+    ///
+    /// --strategy and the other recipe flags derive the same set under another recipe. A flag such as
+    /// --lambda alone keeps the pool's other parameters.
     Pull(pull::PullArguments),
     /// Rank a version's contributions or teams by the score of the model without each
     Blame(blame::BlameArguments),

@@ -57,7 +57,7 @@ pub struct PullArguments {
     /// Require the latest version to contain this contribution
     #[arg(long, value_name = "ID", conflicts_with = "version")]
     includes: Option<String>,
-    /// Require the latest version to reflect the retraction of this contribution
+    /// Require the latest version to reflect the removal of this contribution
     #[arg(long, value_name = "ID", conflicts_with = "version")]
     excludes: Option<String>,
     /// Add these contributions to the version, each in place of its slot's other one
