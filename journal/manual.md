@@ -27,3 +27,9 @@ Running the pages corrected the text in one place that the old manual had wrong:
 The first page and seven of the guides were also run once with the real distilgpt2 and the real `evaluate.py`, and passed.
 
 The commands that need root, other machines, an image build or a vLLM server are marked `untested`.
+
+## The command reference
+
+The written flag tables repeated the help, and had drifted from it: `fleet finalize` was missing, and so were most commands' flags. A unit test of `crates/cli` now renders `docs/reference/commands.md` from clap's definitions, and fails
+if the file differs. Parsing the output of `--help` would depend on its two layouts, and would repeat the global options for each of the 40 commands. The test also requires a description of every argument, which about forty lacked.
+`cli.md` keeps what no single flag explains: exit statuses, failover, roles and what `pull` does to a directory.
