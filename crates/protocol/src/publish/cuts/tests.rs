@@ -337,3 +337,19 @@ fn a_ready_write_of_a_cut_waits_for_no_other_payload() {
     let deferred = follower.list_deferred(START, true);
     assert_eq!(deferred, Some(vec![]), "push 1 waits for the transfer of push 2");
 }
+
+/// An expected failure of promise 25. The README's known issues describe it.
+#[test]
+#[should_panic(expected = "waits for more than one pause")]
+fn a_ready_write_waits_for_one_pause_while_other_members_lack_its_payload() {
+    let (mut proposer, mut follower) = (Proposer::default(), Follower::default());
+    follower.finish_job_with_local_time(START, CUT_TIMEOUTS.end);
+    follower.set_pushes(START, &[1], &[]);
+    let reports = [(13, create_report(&[1], &[])), (3, create_report(&[], &[1]))];
+    let deadline = START + MAX_PACING_INTERVAL + CUT_ROUND_TRIP;
+    for now in [START, deadline] {
+        follower.send_report(now);
+        follower.handle_cut(now, &"a".into(), &proposer.run_round(now, &reports));
+    }
+    assert!(follower.list_deferred(deadline, false).is_some(), "it waits for more than one pause");
+}
