@@ -115,11 +115,17 @@ pub(super) fn select_value(input: SlotInput) -> SlotDecision {
     let min_order =
         if is_winner_unavailable(values) { SlotOrder::default() } else { emptied_order };
     let values = &values[..values.partition_point(|value| value.order >= min_order)];
-    // Only the winner empties the slot by its retraction. A superseded one is skipped.
+    let is_blocked = |value: &SlotValue| value.is_pending_rollback && is_rollback_blocked;
+    // Only the winner empties the slot by its retraction, and a superseded one is skipped. A blocked
+    // rollback that leaves the slot empty supersedes nothing, since no payload will follow.
+    let winner_index = match values.first().and_then(|winner| winner.state) {
+        None | Some(Retracted) => values.iter().position(|value| !is_blocked(value)),
+        Some(_) => Some(0),
+    };
     let index = values.iter().enumerate().position(|(index, value)| match value.state {
-        _ if value.is_pending_rollback && is_rollback_blocked => false,
+        _ if is_blocked(value) => false,
         None | Some(Held) => true,
-        Some(Retracted) => index == 0,
+        Some(Retracted) => Some(index) == winner_index,
         Some(Pending | RefusedByDisk | Unavailable) => false,
     });
     let is_included = index.is_some_and(|index| values[index].state == Some(Held));

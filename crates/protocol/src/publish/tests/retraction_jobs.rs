@@ -119,6 +119,21 @@ fn the_job_of_a_retraction_splits_no_rollback() {
 }
 
 #[test]
+fn a_retraction_returns_no_replaced_contribution_to_a_slot_that_a_waiting_rollback_empties() {
+    let mut node = Node::with_slots();
+    node.hold_payload(3);
+    node.write_slots(&[("a", 3)]);
+    assert_eq!(node.publish_version(), Some(vec![2, 3]));
+    node.write_slots(&[("b", 4)]);
+    node.roll_back(&[4]);
+    assert_eq!(node.publish_version(), None);
+    node.retract_payload(3);
+    assert_eq!(node.publish_version(), Some(vec![2]));
+    node.hold_payload(4);
+    assert_eq!(node.publish_version(), Some(vec![4]));
+}
+
+#[test]
 fn a_job_follows_that_of_a_retraction_even_if_the_deferred_pushes_are_retracted() {
     let mut node = Node::new(&[1, 2]);
     (3..=4).for_each(|number| node.push_payload(number));
