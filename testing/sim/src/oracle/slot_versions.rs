@@ -160,15 +160,25 @@ impl<'a> JobCheck<'a> {
         values
     }
 
+    /// Returns whether the retraction of `value` empties the slot. It is the winner, or was until a
+    /// write that leaves the slot empty too.
+    fn is_emptied_by_retraction(&self, slot: &SlotKey, value: &SlotValue) -> bool {
+        let is_empty = |it: &SlotValue| it.selected_id.is_none_or(|id| self.is_retracted(id));
+        let precedes_empty_head = || match &self.values[slot][..] {
+            [.., previous, head] => previous.order == value.order && is_empty(head),
+            _ => false,
+        };
+        is_empty(value) && (self.is_winner(value) || precedes_empty_head())
+    }
+
     /// Returns whether the slot must show a later value than `value`. Only a rollback may wait.
     fn is_superseded(&self, slot: &SlotKey, value: &SlotValue) -> bool {
         let mut later = self.values[slot].iter().filter(|later| later.order > value.order);
         later.any(|later| {
             later.write.is_some_and(|write| !write.is_rollback())
                 && !self.is_kept(slot, later)
-                && later.selected_id.is_none_or(|id| {
-                    self.is_held(id) || self.is_winner(later) && self.is_retracted(id)
-                })
+                && (later.selected_id.is_none_or(|id| self.is_held(id))
+                    || self.is_emptied_by_retraction(slot, later))
         })
     }
 
@@ -185,9 +195,17 @@ impl<'a> JobCheck<'a> {
     /// Returns whether a partial job may keep the contribution through a slot that it leaves unchanged.
     fn may_be_in_deferred_slot(&self, id: Hash) -> bool {
         let slots = self.slots.list_slots(&id);
+        let has_left = |slot: &SlotKey| {
+            self.histories.get(slot).is_some_and(|history| {
+                history.served_ids.contains(&id)
+                    && self.list_permitted_values(slot).iter().all(|it| it.selected_id != Some(id))
+            })
+        };
+        let may_keep = |slot: &SlotKey| !self.values.contains_key(slot) && !has_left(slot);
         self.job.is_partial
             && self.previous_ids.contains(&id)
-            && (slots.is_empty() || slots.iter().any(|slot| !self.values.contains_key(slot)))
+            && (slots.iter().any(|it| may_keep(it))
+                || slots.iter().all(|it| !self.values.contains_key(it)))
     }
 
     /// Returns the slots that can show each contribution, unless a plain push selects it.
@@ -545,14 +563,10 @@ impl<'a> JobCheck<'a> {
     }
 
     /// Returns the slot's last selection that the job has, unless the head has emptied the slot or its
-    /// contribution is retracted. A partial job applies no rollback, so that has done neither.
-    /// `infer_values` checks whether the slot may return to the selection.
+    /// contribution is retracted. `infer_values` checks whether the slot may return to it.
     fn find_shown_selection(&self, slot: &SlotKey) -> Option<Hash> {
         let values = self.slots.list_values(slot);
-        let head = values.last()?;
-        if head.write.is_none_or(|it| !it.is_rollback() || self.may_have_published_batch(it)) {
-            head.selected_id.filter(|id| !self.is_retracted(*id))?;
-        }
+        values.last()?.selected_id.filter(|id| !self.is_retracted(*id))?;
         values.iter().rfind(|value| self.is_in_job(value))?.selected_id
     }
 

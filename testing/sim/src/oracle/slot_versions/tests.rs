@@ -150,7 +150,7 @@ fn the_job_of_a_retraction_must_not_advance_another_slot() {
 
 /// Team 0's slot had payload 1 and serves payload 2. An unpublished rollback empties it and team 1's slot.
 #[test]
-fn the_job_of_a_retraction_may_return_a_slot_to_a_predecessor_while_a_rollback_waits() {
+fn no_job_may_return_a_predecessor_to_a_slot_that_a_retraction_and_a_waiting_rollback_empty() {
     let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
     let mut world = World::new(scenario, None);
     world.start_joined_fleet().unwrap();
@@ -174,8 +174,14 @@ fn the_job_of_a_retraction_may_return_a_slot_to_a_predecessor_while_a_rollback_w
         requester,
         conflict_id: None,
     });
-    let job = MergeJob { is_deferring: true, ..world.create_partial_job(pool_id, &[1, 3]) };
-    assert_eq!(world.check_slots(0, &job).err(), None);
+    for is_partial in [true, false] {
+        for (numbers, expected) in [(&[3][..], None), (&[1, 3], Some(Check::SlotOrder))] {
+            let job = world.create_partial_job(pool_id, numbers);
+            let job = MergeJob { is_partial, is_deferring: is_partial, ..job };
+            let check = world.check_slots(0, &job).err().map(|(check, _)| check);
+            assert_eq!(check, expected, "{numbers:?}, is_partial: {is_partial}");
+        }
+    }
 }
 
 /// Team 0's slot had payload 1, serves payload 2, and has payload 3 ready.
@@ -194,4 +200,29 @@ fn a_cut_may_add_an_earlier_contribution_of_a_deferred_slot_only_through_another
         assert_eq!(world.check_slots(0, &job).is_ok(), is_valid);
         world.scenario.sharing = None;
     }
+}
+
+/// Team 0's slot had payload 1, serves payload 2, and has payload 3 ready. Team 1's slot serves payload 1,
+/// and has payload 4 ready.
+#[test]
+fn a_cut_may_remove_an_earlier_contribution_of_a_deferred_slot_only_for_its_successor() {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
+    let (mut world, long_merge_time) = (World::new(scenario, None), Duration::from_secs(60));
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    for (team, number) in [(0, 1), (0, 2), (1, 1)] {
+        world.push_to_team_slot(pool_id, team, number);
+    }
+    world.scenario.merge_time = long_merge_time;
+    for (team, number) in [(0, 3), (1, 4)] {
+        world.push_to_team_slot(pool_id, team, number);
+    }
+    world.scenario.sharing = Some(Sharing::generate_from_seed(0, long_merge_time));
+    let subsets =
+        (0..16).map(|mask| Vec::from_iter((1..=4).filter(|it| mask >> (it - 1) & 1 == 1)));
+    let is_valid = |numbers: &Vec<u8>| {
+        let job = world.create_partial_job(pool_id, numbers);
+        world.check_slots(0, &job).is_ok()
+    };
+    assert_eq!(Vec::from_iter(subsets.filter(is_valid)), [[1, 2], [1, 3], [2, 4], [3, 4]]);
 }
