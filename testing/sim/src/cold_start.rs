@@ -185,9 +185,18 @@ impl World {
         });
         // A node that never caught up is on no disk, but its peers remember it until they restart.
         let fleet_hosts = self.hosts.iter().filter(|it| find_node_id(&it.address).is_some());
-        let started_ids = fleet_hosts.flat_map(|host| &host.started_ids).chain(&running_ids);
-        let known_ids = remaining.map(|it| it.identity.node_id).chain(started_ids.copied());
+        let unlisted_ids = fleet_hosts.flat_map(|host| {
+            host.started_ids.iter().filter(|id| self.is_unlisted(id, &host.address))
+        });
+        let known_ids = remaining.map(|it| it.identity.node_id);
+        let known_ids = known_ids.chain(unlisted_ids.chain(&running_ids).copied());
         2 * running_ids.len() <= BTreeSet::from_iter(known_ids).len()
+    }
+
+    /// Returns whether no disk lists `node_id` at `address`, even as superseded.
+    fn is_unlisted(&self, node_id: &Hash, address: &str) -> bool {
+        let mut entries = self.hosts.iter().flat_map(|host| host.disk.members.iter());
+        !entries.any(|it| it.identity.node_id == *node_id && *it.identity.address == *address)
     }
 
     /// Returns whether only the operator can end the cold start of the fleet of `node`.
@@ -328,6 +337,19 @@ mod tests {
         assert_eq!(world.get_process(0).unwrap().core.check_readiness(), expected);
         world.declare_start_of_shrunken_fleet();
         assert!(world.wait_for_catch_ups(0).unwrap().is_some());
+    }
+
+    #[test]
+    fn the_operator_counts_no_superseded_member_that_has_run_before_a_clone() {
+        let mut world = World::new(Scenario::create_scale_test(0, 5), None);
+        world.store_members(5);
+        let identity = Identity { node_id: Hash([9; 32]), ..world.hosts[0].get_identity() };
+        let superseded = Arc::new(Member { is_superseded: true, ..Member::new(identity, 1) });
+        let members = world.hosts[0].disk.members.clone();
+        world.hosts[1].disk.members = [&members[..], &[superseded]].concat().into();
+        world.hosts[0].started_ids = vec![Hash([9; 32]), world.hosts[0].disk.node_id];
+        world.hosts[3..].iter_mut().for_each(|host| host.is_destroyed = true);
+        assert!(!world.lacks_running_majority(0, &members));
     }
 
     #[test]
