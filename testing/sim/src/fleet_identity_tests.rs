@@ -276,6 +276,16 @@ fn a_wiped_and_cut_off_region_founds_a_finalized_fleet_during_the_upgrade_of_the
 }
 
 #[test]
+fn the_oracle_reports_a_new_fleet_that_admits_the_unfinalized_one_without_the_operator() {
+    let mut world = World::start_upgraded_fleet(true);
+    world.found_fleet_with_wiped_nodes(SECOND_NODES);
+    let facts = vec![FleetFact::Identified { fleet_id: world.get_core(0).get_fleet_id().unwrap() }];
+    world.send_request(5, WriteRequest::AddFleetFacts(facts), 0);
+    let violation = world.run_for(TIMEOUT).unwrap_err();
+    assert!(violation.message.ends_with("without a union"), "{violation}");
+}
+
+#[test]
 fn the_sole_survivor_of_an_unfinalized_fleet_is_united_with_a_later_fleet() {
     let mut world = World::start_upgraded_fleet(true);
     world.found_fleet_with_wiped_nodes(1..NODE_COUNT);

@@ -26,6 +26,10 @@ pub(crate) struct Upgrade {
     is_in_progress: bool,
     /// The ids of the fleets that new nodes have founded without knowing of the upgrade.
     new_fleet_ids: BTreeSet<Hash>,
+    /// The records that the previous release has stored before those fleets existed.
+    first_fleet_record_ids: BTreeSet<Hash>,
+    /// Only the operator's union may give those records to a new fleet.
+    pub has_requested_union: bool,
     has_stored_record: bool,
 }
 
@@ -166,6 +170,7 @@ impl World {
         if !self.upgrade.is_in_progress {
             return;
         }
+        self.check_separation_of_new_fleets(node, records);
         let is_first_write = !std::mem::replace(&mut self.upgrade.has_stored_record, true);
         let Some(record) = records.iter().find(|record| {
             postcard::from_bytes::<(u64, u32)>(record.as_bytes()).is_ok_and(|(_, kind)| {
@@ -181,6 +186,20 @@ impl World {
             self.upgrade.new_fleet_ids.extend(fleet_ids);
         } else if !self.is_in_new_fleet(node, &fleet_ids) {
             let message = format!("node{node} stores {record:?} before the finalization");
+            self.report_violation(Check::PreviousRelease, message);
+        }
+    }
+
+    /// A new fleet may store new record kinds, so it must not link to the fleet that is being upgraded.
+    fn check_separation_of_new_fleets(&mut self, node: usize, records: &[Record]) {
+        let mut record_ids = records.iter().map(Record::get_id);
+        if self.upgrade.new_fleet_ids.is_empty() && self.upgrade.previous_nodes.contains(&node) {
+            self.upgrade.first_fleet_record_ids.extend(record_ids);
+        } else if !self.upgrade.has_requested_union
+            && self.is_in_new_fleet(node, &[])
+            && let Some(id) = record_ids.find(|id| self.upgrade.first_fleet_record_ids.contains(id))
+        {
+            let message = format!("node{node} stores {id:?} of the first fleet without a union");
             self.report_violation(Check::PreviousRelease, message);
         }
     }

@@ -146,6 +146,7 @@ impl World {
             });
             if let Some(fleet_id) = united_id {
                 self.observe_disturbance();
+                self.upgrade.has_requested_union = true;
                 let facts = vec![FleetFact::Identified { fleet_id }];
                 self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
             } else if needs_finalization {
