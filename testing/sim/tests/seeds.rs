@@ -373,7 +373,9 @@ fn the_seeds_of_fixed_bugs_keep_every_promise() {
         (811_000_163, true),
         (811_000_904, true),
         (811_001_280, true),
+        (821_000_206, true),
         (821_000_409, true),
+        (831_000_515, true),
         (908_272_443, false),
         (908_277_212, false),
         (908_278_943, false),
@@ -408,6 +410,25 @@ fn a_stopped_fleet_with_new_nodes_of_the_previous_release_starts_by_itself() {
     let mut scenario = Scenario { has_annotations: false, ..generate_scenario(840_090, false) };
     scenario.faults.retain(|fault| *fault != Fault::Termination);
     run_scenario(scenario, None).unwrap();
+}
+
+#[test]
+fn a_miscomputing_node_publishes_while_an_owner_has_lost_power() {
+    run_scenario(Scenario::generate_from_seed(1065).with_ephemeral_nodes(), None).unwrap();
+}
+
+/// These have shown their bugs with the ephemeral nodes that the seed selects.
+#[test]
+fn the_failing_seeds_of_961fa7e8_keep_every_promise() {
+    let seeds = [941_000_158, 941_000_585, 941_000_776, 941_001_543, 941_001_734];
+    let sharing_seeds = [942_000_102, 942_000_613, 942_001_662];
+    seeds.into_par_iter().chain(sharing_seeds).for_each(|seed| {
+        let mut scenario = Scenario::generate_from_seed(seed);
+        if sharing_seeds.contains(&seed) {
+            scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
+        }
+        run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
 }
 
 #[test]
