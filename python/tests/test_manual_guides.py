@@ -187,7 +187,7 @@ def test_follow_a_model(page):
     def wait_for_reloads(digests):
         path = page.directory / "reloads.txt"
         wait_until(path.exists, bool)
-        wait_until(lambda: path.read_text().split(), lambda lines: set(lines) == set(digests))
+        wait_until(lambda: path.read_text().split(), lambda lines: lines == digests)
 
     page.run_through("Patch a loaded torch model")
     variables, first_digest = page.python_variables, get_production_digest()
@@ -204,7 +204,9 @@ def test_follow_a_model(page):
     served_weights = load_weights(page, "served")
     loaded_weights = {name: variables["model"].state_dict()[name] for name in served_weights}
     torch.testing.assert_close(loaded_weights, served_weights, rtol=0, atol=0)
-    assert_average(page, "serving --version production", "served")
+    pull_model(page, "serving --version production", "expected.safetensors")
+    served_bytes = (page.directory / "served/model.safetensors").read_bytes()
+    assert served_bytes == (page.directory / "expected.safetensors").read_bytes()
 
 
 def test_train_from_a_merge(page):
