@@ -494,6 +494,17 @@ impl<'a> JobCheck<'a> {
                 self.values.insert(slot, values);
             }
         }
+        // An addition that no other slot explains is of one that the last version has left open.
+        for id in changed_ids.iter().filter(|id| !self.previous_ids.contains(id)) {
+            if slots.get_plain_weight(*id).is_none() && self.list_candidate_slots(*id).is_empty() {
+                for slot in slots.iter_heads().map(|head| &head.content.slot) {
+                    let values = self.list_permitted_values(slot);
+                    if values.iter().any(|value| value.selected_id == Some(*id)) {
+                        self.values.insert(slot, values);
+                    }
+                }
+            }
+        }
         let mut histories = self.histories.clone();
         let find_deactivation_batch = |entry: &&Contribution| {
             let id = entry.contribution_id;

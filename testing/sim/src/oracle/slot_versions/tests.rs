@@ -184,6 +184,37 @@ fn no_job_may_return_a_predecessor_to_a_slot_that_a_retraction_and_a_waiting_rol
     }
 }
 
+/// Team 0's slot had payload 1, and serves payload 2. Team 1 pushes payload 1, and a rollback undoes that.
+#[test]
+fn a_cut_may_add_a_contribution_to_an_empty_slot_that_a_waiting_rollback_empties() {
+    let scenario = Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
+    let (mut world, long_merge_time) = (World::new(scenario, None), Duration::from_secs(60));
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    (1..=2).for_each(|number| world.push_to_team_slot(pool_id, 0, number));
+    let slots = world.get_process(0).unwrap().get_latest(&pool_id).unwrap().slots.clone();
+    world.scenario.merge_time = long_merge_time;
+    world.push_to_team_slot(pool_id, 1, 1);
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let (set, contributions, request_id) = (&pool.contributions, create_set(&[2]), Hash([9; 32]));
+    let writes =
+        set.plan_rollback(&contributions, &set.assign_slots(&contributions, &slots).unwrap());
+    let heads = set.list_rollback_heads(&writes).into_iter().collect();
+    world.run_write(WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id });
+
+    // A version from before the payload's arrival may have had the rollback, or neither write.
+    let observation = &mut world.get_process(0).unwrap().observation;
+    let mut heads = observation.ledger.get_slots(&pool_id).unwrap().iter_heads();
+    let head = heads.find(|head| head.is_rollback()).unwrap();
+    let history = super::SlotHistory { max_order: head.get_order(), ..Default::default() };
+    let slot = head.content.slot.clone();
+    drop(heads);
+    observation.published_slots.get_mut(&pool_id).unwrap().insert(slot, history);
+    let job = world.create_partial_job(pool_id, &[1, 2]);
+    world.scenario.sharing = Some(Sharing::generate_from_seed(0, long_merge_time));
+    assert_eq!(world.check_slots(0, &job).err(), None);
+}
+
 /// Team 0's slot had payload 1, serves payload 2, and has payload 3 ready.
 #[test]
 fn a_cut_may_add_an_earlier_contribution_of_a_deferred_slot_only_through_another_slot() {
