@@ -16,6 +16,12 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `1ab791be`, attribution | Directed simulations had no attributed write, although real ones are. That hid a loss in a slow handover, which has since been fixed | They are attributed. The expected failure at the onset of an overload tries 16 seeds |
 | `8e8760e1`, `history_cost` | Any memory for the first replacements, which became a warm-up | They have the old bound, and later ones the new |
 | `5b05fc4c`, models in memory | Every delta of the new system tests changes every chunk, so none checked a version with reused chunks against the offline merge | `versions_that_change_only_a_small_tensor_equal_the_offline_merge` |
+| `6fcd2122`, a predecessor in a retraction's job | A replaced contribution that returns to a slot which is empty both before and after a waiting rollback, against rule 1 of the slots. The product did that | The exception is reverted, the rule covers every job, and [the product is fixed](bugs/failing-seeds-of-961fa7e8.md) |
+| `dd9f16b6` and `05a7b81f`, slots that a cut defers | The deferrals are valid, but each leaves a slot unchecked, and such a slot explained any contribution that it had ever had. A cut with both deltas of another slot passed. That gap is older than these commits | A slot that has left a contribution does not explain it. A test lists all 16 sets of two slots, of which 5 passed and now the 4 valid ones do |
+| `791afd2e`, `PreviousRelease` | The exception for a fleet that empty nodes have founded covered any node with that fleet's id, so also an unfinalized node that admits it without a union | The new fleet must not store the first one's records before the operator's union: `the_oracle_reports_a_new_fleet_that_admits_the_unfinalized_one_without_the_operator`. Still, no node goes back once such a fleet exists |
+| `03d29333`, the operator | A node that waits for a superseded member, since every id that had run on a host counted | Only an id that no disk lists at that address is added |
+| `e2659070`, three failing seeds | Their tests were deleted with their bugs, so the seeds no longer ran | They are regressions, with the other seeds of `961fa7e8` |
+| `584e2192`, the guide's follower | Reloads in any order and number, and a model that is only close to the channel's | The exact list of reloads, and equal bytes |
 
 ## Weaker, and still so
 
@@ -23,7 +29,10 @@ A check may be replaced only by one as strict, and a promise may not become weak
 |---|---|
 | `2ebeedd9`, seed 510003675 | It left the regressions. Its first bug keeps a test of its own, and the new one is a known issue. `b61ed24e` put it back after a schedule had passed. That issue is [fixed](bugs/failing-seeds-of-961fa7e8.md), and the seed is a regression again |
 | `73aef984` | The limit of 10 s at the onset of an overload, which `ea1216ba` had added, became an expected failure and a known issue |
-| `791afd2e`, `PreviousRelease` | The exception for a fleet that empty nodes have founded is needed. But it covers any node that stores that fleet's id, so it misses an unfinalized node that admits the new fleet without a union. Only the tests of the admission catch that. No node goes back once such a fleet exists |
+| `90e1a3bb` and `65ea3085`, cuts | No write waits for another payload now. But it waits for its own payload to reach the other members: up to 3 s for an eighth of them, and else up to 30 s instead of 8. Promise 25 is unchanged and allows 1.5 s, and `NoStarvation` allows 5 s and several merges. The known issue had been deleted. It is listed again, with the expected failure `a_ready_write_waits_for_one_pause_while_other_members_lack_its_payload` |
+| `f2d3fbd0`, repeated reads | A withdrawal for an unstored retraction that ends within 60 s, although the runner does not know that an fsync was slow. Promise 12 permits it for a slow disk, and no repeated read is easier to pass later. The simulation's `Availability` requires a late or refused record, so only a delay in the node's own driver goes unseen |
+| `c4f3560e` and `f3beb595`, fewer tests at once | The cases, limits and seeds are the same, and a failed step still fails the script. But the cases no longer stall each other, which had probably shown [an open bug](bugs/blocked-log-stalls-writes.md). That has its own script now |
+| `584e2192`, the manual's fleets | The guides run on 3 nodes, and the manual starts 5. There an entry node may lack a write that it has acknowledged, so a next command without `--wait` may miss it. No promise excludes that |
 
 ## As strict
 
@@ -50,6 +59,15 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `a37ad1f6` | A random seed has at most 64 stripes, so its delay is unchanged. Larger models only get slower |
 | `02c09bf9` | Only the set-up changed: the nodes now start with the other key, and the same exit is required |
 | `3153503a` | Without ephemeral nodes every rule is unchanged. Such a node is no replica, no stale contact that excuses a missed write, and no part of a quorum |
+| `822b17f4`, promise 46 | The patch goes only to a reader that has hashed every chunk of the gone version with the node's nonce, so it gives nobody new bytes. The test still requires that others get none, also with the public hashes as a proof |
+| `3773414e`, `362aa7f6`, `d076d1f0`, `41368471` | Each requires a refusal where a push was accepted, or turns an expected failure into a test. The changed set-up is one that the product now refuses |
+| `e2659070`, purged links | The reference says that no node sends one. Only the link's own repair is excused, and its deletion is now required |
+| `1f819d68` | It requires a heal where the tests had accepted two fleets |
+| `2a204593` | It checks a slot that the rule before `dd9f16b6` also checked, by the rules of every job |
+| `b4758034`, `4403ad25`, `96cc81b9`, `dbc51aff` | The old cases keep their limits, or have lower ones. One test only moved |
+| `a3da1ac0` | A measurement, which subtracted two times in the wrong order |
+| `d93bba57` | The time is still beyond the timeline's last key |
+| The moves of the manual | Only links and docstrings changed in the promises and the scripts |
 | Promises 23 and 35 | The design requires both changes, and 35 gains a rule |
 | The exclusion in `NoStarvation` | It dates from `68ad6e05`, and is unchanged. It takes out only the duration of a job that a retraction has invalidated, which promise 32 forbids to publish |
 

@@ -53,11 +53,17 @@ A node that stops between its adoption and its catch-up still has its earlier li
 
 Tests: `sides_without_a_common_record_heal_after_each_has_gained_a_majority_of_new_nodes`, which was an expected failure, and `a_node_forgets_its_members_when_it_adopts_a_fleet_without_an_id`.
 
+## 942001662 with `--sharing`: a replaced contribution returned (product)
+
+`SlotOrder`. A slot's served contribution was retracted while a rollback that empties the slot waited, and the slot showed its predecessor. It has that one neither before nor after the rollback.
+The first guess was an error of the oracle, since it allowed the same in a job with all writes. Such a rollback now supersedes no retraction, and the oracle reports the predecessor in every job.
+
+Test: `a_retraction_returns_no_replaced_contribution_to_a_slot_that_a_waiting_rollback_empties`.
+
 ## Errors of the simulation
 
 | Seed | Error | Test |
 |---|---|---|
 | 831000515 with `--sharing` | `NoLeak` expected the repair of a link that one pool had retracted and another had purged. Nodes withhold both kinds. The final checks now treat both alike, and so also require the deletion of a purged link | `a_purged_link_of_a_lost_payload_is_not_repaired` |
-| 942001662 with `--sharing` | `SlotOrder` took a slot for emptied by a rollback that still waited, and refused its return to a predecessor in a retraction's job. A job with all writes could already do that | `the_job_of_a_retraction_may_return_a_slot_to_a_predecessor_while_a_rollback_waits` |
 | 941001734 | The operator declared no start, since it counted only the members on the disks. The nodes also knew one that a clone had overwritten before any disk listed it | `the_operator_counts_a_new_node_that_a_clone_has_overwritten_before_any_disk_listed_it` |
 | 943501908 with `--sharing`, on `de75584b` | `InactiveExcluded`. A slot was empty, and a waiting rollback empties it too, so the last version may have had that. A cut then added the slot's earlier push, which the oracle sought only in other slots. It now checks such a slot by the rules of every job | `a_cut_may_add_a_contribution_to_an_empty_slot_that_a_waiting_rollback_empties` |
