@@ -67,3 +67,4 @@ Test: `a_retraction_returns_no_replaced_contribution_to_a_slot_that_a_waiting_ro
 | 831000515 with `--sharing` | `NoLeak` expected the repair of a link that one pool had retracted and another had purged. Nodes withhold both kinds. The final checks now treat both alike, and so also require the deletion of a purged link | `a_purged_link_of_a_lost_payload_is_not_repaired` |
 | 941001734 | The operator declared no start, since it counted only the members on the disks. The nodes also knew one that a clone had overwritten before any disk listed it | `the_operator_counts_a_new_node_that_a_clone_has_overwritten_before_any_disk_listed_it` |
 | 943501908 with `--sharing`, on `de75584b` | `InactiveExcluded`. A slot was empty, and a waiting rollback empties it too, so the last version may have had that. A cut then added the slot's earlier push, which the oracle sought only in other slots. It now checks such a slot by the rules of every job | `a_cut_may_add_a_contribution_to_an_empty_slot_that_a_waiting_rollback_empties` |
+| 943002333, on `de75584b` | `SafeEviction` lets a node evict for a slot's earlier push while a rollback waits for a live payload. It took that payload for present, since its files were intact. But a read of its link had failed, and the node was repairing it | `an_intact_payload_must_be_fetched_only_during_the_repair_after_a_failed_read` |

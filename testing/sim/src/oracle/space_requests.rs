@@ -42,6 +42,15 @@ impl World {
                 && host.process.as_deref().is_some_and(has_found_damage)
     }
 
+    /// Like [`Self::lacks_payload`], but also while the node repairs an intact copy whose read has failed.
+    pub(super) fn must_fetch_payload(&self, node: usize, hash: Hash) -> bool {
+        let is_repairing = |it: &Process| {
+            it.observation.unreadable_blobs.contains(&hash) && it.get_file(hash).is_none()
+        };
+        self.lacks_payload(node, hash)
+            || self.hosts[node].process.as_deref().is_some_and(is_repairing)
+    }
+
     /// Returns whether the node publishes the payload, or may do so instead of a missing successor.
     fn is_predecessor(&self, node: usize, process: &Process, hash: Hash) -> bool {
         let ledger = &process.observation.ledger;
@@ -51,7 +60,7 @@ impl World {
             let served = process.get_latest(&tag.pool_id).map_or(&[][..], |it| &it.contributions);
             served.iter().any(|entry| entry.payload_hash == hash)
                 || (self.iter_successors(ledger, tag))
-                    .any(|successor| self.lacks_payload(node, successor.payload_hash))
+                    .any(|successor| self.must_fetch_payload(node, successor.payload_hash))
                 || self.precedes_waiting_rollback(node, ledger, tag)
         })
     }
@@ -64,7 +73,7 @@ impl World {
         let mut heads = replacements.iter().filter_map(|write| slots.get_head(&write.content.slot));
         heads.any(|head| head.is_rollback())
             && ledger.iter_saved(tag.pool_id).any(|(other, _, status)| {
-                status == Status::Live && self.lacks_payload(node, other.payload_hash)
+                status == Status::Live && self.must_fetch_payload(node, other.payload_hash)
             })
     }
 

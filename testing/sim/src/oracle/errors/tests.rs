@@ -80,3 +80,14 @@ fn a_damaged_payload_is_lacking_only_once_its_node_has_found_the_damage() {
     }
     assert!(world.lacks_payload(0, hash) && !world.lacks_payload(1, hash));
 }
+
+#[test]
+fn an_intact_payload_must_be_fetched_only_during_the_repair_after_a_failed_read() {
+    let (mut world, hash) = create_fleet();
+    assert!(!world.must_fetch_payload(0, hash));
+    let file = world.get_process(0).unwrap().get_file(hash).unwrap();
+    world.deliver_event(0, mergemesh_protocol::Event::FileUnreadable(file));
+    assert!(world.must_fetch_payload(0, hash) && !world.lacks_payload(0, hash));
+    world.run_for(Duration::from_secs(5)).unwrap();
+    assert!(!world.must_fetch_payload(0, hash));
+}
