@@ -26,6 +26,9 @@ pub(super) type Deletions = BTreeMap<(Hash, u32), Deletion>;
 pub(super) struct Deletion {
     time: Duration,
     observed: BTreeSet<Subject>,
+    entry_nodes: BTreeSet<usize>,
+    /// The id prefixes that the records of all attempts list.
+    listed_prefixes: BTreeSet<[u8; 8]>,
     /// The pins of each entry node. An unpin that spares a pin changes its subject.
     observed_pins: Vec<PinLedger>,
     /// The writes that a purge has observed.
@@ -68,6 +71,12 @@ pub(super) struct RetainedBlobs {
 }
 
 impl Deletion {
+    /// Returns whether `ledger` lacks the list of one of several entry nodes, and so spares what only
+    /// that node has observed.
+    fn has_lost_attempt(&self, ledger: &Ledger, pool_id: Hash) -> bool {
+        self.entry_nodes.len() > 1 && !ledger.has_observed_prefixes(&pool_id, &self.listed_prefixes)
+    }
+
     /// A contribution that the purge saw as replaced is live in a `ledger` that lacks its replacement.
     fn has_purged(&self, ledger: &Ledger, subject: Subject) -> bool {
         self.purged.contains(&subject)
@@ -106,6 +115,8 @@ impl World {
         let new = Deletion {
             time: self.now,
             observed: BTreeSet::new(),
+            entry_nodes: BTreeSet::new(),
+            listed_prefixes: BTreeSet::new(),
             purged: BTreeSet::new(),
             purge_ledgers: Vec::new(),
             observed_pins: Vec::new(),
@@ -120,6 +131,8 @@ impl World {
         };
         let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new);
         deletion.observed.extend(Subject::list_content(ledger, pool_id));
+        deletion.entry_nodes.insert(node);
+        deletion.listed_prefixes.extend(&record.observed_prefixes);
         deletion.has_observing_record |= !record.observed_prefixes.is_empty();
         deletion.observed_pins.push(ledger.pins.clone());
         let count = ledger.count_content_records(&pool_id);
@@ -156,8 +169,9 @@ impl World {
     }
 
     pub(super) fn has_purged_all_records(&self, ledger: &Ledger, pool_id: Hash) -> bool {
-        let purged_count = self.get_purge(ledger, pool_id).and_then(|it| it.purged_record_count);
-        purged_count == Some(ledger.count_content_records(&pool_id))
+        let purge =
+            self.get_purge(ledger, pool_id).filter(|it| !it.has_lost_attempt(ledger, pool_id));
+        purge.and_then(|it| it.purged_record_count) == Some(ledger.count_content_records(&pool_id))
     }
 
     fn get_deletion(&self, ledger: &Ledger, pool_id: Hash) -> Option<&Deletion> {
@@ -289,7 +303,9 @@ impl World {
             }
             blobs.kept.extend(ledger.iter_spared_payloads(&pool_id));
             for tag in ledger.iter_replaced(pool_id) {
-                let purge = self.get_purge(ledger, pool_id);
+                let purge = self
+                    .get_purge(ledger, pool_id)
+                    .filter(|it| !it.has_lost_attempt(ledger, pool_id));
                 let purged_count = purge.and_then(|it| it.purged_record_counts.get(&tag));
                 let mut repeat_counts =
                     ledger.get_slots(&pool_id).into_iter().map(|it| it.get_repeat_counts());
@@ -324,6 +340,7 @@ impl World {
                     || !deletion.has_observing_record
                     || deletion.is_acknowledged
             });
+            let deletion = deletion.filter(|it| !it.has_lost_attempt(ledger, pool_id));
             let is_pool_observed = deletion.map(|it| it.content_record_count)
                 == Some(ledger.count_content_records(&pool_id));
             for subject in Subject::list_content(ledger, pool_id) {

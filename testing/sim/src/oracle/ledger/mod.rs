@@ -48,6 +48,8 @@ struct PoolEntry {
     lifecycle: Lifecycle,
     /// How many records of contributions, slots, pins, channels and files the pool has.
     content_record_count: usize,
+    /// The id prefixes that its deletions and purges list.
+    observed_prefixes: Arc<BTreeSet<[u8; 8]>>,
     elements: BTreeMap<Hash, Element>,
     slots: Arc<SlotLedger>,
     /// By the results of [`hash_name`].
@@ -148,6 +150,7 @@ impl Ledger {
                 self.get_lifecycle_mut(pool_id).is_purged = true
             }
             Some(Operation::SoftDeletePool(deletion)) => {
+                self.add_observed_prefixes(&deletion);
                 let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
                 lifecycle.deleted_revision =
                     lifecycle.deleted_revision.max(Some(deletion.revision));
@@ -156,6 +159,7 @@ impl Ledger {
                 lifecycle.observing_revision = lifecycle.observing_revision.max(revision);
             }
             Some(Operation::PurgeObserved(Purge { deletion, sequence })) => {
+                self.add_observed_prefixes(&deletion);
                 let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
                 lifecycle.deleted_revision =
                     lifecycle.deleted_revision.max(Some(deletion.revision));
@@ -329,6 +333,16 @@ impl Ledger {
 
     pub fn count_content_records(&self, pool_id: &Hash) -> usize {
         self.pools.get(pool_id).map_or(0, |pool| pool.content_record_count)
+    }
+
+    fn add_observed_prefixes(&mut self, deletion: &mergemesh_crdt::Deletion) {
+        let prefixes = &mut self.pools.entry(deletion.pool_id).or_default().observed_prefixes;
+        Arc::make_mut(prefixes).extend(&deletion.observed_prefixes);
+    }
+
+    /// Returns whether the pool's deletions and purges list each of `prefixes`.
+    pub fn has_observed_prefixes(&self, pool_id: &Hash, prefixes: &BTreeSet<[u8; 8]>) -> bool {
+        self.pools.get(pool_id).is_some_and(|pool| prefixes.is_subset(&pool.observed_prefixes))
     }
 
     /// Returns the definition also if the pool is deleted.
