@@ -12,6 +12,8 @@ from libtorrent_spread import create_metadata, create_session, lt, wait_until
 
 PORT = 6881
 PIECE_SIZE = 64 << 10
+# A seed with 2 links, or with one to every peer, was slower.
+SEED_LINK_COUNT = 4
 # A peer's send buffer must cover 200 ms at 30 MB/s.
 SETTINGS = {"send_buffer_watermark": 8_000_000, "send_buffer_low_watermark": 2_000_000}
 
@@ -34,7 +36,8 @@ def main() -> None:
     wait_until(lambda: handle.status(0).state == state and session.is_listening(), "starting")
     print("listening", flush=True)
 
-    for address in sys.stdin.readline().split():
+    addresses = sys.stdin.readline().split()
+    for address in addresses[:SEED_LINK_COUNT] if arguments.seed else addresses:
         handle.connect_peer((address, PORT))
     if not arguments.seed:
         wait_until(lambda: handle.status(0).num_peers >= arguments.peer_count - 1, "connecting")
