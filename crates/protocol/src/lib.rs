@@ -1,4 +1,4 @@
-//! Every decision that a node makes, as one deterministic state machine without I/O.
+//! How a node links, replicates, publishes and evicts, as one deterministic state machine without I/O.
 //!
 //! A driver (the node runtime, or the simulation) passes [`Event`]s and the time to [`Core`], and
 //! executes the [`Effect`]s that it returns. Messages may be lost, duplicated or reordered, effects
