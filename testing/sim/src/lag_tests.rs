@@ -158,6 +158,17 @@ fn the_nearest_region_advances_under_replacements_if_it_is_slow() {
     fleet.assert_nodes_advance();
 }
 
+/// The nearest region supplies the replica, and needs 20 s for the payload.
+#[test]
+fn a_remote_replica_that_turns_out_to_be_slow_is_hedged() {
+    let mut fleet = Fleet::start(9, 3);
+    fleet.world.network.limit_region_ingress(1, 3e6);
+    fleet.world.workload.acks.clear();
+    fleet.push_payload(60_000_000);
+    fleet.world.run_for(Duration::from_secs(12)).unwrap();
+    assert_eq!(fleet.world.workload.acks.len(), 1);
+}
+
 /// Every write needs a replica there, and a replica defers nothing.
 #[test]
 #[should_panic(expected = "nodes have missed")]

@@ -106,11 +106,27 @@ impl Write {
                 && context.now > replica.selected_at + 3 * duration + network_time + decoding_time
                 && self.phase == Phase::Preparing
         });
+        let is_late = is_stuck || is_outpaced || self.has_faster_alternative(view, replica);
         match replica.status {
             ReplicaStatus::Failed => false,
             ReplicaStatus::Committed => true,
-            _ => !is_silent && (self.has_finished_phase(replica) || !is_stuck && !is_outpaced),
+            _ => !is_silent && (self.has_finished_phase(replica) || !is_late),
         }
+    }
+
+    /// Returns whether a replica in another region has declared itself slow while it receives, and an
+    /// unused remote peer has not. A write usually has one remote replica, so no other outpaces it.
+    fn has_faster_alternative(&self, view: WriteView, replica: &Replica) -> bool {
+        let is_alternative = |(id, link): (&LinkId, &Link)| {
+            link.is_remote_region()
+                && link.can_peer_be_replica()
+                && !link.is_peer_slow()
+                && self.replicas.iter().all(|other| other.link != *id)
+        };
+        replica.is_remote_region
+            && matches!(replica.status, ReplicaStatus::Preparing { progress } if progress > 0)
+            && view.links.get_link(replica.link).is_some_and(Link::is_peer_slow)
+            && view.links.iter().any(is_alternative)
     }
 
     /// Keeps three distinct nodes in two regions on schedule. Returns whom to dial, if the linked
