@@ -4,8 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use mergemesh_sim::{
     Check, Defect, Fault, GroupReport, ProposerFault, Scenario, SharedFleetSettings, Sharing,
-    SharingReport, TrainingSettings, WriteGroup, measure_shared_fleet, measure_training,
-    run_scenario,
+    SharingReport, SlowResource, TrainingSettings, WriteGroup, measure_shared_fleet,
+    measure_training, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -158,4 +158,26 @@ fn a_dead_or_paused_proposer_costs_seconds() {
         assert!(report.fleet_times.iter().all(|time| *time < max_time), "{fault:?}: {report}");
         assert!(report.set_counts[0] <= WRITE_COUNT + 2, "{fault:?}: {report}");
     }
+}
+
+/// The last of 14 nodes is in a region of two, and the last of 16 in one of five. The load is its first.
+#[test]
+fn a_link_that_is_not_yet_known_to_be_slow_delays_no_other_node() {
+    [14, 16].into_par_iter().for_each(|nodes| {
+        let [normal, slow] = [None, Some(SlowResource::Link)].map(|slow_resource| {
+            let settings = TrainingSettings {
+                slow_resource,
+                nodes,
+                writes: 3,
+                model_factor: 1,
+                cost_factor: 1,
+                without_cuts: false,
+                proposer_fault: None,
+                seed: 0,
+            };
+            measure_training(&settings, None).unwrap().group
+        });
+        let max_time = normal.fleet_times.last().unwrap().mul_f64(1.5);
+        assert!(slow.fleet_times.last() < Some(&max_time), "{nodes} nodes: {normal}\n{slow}");
+    });
 }

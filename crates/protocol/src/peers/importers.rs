@@ -77,6 +77,11 @@ impl Peers {
         self.delegate_key.is_some_and(|key| key != self.get_own_key())
     }
 
+    /// Returns whether this node imports the stripes of a slow neighbor.
+    pub fn is_delegate(&self, now: Duration) -> bool {
+        self.iter_local_links(now).any(|link| link.peer_delegate_key == Some(self.get_own_key()))
+    }
+
     /// Selects a neighbor that is not slow for a slow node. Returns whether that has changed.
     pub fn update_delegate(&mut self, slowness: Option<Slowness>, now: Duration) -> bool {
         let is_lagging = slowness == Some(Slowness::Node);

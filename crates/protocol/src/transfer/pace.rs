@@ -8,8 +8,8 @@ use mergemesh_types::count_chunks;
 use super::{
     state::Transfer,
     tuning::{
-        LAGGING_SCORE, LATE_FACTOR, MAX_LAG_SCORE, MIN_COMPARED_CHUNK_COUNT, MIN_LATENESS,
-        MIN_REGION_LATENESS, SLOWNESS_DURATION,
+        FAR_BEHIND_FACTOR, LAGGING_SCORE, LATE_FACTOR, MAX_LAG_SCORE, MIN_COMPARED_CHUNK_COUNT,
+        MIN_LATENESS, MIN_REGION_LATENESS, SLOWNESS_DURATION,
     },
 };
 use crate::{
@@ -45,6 +45,21 @@ fn has_most_neighbors(
     matching.count() > (neighbors.count() / 2).max(1)
 }
 
+/// Returns whether most neighbors in this region have a multiple of this node's chunks. That shows long
+/// before they complete, which they may not do without this node's imports.
+fn is_far_behind(links: &Links, transfer: &Transfer) -> bool {
+    let all_chunks = transfer.get_all_chunks();
+    let min_count = (transfer.present.len() * FAR_BEHIND_FACTOR)
+        .max(all_chunks.len() / FAR_BEHIND_FACTOR)
+        .max(MIN_COMPARED_CHUNK_COUNT);
+    let neighbors =
+        links.iter().filter(|(_, link)| !link.is_remote_region() && link.is_peer_caught_up());
+    let holders = neighbors.clone().filter_map(|(id, _)| transfer.holders.get(id));
+    let ahead = holders.filter(|holder| holder.select_chunks(&all_chunks).len() >= min_count);
+    // One is enough in a region of two, unless it may be the entry node.
+    ahead.count() > (neighbors.count() / 2).max(transfer.route.source_region.is_none().into())
+}
+
 /// Returns whether most neighbors in this region, or most of those in others, have the whole payload.
 pub(super) fn is_widely_held(links: &Links, transfer: &Transfer) -> bool {
     [false, true]
@@ -68,6 +83,11 @@ impl Pace {
         let is_comparable = transfer.route.is_offered || transfer.is_deferred;
         if !is_comparable || transfer.has_all_chunks() {
             return;
+        }
+        let is_far_behind = transfer.route.is_offered && is_far_behind(links, transfer);
+        transfer.far_behind_time = is_far_behind.then(|| transfer.far_behind_time.unwrap_or(now));
+        if transfer.far_behind_time.is_some_and(|time| now > time + MIN_LATENESS) {
+            self.slowness_ends[0] = now + SLOWNESS_DURATION;
         }
         // The neighbors may in turn be waiting for this node's imports.
         let missing = transfer.get_all_chunks() - &transfer.present;

@@ -160,6 +160,17 @@ impl Route {
             .for_each(|stripe| stripe.distance = stripe.distance.min(max_distance));
     }
 
+    /// Makes this node import the stripes of a neighbor that has become slow since the offer.
+    pub fn add_delegated_stripes(&mut self, peers: &Peers, now: Duration) {
+        let Some(region) = self.source_region.as_ref().filter(|_| peers.is_delegate(now)) else {
+            return;
+        };
+        let distances = peers.iter_import_distances(hash_address(region), STRIPE_COUNT, now);
+        for (stripe, _) in self.stripes.iter_mut().zip(distances).filter(|it| it.1 == 0) {
+            stripe.distance = 0;
+        }
+    }
+
     /// `key` selects the importers, and must be the same on every node that fetches the blob.
     pub fn select_importers(peers: &Peers, key: u64, size: u64, now: Duration) -> Self {
         let mut route = Self::new(size);

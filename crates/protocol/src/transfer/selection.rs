@@ -147,6 +147,9 @@ impl<'a> Pass<'a> {
             }
             Phase::Creating => true,
             Phase::Receiving => {
+                if self.has_ticked {
+                    transfer.route.add_delegated_stripes(self.view.peers, self.context.now);
+                }
                 let is_useful = self.request_chunks(transfer);
                 if self.has_ticked && self.lookahead.is_starved(transfer) {
                     bypass_relays(self.context, self.view, transfer);

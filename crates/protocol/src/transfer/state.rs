@@ -58,6 +58,8 @@ pub(super) struct Transfer {
     pub is_compared: bool,
     /// Since when most neighbors in this region have been ahead, and since when most of those in others.
     pub neighbor_end_times: [Option<Duration>; 2],
+    /// Since when most neighbors in this region have had a multiple of its chunks.
+    pub far_behind_time: Option<Duration>,
     pub supply: Supply,
     /// The stored hashes of the forms that were given up as unobtainable.
     pub abandoned_hashes: Vec<Hash>,
@@ -175,6 +177,7 @@ impl Transfer {
             resumed_at: now,
             backlog_time: None,
             is_compared: false,
+            far_behind_time: None,
             neighbor_end_times: [None; 2],
             supply: Supply::new(now),
             suspension: Suspension::default(),

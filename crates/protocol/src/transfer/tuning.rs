@@ -181,6 +181,8 @@ pub const MAX_LAG_SCORE: u32 = 4;
 
 /// A node or a region is slow if a payload takes this many times as long as for most neighbors.
 pub const LATE_FACTOR: u32 = 3;
+/// A node is also slow if most neighbors have this many times its chunks, and at least this fraction of all.
+pub const FAR_BEHIND_FACTOR: u64 = 4;
 /// A shorter delay may be a lost packet or a busy disk.
 pub const MIN_LATENESS: Duration = Duration::from_millis(600);
 /// The source region is ahead of the others by up to a second.
