@@ -128,6 +128,7 @@ Each file is one design decision: the problem, the options that were tried with 
 - [Sharing a node among teams](fair-limits.md)
 - [Readiness of a node that lags](max-lag.md)
 - [A slot that is replaced faster than a link carries it](saturated-links.md)
+- [The first burst with a slow node](first-burst-with-a-slow-node.md)
 - [Slow paths between regions](slow-paths.md)
 - [Ending connections that make no progress](stalled-connections.md)
 - [Writes that stall for 20 s on an overloaded machine](stalls-under-load.md)

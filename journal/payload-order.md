@@ -75,6 +75,6 @@ end of the wait after 15 s without a chunk, which many connections on 500 KB/s r
 
 - **The pipeline.** A stripe crosses two long paths and about four local hops, each behind a queue. That is the 0.9 s of an isolated 60 MB push.
 - **Uploads are not ordered.** Several at one node share its link, and all of them end late. Only pausing the later ones' reads would change that.
-- **A slow node in a region of two** is not detected, since neither can tell whose link is slow.
+- **A slow node in a region of two** is [detected](first-burst-with-a-slow-node.md) only by large payloads from other regions.
 - **CPU.** In a profile, the bulk threads took about 0.045 s for each 15 MB, and tokio 0.035 s including uploads and the harness's polling. Copies are a quarter of the former, and the
   allocator under 2%. [The remaining options](bulk-transport.md#what-remains) are unchanged.

@@ -36,3 +36,22 @@ dropping them, hears its neighbors' announcements, and selects the payload of wh
 
 Two writes of a slot may name one payload, so the slot's backlog listed it twice. A saturated node selected the first entry and deferred the second, which was the same transfer.
 It never completed, so the node stayed saturated. Simulation seed 720000934 found it. The selected payload is now never among the deferred ones.
+
+## A slow region that is the only other one
+
+Every write needs a replica there, and a replica defers nothing. This is still open. These are single runs of the `should_panic` test in `lag_tests.rs`, whose link carries 15 payloads in 60 s.
+
+| Variant (none was kept) | Pushes missed after 60 s | Acknowledged by then |
+|---|---|---|
+| Unchanged | 55 to 59 | 3 |
+| A: a saturated replica defers the uploads of other regions like any payload of their slot, and reports them as queued | 38 | 4 |
+| B: no hedge for 10 s while all other regions are slow, and a replica leaves a slot's payloads to the importers | 48 to 54 | 6 |
+| A and B | 7 | 13 |
+| A and B, but the oldest write is never deferred | 32 | 12 |
+| A and B, rewritten on top of [other changes](first-burst-with-a-slow-node.md) | 59, and 5 to 11 from 80 s on | 1 |
+
+So there is a second cause: a queued replica counts as stuck, each write adds the region's other nodes as hedges, and each of them imports the whole payload once the offer has ended.
+
+A and B make the region advance, but the start is fragile, since the hedges begin before the region knows that it is slow. The skipped writes also wait until the load ends, and then compete: 3
+were acknowledged in the next 60 s, and the oracle's limit of 180 s for an answer failed. At the link's full rate they would need 6 minutes. The test can thus pass only if a skipped write
+is acknowledged in one region, which weakens a promise, or if the entry node refuses a team whose writes queue for their second region. The latter, with B, is the next thing to try.
