@@ -42,6 +42,8 @@ after 48 s. These are single runs of a debug build on a loaded machine. The heav
   an entry node's link equally, and chunks cross regions in order of arrival.
 - In 6 seeds, the worst time at the onset was 5.9 to 11.5 s with one region and 7.4 to 14.0 s with four, and 4 of the 12 runs exceeded 10 s. The acknowledgement alone took up to 8.5 s.
   So the single run of 7.3 s that set the limit was a favorable one, or a later change has raised all times.
+- With [earlier detection of slow nodes](first-burst-with-a-slow-node.md), the worst times of 3 seeds were 7.2 to 12.5 s with one region and 6.5 to 17.5 s with four. With one region, the acknowledgement takes at least 80% of each time over 5 s.
+  So the delay is in the upload or at the replicas, which were not timed apart. No fix was tried.
 - Slow links between all regions throttle nobody in the uploading region, since no node can tell them from one slow region.
 - With 16 nodes at 4 MiB/s, a backlog of 40 payloads drained at about a third of the link rate. The cause was not found.
 
