@@ -60,6 +60,11 @@ The first guess was an error of the oracle, since it allowed the same in a job w
 
 Test: `a_retraction_returns_no_replaced_contribution_to_a_slot_that_a_waiting_rollback_empties`.
 
+## 943003459, on `de75584b`: a union without its derived record (product)
+
+`RefusedWriteInvisible`. A union's record has its author, and so is not the record that writes and adoptions derive from a fleet id. An unrelated write later created that one.
+A union now stores both. Test: `a_union_also_stores_the_derived_record_of_its_id`.
+
 ## Errors of the simulation
 
 | Seed | Error | Test |

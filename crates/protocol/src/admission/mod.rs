@@ -128,7 +128,7 @@ pub(crate) fn plan_identity_records(
     let is_finalized = identity.is_identified()
         || records.get_fleet_facts().is_finalized(PROTOCOL_VERSION)
         || planned.iter().any(is_finalization);
-    let fleet_ids = match identity.get_fleet_id() {
+    let mut fleet_ids = match identity.get_fleet_id() {
         _ if !is_finalized => Vec::new(),
         Some(fleet_id) => vec![fleet_id],
         None => iter_sorted_node_ids(peers)
@@ -136,6 +136,16 @@ pub(crate) fn plan_identity_records(
             .map(|id| Hash::hash_bytes(&id.0))
             .collect(),
     };
+    // A union's record has an author, so it differs from the one that every node derives from the id.
+    for operation in
+        planned.iter().filter(|it| !it.is_frequent_kind()).map(Record::decode_operation)
+    {
+        if let Some(Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. }) = operation
+            && !fleet_ids.contains(&fleet_id)
+        {
+            fleet_ids.push(fleet_id);
+        }
+    }
     fleet_ids.into_iter().map(create_identity_record).filter(|it| !planned.contains(it)).collect()
 }
 

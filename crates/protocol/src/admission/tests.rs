@@ -204,6 +204,17 @@ fn only_the_writes_of_a_finalized_fleet_have_an_identity_record() {
 }
 
 #[test]
+fn a_union_also_stores_the_derived_record_of_its_id() {
+    let fleet_ids = [1, 2].map(|number| Hash([number; 32]));
+    let union = Record::new(5, &FleetFact::Identified { fleet_id: fleet_ids[1] }.into_operation());
+    let records = create_records(&create_fleet_records(1));
+    assert_eq!(
+        plan_identity_records(&create_peers(&[]), &records, &[union]),
+        fleet_ids.map(create_identity_record)
+    );
+}
+
+#[test]
 fn two_founders_share_an_id_although_each_lacks_one_member() {
     let plan_without = |missing_index: u64| {
         let (mut peers, indexes) =
