@@ -17,7 +17,7 @@ The nodes' logs show one stall of the machine, over the same 12 s in both cases.
   withdraws that pool, as promise 12 requires of a disk that hangs.
 - In `fsync-errors`, pushes that succeeded took up to 11 s. A fifth of one node's fsyncs fail there, and no node can know that before the fsync
   ends, so the refusals took as long. Promise 6 allows that, since 3 nodes were reachable. The checker is stricter: it counts from the start of
-  the disk errors. These disks are in memory, but the nodes' logs are on the real disk, and [a blocked log stalls writes](bugs/blocked-log-stalls-writes.md).
+  the disk errors. These disks are in memory, but the nodes' logs are on the real disk, and [a blocked log stalled writes](bugs/blocked-log-stalls-writes.md).
 
 Run 3 at a time, the 46 quick cases used 570 CPU seconds in 970 s, so 16 of them need about 10 cores. The first guess, a lack of CPU time as in
 [an earlier stall](stalls-under-load.md), was thus probably wrong. But a case on the real file system writes up to 35 MB a second, with fsyncs.

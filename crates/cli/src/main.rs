@@ -10,6 +10,7 @@ mod credentials;
 mod defects;
 mod demo;
 mod locked_inputs;
+mod log_queue;
 mod merge;
 mod module_files;
 mod node;

@@ -14,6 +14,8 @@ use serde::Serialize;
 use serde_json::json;
 use tabwriter::TabWriter;
 
+use crate::log_queue::QueuedStderr;
+
 const OUTCOME_UNKNOWN_EXIT_CODE: u8 = 3;
 
 #[derive(Clone, Copy)]
@@ -53,7 +55,7 @@ impl Output {
         let text = format!("{error:#}");
         let lines: Vec<_> = text.lines().map(escape_controls).collect();
         // There is nowhere to report a failure of these writes.
-        let _ = writeln!(io::stderr(), "error: {}", lines.join("\n  "));
+        let _ = QueuedStderr.write_all(format!("error: {}\n", lines.join("\n  ")).as_bytes());
         let api_error = match error.downcast_ref() {
             Some(ClientError::Api(api_error)) => Some(api_error),
             _ => error.downcast_ref(),

@@ -1,4 +1,4 @@
-"""A node whose standard error blocks answers no write, since it writes each log line in the calling thread.
+"""A node whose standard error blocks must keep answering writes.
 
 Promise: 6, a write is refused within 5 s, goes on while its replicas progress, or fails after 30 s.
 Trigger: the log of one of 3 nodes is a pipe that its reader has let fill up. A stalled log disk has the same effect.

@@ -32,7 +32,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
-use crate::process::{get_core_count, listen_for_termination, raise_open_file_limit};
+use crate::{
+    log_queue::{QueuedStderr, start_log_queue},
+    process::{get_core_count, listen_for_termination, raise_open_file_limit},
+};
 
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400));
 const DEFAULT_HTTP_LISTEN: SocketAddr =
@@ -72,8 +75,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let certificate = files.read_certificate()?;
     let reload_state = watch::Sender::new(ReloadState { certificate, has_failed: false });
     let http_config = create_http_config(&settings, http_address, reload_state.subscribe())?;
-    initialize_logging(&settings)?;
     limit_allocator_arenas(&node_config);
+    initialize_logging(&settings)?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(node_config.io_threads.div_ceil(IO_THREADS_PER_MESSAGE_THREAD))
@@ -235,9 +238,10 @@ fn initialize_logging(settings: &NodeSettings) -> Result<()> {
     let level = settings.log_level.as_deref().unwrap_or("info");
     let filter = EnvFilter::try_new(level)
         .with_context(|| format!("invalid --log-level {}", quote_text(level)))?;
-    // The subscriber would report a failed write with `eprintln!`, which panics for the same cause.
+    start_log_queue().context("cannot start the log's thread")?;
+    // The subscriber would report its errors with `eprintln!`, which can block or panic.
     let builder = tracing_subscriber::fmt().log_internal_errors(false);
-    let builder = builder.with_env_filter(filter).with_writer(io::stderr);
+    let builder = builder.with_env_filter(filter).with_writer(|| QueuedStderr);
     match settings.log_format.unwrap_or_default() {
         LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),

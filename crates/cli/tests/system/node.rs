@@ -2,6 +2,8 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     path::Path,
     process::Command,
 };
@@ -142,6 +144,28 @@ fn a_node_whose_log_cannot_be_written_joins_and_stops_normally() {
         cluster.get_json(0, "/v1/status")["member_count"].as_u64()
     };
     wait_until_equal(get_member_count, Some(NODE_COUNT as u64 + 1));
+    assert!(process.stop(Signal::TERM).success());
+}
+
+#[test]
+fn a_node_whose_log_blocks_joins_stops_and_exits_after_an_error() {
+    let cluster = TestCluster::start();
+    let (_reader, mut log_socket) = UnixStream::pair().unwrap();
+    log_socket.set_nonblocking(true).unwrap();
+    while log_socket.write(b"\n").is_ok() {}
+    log_socket.set_nonblocking(false).unwrap();
+    let seed = get_text(&cluster.description["nodes"][0]["listen"]);
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key --seed {seed}");
+    let spawn_node = || {
+        let stderr = OwnedFd::from(log_socket.try_clone().unwrap());
+        Process(build_command(cluster.directory.path(), &arguments).stderr(stderr).spawn().unwrap())
+    };
+    let mut process = spawn_node();
+    let get_member_count = || cluster.get_json(0, "/v1/status")["member_count"].as_u64();
+    wait_until_equal(get_member_count, Some(NODE_COUNT as u64 + 1));
+    // The first process has locked the data directory.
+    let mut second_process = spawn_node();
+    wait_until_equal(|| second_process.0.try_wait().unwrap().and_then(|it| it.code()), Some(1));
     assert!(process.stop(Signal::TERM).success());
 }
 
