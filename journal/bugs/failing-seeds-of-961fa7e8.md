@@ -73,4 +73,4 @@ A union now stores both. Test: `a_union_also_stores_the_derived_record_of_its_id
 | 941001734 | The operator declared no start, since it counted only the members on the disks. The nodes also knew one that a clone had overwritten before any disk listed it | `the_operator_counts_a_new_node_that_a_clone_has_overwritten_before_any_disk_listed_it` |
 | 943501908 with `--sharing`, on `de75584b` | `InactiveExcluded`. A slot was empty, and a waiting rollback empties it too, so the last version may have had that. A cut then added the slot's earlier push, which the oracle sought only in other slots. It now checks such a slot by the rules of every job | `a_cut_may_add_a_contribution_to_an_empty_slot_that_a_waiting_rollback_empties` |
 | 943002333, on `de75584b` | `SafeEviction` lets a node evict for a slot's earlier push while a rollback waits for a live payload. It took that payload for present, since its files were intact. But a read of its link had failed, and the node was repairing it | `an_intact_payload_must_be_fetched_only_during_the_repair_after_a_failed_read` |
-| 943003139, on `de75584b` | `NoLeak`. Two sides of a partition purged a pool. One purge had an unknown outcome, and clones overwrote its records. The oracle still expected the deletion of what only that purge had observed. After such a loss it now lets the pool keep its files | `a_deleted_pool_may_keep_its_files_only_if_the_list_of_another_entry_node_is_lost` |
+| 943003139, on `de75584b` | `NoLeak`. Two sides of a partition purged a pool. One purge had an unknown outcome, and clones overwrote its records. The oracle still expected the deletion of what only that purge had observed. After such a loss it now expects only what the remaining attempt has observed | `a_pool_may_keep_only_what_a_lost_and_unacknowledged_attempt_alone_has_observed` |

@@ -23,11 +23,13 @@ const MAX_AWAITED_PERIOD: Duration = Duration::from_secs(60);
 pub(super) type Deletions = BTreeMap<(Hash, u32), Deletion>;
 
 /// What the entry nodes had stored when they deleted one revision of a pool.
+#[derive(Clone)]
 pub(super) struct Deletion {
     time: Duration,
     observed: BTreeSet<Subject>,
-    entry_nodes: BTreeSet<usize>,
-    /// The id prefixes that the records of all attempts list.
+    /// The same for each entry node alone.
+    attempts: BTreeMap<usize, Deletion>,
+    /// The id prefixes that the records list.
     listed_prefixes: BTreeSet<[u8; 8]>,
     /// The pins of each entry node. An unpin that spares a pin changes its subject.
     observed_pins: Vec<PinLedger>,
@@ -71,10 +73,23 @@ pub(super) struct RetainedBlobs {
 }
 
 impl Deletion {
-    /// Returns whether `ledger` lacks the list of one of several entry nodes, and so spares what only
-    /// that node has observed.
-    fn has_lost_attempt(&self, ledger: &Ledger, pool_id: Hash) -> bool {
-        self.entry_nodes.len() > 1 && !ledger.has_observed_prefixes(&pool_id, &self.listed_prefixes)
+    /// If `ledger` lacks the unacknowledged list of one of several entry nodes, it spares what only that
+    /// node has observed. The remaining attempt that has observed most then stands for the deletion.
+    fn omit_lost_attempts(&self, ledger: &Ledger, pool_id: Hash) -> Option<&Self> {
+        let is_in_effect = |attempt: &&Self| {
+            attempt.is_acknowledged
+                || ledger.has_observed_prefixes(&pool_id, &attempt.listed_prefixes)
+        };
+        let remaining = self.attempts.values().filter(is_in_effect);
+        if self.attempts.len() == 1 || remaining.clone().count() == self.attempts.len() {
+            return Some(self);
+        }
+        remaining.max_by_key(|it| (it.purged_record_count, it.content_record_count))
+    }
+
+    fn update_with_attempt(&mut self, node: usize, update: impl Fn(&mut Self)) {
+        update(self);
+        self.attempts.get_mut(&node).into_iter().for_each(update);
     }
 
     /// A contribution that the purge saw as replaced is live in a `ledger` that lacks its replacement.
@@ -115,7 +130,7 @@ impl World {
         let new = Deletion {
             time: self.now,
             observed: BTreeSet::new(),
-            entry_nodes: BTreeSet::new(),
+            attempts: BTreeMap::new(),
             listed_prefixes: BTreeSet::new(),
             purged: BTreeSet::new(),
             purge_ledgers: Vec::new(),
@@ -129,20 +144,22 @@ impl World {
             repeat_counts: (ledger.get_slots(&pool_id))
                 .map_or_else(BTreeMap::new, |slots| slots.get_repeat_counts().clone()),
         };
-        let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new);
-        deletion.observed.extend(Subject::list_content(ledger, pool_id));
-        deletion.entry_nodes.insert(node);
-        deletion.listed_prefixes.extend(&record.observed_prefixes);
-        deletion.has_observing_record |= !record.observed_prefixes.is_empty();
-        deletion.observed_pins.push(ledger.pins.clone());
-        let count = ledger.count_content_records(&pool_id);
-        deletion.content_record_count = deletion.content_record_count.max(count);
+        let deletion = self.oracle.deletions.entry((pool_id, revision)).or_insert(new.clone());
+        deletion.attempts.entry(node).or_insert(new);
+        deletion.update_with_attempt(node, |deletion| {
+            deletion.observed.extend(Subject::list_content(ledger, pool_id));
+            deletion.listed_prefixes.extend(&record.observed_prefixes);
+            deletion.has_observing_record |= !record.observed_prefixes.is_empty();
+            deletion.observed_pins.push(ledger.pins.clone());
+            let count = ledger.count_content_records(&pool_id);
+            deletion.content_record_count = deletion.content_record_count.max(count);
+        });
     }
 
     /// A duplicate repeats only the records that its entry node has, which may lack the list.
-    pub(super) fn observe_deletion_ack(&mut self, pool_id: Hash, revision: u32, ack: &WriteAck) {
-        if let Some(deletion) = self.oracle.deletions.get_mut(&(pool_id, revision)) {
-            deletion.is_acknowledged |= !ack.is_duplicate;
+    pub(super) fn observe_deletion_ack(&mut self, node: usize, key: (Hash, u32), ack: &WriteAck) {
+        if let Some(deletion) = self.oracle.deletions.get_mut(&key) {
+            deletion.update_with_attempt(node, |it| it.is_acknowledged |= !ack.is_duplicate);
         }
     }
 
@@ -153,12 +170,14 @@ impl World {
         let Some(process) = &self.hosts[node].process else { return };
         let ledger = &process.observation.ledger;
         let Some(deletion) = self.oracle.deletions.get_mut(&(pool_id, revision)) else { return };
-        deletion.purged.extend(Subject::list_content(ledger, pool_id));
-        deletion.purge_ledgers.push(ledger.clone());
-        let tags = ledger.iter_required(pool_id).chain(ledger.iter_replaced(pool_id));
-        deletion.purged_record_counts.extend(tags.map(|tag| (tag, count_records(ledger, tag))));
-        let count = Some(ledger.count_content_records(&pool_id));
-        deletion.purged_record_count = deletion.purged_record_count.max(count);
+        deletion.update_with_attempt(node, |deletion| {
+            deletion.purged.extend(Subject::list_content(ledger, pool_id));
+            deletion.purge_ledgers.push(ledger.clone());
+            let tags = ledger.iter_required(pool_id).chain(ledger.iter_replaced(pool_id));
+            deletion.purged_record_counts.extend(tags.map(|tag| (tag, count_records(ledger, tag))));
+            let count = Some(ledger.count_content_records(&pool_id));
+            deletion.purged_record_count = deletion.purged_record_count.max(count);
+        });
     }
 
     /// Returns the pool's deletion if `ledger` has a purge of it.
@@ -170,7 +189,7 @@ impl World {
 
     pub(super) fn has_purged_all_records(&self, ledger: &Ledger, pool_id: Hash) -> bool {
         let purge =
-            self.get_purge(ledger, pool_id).filter(|it| !it.has_lost_attempt(ledger, pool_id));
+            self.get_purge(ledger, pool_id).and_then(|it| it.omit_lost_attempts(ledger, pool_id));
         purge.and_then(|it| it.purged_record_count) == Some(ledger.count_content_records(&pool_id))
     }
 
@@ -305,7 +324,7 @@ impl World {
             for tag in ledger.iter_replaced(pool_id) {
                 let purge = self
                     .get_purge(ledger, pool_id)
-                    .filter(|it| !it.has_lost_attempt(ledger, pool_id));
+                    .and_then(|it| it.omit_lost_attempts(ledger, pool_id));
                 let purged_count = purge.and_then(|it| it.purged_record_counts.get(&tag));
                 let mut repeat_counts =
                     ledger.get_slots(&pool_id).into_iter().map(|it| it.get_repeat_counts());
@@ -340,7 +359,7 @@ impl World {
                     || !deletion.has_observing_record
                     || deletion.is_acknowledged
             });
-            let deletion = deletion.filter(|it| !it.has_lost_attempt(ledger, pool_id));
+            let deletion = deletion.and_then(|it| it.omit_lost_attempts(ledger, pool_id));
             let is_pool_observed = deletion.map(|it| it.content_record_count)
                 == Some(ledger.count_content_records(&pool_id));
             for subject in Subject::list_content(ledger, pool_id) {
@@ -459,5 +478,34 @@ mod tests {
         assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 0);
         world.oracle.deletions.values_mut().for_each(|deletion| deletion.is_acknowledged = false);
         assert_eq!(world.list_retained_blobs(&ledger).kept.len(), 2);
+    }
+
+    #[test]
+    fn a_pool_may_keep_only_what_a_lost_and_unacknowledged_attempt_alone_has_observed() {
+        let mut world = World::new(Scenario::create_scale_test(0, 3), None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        let list_kept = |world: &mut World| {
+            let ledger = world.get_process(0).unwrap().observation.ledger.clone();
+            world.list_retained_blobs(&ledger).kept
+        };
+        world.push_through_node(0, pool_id, 1000);
+        world.wait_for_ack();
+        world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0 }, 0);
+        world.run_for(Duration::from_secs(5)).unwrap();
+        let observed_prefixes = vec![[7; 8]];
+        let lost = mergemesh_crdt::Deletion { pool_id, revision: 0, observed_prefixes };
+        world.observe_deletion(1, &lost);
+        assert_eq!(list_kept(&mut world).len(), 0, "the first attempt has observed everything");
+
+        // Now only the lost attempt has observed the push.
+        let deletion = world.oracle.deletions.get_mut(&(pool_id, 0)).unwrap();
+        let first = deletion.attempts.get_mut(&0).unwrap();
+        first.content_record_count -= 1;
+        first.record_counts.clear();
+        assert_eq!(list_kept(&mut world).len(), 2);
+        let deletion = world.oracle.deletions.get_mut(&(pool_id, 0)).unwrap();
+        deletion.update_with_attempt(1, |it| it.is_acknowledged = true);
+        assert_eq!(list_kept(&mut world).len(), 0);
     }
 }

@@ -513,12 +513,17 @@ impl World {
                 Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
             }
             WriteRequest::PurgePool { pool_id, revision, purge_count } => {
+                self.observe_deletion_ack(
+                    write.attempt.node,
+                    (pool_id, revision.unwrap_or(0)),
+                    ack,
+                );
                 // A pool of which nothing is left needs no further purge.
                 let sequence = purge_count.filter(|_| !ack.is_duplicate).unwrap_or(0);
                 Some(Subject::Purge { pool_id, revision: revision.unwrap_or(0), sequence })
             }
             WriteRequest::SoftDeletePool { pool_id, revision } => {
-                self.observe_deletion_ack(pool_id, revision, ack);
+                self.observe_deletion_ack(write.attempt.node, (pool_id, revision), ack);
                 Some(Subject::Deletion { pool_id, revision })
             }
             WriteRequest::RestorePool { pool_id, revision, .. } => {

@@ -91,19 +91,3 @@ fn an_intact_payload_must_be_fetched_only_during_the_repair_after_a_failed_read(
     world.run_for(Duration::from_secs(5)).unwrap();
     assert!(!world.must_fetch_payload(0, hash));
 }
-
-#[test]
-fn a_deleted_pool_may_keep_its_files_only_if_the_list_of_another_entry_node_is_lost() {
-    let (mut world, hash) = create_fleet();
-    let pool_id = world.workload.pool_ids[0];
-    world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0 }, 0);
-    world.run_for(Duration::from_secs(5)).unwrap();
-    let ledger = world.get_process(0).unwrap().observation.ledger.clone();
-    for (node, observed_prefixes, expected) in [(1, vec![], false), (1, vec![[7; 8]], true)] {
-        world.observe_deletion(
-            node,
-            &mergemesh_crdt::Deletion { pool_id, revision: 0, observed_prefixes },
-        );
-        assert_eq!(world.list_retained_blobs(&ledger).kept.contains(&hash), expected);
-    }
-}
