@@ -22,6 +22,7 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `03d29333`, the operator | A node that waits for a superseded member, since every id that had run on a host counted | Only an id that no disk lists at that address is added |
 | `e2659070`, three failing seeds | Their tests were deleted with their bugs, so the seeds no longer ran | They are regressions, with the other seeds of `961fa7e8` |
 | `584e2192`, the guide's follower | Reloads in any order and number, and a model that is only close to the channel's | The exact list of reloads, and equal bytes |
+| `ca62ccd6`, a lost attempt to delete or purge | With two entry nodes, the loss of an acknowledged list, and every file of the pool, also those that the remaining attempt had observed | Only an unacknowledged attempt may be lost, and the remaining one is checked in full: `a_pool_may_keep_only_what_a_lost_and_unacknowledged_attempt_alone_has_observed` |
 
 ## Weaker, and still so
 
@@ -64,6 +65,7 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `e2659070`, purged links | The reference says that no node sends one. Only the link's own repair is excused, and its deletion is now required |
 | `1f819d68` | It requires a heal where the tests had accepted two fleets |
 | `2a204593` | It checks a slot that the rule before `dd9f16b6` also checked, by the rules of every job |
+| `9268b770` | It needs a failed read and a node that does not hold that payload, which is when the slot may show its predecessor. Its test shows that the repair ends it |
 | `b4758034`, `4403ad25`, `96cc81b9`, `dbc51aff` | The old cases keep their limits, or have lower ones. One test only moved |
 | `a3da1ac0` | A measurement, which subtracted two times in the wrong order |
 | `d93bba57` | The time is still beyond the timeline's last key |
