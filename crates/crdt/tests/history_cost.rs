@@ -1,16 +1,14 @@
-//! What replaced contributions, messages and annotations cost. The test counts this process's allocations, so it is the only one.
+//! What replaced contributions, messages, annotations and promotions cost.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    cell::Cell,
+    sync::{Arc, Mutex},
 };
 
 use mergemesh_crdt::{
-    Add, AddDetails, Annotation, Attribution, Author, Operation, OrSet, Pools, Record,
-    RecordArchive, RecordSet, SlotKey, SlotName, Stage, split_batch,
+    Add, AddDetails, Annotation, Attribution, Author, Operation, OrSet, PinnedVersion, Pools,
+    Record, RecordArchive, RecordSet, SlotKey, SlotName, Stage, split_batch,
 };
 use mergemesh_types::{
     BlobRef, ContributionSet, Hash, Norm, Weight, WriteAction, derive_contribution_id,
@@ -20,8 +18,13 @@ const POOL_ID: Hash = Hash([1; 32]);
 const SLOT_COUNT: u32 = 40;
 const REPLACEMENT_COUNT: u32 = 20_000;
 
-static ALLOCATION_COUNT: AtomicUsize = AtomicUsize::new(0);
-static HEAP_SIZE: AtomicUsize = AtomicUsize::new(0);
+// Each test has its own thread.
+thread_local! {
+    static ALLOCATION_COUNT: Cell<usize> = const { Cell::new(0) };
+    /// It wraps, since a thread may free another's memory.
+    static HEAP_SIZE: Cell<usize> = const { Cell::new(0) };
+    static READ_COUNT: Cell<usize> = const { Cell::new(0) };
+}
 
 struct CountingAllocator;
 
@@ -36,14 +39,14 @@ fn compute_chunk_size(layout: Layout) -> usize {
 // SAFETY: both methods pass their arguments to the system's allocator unchanged.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATION_COUNT.fetch_add(1, Relaxed);
-        HEAP_SIZE.fetch_add(compute_chunk_size(layout), Relaxed);
+        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
+        HEAP_SIZE.set(HEAP_SIZE.get().wrapping_add(compute_chunk_size(layout)));
         // SAFETY: the caller has the same contract.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        HEAP_SIZE.fetch_sub(compute_chunk_size(layout), Relaxed);
+        HEAP_SIZE.set(HEAP_SIZE.get().wrapping_sub(compute_chunk_size(layout)));
         // SAFETY: the caller has the same contract.
         unsafe { System.dealloc(pointer, layout) }
     }
@@ -60,6 +63,7 @@ impl RecordArchive for PreallocatedArchive {
     }
 
     fn read_record(&self, index: u32) -> Record {
+        READ_COUNT.set(READ_COUNT.get() + 1);
         let (size, bytes) = self.0.lock().unwrap()[index as usize];
         Record::from_bytes(&bytes[..size]).with_index(index)
     }
@@ -109,11 +113,24 @@ impl Replica {
         self.annotation_count += count;
     }
 
+    /// Moves one channel to `count` new versions.
+    fn promote_versions(&mut self, count: u32) {
+        for _ in 0..count {
+            let channels = &self.pools.get_pool(&POOL_ID).unwrap().channels;
+            let head_id = channels.get_channel("production").map(|it| it.get_head_id());
+            let hash = head_id.unwrap_or_default();
+            let blob = BlobRef { hash, size: 1 << 30 };
+            let version = PinnedVersion { set_digest: hash, model: blob, manifest: blob };
+            let promotion = channels.create_promotion(POOL_ID, "production", "ops", hash, version);
+            self.store_record(Record::new(1 << 41, &Operation::Promote(promotion)));
+        }
+    }
+
     /// Returns the heap bytes that remain for each of `REPLACEMENT_COUNT` writes.
     fn measure_write_size(&mut self, write: fn(&mut Self, u32)) -> usize {
-        let initial_size = HEAP_SIZE.load(Relaxed);
+        let initial_size = HEAP_SIZE.get();
         write(self, REPLACEMENT_COUNT);
-        (HEAP_SIZE.load(Relaxed) - initial_size) / REPLACEMENT_COUNT as usize
+        HEAP_SIZE.get().wrapping_sub(initial_size) / REPLACEMENT_COUNT as usize
     }
 
     /// Pushes `count` new payloads to the slots in turn.
@@ -141,7 +158,7 @@ impl Replica {
         let version: ContributionSet =
             self.get_set().iter_live().map(|it| it.contribution).collect();
         self.push_payloads(SLOT_COUNT);
-        let (set, initial_count) = (self.get_set(), ALLOCATION_COUNT.load(Relaxed));
+        let (set, initial_count) = (self.get_set(), ALLOCATION_COUNT.get());
         let slot = SlotKey::for_implicit("research".to_owned(), POOL_ID);
         let write = set.create_major_write(slot, POOL_ID, Weight::ONE);
         set.create_rollback_records(0, POOL_ID, POOL_ID, vec![write], Operation::WriteSlots);
@@ -152,7 +169,7 @@ impl Replica {
             set.iter_required().count(),
         ];
         assert_eq!(counts, [SLOT_COUNT as usize; 3]);
-        ALLOCATION_COUNT.load(Relaxed) - initial_count
+        ALLOCATION_COUNT.get() - initial_count
     }
 }
 
@@ -183,4 +200,42 @@ fn a_past_write_costs_little_memory_and_no_later_work() {
     assert!(size < 43, "an annotated version takes {size} bytes");
     let replayed_count = replica.pools.create_snapshot().get_replayed_indexes().len();
     assert_eq!(replayed_count, 0, "a start applies {replayed_count} records again");
+}
+
+/// Returns a replica whose channel has had `REPLACEMENT_COUNT` promotions.
+fn create_replica_with_promotions() -> Replica {
+    let mut replica = Replica::new();
+    replica.push_payloads(1);
+    replica.promote_versions(REPLACEMENT_COUNT);
+    replica
+}
+
+/// An open bug, like the next two; see README.md.
+#[test]
+#[should_panic(expected = "a past promotion takes")]
+fn a_past_promotion_costs_little_memory() {
+    let size = create_replica_with_promotions().measure_write_size(Replica::promote_versions);
+    assert!(size < 43, "a past promotion takes {size} bytes, expected under 43");
+}
+
+#[test]
+#[should_panic(expected = "promotions again")]
+fn a_start_applies_few_promotions() {
+    let snapshot = create_replica_with_promotions().pools.create_snapshot();
+    let replayed_count = snapshot.get_replayed_indexes().len();
+    assert!(replayed_count < 100, "a start applies {replayed_count} promotions again");
+}
+
+#[test]
+#[should_panic(expected = "a purge reads")]
+fn planning_a_purge_reads_few_old_records() {
+    let mut replica = Replica::new();
+    replica.push_payloads(REPLACEMENT_COUNT);
+    let initial_count = READ_COUNT.get();
+    replica.pools.get_pool(&POOL_ID).unwrap().create_purges(POOL_ID);
+    let read_count = READ_COUNT.get() - initial_count;
+    assert!(
+        read_count < REPLACEMENT_COUNT as usize / 10,
+        "a purge reads {read_count} records after {REPLACEMENT_COUNT} pushes"
+    );
 }

@@ -416,3 +416,34 @@ fn a_removal_that_may_hide_a_restart_revokes_the_other_shutdowns() {
         assert!(is_stopped(&peers), "a later shutdown counts");
     }
 }
+
+/// An open bug; see README.md.
+#[test]
+#[should_panic(expected = "saved bytes for each removed machine")]
+fn machines_that_were_removed_long_ago_leave_no_entries() {
+    const MACHINE_COUNT: usize = 1000;
+    let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+    context.unix_ms = 1 << 41;
+    let mut facts = FleetFacts::default();
+    for index in 1..=MACHINE_COUNT {
+        let node_id = create_identity(index as u64).node_id;
+        let address = format!("10.0.{}.{}:7400", index / 256, index % 256).into();
+        let identity = Identity { node_id, address, region: "eu-west-1".into() };
+        let incarnation = context.unix_ms;
+        let member = Member { down_at_ms: Some(incarnation), ..Member::new(identity, incarnation) };
+        merge_members(context, &mut peers, [member]);
+        let removal = FleetFact::MemberRemoved { node_id, incarnation };
+        facts.apply(&Record::new(0, &removal.into_operation()));
+    }
+    peers.apply_removals(context, &facts, true);
+    assert_eq!(list_identities(&peers), []);
+    peers.start_saving_members();
+    context.unix_ms += 1000 * DAY_MS;
+    run_tick(context, &mut peers);
+    peers.finish_shutdown(context);
+    let Some(Effect::SaveMembers(members)) = take_effects(context).pop() else {
+        panic!("the shutdown has not saved the members");
+    };
+    let size = postcard::to_stdvec(&members[1..]).unwrap().len() / MACHINE_COUNT;
+    assert_eq!(size, 0, "{size} saved bytes for each removed machine");
+}
