@@ -2,6 +2,7 @@
 
 Each file is one design decision: the problem, the options that were tried with their numbers, and the choice. Figures and file names are those of the time of writing.
 [bugs/](bugs) has one file for each bug, named after its script or test.
+A script that a Rust or Python test covers is deleted from `testing/cases/bugs`. Commit `46d8cf44` has the deleted ones.
 
 ## The training load
 

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """Runs scripts from bugs/ on real nodes, and compares each result with expected_failures.txt.
 
-Without names it runs the scripts of the open bugs, except those that are marked `manual`, and those of
-regressions.txt.
+Without names it runs every script that manual.txt does not list.
 """
 
 import argparse
@@ -51,7 +50,7 @@ def check_script(name: str, mode: str | None, arguments: argparse.Namespace) -> 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="scripts in bugs/, without the extension")
-    parser.add_argument("--all", action="store_true", help="run every script")
+    parser.add_argument("--all", action="store_true", help="also run the scripts of manual.txt")
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument("--binary", type=Path, default=ROOT_DIRECTORY / "target/debug/mergemesh")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
@@ -60,13 +59,12 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> None:
-    arguments, regression_names = parse_arguments(), read_list("regressions.txt")
+    arguments, manual_names = parse_arguments(), read_list("manual.txt")
     modes = dict(line.split() for line in read_list("expected_failures.txt"))
     all_names = sorted(path.stem for path in (CASES_DIRECTORY / "bugs").glob("*.py"))
-    if unknown_names := sorted({*arguments.names, *modes, *regression_names} - {*all_names}):
+    if unknown_names := sorted({*arguments.names, *modes, *manual_names} - {*all_names}):
         sys.exit(f"bugs/ has no script for {', '.join(unknown_names)}")
-    open_names = [name for name, mode in modes.items() if mode != "manual"]
-    names = all_names if arguments.all else arguments.names or open_names + regression_names
+    names = arguments.names or [name for name in all_names if arguments.all or name not in manual_names]
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         outcomes = list(executor.map(lambda name: check_script(name, modes.get(name), arguments), names))
