@@ -66,6 +66,7 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `1f819d68` | It requires a heal where the tests had accepted two fleets |
 | `2a204593` | It checks a slot that the rule before `dd9f16b6` also checked, by the rules of every job |
 | `9268b770` | It needs a failed read and a node that does not hold that payload, which is when the slot may show its predecessor. Its test shows that the repair ends it |
+| `d2414761`, 166 deleted scripts | `scripts/test` ran none of them, and still runs every script that it ran. That another test covers each one was not checked: the bug files of 148 name an existing test |
 | `b4758034`, `4403ad25`, `96cc81b9`, `dbc51aff` | The old cases keep their limits, or have lower ones. One test only moved |
 | `a3da1ac0` | A measurement, which subtracted two times in the wrong order |
 | `d93bba57` | The time is still beyond the timeline's last key |
