@@ -8,12 +8,14 @@ use std::{
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobRef, StoredBlob};
+use mergemesh_types::{BlobRef, Hash, StoredBlob};
 
 use crate::{
     BlobReader, BlobStore, DataDirectory, Reserve,
     blob_store::names::parse_final_name,
-    directory::{key_fingerprints, read_checked_path},
+    directory::{
+        RESTORE_MARKER_NAME, key_fingerprints, lock_directory, read_checked_path, sync_directory,
+    },
     pack::decode_slot,
     read_errors::BLOCK_SIZE,
     record_log::{read_live_log, write_log},
@@ -82,25 +84,60 @@ pub struct RestoreTarget {
     pub blobs: BlobStore,
 }
 
+/// The entries that a restore creates besides its marker, without their extensions.
+const RESTORED_FILE_STEMS: [&str; 8] = [
+    "format",
+    "node-id",
+    key_fingerprints::FILE_NAME,
+    "reserve",
+    "records",
+    "payloads",
+    "models",
+    "pools",
+];
+
 impl RestoreTarget {
-    pub fn create(path: &Path, key_fingerprints: &[String]) -> io::Result<Self> {
-        let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
-        if entries.any(|entry| entry.file_name() != "lost+found") {
+    /// `path` must be missing, empty or the result of an incomplete restore, which is deleted. Nodes
+    /// refuse it until [`Self::commit_restore`].
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let (lock, marker_path) = (lock_directory(path)?, path.join(RESTORE_MARKER_NAME));
+        let mut paths: Vec<_> =
+            fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+        paths.retain(|it| !it.ends_with("lost+found") && *it != marker_path);
+        let is_incomplete = marker_path.try_exists()?;
+        let is_from_restore = |entry_path: &PathBuf| {
+            is_incomplete
+                && RESTORED_FILE_STEMS.iter().any(|it| entry_path.file_stem() == Some(it.as_ref()))
+        };
+        if !paths.iter().all(is_from_restore) {
             return Err(io::Error::other("it is not empty; use an empty or new directory"));
         }
-        let directory = DataDirectory::open(path)?;
-        let text = key_fingerprints.join("\n");
-        directory.write_checked_file(key_fingerprints::FILE_NAME, text.as_bytes())?;
+        File::create(marker_path)?.sync_all()?;
+        for entry_path in paths {
+            let remove = if entry_path.is_dir() { fs::remove_dir_all } else { fs::remove_file };
+            remove(entry_path)?;
+        }
+        sync_directory(path)?;
+        let directory = DataDirectory::open_locked(path, lock, Hash(rand::random()))?;
         let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
         let (blobs, _) = BlobStore::open(directory.get_path("payloads"), reserve)?;
         Ok(Self { directory, blobs })
     }
 
-    /// Follows the blobs, so that an interrupted restore leaves a directory without records.
-    pub fn commit_records(self, records: &[Record], is_finalized: bool) -> io::Result<()> {
+    /// Every blob must be durable before this call.
+    pub fn commit_restore(
+        self,
+        records: &[Record],
+        key_fingerprints: &[String],
+        is_finalized: bool,
+    ) -> io::Result<()> {
+        let text = key_fingerprints.join("\n");
+        self.directory.write_checked_file(key_fingerprints::FILE_NAME, text.as_bytes())?;
         if is_finalized {
             self.directory.finalize_format()?;
         }
-        write_log(&self.directory.get_path("records.log"), records)
+        write_log(&self.directory.get_path("records.log"), records)?;
+        fs::remove_file(self.directory.get_path(RESTORE_MARKER_NAME))?;
+        sync_directory(&self.directory.get_path(""))
     }
 }

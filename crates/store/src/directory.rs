@@ -18,6 +18,9 @@ use crate::read_errors::read_intact_blocks;
 
 const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
 
+/// The file that exists from the start of a `backup restore` until its last write is durable.
+pub(crate) const RESTORE_MARKER_NAME: &str = "restore-incomplete";
+
 /// A data directory that this process has locked.
 pub struct DataDirectory {
     path: PathBuf,
@@ -126,6 +129,17 @@ fn append_checksum(bytes: &[u8]) -> Vec<u8> {
     [bytes, &Hash::hash_bytes(bytes).0].concat()
 }
 
+/// Creates the directory if it is missing, and locks it until the result is dropped.
+pub(crate) fn lock_directory(path: &Path) -> io::Result<File> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let lock = File::open(path)?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => io::Error::other("another node process is using it"),
+        TryLockError::Error(error) => error,
+    })?;
+    Ok(lock)
+}
+
 impl DataDirectory {
     /// Opens the directory and migrates its format, or creates it with a new node id.
     pub fn open(path: &Path) -> io::Result<Self> {
@@ -134,15 +148,20 @@ impl DataDirectory {
 
     /// Like [`Self::open`]. A directory without a node id gets `default_id`.
     pub fn open_with_default_id(path: &Path, default_id: Hash) -> io::Result<Self> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        let path = path.canonicalize()?;
-        let lock = File::open(&path)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another node process is using it"),
-            TryLockError::Error(error) => error,
-        })?;
+        let lock = lock_directory(path)?;
+        if path.join(RESTORE_MARKER_NAME).try_exists()? {
+            return Err(io::Error::other(
+                "a `backup restore` into it failed or was interrupted; repeat that command, or \
+                 empty the directory to start without the backup's data",
+            ));
+        }
+        Self::open_locked(path, lock, default_id)
+    }
+
+    /// `lock` must be the result of [`lock_directory`] for `path`.
+    pub(crate) fn open_locked(path: &Path, lock: File, default_id: Hash) -> io::Result<Self> {
         let mut directory = Self {
-            path,
+            path: path.canonicalize()?,
             node_id: Hash::default(),
             earlier_models: EarlierModels::default(),
             _lock: lock,

@@ -32,6 +32,9 @@ pub struct RestoreArguments {
 /// Returns the manifest and the size of the copied blobs.
 pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u64)> {
     let RestoreArguments { location, data_dir, cluster_key_file, .. } = arguments;
+    // This comes first, so that nodes refuse the directory after any later failure.
+    let target = RestoreTarget::create(&data_dir)
+        .with_context(|| format!("cannot use --data-dir {}", data_dir.display()))?;
     let repository = Repository::open(&location, false)?;
     let manifest = repository.read_manifest().await?;
     let mut manifest = manifest.with_context(|| format!("{location} has no complete backup"))?;
@@ -51,8 +54,6 @@ pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u6
         let fact = FleetFact::Identified { fleet_id: Hash(rand::random()) };
         records.push(Record::new(0, &fact.into_operation()));
     }
-    let target = RestoreTarget::create(&data_dir, &manifest.key_fingerprints)
-        .with_context(|| format!("cannot use --data-dir {}", data_dir.display()))?;
     for &blob in &manifest.blobs {
         let (file, store) = (BlobFile { blob, file_id: rand::random() }, &target.blobs);
         store.create_file(file)?;
@@ -61,7 +62,7 @@ pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u6
             .await?;
         store.sync_file(file)?;
     }
-    target.commit_records(&records, is_finalized)?;
+    target.commit_restore(&records, &manifest.key_fingerprints, is_finalized)?;
     let copied_size = manifest.blobs.iter().map(|blob| blob.size).sum();
     Ok((manifest, copied_size))
 }

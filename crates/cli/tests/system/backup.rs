@@ -185,7 +185,8 @@ fn a_new_fleet_has_another_identity_and_refuses_the_original_key() {
     backup.create_from(&original);
     let arguments =
         "restore --data-dir data/node-0 --as-new-fleet --cluster-key-file data/cluster.key";
-    assert_command_fails(&mut backup.build_command(root, arguments), "a key of the original fleet");
+    let mut command = backup.build_command(root, &arguments.replace("data/node-0", "copy"));
+    assert_command_fails(&mut command, "a key of the original fleet");
     fs::create_dir(directory.path().join("data")).unwrap();
     let key_path = directory.path().join("data/cluster.key");
     mergemesh_auth::ClusterKey::generate().write_file(&key_path).unwrap();
@@ -236,4 +237,30 @@ fn a_backup_deletes_retracted_payloads_detects_corruption_and_survives_a_failed_
     assert_command_fails(&mut backup.build_command(root, arguments), "lacks the payload");
     let restored = backup.run_json(root, "restore --data-dir restored");
     assert_eq!(restored["record_count"], expected["record_count"]);
+}
+
+#[test]
+fn a_node_refuses_the_directory_of_a_failed_restore_until_the_restore_is_repeated() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("vision", 2.0, "");
+    let backup_directory = tempfile::tempdir().unwrap();
+    let backup = Backup::for_directory(backup_directory.path());
+    backup.create_from(&cluster);
+    let directory = destroy_cluster(cluster);
+    let (root, arguments) = (directory.path(), "restore --data-dir solo");
+    let node_arguments =
+        format!("{} --cluster-key-file data/cluster.key", crate::node::NODE_COMMAND);
+    for object_path in backup.list_objects() {
+        fs::rename(&object_path, root.join("object")).unwrap();
+        assert_command_fails(&mut backup.build_command(root, arguments), "not found");
+        assert_command_fails(&mut build_command(root, &node_arguments), "`backup restore` into it");
+        fs::rename(root.join("object"), &object_path).unwrap();
+    }
+    fs::write(root.join("solo/notes.txt"), "unrelated").unwrap();
+    assert_command_fails(&mut backup.build_command(root, arguments), "not empty");
+    fs::remove_file(root.join("solo/notes.txt")).unwrap();
+    backup.run_json(root, arguments);
+    assert_command_fails(&mut backup.build_command(root, arguments), "not empty");
+    fs::rename(root.join("solo"), root.join("data/node-0")).unwrap();
+    TestCluster::start_in(directory).wait_for_contribution_count(1);
 }
