@@ -35,4 +35,4 @@ deadlines for ordinary requests, strict priority on the uplink, and an entry nod
 
 ## What remains
 
-Every link carries 2.2 to 2.5 times the entropy, and the limit allows 1.5 times the floor plus 4 s. So a heavy sweep needs smaller patches.
+Every link carries 2.2 to 2.5 times the entropy, and the limit allows 1.5 times the floor plus 4 s. So a heavy sweep needs fewer bytes. [Patches have little to give](patch-bytes.md).

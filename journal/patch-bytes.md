@@ -74,3 +74,25 @@ But 8 and 16% were against the base, at about ten times the size, nearly all in 
 
 The second run had a change that evicts a stripe last while a member needs it as its reference. It did not help, since every set was some member's reference, and I dropped it.
 Keeping earlier stripes as patches would make the cache several times as deep. That was not built.
+
+At full scale (the first run below), no patch was against the base, and duplicates were 0.1%. But 7% belonged to cancelled or finished jobs: 25 MB on each node, of which 23 arrived after the session had closed.
+They are probably those of one job, which the second of two retractions cancelled. That would be 0.8 s of the slowest retraction's 4.0. An owner drops only the patches that it has not yet written to the socket.
+
+## On `train-local`
+
+One run each of `9268b7705` with and without lists, on a 32-core AMD EPYC, with `--duration 2m --writes-per-minute 14 --history-records 100`.
+
+| Seed, sweep interval | Coding | A node receives, in times the entropy | CPU s for a write | p50 / maximum, s | Slowest retraction, s |
+|---|---|---|---|---|---|
+| 2741190533, 40 s | Bitmaps | 2.52 | 0.79 | 4.29 / 10.46 | 4.04 |
+| | Lists | 2.44 | 0.76 | 4.93 / 10.04 | 3.99 |
+| 1593027764, 60 s | Bitmaps | 2.22 | 0.74 | 3.41 / 6.07 | 4.37 |
+| | Lists | 2.15 | 0.82 | 3.63 / 7.00 | 4.65 |
+
+In the last run, the processors waited 478 s in all for their host, against 2 to 25 s in the others, so only its bytes compare.
+Lists save 3% of a link's bytes. **These runs show no gain in time to fleet:** the simulation predicts about 0.2 s, and single runs differ by more.
+
+## What remains
+
+Without the payloads, the best context that I found is about 15% below the lists. The simulation values that at 0.4 s of the slowest writes, which miss their limit by 2 to 4 s. So no coding of patches reaches it alone.
+The DARE strategies change too many elements for lists, and their patches of about 50 MB are unchanged.
