@@ -4,8 +4,7 @@ again.
 Trigger: `records.log` of node 1 is deleted while it runs, with the default scrub interval of an hour. A push is
 then acknowledged, and names node 1. The other disks are lost, node 1 restarts, and 2 empty nodes join it.
 Expected: the push is refused, or the survivor serves it, as it does without the deletion (--control).
-With the bug: the record went to the unlinked file. The fleet is ready, and has no pool. This is
-`deleted_pack_is_acknowledged` for another file.
+With the bug: the record went to the unlinked file. The fleet is ready, and has no pool.
 """
 
 from recovery_support import *

@@ -1,6 +1,6 @@
 """One team's reads of the served manifest, or of pages of 256 entries, still delay other teams' pushes by seconds.
 
-Promise: a team's requests within its share delay only that team (listings_stall_other_teams).
+Promise: a team's requests within its share delay only that team.
 Trigger: a pool has 20,000 contributions. With a read token, 100 clients repeat `GET /manifest` for 10 s, and then
 `GET /contributions?limit=256`.
 Expected: another team's pushes of 1 KB are acknowledged within 3 s, as they are beside pages of 10,000 entries.

@@ -1,6 +1,6 @@
 """Only an admin resubmits what an admin has retracted (promise 43, docs/reference/slots.md).
 
-Trigger: as in barely_trained_bf16_save_changes_id, a BF16 save with 8 changed elements has a contribution relative to the
+Trigger: a BF16 save with 8 changed elements has a contribution relative to the
 stored base. MERGEMESH_PREVIOUS_BIN (1060378) pushes that checkpoint if it is set; otherwise its delta is pushed. An admin
 retracts it. The team's push of the checkpoint is refused as retracted, and the team adds --resubmit.
 Expected: forbidden. With the bug: it is accepted, as revision 0 of another payload. Control: 64 elements differ.
