@@ -14,6 +14,9 @@ duplicates the node id. A test of it with the fleet's key joins the fleet.
 - One scan of a growing log can pass zeros that the node then fills, and so skip records. A second scan, up to the first one's last frame, reads a true prefix.
 - The records are united with the previous backup's. Otherwise a backup from a lagging node would undo a retraction.
 - There is one manifest and no older generations, which would keep retracted payloads.
+- A backup first dropped a purged pool's files at the next `create`, so a scheduled run removed the only copy. It now keeps them until `--prune-deleted-pools`; a period would
+  end that protection silently. Omitting the purge from the restored records would not work, since catch-up brings it back. `--restore-pool` appends a `RestorePool` record, which prevails over it.
+- A failed restore first left a valid empty directory, on which nodes formed an empty fleet. The marker `restore-incomplete` now precedes every other step.
 - `--as-new-fleet` requires a new key, which prevents links, and appends it to `key-fingerprints`, which makes the old key refuse the directory. It also replaces the
   `Identified` record, so that a backup of the copy cannot put test writes into the original's backup.
 - `object_store` asks the instance metadata service when it has no credentials, so the command requires them in the environment.

@@ -164,6 +164,17 @@ def test_back_up_and_recover(open_page, fleet, tmp_path):
         wait_for_version(recovered.nodes[2], expected_version)
         page.query(f"list chat --url {recovered.nodes[2].url}")
 
+    page.query("pool delete chat --purge")
+    page.environment |= {"DATA_DIRECTORY": "cluster/node-0", "NEW_DATA_DIRECTORY": "extra-node"}
+    page.run_through("A pool was purged by mistake")
+    seed = page.query("status --fleet")["nodes"][0]["address"]
+    page.run_shell(
+        "mergemesh node --data-dir extra-node --cluster-key-file cluster.key "
+        f"--listen 127.0.0.1:0 --http-listen 127.0.0.1:0 --seed {seed} &"
+    )
+    for node in fleet.nodes:
+        wait_for_version(node, expected_version)
+
 
 def test_delete_a_pool(open_page, fleet):
     expected_version = get_version(fleet.nodes[0])

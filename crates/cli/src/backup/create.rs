@@ -13,9 +13,11 @@ use mergemesh_store::BackupSource;
 use mergemesh_types::{Hash, StoredBlob};
 
 use super::{
+    deleted_pools::list_restorable_payloads,
     list_fleet_ids,
     repository::{Manifest, Repository},
 };
+use crate::output::print_warning;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// New records may name further pending payloads, so several attempts share one reading of them.
@@ -31,6 +33,9 @@ pub struct CreateArguments {
     /// Also read back the payloads of earlier backups, and replace corrupt ones
     #[arg(long)]
     verify_all: bool,
+    /// Delete the files of purged pools, and those of deleted pools that the node has evicted
+    #[arg(long)]
+    prune_deleted_pools: bool,
     /// How long to retry after the first failure, such as a payload that the node is still fetching
     #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
@@ -85,8 +90,26 @@ fn select_blobs(pools: &Pools, held: BlobIndex, previous: &Manifest) -> Result<V
     Ok(selected.into_values().collect())
 }
 
+/// Adds the blobs of deleted pools that only `previous` still has. Returns the added size too.
+fn keep_deleted_pools(
+    pools: &Pools,
+    blobs: Vec<StoredBlob>,
+    previous: &Manifest,
+) -> Result<(Vec<StoredBlob>, u64)> {
+    let sum_sizes = |index: &BlobIndex| index.values().map(|blob| blob.size).sum::<u64>();
+    let (mut available, mut selected) =
+        (index_blobs(previous.blobs.iter().copied()), index_blobs(blobs.into_iter()));
+    let initial_size = sum_sizes(&selected);
+    for hash in list_restorable_payloads(pools, &previous.blobs) {
+        select_chain(hash, &mut available, &mut selected)
+            .map_err(|hash| anyhow::anyhow!("the previous backup lacks the payload {hash}"))?;
+    }
+    let added_size = sum_sizes(&selected) - initial_size;
+    Ok((selected.into_values().collect(), added_size))
+}
+
 /// Returns the union, in which `previous` comes first, so that a lagging node undoes no retraction.
-fn unite_records(previous: &[Record], current: &[Record]) -> Result<(Vec<Record>, Pools)> {
+pub fn unite_records(previous: &[Record], current: &[Record]) -> Result<(Vec<Record>, Pools)> {
     let mut set = RecordSet::default();
     let records = Vec::from_iter(previous.iter().chain(current).filter_map(|it| set.insert(it)));
     let [previous_ids, current_ids] = [previous, current].map(list_fleet_ids);
@@ -109,6 +132,7 @@ struct BlobCopier<'a> {
     stored_hashes: HashSet<Hash>,
     verified_hashes: HashSet<Hash>,
     copied_size: u64,
+    prune_deleted_pools: bool,
 }
 
 impl BlobCopier<'_> {
@@ -117,6 +141,11 @@ impl BlobCopier<'_> {
         let files = self.source.list_blobs()?;
         let blobs =
             select_blobs(pools, index_blobs(files.iter().map(|it| it.blob)), self.previous)?;
+        let (blobs, kept_size) = if self.prune_deleted_pools {
+            (blobs, 0)
+        } else {
+            keep_deleted_pools(pools, blobs, self.previous)?
+        };
         let files: HashMap<_, _> = files.iter().map(|file| (file.blob.hash, file)).collect();
         for &blob in &blobs {
             let hash = blob.hash;
@@ -133,13 +162,21 @@ impl BlobCopier<'_> {
             }
             self.verified_hashes.insert(hash);
         }
+        if kept_size > 0 {
+            print_warning(&format!(
+                "the backup keeps {kept_size} bytes of deleted or purged pools that the node no \
+                 longer has; `backup restore --restore-pool` recovers such a pool, and `backup \
+                 create --prune-deleted-pools` deletes those files"
+            ));
+        }
         Ok(blobs)
     }
 }
 
 /// Returns the new manifest and the size of the copied blobs.
 pub async fn create_backup(arguments: CreateArguments) -> Result<(Manifest, u64)> {
-    let CreateArguments { location, data_dir, verify_all, retry_timeout } = arguments;
+    let CreateArguments { location, data_dir, verify_all, prune_deleted_pools, retry_timeout } =
+        arguments;
     let (source, repository) = (&BackupSource(data_dir), &Repository::open(&location, true)?);
     let previous = &repository.read_manifest().await?.unwrap_or_default();
     let previous_records = repository.read_records(previous).await?;
@@ -147,8 +184,15 @@ pub async fn create_backup(arguments: CreateArguments) -> Result<(Manifest, u64)
     let previous_hashes = previous.blobs.iter().map(|blob| blob.hash);
     let verified_hashes =
         previous_hashes.filter(|it| !verify_all && stored_hashes.contains(it)).collect();
-    let mut copier =
-        BlobCopier { source, repository, previous, stored_hashes, verified_hashes, copied_size: 0 };
+    let mut copier = BlobCopier {
+        source,
+        repository,
+        previous,
+        stored_hashes,
+        verified_hashes,
+        copied_size: 0,
+        prune_deleted_pools,
+    };
     let mut first_failure_time = None;
     let (created_at, records, blobs) = 'reading: loop {
         let created_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();

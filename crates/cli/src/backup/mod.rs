@@ -1,6 +1,7 @@
 //! `mergemesh backup`. `docs/reference/backups.md` describes the format.
 
 mod create;
+mod deleted_pools;
 mod repository;
 mod restore;
 

@@ -10,7 +10,10 @@ use mergemesh_store::RestoreTarget;
 use mergemesh_types::{BlobFile, Hash};
 
 use super::{
-    decode_fleet_id, list_fleet_ids,
+    create::unite_records,
+    decode_fleet_id,
+    deleted_pools::create_restore_record,
+    list_fleet_ids,
     repository::{Manifest, Repository},
 };
 
@@ -27,11 +30,14 @@ pub struct RestoreArguments {
     /// The new fleet's cluster key, which the original fleet must never have had
     #[arg(long, value_name = "FILE", requires = "as_new_fleet")]
     cluster_key_file: Option<PathBuf>,
+    /// Also undo the deletion or purge of this pool, in the whole fleet once the node joins it
+    #[arg(long, value_name = "NAME_OR_ID")]
+    restore_pool: Option<String>,
 }
 
 /// Returns the manifest and the size of the copied blobs.
 pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u64)> {
-    let RestoreArguments { location, data_dir, cluster_key_file, .. } = arguments;
+    let RestoreArguments { location, data_dir, cluster_key_file, restore_pool, .. } = arguments;
     // This comes first, so that nodes refuse the directory after any later failure.
     let target = RestoreTarget::create(&data_dir)
         .with_context(|| format!("cannot use --data-dir {}", data_dir.display()))?;
@@ -39,6 +45,10 @@ pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u6
     let manifest = repository.read_manifest().await?;
     let mut manifest = manifest.with_context(|| format!("{location} has no complete backup"))?;
     let mut records = repository.read_records(&manifest).await?;
+    if let Some(selector) = restore_pool {
+        let (_, pools) = unite_records(&[], &records)?;
+        records.push(create_restore_record(&pools, &manifest.blobs, &selector)?);
+    }
     let is_finalized = !list_fleet_ids(&records).is_empty();
     if let Some(path) = cluster_key_file {
         ensure!(is_finalized, "--as-new-fleet needs a backup from after `fleet finalize`");

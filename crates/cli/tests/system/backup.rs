@@ -264,3 +264,39 @@ fn a_node_refuses_the_directory_of_a_failed_restore_until_the_restore_is_repeate
     fs::rename(root.join("solo"), root.join("data/node-0")).unwrap();
     TestCluster::start_in(directory).wait_for_contribution_count(1);
 }
+
+#[test]
+fn a_purged_pool_stays_in_the_backup_until_it_is_pruned_and_returns_to_its_fleet() {
+    let mut cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    cluster.write_checkpoint("delta.safetensors", 2.0);
+    cluster.run_json("push chat delta.safetensors --slot run --wait fleet");
+    cluster.run_json("pin chat paper");
+    cluster.push_as_team("vision", 3.0, "");
+    cluster.run_json("promote chat production");
+    let retracted_id = cluster.push_as_team("speech", 4.0, "");
+    let file_count = backup.create_from(&cluster)["file_count"].as_u64().unwrap();
+    cluster.run_json("pool fork chat copy --wait");
+    cluster.run_json("pool delete copy --purge");
+    cluster.run_json(&format!("retract chat {retracted_id} --wait fleet"));
+    let expected_state = read_fleet_state(&cluster);
+    cluster.run_json("pool delete chat --purge");
+    for _ in 0..2 {
+        assert_eq!(backup.create_from(&cluster)["file_count"], file_count - 1);
+    }
+    let output = backup.build_command(root, "create --data-dir data/node-0").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("of deleted or purged pools"));
+
+    let arguments = "restore --data-dir data/node-3 --restore-pool";
+    let mut command = backup.build_command(root, &format!("{arguments} unknown"));
+    assert_command_fails(&mut command, "no files of such a deleted pool");
+    backup.run_json(root, &format!("{arguments} chat"));
+    let pruned = backup.run_json(root, "create --data-dir data/node-0 --prune-deleted-pools");
+    assert_eq!(pruned["file_count"], 0);
+    assert_eq!(backup.list_objects().len(), 1);
+
+    cluster.process.stop(Signal::TERM);
+    let cluster = TestCluster::start_nodes(cluster.directory, 4, &[]);
+    cluster.wait_for_contribution_count(2);
+    assert_eq!(read_fleet_state(&cluster), expected_state);
+}
