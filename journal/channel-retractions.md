@@ -19,3 +19,15 @@ A follower keeps the union of the ids for its version, so a lagging node withdra
 A retraction's result comes from the index of pinned manifests that eviction keeps in memory. Reading up to 2,800 manifests, or waiting for one, would
 delay the acknowledgement. A version whose manifest is unread is listed as unconfirmed. A promotion whose record has not reached the node is not listed; the command line
 synchronizes the node first.
+
+## A node that lacks the new model
+
+With one full disk, `retract --update-channels --wait fleet` succeeded while that node kept serving the channel's old version (`full_node_serves_retracted_channel`).
+The node had stored both records. The wait checked only `latest`, and a node serves a channel's old model until it holds the new one.
+
+| Option | Result |
+|---|---|
+| Send each moved channel's name and sequence number in the wait | Not built: the question grows with up to 600 channels, and a repeated command has no moves |
+| Require equal heads and the current version of every channel (chosen) | One flag. An unrelated channel that a node lacks also delays the wait |
+| Skip every old version with a retracted contribution | Not built: if the new version has it too, readers would get an error and gain nothing |
+| Skip an old version if the current one lacks one of its retracted contributions (chosen) | The node merges the new version, or gives an error. Otherwise a move still gives readers no error |

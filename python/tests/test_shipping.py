@@ -150,7 +150,8 @@ def test_a_partial_update_names_each_channel_and_a_repetition_completes_it(
 
     with pytest.raises(mergemesh.IncompleteError) as failure:
         retract(team)
-    saved, moved, foreign, unscored, _ = failure.value.message.splitlines()
+    saved, moved, foreign, unscored, advice = failure.value.message.splitlines()
+    assert advice.startswith("repeat the command")
     assert saved == "the retraction is saved"
     assert moved.startswith("moved channel scored")
     assert foreign.startswith("cannot update channel foreign")
@@ -163,6 +164,18 @@ def test_a_partial_update_names_each_channel_and_a_repetition_completes_it(
         retract(team)
     assert [move.name for move in retract(admin).moved_channels] == ["foreign"]
     assert pull_sum(admin, pool, tmp_path, version="foreign") == 5
+
+
+def test_a_channel_update_advises_no_repetition_if_the_base_has_a_retraction(fleet):
+    admin = create_pool(fleet, "folded-0")
+    folded_id = push_delta(admin, "folded-0", 1)
+    admin.fork_pool("folded-0", "folded-1", fold=True, wait="fleet")
+    harmful_id = push_delta(admin, "folded-1", 2)
+    admin.promote("folded-1", "production")
+    admin.retract("folded-0", folded_id, wait="fleet")
+    with pytest.raises(mergemesh.IncompleteError, match="base contains") as failure:
+        admin.retract("folded-1", harmful_id, update_channels=True)
+    assert "repeat the command" not in failure.value.message
 
 
 def test_tuned_weights_are_pulled_locked_and_applied_in_one_version(fleet, tmp_path):

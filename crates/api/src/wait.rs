@@ -32,6 +32,9 @@ pub struct WaitParameters {
     /// A contribution id whose payload the node must hold, such as a staged one.
     #[param(value_type = Option<String>)]
     pub holds: Option<Hash>,
+    /// Also requires the current version of each of the pool's channels. A node of an earlier release counts as lagging.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub channels: bool,
     /// `node` (default), or `fleet` for every member that has not announced its shutdown.
     #[param(inline)]
     pub scope: Option<WaitScope>,

@@ -142,6 +142,8 @@ pub async fn finish_retraction(
     rows.extend(moves.iter().flat_map(|entry| format_fields!("moved" => entry.describe_move())));
     lines.extend(moves.iter().map(|entry| format!("moved {}", entry.describe_move())));
     if failures.is_empty() {
+        // Also without `moves`, since a repeated command must wait for those of the first.
+        let parameters = WaitParameters { channels: true, ..parameters };
         let result = wait.finish_write(client, pool, parameters, (value, rows), output).await;
         return result.with_context(|| SavedWrite(lines.join("\n")));
     }
@@ -149,6 +151,8 @@ pub async fn finish_retraction(
         output.print_result(&value, rows)?;
     }
     lines.extend(failures);
-    lines.push("repeat the command to update the remaining channels".to_owned());
+    if !client.get_pool(pool).await.is_ok_and(|summary| !summary.base_retracted.is_empty()) {
+        lines.push("repeat the command to update the remaining channels".to_owned());
+    }
     Err(SavedWrite(lines.join("\n")).into())
 }

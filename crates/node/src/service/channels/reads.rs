@@ -56,10 +56,21 @@ pub(crate) fn find_channel<'a>(
     })
 }
 
-/// Returns the version that readers get: the current one, unless the node has only an older one.
-fn select_version(core: &Core, pool_id: Hash, name: &str) -> Option<ChannelVersion> {
-    let current = find_channel(core, pool_id, name).ok()?.get_head().1.current;
-    Some(core.get_served_channel(&pool_id, name).unwrap_or(current))
+/// Returns the channel's current version, and the earlier ones that this node may still serve, oldest first.
+fn list_readable_versions(
+    core: &Core,
+    pool_id: Hash,
+    name: &str,
+) -> Option<(ChannelVersion, Vec<ChannelVersion>)> {
+    let (_, head) = find_channel(core, pool_id, name).ok()?.get_head();
+    let mut earlier_versions = Vec::new();
+    if let Some(served) = core.get_served_channel(&pool_id, name).filter(|it| *it != head.current) {
+        earlier_versions
+            .extend(head.iter_versions().skip(1).filter(|it| it.sequence > served.sequence));
+        earlier_versions.push(served);
+        earlier_versions.reverse();
+    }
+    Some((head.current, earlier_versions))
 }
 
 fn create_entry(
@@ -91,6 +102,25 @@ fn create_entry(
 }
 
 impl Node {
+    /// Returns the version that readers get: the one that this node holds, unless the channel has moved
+    /// away from one of its retracted contributions. Then it is the oldest later version without one,
+    /// so that no arrival of a model takes readers back.
+    async fn select_version(&self, pool_id: Hash, name: &str) -> Option<ChannelVersion> {
+        let (current, earlier_versions) =
+            list_readable_versions(&self.read_state().core, pool_id, name)?;
+        for earlier in earlier_versions {
+            let retracted_ids =
+                self.list_channel_retractions(pool_id, name, earlier.version.set_digest).await;
+            if retracted_ids.is_empty()
+                || (self.describe_digest(pool_id, current.version.set_digest).await)
+                    .is_ok_and(|it| retracted_ids.iter().all(|id| it.contributions.contains_id(id)))
+            {
+                return Some(earlier);
+            }
+        }
+        Some(current)
+    }
+
     /// Returns `None` unless `name` is a channel.
     pub(crate) async fn resolve_channel(&self, pool_id: Hash, name: &str) -> Option<Hash> {
         let current =
@@ -100,7 +130,7 @@ impl Node {
             let condition = StateCondition::BlobHeldOrStalled(blob.get_payload_id());
             self.0.driver.wait_with_deadline(condition, deadline).await;
         }
-        Some(select_version(&self.read_state().core, pool_id, name)?.version.set_digest)
+        Some(self.select_version(pool_id, name).await?.version.set_digest)
     }
 
     /// Selects `version` for a write. A channel stands for its current version, since a pin, a
@@ -240,7 +270,7 @@ impl ChannelSubscription {
         let Self { node, pool_id, name, last, retracted } = self;
         loop {
             let publication = pin!(node.0.driver.wait_for_publication());
-            let selected = select_version(&node.read_state().core, *pool_id, name)?;
+            let selected = node.select_version(*pool_id, name).await?;
             let set_digest = selected.version.set_digest;
             let mut ids = node.list_channel_retractions(*pool_id, name, set_digest).await;
             ids.extend(node.list_base_retracted_ids(pool_id));

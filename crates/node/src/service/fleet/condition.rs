@@ -20,6 +20,9 @@ pub(crate) struct Condition {
     pub holds: Option<Hash>,
     /// Whether `includes` must be served with its live weight.
     pub needs_live_weight: bool,
+    /// Wire 5 lacks this field, so `Question::ServesWithChannels` stands for it.
+    #[serde(skip)]
+    pub channels: bool,
 }
 
 /// What a node has stored and serves of one pool.
@@ -215,7 +218,8 @@ impl Condition {
     /// Returns whether [`Self::check_version`] may succeed only because `set` lacks a record of the
     /// write, or one that the write has observed.
     pub(super) fn needs_evidence(&self, set: &OrSet) -> bool {
-        self.write.cutoff.is_some()
+        self.channels
+            || self.write.cutoff.is_some()
             || self.excludes.is_some_and(|id| {
                 !set.is_retracted(&id) || list_last_write_ids(set, &id).is_empty()
             })

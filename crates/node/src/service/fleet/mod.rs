@@ -73,6 +73,13 @@ enum Question {
     Release,
     ForeignFleets,
     Keys,
+    /// `Serves` with [`Condition::channels`].
+    ServesWithChannels {
+        pool_id: Hash,
+        condition: Condition,
+        state_hash: Hash,
+        timeout: Duration,
+    },
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -112,6 +119,10 @@ impl Node {
         Some(match postcard::from_bytes(question).ok()? {
             Question::Report(prefixes) => encode_value(&self.create_report(prefixes)),
             Question::Serves { pool_id, condition, state_hash, timeout } => {
+                encode_value(&self.answer_serves(pool_id, condition, state_hash, timeout).await)
+            }
+            Question::ServesWithChannels { pool_id, condition, state_hash, timeout } => {
+                let condition = Condition { channels: true, ..condition };
                 encode_value(&self.answer_serves(pool_id, condition, state_hash, timeout).await)
             }
             Question::MayServe { pool_id, condition } => {

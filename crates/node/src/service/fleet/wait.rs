@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::{
     Condition, Question, WaitTarget,
     condition::{ServedPool, describe_lag, describe_unknown_write},
-    decode_rows,
+    decode_rows, encode_value,
     members::{ProcessKey, get_process_key},
 };
 use crate::{Node, PublishedVersion};
@@ -70,6 +70,11 @@ impl Node {
             is_write_published: &|write| state.core.is_slot_write_published(&pool_id, write),
             is_held: &|payload_id| state.core.get_file(payload_id).is_some(),
         })?;
+        for (name, channel) in pool.channels.iter_channels().filter(|_| condition.channels) {
+            if state.core.get_served_channel(&pool_id, name) != Some(channel.get_head().1.current) {
+                return Err(describe_lag(&format!("the current version of channel {name}")));
+            }
+        }
         Ok(version.clone())
     }
 
@@ -163,7 +168,19 @@ impl Node {
         let compute_entry = || {
             let is_finalized = state.core.is_finalized();
             let hash = pool.map(|it| {
-                condition.compute_state_hash(records, &pool_id, &it.contributions, is_finalized)
+                let hash = condition.compute_state_hash(
+                    records,
+                    &pool_id,
+                    &it.contributions,
+                    is_finalized,
+                );
+                if !condition.channels {
+                    return hash;
+                }
+                // A node that lacks a promotion takes the channel's old version for the current one.
+                let head_ids =
+                    it.channels.iter_channels().map(|(_, channel)| channel.get_head_id());
+                Hash::hash_bytes(&encode_value(&(hash, Vec::from_iter(head_ids))))
             });
             (records.get_count(), hash.unwrap_or_default())
         };
@@ -217,7 +234,8 @@ impl Node {
         address: &PoolAddress,
         parameters: WaitParameters,
     ) -> Result<WaitResult, ApiError> {
-        let WaitParameters { includes, weight, excludes, write, holds, scope, .. } = parameters;
+        let WaitParameters { includes, weight, excludes, write, holds, channels, scope, .. } =
+            parameters;
         let timeout = parameters.timeout.unwrap_or(MAX_WAIT_SECONDS);
         if timeout > MAX_WAIT_SECONDS {
             let message = format!("timeout must be 0 to {MAX_WAIT_SECONDS} seconds, got {timeout}");
@@ -236,8 +254,15 @@ impl Node {
             Some(write_id) => self.resolve_wait_target(pool_id, write_id, deadline).await?,
             None => WaitTarget::default(),
         };
-        let condition =
-            Condition { includes, weight, excludes, write, holds, needs_live_weight: true };
+        let condition = Condition {
+            includes,
+            weight,
+            excludes,
+            write,
+            holds,
+            needs_live_weight: true,
+            channels,
+        };
         let mut is_served = self.wait_for_node(pool_id, condition, deadline).await?;
         if scope == Some(WaitScope::Fleet) {
             let allow_unreachable = parameters.allow_unreachable;
@@ -334,7 +359,10 @@ impl Node {
             let is_unchanged = previous_hash.replace(state_hash) == Some(state_hash);
             answers.retain(|_, (_, is_served)| *is_served && is_unchanged);
             let timeout = ROUND_DURATION.min(deadline - Instant::now());
-            let question = Question::Serves { pool_id, condition, state_hash, timeout };
+            let question = match condition.channels {
+                true => Question::ServesWithChannels { pool_id, condition, state_hash, timeout },
+                false => Question::Serves { pool_id, condition, state_hash, timeout },
+            };
             let hash_members = || self.read_state().core.hash_awaited_members();
             let is_finalized = self.read_state().core.is_finalized();
             let first_hash = is_finalized.then(hash_members);
@@ -362,7 +390,7 @@ impl Node {
 mod tests {
     use mergemesh_protocol::QueryRow;
 
-    use super::{super::encode_value, *};
+    use super::*;
 
     #[test]
     fn an_answer_counts_only_if_its_node_awaits_the_same_members() {
