@@ -192,7 +192,8 @@ impl Pusher<'_> {
 
     async fn find_lineage(&self, base_config: &[u8]) -> Result<Lineage> {
         let (base, input) = ((&self.state.bases, base_config), (&*self.source, self.input.path));
-        let evidence = Evidence::read(self.client, self.pool, base, input).await?;
+        let has_slot = self.input.team_slot.is_some();
+        let evidence = Evidence::read(self.client, self.pool, base, input, has_slot).await?;
         match &self.input.parent {
             Some(text) => evidence.confirm_parent(text, self.input.arguments.force).await,
             None => evidence.assume_base(self.input.arguments.force).await,

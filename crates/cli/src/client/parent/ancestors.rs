@@ -7,7 +7,8 @@ use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
 
 use super::{
-    Parent, download_parent, is_unavailable_version, resolve_digest, selection::is_digest_prefix,
+    Parent, download_parent, find_model_hash, is_unavailable_version, resolve_digest,
+    selection::is_digest_prefix,
 };
 use crate::{client::upload::BASE_DIRECTORY, prepare::create_cache_directory};
 
@@ -41,6 +42,11 @@ impl PoolBases {
         self.ancestors.iter().any(|it| it.base_hash != self.base_hash)
     }
 
+    /// Returns whether a fold has changed an ancestor's base, and so may contain a run of any slot.
+    pub(super) fn has_folded_training(&self) -> bool {
+        self.ancestors.iter().any(|it| it.folded_base_hash.is_some_and(|hash| hash != it.base_hash))
+    }
+
     /// Iterates over the digests of the versions whose tensors are a base's, with that base's hash.
     fn iter_bases(&self) -> impl Iterator<Item = (Hash, Hash)> {
         let empty = self.ancestors.iter().map(|it| (compute_base_digest(it), it.base_hash));
@@ -65,9 +71,35 @@ impl PoolBases {
         fold.filter(|it| it.base_hash != self.base_hash).map(|it| it.set_digest)
     }
 
-    /// Returns the digest of the base of the nearest ancestor with the name `text`.
-    pub(super) fn find_named_base(&self, text: &str) -> Option<Hash> {
-        self.ancestors.iter().find(|it| it.pool == text).map(compute_base_digest)
+    /// Returns the digest of the base of the ancestors with the name `text`. Fails if their bases differ.
+    pub(super) fn find_named_base(&self, text: &str) -> Result<Option<Hash>> {
+        let named = Vec::from_iter(self.ancestors.iter().filter(|it| it.pool == text));
+        if named.iter().any(|it| it.base_hash != named[0].base_hash) {
+            let digests =
+                Vec::from_iter(named.iter().map(|it| compute_base_digest(it).to_string()));
+            let message = format!(
+                "--parent {text} is ambiguous, since ancestors with different bases have that name; give --parent the digest of the start. Their bases are, the latest first: {}",
+                digests.join(", ")
+            );
+            bail!(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(named.first().copied().map(compute_base_digest))
+    }
+
+    /// Returns the model hash of a version of `pool` or of an existing ancestor, like [`find_model_hash`].
+    pub(super) async fn find_model_hash(
+        &self,
+        client: &Client,
+        pool: &PoolAddress,
+        set_digest: Hash,
+    ) -> Result<Result<Hash, ErrorCode>> {
+        for pool in [pool.clone()].into_iter().chain(self.iter_existing()) {
+            match find_model_hash(client, &pool, set_digest).await? {
+                Err(ErrorCode::VersionNotFound) => {}
+                result => return Ok(result),
+            }
+        }
+        Ok(Err(ErrorCode::VersionNotFound))
     }
 
     fn iter_existing(&self) -> impl Iterator<Item = PoolAddress> {

@@ -1,7 +1,10 @@
 //! Decides what `push` subtracts. The caller declares the parent, or the input's own mark confirms
 //! it. Any other evidence can only cause a refusal.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, bail};
 use mergemesh_api::{ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse};
@@ -12,7 +15,7 @@ use mergemesh_types::Hash;
 
 use super::{
     Parent, PoolBase, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
-    is_unavailable_version, read_metadata_digest, read_set_digest,
+    is_in_snapshot, is_unavailable_version, read_metadata_digest, read_set_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
 use crate::client::version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config};
@@ -69,6 +72,17 @@ pub struct Evidence<'a> {
     /// Whether an adapter's absolute values may be of another version than `mark`, since a saved
     /// adapter can be loaded onto any model.
     has_unmarked_values: bool,
+    /// Whether LoRA factors have no record of their start, and their slot may have a folded run.
+    may_repeat_folded_run: bool,
+}
+
+/// Returns whether the config of the adapter at `adapter_path` names the Hub commit of the weights at
+/// `model_path`. Unlike a directory or a branch, a commit cannot have changed since the training.
+fn has_declared_commit(adapter_path: &Path, model_path: &Path) -> bool {
+    let config = fs::read_to_string(adapter_path.with_file_name("adapter_config.json"));
+    let commit = model_path.parent().and_then(|it| it.file_name()?.to_str());
+    is_in_snapshot(model_path)
+        && config.is_ok_and(|text| commit.is_some_and(|it| text.contains(it)))
 }
 
 /// Returns whether the delta of an adapter depends on the model that it was trained from. The
@@ -111,6 +125,7 @@ impl<'a> Evidence<'a> {
         pool: &'a PoolAddress,
         (bases, base_config): (&'a PoolBases, &[u8]),
         (source, path): (&Source, &Path),
+        has_slot: bool,
     ) -> Result<Self> {
         let config = read_config(path).unwrap_or_default();
         let (mut mark, mut base_mark) = (find_mark(&config), find_mark(base_config));
@@ -134,7 +149,14 @@ impl<'a> Evidence<'a> {
         let has_only_factors = is_adapter && !has_absolute_values(source);
         let own_mark =
             read_metadata_digest(&source.list_shard_paths()[0], VERSION_KEY).map(normalize);
+        let has_commit = (adapted_version.as_ref())
+            .is_some_and(|(_, it)| has_declared_commit(&source.list_shard_paths()[0], it));
         Ok(Self {
+            may_repeat_folded_run: has_only_factors
+                && has_slot
+                && bases.has_folded_training()
+                && mark.filter(is_version).is_none()
+                && !has_commit,
             client,
             pool,
             bases,
@@ -165,7 +187,8 @@ impl<'a> Evidence<'a> {
             )));
         }
         let is_confirmed = self.mark.is_some() && !self.has_unmarked_values;
-        if *kind == ParentKind::Movable && !is_confirmed && !self.has_only_factors {
+        let needs_parent = !self.has_only_factors || self.may_repeat_folded_run;
+        if *kind == ParentKind::Movable && !is_confirmed && needs_parent {
             let advice = format_advice(*set_digest, local_copy.as_ref().map(|it| &*it.path));
             bail!(create_refusal(format!(
                 "the input has no record of the version that its training started from, and --parent {text} may have changed since. It is now version {set_digest}. {advice}"
@@ -196,7 +219,8 @@ impl<'a> Evidence<'a> {
             && !is_forced
             && bases.find_base_hash(set_digest).is_none()
             && ![self.mark, Some(base_digest)].contains(&Some(set_digest))
-            && find_model_hash(client, pool, set_digest).await? == Err(ErrorCode::VersionNotFound)
+            && bases.find_model_hash(client, pool, set_digest).await?
+                == Err(ErrorCode::VersionNotFound)
         {
             bail!(create_refusal(format!(
                 "--parent {text} has version {set_digest}, which this pool does not know; if the training started from it, pass --force and --parent PATH@{set_digest}"
@@ -223,7 +247,10 @@ impl<'a> Evidence<'a> {
         let Self { client, pool, base_digest, mark, .. } = self;
         let (adapted_digest, adapted_path) = self.adapted_version.unzip();
         let loaded_version = mark.or(adapted_digest);
-        if self.has_only_factors {
+        if self.may_repeat_folded_run {
+            let message = "the adapter has no record of the round that its training started from, since the model at its base_model_name_or_path can change, and the pool's base may contain an earlier checkpoint of its slot; give --parent that round's name or the digest of the start. If it started from this pool's base, pass --parent base";
+            bail!(ApiError::new(ErrorCode::InvalidPayload, message.to_owned()));
+        } else if self.has_only_factors {
             let version = loaded_version.filter(|it| *it != base_digest);
             return Ok(version.map_or(Lineage::Base, Lineage::AdaptedVersion));
         } else if is_forced {

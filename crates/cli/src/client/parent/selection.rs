@@ -115,10 +115,12 @@ impl Selection {
             bail!(CheckpointError::InvalidFile { path: text.into(), cause });
         } else {
             let (set_digest, is_ancestor) = match resolve_digest(client, pool, text).await {
-                Err(error) if is_unavailable_version(&error) => match bases.find_named_base(text) {
-                    Some(set_digest) => (set_digest, true),
-                    None => (bases.expand_prefix(client, text).await.ok_or(error)?, false),
-                },
+                Err(error) if is_unavailable_version(&error) => {
+                    match bases.find_named_base(text)? {
+                        Some(set_digest) => (set_digest, true),
+                        None => (bases.expand_prefix(client, text).await.ok_or(error)?, false),
+                    }
+                }
                 result => (result?, false),
             };
             ensure!(
@@ -172,7 +174,7 @@ impl Selection {
         };
         let is_modified = if let Some(base_hash) = bases.find_base_hash(set_digest) {
             compute_payload_hash(&*copy.model, 0).map_err(CheckpointError::from)? != base_hash
-        } else if let Ok(model_hash) = find_model_hash(client, pool, set_digest).await? {
+        } else if let Ok(model_hash) = bases.find_model_hash(client, pool, set_digest).await? {
             hash_file(&copy.path).await.is_none_or(|file| file.hash != model_hash)
         } else {
             // No node can confirm the bytes of a version that is gone.
