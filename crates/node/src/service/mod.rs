@@ -69,7 +69,9 @@ fn convert_write_error(error: WriteError) -> ApiError {
         | WriteError::Folded { .. }
         | WriteError::FoldedRun { .. } => ErrorCode::Conflict,
         WriteError::FilesConflict => ErrorCode::Conflict,
-        WriteError::Retracted { .. } => ErrorCode::Retracted,
+        WriteError::Retracted { .. } | WriteError::RetractedInAncestor { .. } => {
+            ErrorCode::Retracted
+        }
         WriteError::RevisionNotObserved { .. } | WriteError::NotObserved { .. } => {
             ErrorCode::NotObserved
         }

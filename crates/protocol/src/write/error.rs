@@ -69,6 +69,10 @@ pub enum WriteError {
     )]
     Retracted { contribution_id: Hash, open_revision: u32 },
     #[error(
+        "an admin retracted contribution {contribution_id} in pool {pool_name}, an ancestor of this pool; only an admin can push these bytes again"
+    )]
+    RetractedInAncestor { contribution_id: Hash, pool_name: String },
+    #[error(
         "revision {revision} needs the retraction of the previous revision, which has not been observed; the current revision is {open_revision}"
     )]
     RevisionNotObserved { revision: u32, open_revision: u32 },
@@ -136,6 +140,7 @@ impl WriteError {
                     AnnotationError::SequenceNotObserved { .. } | AnnotationError::Unmet(_)
                 )
                 | Self::ResubmissionForbidden { .. }
+                | Self::RetractedInAncestor { .. }
                 | Self::Pool(
                     PoolError::RevisionMismatch { .. }
                         | PoolError::PurgeCountMismatch { .. }

@@ -20,7 +20,7 @@ fn get_prevailing_add<'a>(set: &'a OrSet, contribution_id: &Hash) -> Option<(&'a
 }
 
 /// Returns whether an admin retracted `revision` of the payload.
-fn is_retracted_by_admin(set: &OrSet, payload_hash: &Hash, revision: u32) -> bool {
+pub(super) fn is_retracted_by_admin(set: &OrSet, payload_hash: &Hash, revision: u32) -> bool {
     if set.get_restriction(payload_hash, revision).is_some() {
         return true;
     }

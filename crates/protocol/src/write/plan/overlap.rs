@@ -1,16 +1,52 @@
-//! Refuses a write that would repeat training which the pool's base contains.
+//! Refuses a write that would repeat training which the pool's base contains, or restore training
+//! which an admin has retracted in an earlier round.
 
 use std::collections::HashMap;
 
-use mergemesh_crdt::{BaseOrigin, Operation, Overlap, Pools, SlotAction, SlotKey, UnknownRun};
+use mergemesh_crdt::{BaseOrigin, Operation, Pools, SlotAction, SlotKey, UnknownRun};
 use mergemesh_types::{Hash, derive_contribution_id};
 
-use super::{Plan, Planner};
-use crate::write::{error::WriteError, request::WriteRequest};
+use super::{Plan, Planner, contributions::is_retracted_by_admin};
+use crate::write::{
+    error::WriteError,
+    request::{SlotPush, WriteRequest},
+};
 
-fn get_source_name(pools: &Pools, overlap: &Overlap) -> String {
-    let creation = pools.get_pool(&overlap.source_id).and_then(|pool| pool.get_any_creation());
-    creation.map_or_else(|| overlap.source_id.to_string(), |(_, it)| it.name.clone())
+fn get_pool_name(pools: &Pools, pool_id: &Hash) -> String {
+    let creation = pools.get_pool(pool_id).and_then(|pool| pool.get_any_creation());
+    creation.map_or_else(|| pool_id.to_string(), |(_, it)| it.name.clone())
+}
+
+/// Fails if `pool_id` is a later round that has never had the payload, and an admin has retracted
+/// its last revision in an ancestor. Otherwise a team could undo the repair of a base.
+fn check_ancestor_retractions(
+    pools: &Pools,
+    pool_id: &Hash,
+    payload_hash: &Hash,
+) -> Result<(), WriteError> {
+    let get_set = |pool_id: &Hash| Some(&pools.get_pool(pool_id)?.contributions);
+    let has_revision = |pool_id: &Hash, revision| {
+        let id = derive_contribution_id(payload_hash, revision);
+        get_set(pool_id).and_then(|set| set.get_tag(&id)).is_some_and(|tag| tag.has_add())
+    };
+    let folds = pools.list_folds(pool_id);
+    if folds.is_empty() || has_revision(pool_id, 0) {
+        return Ok(());
+    }
+    for (_, origin) in folds.into_iter().chain(pools.list_ancestors(pool_id)) {
+        let Some(set) = get_set(&origin.source_id) else { continue };
+        let open_revision = set.get_open_revision(payload_hash);
+        if let Some(revision) = open_revision.checked_sub(1)
+            && !has_revision(&origin.source_id, open_revision)
+            && is_retracted_by_admin(set, payload_hash, revision)
+        {
+            return Err(WriteError::RetractedInAncestor {
+                contribution_id: derive_contribution_id(payload_hash, revision),
+                pool_name: get_pool_name(pools, &origin.source_id),
+            });
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the base of `pool_id` has a checkpoint of the run that started from `parent` in `slot`.
@@ -24,7 +60,7 @@ pub fn check_folded_run(
         Ok(None) => Ok(()),
         Ok(Some(overlap)) => Err(WriteError::FoldedRun {
             contribution_id: overlap.contribution_id,
-            pool_name: get_source_name(pools, &overlap),
+            pool_name: get_pool_name(pools, &overlap.source_id),
         }),
         Err(UnknownRun(contribution_id)) => Err(WriteError::NotObserved { contribution_id }),
     }
@@ -63,9 +99,15 @@ impl Planner<'_> {
                 _ => continue,
             };
             if let Some(overlap) = self.pools.find_folded_payload(&base_pool_id, add.payload.hash) {
-                let pool_name = get_source_name(self.pools, &overlap);
+                let pool_name = get_pool_name(self.pools, &overlap.source_id);
                 let contribution_id = overlap.contribution_id;
                 return Err(WriteError::Folded { contribution_id, pool_name });
+            }
+            if let WriteRequest::Push { requester, .. }
+            | WriteRequest::SlotPush(SlotPush { requester, .. }) = request
+                && !requester.is_admin
+            {
+                check_ancestor_retractions(self.pools, &pool_id, &add.payload.hash)?;
             }
             let id = derive_contribution_id(&add.payload.hash, add.revision);
             new_parents.extend(record.decode_details().parent.map(|parent| (id, parent)));
