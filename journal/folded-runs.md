@@ -28,6 +28,20 @@ would have left the listing wrong.
 `pool fork chat new --base pulled/` repeated every delta too, without any fold. The client now sends the version that the upload's header, Hub commit or mark names,
 and the node compares that version's runs with the fork's.
 
+## Adapters, and retracted payloads
+
+A user test doubled the training of a late LoRA adapter: factors needed no parent, so the push had none, and counted as trained from the current base.
+
+| Option | Verdict |
+|---|---|
+| Trust `base_model_name_or_path` | It may be absent, or pulled again |
+| Compare its modification time with the adapter's | A pull during the run precedes the next save |
+| Require a parent only in a folded slot | The first late push to another slot would record the wrong start, and its successor would pass the next fold's check |
+| **Require a parent, a mark or a Hub commit in any slot after a fold** | The rule that unmarked checkpoints already have |
+
+The same test pushed a payload that an admin had retracted to the repaired round, whose base no longer had it. A team now gets `retracted` for it in any later round.
+A team's own retraction does not count, since a push to a closed round is corrected by retracting it there and pushing it to the current one.
+
 ## Limits
 
 Pushes without a slot are separate runs, in one pool too, and no record relates them. Nor does one relate a base that `pool create` has uploaded to the version that it was pulled from,

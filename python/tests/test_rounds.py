@@ -6,15 +6,16 @@ import signal
 from contextlib import closing
 
 import numpy
+import peft
 import pytest
 import torch
 from safetensors.numpy import load, load_file, save_file
 from transformers import AutoModelForCausalLM
 
 import mergemesh
-from product import create_client, start_cluster, wait_until
+from product import create_client, run_command, start_cluster, wait_until
 from relayed_cluster import create_relayed_cluster
-from small_models import build_model
+from small_models import build_model, perturb_parameters
 
 # The model has several chunks, so that an offer precedes its record.
 ELEMENT_COUNT = 1_500_000
@@ -125,6 +126,89 @@ def test_refuses_a_late_successor_of_a_folded_checkpoint(cluster):
     for value in [8, 16]:
         push_checkpoint(admin, "successor-2", value, parent="successor-0", slot="other")
     assert_model(cluster.nodes[1], "successor-2", 7 + 16)
+
+
+def create_adapter(start_directory):
+    model = AutoModelForCausalLM.from_pretrained(start_directory)
+    config = peft.LoraConfig(r=2, target_modules=["q_proj"])
+    return perturb_parameters(peft.get_peft_model(model, config))
+
+
+@pytest.mark.parametrize("start_state", ["absent", "pulled", "unchanged"])
+def test_a_saved_adapter_needs_a_parent_in_a_slot_after_a_fold(cluster, start_state):
+    admin = create_client(cluster.nodes[0])
+    first_pool, second_pool = f"lora-{start_state}-0", f"lora-{start_state}-1"
+    build_model().save_pretrained("start")
+    admin.create_pool(first_pool, "start", strategy="average")
+    adapter = create_adapter("start")
+    folded_id = admin.push(first_pool, adapter, slot="run", wait="node").contribution_id
+    perturb_parameters(adapter).save_pretrained("late")
+    admin.fork_pool(first_pool, second_pool, fold=True, wait="fleet")
+    if start_state != "unchanged":
+        shutil.rmtree("start")
+    if start_state == "pulled":
+        admin.pull(second_pool, "start")
+        with pytest.raises(mergemesh.InvalidInputError, match="may have changed since"):
+            admin.push(second_pool, "late", slot="run", parent="start")
+    for force in [False, True]:
+        with pytest.raises(mergemesh.InvalidInputError, match="no record of the round"):
+            admin.push(second_pool, "late", slot="run", force=force)
+    with pytest.raises(mergemesh.ConflictError, match=folded_id):
+        admin.push(second_pool, "late", slot="run", parent=first_pool)
+
+    admin.pull(second_pool, "next-start")
+    adapter = create_adapter("next-start")
+    admin.push(second_pool, adapter, slot="run")
+    perturb_parameters(adapter).save_pretrained("current")
+    admin.push(second_pool, "current", slot="run", parent="base")
+
+
+def test_refuses_the_name_of_two_ancestors_as_the_parent(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "chat", 4000)
+    digests = []
+    for value in [4001, 4003]:
+        digests.append(admin.pull("chat", "start.safetensors").set_digest)
+        push_checkpoint(admin, "chat", value)
+        admin.fork_pool("chat", f"chat-{value}", fold=True, wait="fleet")
+        admin.delete_pool("chat")
+        admin.fork_pool(f"chat-{value}", "chat", fold=True, wait="fleet")
+    with pytest.raises(mergemesh.ConflictError, match=f"ambiguous.*{digests[1]}, {digests[0]}"):
+        push_checkpoint(admin, "chat", 4008, parent="chat")
+    push_checkpoint(admin, "chat", 4008, parent=digests[0])
+    assert_model(cluster.nodes[1], "chat", 4011)
+
+
+def test_the_parent_can_be_a_pulled_intermediate_version_of_an_ancestor(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "middle-0", 5000)
+    push_checkpoint(admin, "middle-0", 5001)
+    digest = admin.pull("middle-0", "middle.safetensors").set_digest
+    push_checkpoint(admin, "middle-0", 5002)
+    admin.fork_pool("middle-0", "middle-1", fold=True, wait="fleet")
+    push_checkpoint(admin, "middle-1", 5009, parent=f"middle.safetensors@{digest}", force=False)
+    assert_model(cluster.nodes[1], "middle-1", 5011)
+
+
+def test_a_team_cannot_push_what_an_admin_retracted_in_an_earlier_round(cluster):
+    admin = create_client(cluster.nodes[0])
+    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=math", "--role=write")
+    team = mergemesh.Client(cluster.nodes[0].url, run_command("token", "create", *flags)["token"])
+    create_pool(admin, "undo-0", 6000)
+    harmful_id, withdrawn_id = (push_checkpoint(team, "undo-0", it) for it in [6064, 6002])
+    push_checkpoint(admin, "undo-0", 6001)
+    admin.fork_pool("undo-0", "undo-1", fold=True, wait="fleet")
+    admin.retract("undo-0", harmful_id, wait="fleet")
+    team.retract("undo-0", withdrawn_id, wait="fleet")
+    admin.fork_pool("undo-0", "undo-base", fold=True, wait="fleet")
+    admin.fork_pool("undo-1", "undo-repaired", base_pool="undo-base", wait="fleet")
+    for options in [{}, {"slot": "run"}, {"slot": "run", "stage": True}]:
+        with pytest.raises(mergemesh.RetractedError, match=f"{harmful_id} in pool undo-0"):
+            push_checkpoint(team, "undo-repaired", 6064, parent="undo-0", **options)
+    push_checkpoint(team, "undo-repaired", 6002, parent="undo-0")
+    assert_model(cluster.nodes[1], "undo-repaired", 6003)
+    push_checkpoint(admin, "undo-repaired", 6064, parent="undo-0")
+    assert_model(cluster.nodes[1], "undo-repaired", 6067)
 
 
 def test_refuses_a_fork_onto_a_base_that_contains_its_training(cluster):
@@ -315,3 +399,49 @@ def test_a_fold_and_a_retraction_in_a_partition_meet_and_survive_a_restart(tmp_p
         cluster.start_nodes(range(6))
         cluster.wait_until_serving("/readyz")
         check_nodes()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no record relates the pools")
+def test_refuses_a_fork_onto_a_pool_that_was_created_from_its_version(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "created-0", 7000)
+    push_checkpoint(admin, "created-0", 7004, slot="run")
+    admin.pull("created-0", "pulled.safetensors")
+    admin.create_pool("created-1", "pulled.safetensors", strategy="task_arithmetic")
+    with pytest.raises(mergemesh.ConflictError):
+        admin.fork_pool("created-0", "created-2", base_pool="created-1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each push is retracted separately")
+def test_a_retraction_reaches_the_fold_of_a_later_round_with_the_same_payload(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "twice-0", 8000)
+    push_checkpoint(admin, "twice-0", 8001)
+    admin.fork_pool("twice-0", "twice-1", fold=True, wait="fleet")
+    harmful_id = push_checkpoint(admin, "twice-0", 8064)
+    push_checkpoint(admin, "twice-1", 8064, parent="twice-0")
+    admin.fork_pool("twice-1", "twice-2", fold=True, wait="fleet")
+    assert admin.retract("twice-0", harmful_id).folded_into == ["twice-2"]
+
+
+def fold_recipe_fork(admin, pool, value):
+    """Fold a recipe fork of `pool` into `{pool}-next`, and return its only contribution's id."""
+    create_pool(admin, pool, value)
+    contribution_id = push_checkpoint(admin, pool, value + 1)
+    admin.fork_pool(pool, f"{pool}-tuned", strategy="average", wait="fleet")
+    admin.fork_pool(f"{pool}-tuned", f"{pool}-next", fold=True, wait="fleet")
+    return contribution_id
+
+
+@pytest.mark.xfail(strict=True, raises=mergemesh.NotFoundError, reason="the fork has no ancestry")
+def test_the_parent_can_be_the_source_of_a_folded_recipe_fork(cluster):
+    admin = create_client(cluster.nodes[0])
+    fold_recipe_fork(admin, "named", 9000)
+    push_checkpoint(admin, "named-next", 9002, parent="named")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fork has no ancestry")
+def test_a_retraction_reaches_the_fold_of_a_recipe_fork(cluster):
+    admin = create_client(cluster.nodes[0])
+    harmful_id = fold_recipe_fork(admin, "source", 10000)
+    assert admin.retract("source", harmful_id).folded_into == ["source-next"]
