@@ -224,7 +224,7 @@ def test_train_in_rounds(page):
     page.run_through("Run the next round")
     assert_average(page, "round-2", "round-2-french")
     # The repaired base must omit a push that came after the fold.
-    page.query("push round-1 step-2000 --checkpoint --slot after-fold --wait")
+    page.query("push round-1 step-2000 --checkpoint --slot after-fold --parent base --wait")
     page.run_through("Repair a base after a retraction")
     assert_weighted_sum(page, "round-2b", {"french": 1, "round-2-french": 1, "round-2-start": -1})
     assert page.query("pool show round-2")["base_retracted"] == [page.environment["MATH_ID"]]
