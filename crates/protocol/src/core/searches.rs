@@ -6,6 +6,8 @@ use crate::{query::SearchOutput, transfer::SearchAction};
 
 impl Core {
     pub(super) fn advance_searches(&mut self) {
+        // A received background search must postpone this node's own before the check can start it.
+        self.route_search_outputs();
         if self.catch_up.is_complete() && self.transfers.poll_search_check(self.context.now) {
             self.fetch_replaced_payloads();
             let recalled_ids = Vec::from_iter(self.coordinator.iter_recalled_ids());
@@ -15,7 +17,11 @@ impl Core {
                 recalled_ids.iter(),
             );
             self.route_search_actions(actions);
+            self.route_search_outputs();
         }
+    }
+
+    fn route_search_outputs(&mut self) {
         while let Some(output) = self.queries.poll_search_output() {
             let (context, view) = (&mut self.context, transfer_view!(self));
             match output {

@@ -6,8 +6,8 @@ use mergemesh_types::{BlobFile, Hash};
 
 use super::Core;
 use crate::{
-    Config, Effect, Event, FleetHello, Identity, LinkId, Message, Now, Release, RestoredState,
-    Summary,
+    Config, Effect, Event, FleetHello, Identity, LinkId, Message, Now, QueryRequest, Release,
+    RestoredState, Summary,
     test_support::{create_file, create_payload},
     wire::LeasedBlob,
 };
@@ -153,4 +153,49 @@ fn a_read_searches_the_fleet_at_once_but_a_replica_does_not() {
             .any(|effect| matches!(effect, Effect::Send { message: Message::Query { .. }, .. }));
         assert_eq!(has_query, has_read);
     }
+}
+
+/// Renews a lease of a missing blob until `end_time`, when `last_message` arrives too. Returns the first
+/// query that the node starts, and its time.
+fn find_first_search(
+    end_time: Duration,
+    mut last_message: Option<Message>,
+) -> Option<(Duration, QueryRequest)> {
+    let (mut core, mut now) = run_catch_up(&[(1, true), (2, true)], Duration::ZERO).unwrap();
+    let leased = LeasedBlob { blob: create_payload(1), must_reverify: false, is_awaited: true };
+    let prepare = Message::Prepare {
+        write_id: 1,
+        poll_ms: 0,
+        blobs: vec![leased],
+        guard: Default::default(),
+    };
+    let summary = Summary {
+        probe_number: 1,
+        is_caught_up: true,
+        caught_up_age_ms: Some(0),
+        ..Summary::default()
+    };
+    while now.elapsed < end_time {
+        now.elapsed += Duration::from_millis(500);
+        let messages = [1, 2].map(|link| (link, Message::Summary(summary.clone()))).into_iter();
+        let messages = (messages.chain([(1, prepare.clone())]))
+            .chain(last_message.take_if(|_| now.elapsed == end_time).map(|it| (1, it)));
+        let events = messages.map(|(link, message)| Event::Message { link: LinkId(link), message });
+        core.handle_events(now, events.chain([Event::Timeout]));
+        while let Some(effect) = core.poll_effect() {
+            if let Effect::Send { message: Message::Query { request, hop_count: 1, .. }, .. } =
+                effect
+            {
+                return Some((now.elapsed, request));
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn a_received_background_search_postpones_one_that_is_due_in_the_same_event() {
+    let (start_time, request) = find_first_search(Duration::from_secs(60), None).unwrap();
+    let message = Message::Query { query_id: 1, request, hop_count: 1 };
+    assert!(find_first_search(start_time, Some(message)).is_none());
 }
