@@ -298,6 +298,27 @@ fn a_node_whose_retracted_link_is_damaged_gets_the_rebased_file_of_a_peer() {
     fleet.assert_stored_steps([2]);
 }
 
+#[test]
+fn a_payload_that_is_evicted_during_its_rebase_stays_evicted() {
+    let mut fleet = Fleet::start_with_period(0, Duration::from_secs(3600));
+    for chained_upload_share in [1.0, 1.0, 0.0] {
+        fleet.world.scenario.chained_upload_share = chained_upload_share;
+        fleet.replace_slot();
+        fleet.wait_for_convergence();
+    }
+    fleet.run_for(10);
+    fleet.retract_step(0);
+    let (hash, deadline) = (fleet.pushes[1].payload.hash, fleet.world.now + TIMEOUT);
+    while fleet.world.hosts[5].disk.iter_copies(hash).count() < 2 {
+        assert!(fleet.world.now < deadline, "node5 has not written the rebased file of step 1");
+        fleet.world.advance_time(Duration::from_micros(500)).unwrap();
+    }
+    fleet.world.deliver_event(5, Event::SpaceNeeded { size: 1, is_for_manifest: false });
+    assert_eq!(fleet.get_blob(5, 1), None);
+    fleet.run_for(20);
+    assert_eq!([0, 5].map(|node| fleet.list_stored_steps(node)), [vec![1, 2], vec![2]]);
+}
+
 /// No node can rebase, since every copy of the payload or of its retracted link is damaged.
 #[test]
 fn a_wiped_node_raises_the_alarm_for_a_lost_payload_whose_link_is_retracted() {

@@ -15,6 +15,7 @@ impl World {
             None => StoredBlob::for_payload(payload),
         };
         let file = BlobFile { blob, file_id: self.rng.random() };
+        self.observe_rebase_start(node, file);
         let finish = move |world: &mut Self, is_success: bool| {
             if !is_success {
                 world.hosts[node].disk.delete_file(file.file_id);
@@ -22,6 +23,7 @@ impl World {
             world.report.rebase_count += u64::from(is_success);
             let new_file = is_success.then_some(file);
             world.deliver_event(node, Event::FileRebased { payload_id, cause, new_file });
+            world.observe_rebase_end(node, file);
         };
         let read_back = move |world: &mut Self, is_durable: bool| {
             let is_success = is_durable && world.find_unreadable_payload(node, file).is_none();

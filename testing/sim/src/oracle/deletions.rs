@@ -287,6 +287,18 @@ impl World {
         is_due.then_some(!removals.is_empty()).ok_or("its retention period has not ended")
     }
 
+    pub fn observe_rebase_start(&mut self, node: usize, output_file: BlobFile) {
+        if let Some(process) = self.get_process(node) {
+            process.observation.rebase_outputs.push((output_file, false));
+        }
+    }
+
+    pub fn observe_rebase_end(&mut self, node: usize, output_file: BlobFile) {
+        if let Some(process) = self.get_process(node) {
+            process.observation.rebase_outputs.retain(|(file, _)| *file != output_file);
+        }
+    }
+
     /// A node may delete its saved copy of a blob that a write needs only by an eviction that the
     /// rules allow, whether or not it is a replica.
     pub fn observe_file_deletion(&mut self, node: usize, file: BlobFile) {
@@ -298,12 +310,20 @@ impl World {
         let is_saved = host.disk.files.get(&file.file_id).is_some_and(|it| it.is_durable() && it.is_intact())
                 && process.core.get_transfer_idle_time(&PayloadId(hash)).is_none()
             && !process.observation.unverified_files.contains(&file.file_id)
+            // Deleting this file completes an eviction that `check_eviction` has already accepted.
+            && !process.observation.rebase_outputs.contains(&(file, true))
             // After a failed read or fsync, the node may not know that the file is saved.
             && !process.observation.unreadable_blobs.contains(&hash);
         match self.check_eviction(node, process, hash) {
             Ok(true) => {
                 self.report.eviction_count += 1;
                 self.excuse_eviction(node, hash);
+                let processes = self.get_process(node).into_iter();
+                for (output_file, is_evicted) in
+                    processes.flat_map(|it| &mut it.observation.rebase_outputs)
+                {
+                    *is_evicted |= output_file.blob.get_payload().hash == hash;
+                }
             }
             Err(reason) if is_saved => {
                 let message = format!("node{node} deletes blob {hash:?}, although {reason}");

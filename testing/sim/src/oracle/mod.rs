@@ -43,7 +43,7 @@ use std::{
 
 use mergemesh_crdt::{ChannelVersion, Operation, Record};
 use mergemesh_protocol::{Event, MAX_QUERY_TIMEOUT, Message, QueryResult, RequestId};
-use mergemesh_types::{Hash, StoredBlob, count_chunks, derive_contribution_id};
+use mergemesh_types::{BlobFile, Hash, StoredBlob, count_chunks, derive_contribution_id};
 
 pub(crate) use self::ledger::{Ledger, Status};
 pub(crate) use self::{bindings::compute_correct_summary, foundings::decode_fleet_id};
@@ -210,6 +210,8 @@ pub(crate) struct Observation {
     lacks_record_space: bool,
     /// The ids of the files that the process has created and not yet found complete.
     unverified_files: BTreeSet<u64>,
+    /// The output file of each running rebase, and whether its payload has been evicted since it started.
+    rebase_outputs: Vec<(BlobFile, bool)>,
     /// When the driver last reported a lack of disk space, and whether that was for a manifest.
     space_request: Option<(Duration, bool)>,
     /// Since when each held link has been retracted, while no write has run on the process.
