@@ -65,6 +65,13 @@ Test: `a_retraction_returns_no_replaced_contribution_to_a_slot_that_a_waiting_ro
 `RefusedWriteInvisible`. A union's record has its author, and so is not the record that writes and adoptions derive from a fleet id. An unrelated write later created that one.
 A union now stores both. Test: `a_union_also_stores_the_derived_record_of_its_id`.
 
+## 943500205 with `--sharing`, on `de75584b`: a received search started another (product)
+
+`BoundedIdleTraffic`. Five of 15 nodes searched the fleet for one lost payload within 50 ms, and each flooded its report too. Two of them started in the event that delivered the first node's query:
+their search check was due, and ran before the answer that postpones their own search. A node now answers received searches first. Nodes that no query has reached yet can still search concurrently.
+
+Test: `a_received_background_search_postpones_one_that_is_due_in_the_same_event`.
+
 ## Errors of the simulation
 
 | Seed | Error | Test |
@@ -74,3 +81,4 @@ A union now stores both. Test: `a_union_also_stores_the_derived_record_of_its_id
 | 943501908 with `--sharing`, on `de75584b` | `InactiveExcluded`. A slot was empty, and a waiting rollback empties it too, so the last version may have had that. A cut then added the slot's earlier push, which the oracle sought only in other slots. It now checks such a slot by the rules of every job | `a_cut_may_add_a_contribution_to_an_empty_slot_that_a_waiting_rollback_empties` |
 | 943002333, on `de75584b` | `SafeEviction` lets a node evict for a slot's earlier push while a rollback waits for a live payload. It took that payload for present, since its files were intact. But a read of its link had failed, and the node was repairing it | `an_intact_payload_must_be_fetched_only_during_the_repair_after_a_failed_read` |
 | 943003139, on `de75584b` | `NoLeak`. Two sides of a partition purged a pool. One purge had an unknown outcome, and clones overwrote its records. The oracle still expected the deletion of what only that purge had observed. After such a loss it now expects only what the remaining attempt has observed | `a_pool_may_keep_only_what_a_lost_and_unacknowledged_attempt_alone_has_observed` |
+| 943506797 with `--sharing`, on `de75584b` | `SafeEviction`. A node with a full disk evicted a replaced payload during its rebase, and deleted the rebase's output file 0.8 s later. The oracle took that for a second eviction, without a shortage. Keeping the output was rejected, since it would undo the eviction. The oracle now exempts that one file, if it has accepted the eviction during that rebase | `a_payload_that_is_evicted_during_its_rebase_stays_evicted` |
