@@ -9,7 +9,6 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use clap::ValueEnum;
 use mergemesh_harness::{
     check::{Check, check_history},
     clock::{get_time, to_seconds},
@@ -42,7 +41,8 @@ async fn the_push_command_gives_the_expected_ids_and_model_for_adapters_and_chec
         ..Workload::default()
     };
     let mut options = RunOptions { workload, ..RunOptions::default() };
-    options.post_load.measurements = Measurement::value_variants().to_vec();
+    options.post_load.measurements =
+        vec![Measurement::Follow, Measurement::Promote, Measurement::Rejoin];
     options.observer.trace_interval = Some(Duration::from_millis(20));
     let cluster_options = ClusterOptions { node_count: 4, region_count: 2, ..Default::default() };
     let mut run =
