@@ -58,3 +58,19 @@ A timeline of every node in one 2-minute run at `be4ae493` (seed 1593027764; 3.2
 - **Patches** are 0.7 times the payloads' entropy on every link, and a version takes 1.5 to 2.8 s while payloads arrive, against 0.6 s otherwise. That is also the slowest retractions' time.
 - **CPU.** The budget was 0.12 s for stripes, 0.11 for verification, 0.15 for patching and 0.08 for the network. BLAKE3 alone takes 0.07 s of a write, and AES 0.02 s.
   The base is still copied by `pread` in every decoding.
+
+## Variants and slow nodes
+
+`train-local` at `9d699c52` with `--duration 2m`, so 24 writes, and one run each. Four variants ran as two pairs. The allowed times are twice the limit, or 1.2 times the plain run.
+
+| Variant | Seed | p50 / maximum, s | Allowed | CPU s a write |
+|---|---|---|---|---|
+| None | 241919055 | 3.6 / 9.7 | 3.5 / 8.0 | 0.76 |
+| `--slow-node link` | The same | 4.1 / 16.6 | 4.3 / 11.6 | 0.89 |
+| `--slow-node cpu` | The same | 5.5 / 13.9 | 4.3 / 11.6 | 1.20 |
+| `dare_ties` | 1834451144 | 8.1 / 17.8 | 7.3 / 13.4 | 1.10 |
+| `dare_linear` | 2834112100 | 8.5 / 21.0 | 7.2 / 13.7 | 0.98 |
+| Ranks up to 256, and two F32 runs | 151125899 | 2.5 / 33.5 | 7.2 / 49.5 | 1.07 |
+| `average`, with sample counts | 293304573 | 3.0 / 7.6 | 7.7 / 15.6 | 0.78 |
+
+By their byte totals, DARE's patches have 47 to 58 MB for a version, against 7 MB for `ties`, and its stripes take only 0.5 s of 2.2 s.

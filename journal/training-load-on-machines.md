@@ -58,3 +58,23 @@ The same seeds on other machines of the same kind, again one run each without th
 The customer's machines have two cores, and its regions about 150 nodes. There each region has cells of its own, a payload passes several relays, and decoding, stripes and the tunnel share two cores.
 One machine holds no more than 16 nodes with a model of that size. Does time to fleet stay within the limit with a 1 GB model? 64 machines are the fewest with cells inside regions; 600 then show what the fleet's size adds.
 And on the machines of `train`: does the straggler's fix hold, what do kills in a burst cost, and does `train-large` fit in 16 GiB?
+
+## Results for the third question
+
+One run each, with `--history-records 2000` and without the reference fold. No check of a history failed. Only 500 machines were to be had, so the large fleet has 492 nodes and not 600.
+
+| Fleet | Commit | Seed | Link, MB/s | p50 / p99, s | Limit | Retractions, maximum | CPU s a write |
+|---|---|---|---|---|---|---|---|
+| 64 two-core machines, 1 GB, 60 writes | `103eb2a3` | 6120457 | 242 | 2.7 / 12.5 | 3.4 / 5.1 | 4.0 | 0.84 |
+| 492 of them, the same writes | `2a204593` | 6120457 | 60 | 3.0 / 11.1 | 3.6 / 7.2 | 3.6 | 0.85 |
+| `train`, 102 writes | `de75584b` | 918273 | 191 | 14.7 / 47.1 | 3.6 / 12.0 | 14.9 | 7.9 |
+| `train`, 60 writes, 2 nodes killed in a burst | `2a204593` | 7730181 | 214 | 31.3 / 102.6 | 7.4 / 16.3 | 11.2 | |
+
+- **The fleet's size adds little.** The same writes cost a node the same CPU time and bytes among 492 as among 64. The slowest write of the 64 was [one chunk on an idle path](slow-paths.md#an-idle-path), and no other took over 6 s.
+  Among the 492, three nodes were the last for the six slowest writes, and 99% of the nodes had every write after 8.5 s. Their link was probed while all machines started, so it is probably too low, and the limit too high.
+- **`train` is bound by its links.** These machines had half the link rate of the earlier runs, and their hosts took 1 to 23% of the CPU time. `transfer` averaged 12.6 s for a checkpoint, against 7.3 s. The 24 GB disks still end most chains, so
+  nodes stored 24.8 GB for 12.9 GB of entropy. No node merged alone in this run. I did not run the two designs for full disks on the same machines: links of up to half the headroom would, by arithmetic, save about 12% of the bytes.
+- **Kills lose nothing, and miss their target.** Both nodes returned after 60 s. The restarted one served the current version after 21 s, and the wiped one after 114 s, which counts against every write of that time.
+- **The straggler's fix is not enough.** In the run with kills, a node whose host took 60 to 80% of its CPU time was refused by the owners, and merged alone for 56 s. It abandons such a job only once it holds every payload of the newer cuts.
+  Under a steady load it probably never does. Abandoning once any newer cut is complete would be the next attempt.
+- **My mistake:** a first run of `train` got a start time that had already passed, so I discarded it.

@@ -6,4 +6,4 @@
 - **Fix.** A read under 100 µs has no pause.
 - **Test.** The script of this name, which is timed.
 - **Cost.** None.
-- **Open again.** On a busy machine, `de75584b` refused 45 to 261 of the 400 in each of 8 runs, and `d9e2014f` none in 6 of 7. The cause is unknown.
+- **Open again.** On a busy machine, `de75584b` refused 45 to 261 of the 400 in each of 8 runs, and `d9e2014f` none in 6 of 7. The cause is unknown. It is not the pause: with none below 1 ms, the count stayed at 45 in 3 of 3 runs.
