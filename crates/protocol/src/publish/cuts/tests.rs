@@ -257,6 +257,25 @@ fn one_refused_job_is_abandoned_once_the_member_holds_a_newer_cut() {
     }
 }
 
+/// An expected failure. The README's known issues describe it.
+#[test]
+#[should_panic(expected = "the member keeps merging alone")]
+fn a_refused_job_is_abandoned_while_the_payloads_of_later_cuts_keep_arriving() {
+    let mut follower = Follower::create_idle(Duration::ZERO);
+    follower.set_pushes(START, &[1], &[2]);
+    follower.send_report(START);
+    follower.handle_cut(START, &"a".into(), &list_keys(&[1, 2]));
+    assert_eq!(follower.list_deferred(START, false), Some(vec![]));
+    follower.record_refusal();
+    let is_abandoned = (3..=8).any(|newest| {
+        let writes = Vec::from_iter(1..=newest);
+        follower.set_pushes(START, &writes[..writes.len() - 1], &[newest]);
+        follower.handle_cut(START, &"a".into(), &list_keys(&writes));
+        follower.poll_abandonment(START)
+    });
+    assert!(is_abandoned, "the member keeps merging alone");
+}
+
 #[test]
 fn a_member_that_hears_no_cut_merges_all_its_writes_once_one_is_overdue() {
     let (mut follower, deadline) = (Follower::create_idle(START), START + CUT_TIMEOUTS.start);
