@@ -74,3 +74,6 @@ A timeline of every node in one 2-minute run at `be4ae493` (seed 1593027764; 3.2
 | `average`, with sample counts | 293304573 | 3.0 / 7.6 | 7.7 / 15.6 | 0.78 |
 
 By their byte totals, DARE's patches have 47 to 58 MB for a version, against 7 MB for `ties`, and its stripes take only 0.5 s of 2.2 s.
+
+With the earlier detection of a slow link, `f1f9b5fd` took 4.4 / 13.0 s for the second row, on another machine. Without a slow node, the three seeds of 5 minutes took 3.0 / 13.1, 3.3 / 7.7 and 3.4 / 14.6 s,
+against 2.8 / 13.3, 3.4 / 9.0 and 3.0 / 13.1 s at `961fa7e8` and 3.0 / 13.4, 3.3 / 8.7 and 3.1 / 13.7 s at `c9f60354`. So neither [smaller patches](patch-bytes.md) nor the other changes since then gained measurably.

@@ -69,6 +69,7 @@ One run each, with `--history-records 2000` and without the reference fold. No c
 | 492 of them, the same writes | `2a204593` | 6120457 | 60 | 3.0 / 11.1 | 3.6 / 7.2 | 3.6 | 0.85 |
 | `train`, 102 writes | `de75584b` | 918273 | 191 | 14.7 / 47.1 | 3.6 / 12.0 | 14.9 | 7.9 |
 | `train`, 60 writes, 2 nodes killed in a burst | `2a204593` | 7730181 | 214 | 31.3 / 102.6 | 7.4 / 16.3 | 11.2 | |
+| `train-large`, 10 writes | `2a204593` | 1840277365 | 387 | 27.4 / 88.0 | 8.7 / 14.6 | 5.8 | 15.9 |
 
 - **The fleet's size adds little.** The same writes cost a node the same CPU time and bytes among 492 as among 64. The slowest write of the 64 was [one chunk on an idle path](slow-paths.md#an-idle-path), and no other took over 6 s.
   Among the 492, three nodes were the last for the six slowest writes, and 99% of the nodes had every write after 8.5 s. Their link was probed while all machines started, so it is probably too low, and the limit too high.
@@ -77,4 +78,6 @@ One run each, with `--history-records 2000` and without the reference fold. No c
 - **Kills lose nothing, and miss their target.** Both nodes returned after 60 s. The restarted one served the current version after 21 s, and the wiped one after 114 s, which counts against every write of that time.
 - **The straggler's fix is not enough.** In the run with kills, a node whose host took 60 to 80% of its CPU time was refused by the owners, and merged alone for 56 s. It abandons such a job only once it holds every payload of the newer cuts.
   Under a steady load it probably never does. Abandoning once any newer cut is complete would be the next attempt.
+- **`train-large` fits, and is slow.** Its peak was 13.6 of 16 GiB, and it wrote no model file. That leaves little page cache: a node read 1.7 GB from its disk for each write. Isolated, an adapter took 7.6 s and
+  a checkpoint of 1 GB 27 s; a burst of seven took up to 88 s. A 16 GB model does not fit on these disks.
 - **My mistake:** a first run of `train` got a start time that had already passed, so I discarded it.
