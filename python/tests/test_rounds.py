@@ -163,6 +163,52 @@ def test_a_saved_adapter_needs_a_parent_in_a_slot_after_a_fold(cluster, start_st
     admin.push(second_pool, "current", slot="run", parent="base")
 
 
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_a_late_adapter_repeats_no_run_of_its_round(cluster, first_index):
+    admin, pool = create_client(cluster.nodes[0]), f"lora-round-{first_index}"
+    perturb_parameters(build_model(), 0.01 * (first_index + 1)).save_pretrained("base")
+    admin.create_pool(pool, "base", strategy="task_arithmetic")
+    digests = [admin.pull(pool, "start-0").set_digest]
+    for index in 1, 2:
+        admin.push(pool, {"lm_head.weight": torch.full((64, 16), index / 64)}, wait="fleet")
+        digests.append(admin.pull(pool, f"start-{index}").set_digest)
+    adapter = create_adapter(f"start-{first_index}")
+    adapter.save_pretrained("first")
+    folded_id = admin.push(pool, "first", slot="run", wait="node").contribution_id
+    admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet")
+    perturb_parameters(adapter).save_pretrained("late")
+    for parent in pool, *digests:
+        with pytest.raises(mergemesh.ConflictError, match=folded_id):
+            admin.push(f"{pool}-2", "late", slot="run", parent=parent)
+
+    # A run from a version of the next round may reuse the slot, also on a repaired base.
+    admin.push(f"{pool}-2", {"lm_head.weight": torch.full((64, 16), 0.125)}, wait="fleet")
+    admin.pull(f"{pool}-2", "next-start")
+    admin.push(f"{pool}-2", create_adapter("next-start"), slot="run", wait="node")
+    admin.push(f"{pool}-2", create_adapter("base"), slot="other", parent=pool, wait="node")
+    admin.fork_pool(f"{pool}-2", f"{pool}-3", base_pool=f"{pool}-2")
+
+
+def test_a_delta_needs_a_parent_in_a_folded_slot(cluster):
+    node = cluster.nodes[0]
+    admin = create_client(node)
+    create_pool(admin, "plain-0", 11000)
+    folded_id = admin.push("plain-0", create_delta(1), slot="run", wait="node").contribution_id
+    admin.fork_pool("plain-0", "plain-1", fold=True, wait="fleet")
+    for options in [{}, {"force": True}, {"stage": True}]:
+        with pytest.raises(mergemesh.InvalidInputError, match="no record of the round"):
+            admin.push("plain-1", create_delta(3), slot="run", **options)
+    response = node.http.post("/v1/pools/plain-1/contributions?slot=run", content=b"")
+    assert "no record of the round" in response.json()["error"]["message"]
+    with pytest.raises(mergemesh.ConflictError, match=folded_id):
+        admin.push("plain-1", create_delta(3), slot="run", parent="plain-0")
+    admin.push("plain-1", create_delta(4), slot="other")
+    for value in 8, 16:
+        admin.push("plain-1", create_delta(value), slot="run", parent="base")
+    assert_model(cluster.nodes[1], "plain-1", 11000 + 1 + 4 + 16)
+    assert {entry.parent for entry in admin.list_contributions("plain-1")} == {None}
+
+
 def test_refuses_the_name_of_two_ancestors_as_the_parent(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "chat", 4000)

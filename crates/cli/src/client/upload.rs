@@ -6,10 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Result, ensure};
-use mergemesh_api::{
-    ApiError, ErrorCode, FileEntry, PoolAddress, PushParameters, PushResponse, Revision,
-};
+use anyhow::Result;
+use mergemesh_api::{FileEntry, PoolAddress, PushParameters, PushResponse, Revision};
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
@@ -22,7 +20,9 @@ use super::{
     adapted_model::check_adapted_model,
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
-    parent::{Evidence, Lineage, Parent, PoolBase, PoolBases, push_unless_inherited},
+    parent::{
+        Evidence, Lineage, Parent, PoolBase, PoolBases, find_delta_lineage, push_unless_inherited,
+    },
 };
 use crate::{
     output::format_fields,
@@ -247,12 +247,10 @@ impl Pusher<'_> {
 
     async fn prepare_upload(&mut self) -> Result<(Upload, Option<ConversionReport>, Lineage)> {
         if !self.input.arguments.needs_conversion(&self.source) {
-            let message = "--parent needs --checkpoint or an adapter, since nothing is subtracted from a delta";
-            ensure!(
-                self.input.parent.is_none(),
-                ApiError::new(ErrorCode::InvalidParameter, message)
-            );
-            return Ok((self.prepare_delta().await?, None, Lineage::Base));
+            let lineage =
+                find_delta_lineage(self.client, self.pool, &self.state.bases, &self.input);
+            let lineage = lineage.await?;
+            return Ok((self.prepare_delta().await?, None, lineage));
         }
         let (directory, paths) =
             (create_cache_directory()?.join(FILE_DIRECTORY), self.source.list_model_files()?);

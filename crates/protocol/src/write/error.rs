@@ -61,7 +61,7 @@ pub enum WriteError {
     )]
     Folded { contribution_id: Hash, pool_name: String },
     #[error(
-        "contribution {contribution_id} of pool {pool_name} is folded into the base, and had the same slot and parent, so the model would have that run's training twice; restart the run from the base, or push its later checkpoint to {pool_name} and fold that pool again. A different run needs another slot"
+        "contribution {contribution_id} of pool {pool_name} is folded into the base, and had the same slot and the same parent or round, so the model would have that run's training twice; restart the run from the base, or push its later checkpoint to {pool_name} and fold that pool again. A different run needs another slot"
     )]
     FoldedRun { contribution_id: Hash, pool_name: String },
     #[error(

@@ -18,7 +18,10 @@ use super::{
     is_in_snapshot, is_unavailable_version, read_metadata_digest, read_set_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
-use crate::client::version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config};
+use crate::client::{
+    upload::PushInput,
+    version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config},
+};
 
 /// What an input was trained from.
 pub enum Lineage {
@@ -30,7 +33,7 @@ pub enum Lineage {
         base_mark: Option<Hash>,
     },
     Version(Parent),
-    /// The version on which LoRA factors were trained. It guards their slot, and is not subtracted.
+    /// The version from which LoRA factors or a delta were trained. It guards their slot, and is not subtracted.
     AdaptedVersion(Hash),
 }
 
@@ -112,6 +115,20 @@ fn describe_inheritance(origin: &str) -> ApiError {
     ApiError::new(ErrorCode::InvalidPayload, message)
 }
 
+fn describe_movable_parent(text: &str, set_digest: Hash, local_path: Option<&Path>) -> ApiError {
+    let advice = format_advice(set_digest, local_path);
+    create_refusal(format!(
+        "the input has no record of the version that its training started from, and --parent {text} may have changed since. It is now version {set_digest}. {advice}"
+    ))
+}
+
+fn describe_unknown_round(input: &str, cause: &str) -> ApiError {
+    let message = format!(
+        "{input} has no record of the round that its training started from, since {cause}, and the pool's base may contain an earlier checkpoint of its slot; give --parent that round's name or the digest of the start. If it started from this pool's base, pass --parent base"
+    );
+    ApiError::new(ErrorCode::InvalidPayload, message)
+}
+
 /// Returns whether `set_digest` is a pool's version without contributions, which equals that pool's base.
 async fn is_empty_version(client: &Client, set_digest: Hash) -> Result<bool> {
     let pools = client.list_pools().await?.pools;
@@ -189,10 +206,8 @@ impl<'a> Evidence<'a> {
         let is_confirmed = self.mark.is_some() && !self.has_unmarked_values;
         let needs_parent = !self.has_only_factors || self.may_repeat_folded_run;
         if *kind == ParentKind::Movable && !is_confirmed && needs_parent {
-            let advice = format_advice(*set_digest, local_copy.as_ref().map(|it| &*it.path));
-            bail!(create_refusal(format!(
-                "the input has no record of the version that its training started from, and --parent {text} may have changed since. It is now version {set_digest}. {advice}"
-            )));
+            let local_path = local_copy.as_ref().map(|it| &*it.path);
+            bail!(describe_movable_parent(text, *set_digest, local_path));
         }
         Ok(())
     }
@@ -248,8 +263,8 @@ impl<'a> Evidence<'a> {
         let (adapted_digest, adapted_path) = self.adapted_version.unzip();
         let loaded_version = mark.or(adapted_digest);
         if self.may_repeat_folded_run {
-            let message = "the adapter has no record of the round that its training started from, since the model at its base_model_name_or_path can change, and the pool's base may contain an earlier checkpoint of its slot; give --parent that round's name or the digest of the start. If it started from this pool's base, pass --parent base";
-            bail!(ApiError::new(ErrorCode::InvalidPayload, message.to_owned()));
+            let cause = "the model at its base_model_name_or_path can change";
+            bail!(describe_unknown_round("the adapter", cause));
         } else if self.has_only_factors {
             let version = loaded_version.filter(|it| *it != base_digest);
             return Ok(version.map_or(Lineage::Base, Lineage::AdaptedVersion));
@@ -290,6 +305,27 @@ impl<'a> Evidence<'a> {
         }
         Ok(Lineage::Undeclared { marked_version, base_mark: self.base_mark })
     }
+}
+
+/// Returns the lineage of a delta, from which nothing is subtracted.
+pub async fn find_delta_lineage(
+    client: &Client,
+    pool: &PoolAddress,
+    bases: &PoolBases,
+    input: &PushInput<'_>,
+) -> Result<Lineage> {
+    let Some(text) = &input.parent else {
+        // The node checks the slot of any other delta.
+        if input.arguments.force && input.team_slot.is_some() && bases.has_folded_training() {
+            bail!(describe_unknown_round("the delta", "--force does not declare it"));
+        }
+        return Ok(Lineage::Base);
+    };
+    let Selection { kind, set_digest, .. } = Selection::resolve(client, pool, bases, text).await?;
+    if kind == ParentKind::Movable {
+        bail!(describe_movable_parent(text, set_digest, None));
+    }
+    Ok(Lineage::AdaptedVersion(set_digest))
 }
 
 /// Pushes an `upload` that is relative to the base, unless it repeats or cancels other teams' contributions.

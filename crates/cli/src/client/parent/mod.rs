@@ -22,7 +22,7 @@ use mergemesh_types::Hash;
 
 pub(super) use self::{
     ancestors::PoolBases,
-    lineage::{Evidence, Lineage, has_absolute_values, push_unless_inherited},
+    lineage::{Evidence, Lineage, find_delta_lineage, has_absolute_values, push_unless_inherited},
     previous_base::PoolBase,
     selection::{ParentKind, Selection},
 };

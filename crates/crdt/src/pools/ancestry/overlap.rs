@@ -53,22 +53,49 @@ impl Pools {
         })
     }
 
-    /// Finds a contribution in the base of `pool_id` that had `slot`, and was trained from `parent`.
+    /// Finds a contribution in the base of `pool_id` that had `slot`, and may have been trained from
+    /// `parent`. The base of an earlier round also stands for that round's other versions, since
+    /// LoRA factors are the same for each of them.
     pub fn find_folded_run(
         &self,
         pool_id: &Hash,
         slot: &SlotKey,
         parent: Hash,
     ) -> Result<Option<Overlap>, UnknownRun> {
-        let origins = self.ancestries.list_base_origins(pool_id);
-        if origins.is_empty() {
+        let folds = self.list_folds(pool_id);
+        if folds.is_empty() {
             return Ok(None);
         }
         let start = self.find_start(pool_id, Some(parent));
-        // The folds that have led to the start have nothing that was trained from it.
-        for (_, origin, state) in
-            origins.into_iter().take_while(|(id, ..)| self.get_base_hash(id) != start)
-        {
+        let is_earlier_round =
+            folds.iter().any(|(_, it)| self.get_base_hash(&it.source_id) == start);
+        let is_base = |hash| self.iter_created().any(|(_, it, _)| Some(it.base.hash) == hash);
+        self.find_folded_start(pool_id, slot, start, |folded_start| {
+            folded_start == start || (is_earlier_round && !is_base(folded_start))
+        })
+    }
+
+    /// Finds a contribution in the base of `pool_id` that had `slot`, whatever its start.
+    pub fn find_folded_slot(
+        &self,
+        pool_id: &Hash,
+        slot: &SlotKey,
+    ) -> Result<Option<Overlap>, UnknownRun> {
+        self.find_folded_start(pool_id, slot, None, |_| true)
+    }
+
+    /// Searches the folds after `first_base_hash` for a contribution of `slot` with a matching start.
+    fn find_folded_start(
+        &self,
+        pool_id: &Hash,
+        slot: &SlotKey,
+        first_base_hash: Option<Hash>,
+        is_match: impl Fn(Option<Hash>) -> bool,
+    ) -> Result<Option<Overlap>, UnknownRun> {
+        // The folds that have led to a base have nothing that was trained from it.
+        let is_later = |id| first_base_hash.is_none_or(|it| self.get_base_hash(id) != Some(it));
+        let origins = self.ancestries.list_base_origins(pool_id).into_iter();
+        for (_, origin, state) in origins.take_while(|(id, ..)| is_later(id)) {
             let source_id = origin.source_id;
             let set = self.get_pool(&source_id).map(|pool| &pool.contributions);
             for (payload_hash, revision) in &state.folded {
@@ -76,7 +103,7 @@ impl Pools {
                 let tag = set.and_then(|it| it.get_tag(&contribution_id)).filter(|it| it.has_add());
                 let (set, tag) = set.zip(tag).ok_or(UnknownRun(contribution_id))?;
                 if set.list_slots(&contribution_id).contains(slot)
-                    && self.find_start(&source_id, tag.decode_details().parent) == start
+                    && is_match(self.find_start(&source_id, tag.decode_details().parent))
                 {
                     return Ok(Some(Overlap { contribution_id, source_id }));
                 }

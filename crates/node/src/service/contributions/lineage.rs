@@ -1,15 +1,13 @@
-//! Checkpoints that were trained from a merged version: finds that version, and guards the slots
-//! of the runs that it contains.
+//! Finds the merged version from which a checkpoint was trained.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use mergemesh_api::{
-    ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters,
-    VersionParameters,
+    ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, VersionParameters,
 };
 use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
-use mergemesh_protocol::{Core, WriteError, check_folded_run};
+use mergemesh_protocol::Core;
 use mergemesh_tensor::Layout;
 use mergemesh_types::{BlobFile, Contribution, Hash};
 use tokio::sync::OnceCell;
@@ -18,11 +16,7 @@ use super::{
     downloaded_versions::{SampledVersion, sample_model},
     plausibility::FORCE_HINT,
 };
-use crate::{
-    Node, ResolvedVersion, VersionDescription,
-    service::{convert_write_error, pools::policy::find_target_slot},
-    threads::run_and_wait,
-};
+use crate::{Node, ResolvedVersion, VersionDescription, threads::run_and_wait};
 
 /// The most similar versions, which are compared with their contributions.
 const CANDIDATE_COUNT: usize = 2;
@@ -100,7 +94,7 @@ impl Node {
     }
 
     /// Returns `None` if no node knows the version any longer.
-    async fn find_description(
+    pub(super) async fn find_description(
         &self,
         address: &PoolAddress,
         set_digest: Hash,
@@ -291,77 +285,6 @@ impl Node {
         };
         let message = format!(
             "the new base is version {base_version} or was trained from it, and so contains contribution {id}, whose run the fork would add again; use --fold, or create a pool with that base"
-        );
-        Err(ApiError::new(ErrorCode::Conflict, message))
-    }
-
-    /// Fails if the push would replace a run that its parent contains. The delta lacks that run's
-    /// training, so the model would lose it. It also refuses a folded run before the upload.
-    pub(crate) async fn check_parent_slot(
-        &self,
-        address: &PoolAddress,
-        pool_id: Hash,
-        team: &str,
-        parameters: &PushParameters,
-    ) -> Result<(), ApiError> {
-        let Some(parent) = parameters.parent else { return Ok(()) };
-        // The write fails unless the head that it names is current, so that head needs no refresh.
-        let has_named_head = self.read_set(address, &pool_id, |set| {
-            let slot =
-                find_target_slot(set, team, parameters).filter(|_| parameters.slot.is_some());
-            let head = slot.map(|slot| set.create_client_head(set.get_slot_head(&slot)));
-            head.is_some() && head == parameters.head && !parameters.stage
-        })?;
-        if !has_named_head && (parameters.slot.is_some() || parameters.replaces.is_some()) {
-            self.refresh_heads().await?;
-        }
-        let target = self.read_set(address, &pool_id, |set| {
-            let slot = find_target_slot(set, team, parameters)?;
-            let selection = set.get_selection(&slot).filter(|_| set.is_slot_live(&slot));
-            let replaced = selection.and_then(|it| {
-                Some((
-                    it.contribution_id,
-                    set.get_tag(&it.contribution_id)?.decode_details().parent,
-                ))
-            });
-            Some((slot, replaced))
-        })?;
-        let Some((slot, replaced)) = target else { return Ok(()) };
-        let replaced = {
-            let state = self.read_state();
-            let pools = state.core.get_pools();
-            // The write's plan asks the peers for the push of an unknown run.
-            if let Err(error @ WriteError::FoldedRun { .. }) =
-                check_folded_run(pools, &pool_id, &slot, parent)
-            {
-                return Err(convert_write_error(error));
-            }
-            // A run's next checkpoint has the start of its previous one.
-            let find_start = |parent| pools.find_start(&pool_id, parent);
-            replaced.filter(|(_, it)| {
-                *it != Some(parent) && find_start(*it) != find_start(Some(parent))
-            })
-        };
-        let Some((replaced_id, slot_parent)) = replaced else { return Ok(()) };
-        let cause = match self.find_description(address, parent).await? {
-            Some(version) => {
-                let find_run = |_: &_, set: &OrSet, entry: &Contribution| {
-                    set.list_slots(&entry.contribution_id)
-                        .contains(&slot)
-                        .then_some(entry.contribution_id)
-                };
-                let ids =
-                    self.map_in_batches(pool_id, &version.contributions.to_vec(), find_run).await;
-                let Some(id) = ids.first() else { return Ok(()) };
-                format!("contains contribution {id} of this slot")
-            }
-            None => format!(
-                "is no longer known, and may contain contribution {replaced_id} of this slot"
-            ),
-        };
-        let run_start = slot_parent.map_or("the digest of its start".into(), |it| it.to_string());
-        let message = format!(
-            "parent {parent} {cause}, so replacing it would drop its training from the model; if the training started from that parent, push to a new slot. If the input is a later checkpoint of the slot's run, which a new slot would count twice, give {run_start} as the parent"
         );
         Err(ApiError::new(ErrorCode::Conflict, message))
     }

@@ -8,6 +8,7 @@ mod pages;
 mod plausibility;
 pub(super) mod push;
 pub(crate) mod retries;
+mod run_starts;
 pub(super) mod slots;
 pub(super) mod teams;
 mod throttling;

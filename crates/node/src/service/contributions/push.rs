@@ -60,6 +60,7 @@ impl Node {
         // A duplicate transfers nothing.
         if !matches!(duplicate, Some(Ok(_))) {
             self.check_push_rate(&pool_id, principal)?;
+            self.check_undeclared_delta(address, pool_id, &principal.team, &parameters)?;
         }
         let buffered_size = if duplicate.is_some() { Some(0) } else { body_size };
         let memory_permit = self.reserve_upload_memory(buffered_size).await?;
@@ -105,7 +106,8 @@ impl Node {
             }
         };
         drop(memory_permit);
-        let details = AddDetails { norm, parent: parameters.parent, staging_id: None };
+        let parent = parameters.parent.filter(|it| Some(*it) != self.find_base_digest(&pool_id));
+        let details = AddDetails { norm, parent, staging_id: None };
         let revision = match revision.unwrap_or(Revision::Number(0)) {
             Revision::Number(number) => Some(number),
             Revision::Next => None,
