@@ -110,6 +110,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 
 ## Membership and the fleet
 
+- [The formats of wire version 7](formats-of-wire-7.md)
 - [Membership: a replicated directory over fixed links](membership.md)
 - [A member is a node id, and leaves by a record](members-by-node-id.md)
 - [A fleet has an identity](fleet-identity.md)

@@ -29,6 +29,7 @@ LARGE_ELEMENT_COUNT = 70_000
 SMALL_ELEMENT_COUNT = 16
 # The live payloads must be four times the accumulators for a node to write a checkpoint.
 CHECKPOINTED_DELTA_COUNT = 12
+CHAINED_ELEMENT_COUNT = 20_000
 TIMEOUT_SECONDS = 90
 HALF_RECIPE = "--base inputs/base --strategy dare_ties --density 0.5"
 COMPARED_FIELDS = ("recipe_hash", "duplicate", "contribution_id", "set_digest", "model_hash")
@@ -147,6 +148,27 @@ def write_governed_pool(cluster: Cluster) -> list[str]:
     return [f"/v1/pools/{path}" for path in (*paths, "purged")]
 
 
+def write_round_pools(cluster: Cluster) -> list[str]:
+    """Writes the records and chained files of format 5, and returns the paths that show them."""
+    generator = np.random.default_rng(9)
+    weights = generator.standard_normal(CHAINED_ELEMENT_COUNT, "f4") * 0.02
+    save_file({"weight": weights.astype("f2")}, cluster.directory / "round.safetensors")
+    cluster.run_command("pool create round-1 --base round.safetensors --strategy average")
+    for deviation in (1e-3, 1e-6, 1e-6):
+        weights += generator.standard_normal(CHAINED_ELEMENT_COUNT, "f4") * deviation
+        save_file({"weight": weights.astype("f2")}, cluster.directory / "round.safetensors")
+        flags = "--checkpoint --slot run --message step --wait fleet"
+        cluster.run_command(f"push round-1 round.safetensors {flags}")
+    paths = cluster.directory.glob("data/node-0/payloads/*")
+    if not any(len(path.name.split(".")) == 4 for path in paths):
+        raise RuntimeError("node-0 has no chained file")
+    cluster.run_command("annotate round-1 latest loss=3")
+    cluster.run_command("pool policy round-1 --require loss")
+    cluster.run_command("pool fork round-1 round-2 --fold --wait fleet")
+    suffixes = ["/manifest", "/model", "/contributions", "/policy", "/audit"]
+    return [f"/v1/pools/{pool}{suffix}" for pool in ("round-1", "round-2") for suffix in suffixes]
+
+
 def write_half_pool(cluster: Cluster) -> None:
     """Writes a pool whose bytes depend on the rounding, the tie groups and the statistics."""
     (cluster.directory / "inputs").mkdir()
@@ -202,6 +224,8 @@ def record_responses(cluster: Cluster) -> list[dict[str, Any]]:
         paths += write_slot_pool(cluster)
     if format_version >= 3:
         paths += write_governed_pool(cluster)
+    if format_version >= 5:
+        paths += write_round_pools(cluster)
     tokens = [cluster.create_token(team)["token"] for team in ("valid", "leaked", "former")]
     cluster.run_command(f"token revoke {tokens[1]}")
     cluster.run_command("token revoke --team former")

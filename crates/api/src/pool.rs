@@ -67,7 +67,7 @@ pub struct PoolSummary {
     /// Null if the pool has never had a policy.
     #[schema(value_type = Option<Object>)]
     pub policy: Option<Policy>,
-    /// Whether the fleet is finalized, so that a push may use container 3.
+    /// Whether the fleet has ever been finalized, so that a push may use container 3.
     #[serde(default)]
     pub finalized: bool,
     /// The pools whose versions were folded or copied into this one, the nearest first.

@@ -9,12 +9,6 @@ use reqwest::Method;
 
 use crate::{Client, ClientError, failover::Operation, slots::generate_request_id};
 
-/// Returns whether a node of an earlier release, whose versions have no slots, has refused `slots_from`.
-pub(crate) fn is_slots_from_unknown(error: &ClientError) -> bool {
-    error.get_code() == Some(ErrorCode::InvalidParameter)
-        && error.to_string().contains("slots_from")
-}
-
 /// What must hold for a promotion to take effect.
 #[derive(Clone, Debug, Default)]
 pub struct PromotionConditions {
@@ -69,7 +63,7 @@ impl Client {
             let message = format!("channel {name} has no previous version");
             ApiError::new(ErrorCode::VersionNotFound, message)
         })?;
-        let mut parameters = PromoteParameters {
+        let parameters = PromoteParameters {
             version: Some(set_digest.to_string()),
             previous: false,
             expect,
@@ -79,15 +73,6 @@ impl Client {
             require: format_requirements(&requirements),
         };
         let segments = ["pools", &pool.to_string(), "channels", name];
-        loop {
-            match self
-                .call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None)
-                .await
-            {
-                Err(error)
-                    if is_slots_from_unknown(&error) && parameters.slots_from.take().is_some() => {}
-                result => return result,
-            }
-        }
+        self.call_json(Operation::IdempotentWrite, Method::POST, &segments, &parameters, None).await
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use mergemesh_api::{ErrorCode, IdList, PoolAddress, RemovalList, RemovalParameters};
+use mergemesh_api::{IdList, PoolAddress, RemovalList, RemovalParameters};
 use mergemesh_types::Hash;
 use reqwest::Method;
 
@@ -58,31 +58,6 @@ impl Endpoint {
     ) -> Result<RemovalList, ClientError> {
         let parameters = RemovalParameters { ids: IdList::new(ids.to_vec())?, local: is_local };
         let request = self.build_request(Method::GET, &["pools", pool, "removals"]);
-        match self.send_request(request.query(&parameters)).await {
-            // Release d9e2014f lacks the route.
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                self.fetch_each_removal(pool, ids).await
-            }
-            result => self.read_json(result?).await,
-        }
-    }
-
-    async fn fetch_each_removal(
-        &self,
-        pool: &str,
-        ids: &[Hash],
-    ) -> Result<RemovalList, ClientError> {
-        let mut list = RemovalList::default();
-        for id in ids {
-            let segments = ["pools", pool, "contributions", &id.to_string()];
-            match self.send_request(self.build_request(Method::GET, &segments)).await {
-                Err(error) if error.get_code() == Some(ErrorCode::NotObserved) => {}
-                Err(error) if error.get_code() == Some(ErrorCode::Retracted) => {
-                    list.retracted.push(*id)
-                }
-                result => list.add_entry(&self.read_json(result?).await?),
-            }
-        }
-        Ok(list)
+        self.read_json(self.send_request(request.query(&parameters)).await?).await
     }
 }

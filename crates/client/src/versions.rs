@@ -9,7 +9,7 @@ use mergemesh_api::{
 };
 use reqwest::Method;
 
-use crate::{Client, ClientError, Freshness, channels::is_slots_from_unknown, failover::Operation};
+use crate::{Client, ClientError, Freshness, failover::Operation};
 
 impl Client {
     /// The version is resolved to its digest before the first attempt, so retries pin the same one.
@@ -36,16 +36,7 @@ impl Client {
                 Some(client.get_manifest(pool, &version).await?.set_digest.to_string());
         }
         let segments = ["pools", &pool.to_string(), "pins", name];
-        loop {
-            match self
-                .call_json(Operation::IdempotentWrite, Method::PUT, &segments, &parameters, None)
-                .await
-            {
-                Err(error)
-                    if is_slots_from_unknown(&error) && parameters.slots_from.take().is_some() => {}
-                result => return result,
-            }
-        }
+        self.call_json(Operation::IdempotentWrite, Method::PUT, &segments, &parameters, None).await
     }
 
     /// Unless `parameters` has a version and a revision, an attempt with an unknown outcome is not

@@ -132,16 +132,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_start_writes_format_5_if_the_log_has_the_finalization() {
+    fn a_start_writes_format_6_if_the_log_has_the_finalization() {
         let root = tempfile::tempdir().unwrap();
         let start_disk = || open_disk(DataDirectory::open(root.path()).unwrap()).unwrap();
         let read_format = || fs::read_to_string(root.path().join("format")).unwrap();
         let (disk, mut log, ..) = start_disk();
-        let record = Record::new(1, &FleetFact::Finalized { wire_version: 6 }.into_operation());
+        let record = Record::new(1, &FleetFact::Finalized { wire_version: 7 }.into_operation());
         log.append(&[record], &disk.reserve).unwrap();
         drop((disk, log));
-        assert!(read_format().ends_with("format 4\n"));
-        start_disk();
         assert!(read_format().ends_with("format 5\n"));
+        start_disk();
+        assert!(read_format().ends_with("format 6\n"));
     }
 }

@@ -42,10 +42,8 @@ struct Trailer {
 }
 
 fn encode_file(members: &[Arc<Member>], history: AddressHistory) -> io::Result<Vec<u8>> {
-    let (superseded, mut others): (Vec<_>, Vec<_>) =
+    let (superseded, others): (Vec<_>, Vec<_>) =
         members.iter().map(|it| Member::clone(it)).partition(|it| it.is_superseded);
-    // The previous release keeps the last entry of each address.
-    others.sort_by_key(|member| member.incarnation);
     let counts = Vec::from_iter(others.iter().map(|member| member.remembered_count));
     let split_member = |it: Member| {
         ((it.identity, it.incarnation, it.down_at_ms, it.wire_version), it.has_stopped)
@@ -206,7 +204,7 @@ mod tests {
         let directory = DataDirectory::open(root.path()).unwrap();
         let identity =
             Identity { node_id: Hash([1; 32]), address: "b:1".into(), region: "us".into() };
-        let results = [6, 5, 6].map(|wire_version| {
+        let results = [7, 6, 7].map(|wire_version| {
             let member = Member { wire_version, ..Member::new(identity.clone(), 1) };
             record_previous_release(&directory, &[member.into()])
         });

@@ -125,17 +125,9 @@ impl RestoreTarget {
     }
 
     /// Every blob must be durable before this call.
-    pub fn commit_restore(
-        self,
-        records: &[Record],
-        key_fingerprints: &[String],
-        is_finalized: bool,
-    ) -> io::Result<()> {
+    pub fn commit_restore(self, records: &[Record], key_fingerprints: &[String]) -> io::Result<()> {
         let text = key_fingerprints.join("\n");
         self.directory.write_checked_file(key_fingerprints::FILE_NAME, text.as_bytes())?;
-        if is_finalized {
-            self.directory.finalize_format()?;
-        }
         write_log(&self.directory.get_path("records.log"), records)?;
         fs::remove_file(self.directory.get_path(RESTORE_MARKER_NAME))?;
         sync_directory(&self.directory.get_path(""))

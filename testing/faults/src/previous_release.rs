@@ -12,7 +12,7 @@ use mergemesh_harness::command::run_command;
 use crate::defects::WORKSPACE_PATH;
 
 pub const PREVIOUS_BINARY_VARIABLE: &str = "MERGEMESH_PREVIOUS_BINARY";
-const PREVIOUS_COMMIT: &str = "d9e2014f";
+const PREVIOUS_COMMIT: &str = "3e43869e";
 
 /// Builds the previous release from the git history, under `target/previous/`.
 pub fn build_previous_binary() -> Result<PathBuf> {

@@ -130,7 +130,7 @@ impl World {
     /// Each attempt has another author. Some have none, like the writes of an earlier release.
     fn create_token(&self, node: usize, request_id: RequestId) -> Option<WriteToken> {
         let is_finalized =
-            self.hosts[node].process.as_ref().is_some_and(|it| it.core.is_finalized());
+            self.hosts[node].process.as_ref().is_some_and(|it| it.core.is_finalized(6));
         let author = Author {
             team: "clients".to_owned(),
             is_admin: false,

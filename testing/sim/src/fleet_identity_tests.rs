@@ -202,25 +202,6 @@ fn fleets_that_the_previous_release_has_founded_in_isolation_unite_after_their_f
     }
 }
 
-#[test]
-fn fleets_that_can_link_with_wire_5_are_not_separate_for_the_oracle() {
-    let mut world = World::new(Scenario::create_scale_test(0, NODE_COUNT), None);
-    world.install_previous_release();
-    world.partition_groups(3 * PHASE_DURATION);
-    for node in world.list_nodes() {
-        world.hosts[node].seed_nodes = 4..6;
-        world.start_process(node);
-    }
-    world.run_for(PHASE_DURATION).unwrap();
-    [0, 5].into_iter().for_each(|node| world.create_pool_at(node));
-    world.run_for(PHASE_DURATION).unwrap();
-    // Links with wire 5 have no admission, so these fleets need no union.
-    assert_ne!(world.get_core(0).get_fleet_id(), world.get_core(5).get_fleet_id());
-    assert!(!world.are_in_separate_fleets(0, 5));
-    world.run_for(PHASE_DURATION).unwrap();
-    world.wait_for_one_fleet(2);
-}
-
 impl World {
     /// Starts a fleet with the previous release, writes one pool if `has_record`, and upgrades every node.
     fn start_upgraded_fleet(has_record: bool) -> Self {
@@ -250,7 +231,7 @@ impl World {
         self.run_for(PHASE_DURATION).unwrap();
         self.create_pool_at(5);
         self.run_for(2 * PHASE_DURATION).unwrap();
-        assert!(self.get_core(5).is_finalized() && !self.get_core(0).is_finalized());
+        assert!(self.get_core(5).is_finalized(7) && !self.get_core(0).is_finalized(7));
     }
 
     fn unite_into_one_fleet(&mut self, pool_count: usize) {
@@ -269,7 +250,7 @@ fn a_wiped_and_cut_off_region_founds_a_finalized_fleet_during_the_upgrade_of_the
     // The oracle still reports a new record kind in the first fleet.
     let mut other_world = World::start_upgraded_fleet(true);
     other_world.found_fleet_with_wiped_nodes(SECOND_NODES);
-    let facts = vec![FleetFact::Finalized { wire_version: 6 }];
+    let facts = vec![FleetFact::Finalized { wire_version: 7 }];
     other_world.send_request(0, WriteRequest::AddFleetFacts(facts), 0);
     assert_eq!(other_world.run_for(PHASE_DURATION).unwrap_err().check, Check::PreviousRelease);
     world.unite_into_one_fleet(2);
@@ -300,7 +281,7 @@ fn an_upgraded_fleet_without_a_record_stays_unfinalized_after_a_restart_of_all_n
     world.list_nodes().for_each(|node| world.start_process(node));
     world.run_for(PHASE_DURATION).unwrap();
     world.create_pool_everywhere("first").unwrap();
-    assert!(!world.get_core(0).is_finalized());
+    assert!(!world.get_core(0).is_finalized(7));
 }
 
 #[test]

@@ -72,7 +72,7 @@ pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u6
             .await?;
         store.sync_file(file)?;
     }
-    target.commit_restore(&records, &manifest.key_fingerprints, is_finalized)?;
+    target.commit_restore(&records, &manifest.key_fingerprints)?;
     let copied_size = manifest.blobs.iter().map(|blob| blob.size).sum();
     Ok((manifest, copied_size))
 }

@@ -81,10 +81,10 @@ fn check_unfinalized_audit(cluster: &TestCluster) {
 }
 
 #[test]
-fn a_directory_of_format_4_keeps_its_responses_and_its_format_until_the_finalization() {
+fn a_directory_of_format_4_keeps_its_responses_and_has_format_5_until_the_finalization() {
     let cluster = check_archived_directory(4, "");
     check_unfinalized_audit(&cluster);
-    assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    assert_eq!(read_formats(&cluster), [5; NODE_COUNT]);
     // The directory remembers two members of the cluster that wrote it.
     let mut down_ids = Vec::new();
     let count_down_members = || {
@@ -97,21 +97,30 @@ fn a_directory_of_format_4_keeps_its_responses_and_its_format_until_the_finaliza
     wait_until_equal(count_down_members, 2);
     let arguments = format!("fleet finalize --remove {}", down_ids[0]);
     assert_command_fails(&mut cluster.build_command(&arguments), &down_ids[1]);
-    assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    assert_eq!(read_formats(&cluster), [5; NODE_COUNT]);
     for is_repeated in [false, true] {
         let response = cluster.run_json(&format!("{arguments} {}", down_ids[1]));
         assert_eq!(response["duplicate"], is_repeated);
     }
-    wait_until_equal(|| read_formats(&cluster), [5; NODE_COUNT]);
+    wait_until_equal(|| read_formats(&cluster), [6; NODE_COUNT]);
+}
+
+#[test]
+fn a_directory_of_format_5_keeps_its_responses_and_its_finalized_features() {
+    let cluster = check_archived_directory(5, "");
+    assert_eq!(cluster.run_json("status")["finalized"], false);
+    cluster.run_json("annotate round-1 latest loss=2 --message upgraded");
+    cluster.run_json("pool fork round-1 round-3 --fold");
+    assert_eq!(read_formats(&cluster), [5; NODE_COUNT]);
 }
 
 #[test]
 fn the_first_write_finalizes_a_new_fleet() {
     let cluster = TestCluster::start_in(tempfile::tempdir().unwrap());
-    assert_eq!(read_formats(&cluster), [4; NODE_COUNT]);
+    assert_eq!(read_formats(&cluster), [5; NODE_COUNT]);
     assert_eq!(cluster.run_json("status")["finalized"], false);
     cluster.run_json("token revoke --team former");
-    wait_until_equal(|| read_formats(&cluster), [5; NODE_COUNT]);
+    wait_until_equal(|| read_formats(&cluster), [6; NODE_COUNT]);
     wait_until_equal(|| cluster.get_json(0, "/v1/status")["finalized"].as_bool(), Some(true));
     let release = env!("CARGO_PKG_VERSION");
     assert_eq!(cluster.run_json("status")["release"], release);
@@ -154,7 +163,7 @@ fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestClust
 
     let cluster = TestCluster::start_in(directory);
     let format = fs::read_to_string(cluster.get_path("data/node-0/format")).unwrap();
-    assert_eq!(format, "mergemesh data directory, format 4\n");
+    assert_eq!(format, "mergemesh data directory, format 5\n");
     assert_eq!(cluster.get_json(0, "/v1/status")["node_id"], node_id.to_string());
     for expected in &responses {
         // Each node has its own log.

@@ -17,6 +17,8 @@ pub enum FleetFact {
     /// The node may have started again since `incarnation` announced its shutdown, and only removed members
     /// may know of that.
     ShutdownRevoked { node_id: Hash, incarnation: u64 },
+    /// It has no effect here. A node of wire version 6 cannot decode it, and stops the pool of its record.
+    Wire6Refused,
 }
 
 impl FleetFact {

@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     Transport,
-    greeting::{Greeting, GreetingTail, encode_greeting, take_greeting},
+    greeting::{Greeting, encode_greeting, take_greeting},
     keys::ConnectionKeys,
     tcp::{enlarge_receive_buffer, enlarge_send_buffer},
     tls::{Session, TlsStream},
@@ -182,8 +182,8 @@ async fn exchange_greetings(
     keys: Arc<ConnectionKeys>,
     lane: Option<(Lane, u64)>,
 ) -> io::Result<Connection> {
-    let tail = Some(GreetingTail { release_name: Release::get_current().name });
-    let greeting = Greeting { identity: transport.identity.clone(), lane, tail };
+    let release_name = Release::get_current().name;
+    let greeting = Greeting { identity: transport.identity.clone(), lane, release_name };
     let own_versions = if Defect::OtherProtocolVersion.is_active() {
         PROTOCOL_VERSION + 1..=PROTOCOL_VERSION + 1
     } else {
@@ -211,10 +211,7 @@ async fn exchange_greetings(
         [stream.send_throttle, stream.receive_throttle] =
             transport.bandwidth_limits.clone().map(super::bandwidth::Throttle::new);
     }
-    let release = match answer.tail {
-        Some(tail) => Release { name: tail.release_name, wire_version: version },
-        None => Release::get_previous(),
-    };
+    let release = Release { name: answer.release_name, wire_version: version };
     Ok(Connection { stream, peer: answer.identity, release, lane, nonce, keys })
 }
 

@@ -1,8 +1,8 @@
 //! The first bytes on a connection, by which two nodes agree on a wire version.
 //!
 //! A greeting is `MMSH`, the sender's highest version and the length of the body, each 4 bytes. The
-//! body is a [`Greeting`], from version 2 on the sender's lowest version, and from version 6 on a
-//! [`GreetingTail`], in postcard.
+//! body is a [`Greeting`], from version 2 on the sender's lowest version, and from version 6 on the
+//! name of its release, in postcard.
 //! Later versions may only append to the body, so that any two releases can name each other's range.
 
 use std::{io, ops::RangeInclusive, sync::Arc};
@@ -15,7 +15,6 @@ use super::connection::Lane;
 const MAGIC: [u8; 4] = *b"MMSH";
 const HEADER_SIZE: usize = 12;
 const MAX_BODY_SIZE: usize = 1024;
-const FIRST_VERSION_WITH_TAIL: u32 = 6;
 
 pub(super) type WireVersions = RangeInclusive<u32>;
 
@@ -24,13 +23,8 @@ pub(super) struct Greeting {
     pub identity: Identity,
     /// The dialer's lane, and the nonce that pairs its two connections.
     pub lane: Option<(Lane, u64)>,
-    /// `None` from a peer of the previous release.
+    /// It follows the lowest version.
     #[serde(skip)]
-    pub tail: Option<GreetingTail>,
-}
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct GreetingTail {
     pub release_name: Arc<str>,
 }
 
@@ -52,10 +46,8 @@ pub(super) fn find_outdated_peer(error: &io::Error) -> Option<&Identity> {
 }
 
 pub(super) fn encode_greeting(greeting: &Greeting, versions: &WireVersions) -> io::Result<Vec<u8>> {
-    let mut body = postcard::to_stdvec(&(greeting, versions.start())).map_err(io::Error::other)?;
-    if let Some(tail) = &greeting.tail {
-        postcard::to_io(tail, &mut body).map_err(io::Error::other)?;
-    }
+    let body = postcard::to_stdvec(&(greeting, versions.start(), &greeting.release_name));
+    let body = body.map_err(io::Error::other)?;
     let (version, size) = (versions.end().to_le_bytes(), (body.len() as u32).to_le_bytes());
     Ok([&MAGIC[..], &version, &size, &body].concat())
 }
@@ -83,9 +75,7 @@ pub(super) fn take_greeting(
         let mismatch = VersionMismatch { peer, peer_versions, own_versions };
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, mismatch));
     }
-    if highest_version >= FIRST_VERSION_WITH_TAIL {
-        greeting.tail = Some(postcard::from_bytes(rest).map_err(io::Error::other)?);
-    }
+    greeting.release_name = postcard::from_bytes(rest).map_err(io::Error::other)?;
     received.drain(..end);
     Ok(Some((greeting, version)))
 }
@@ -99,7 +89,7 @@ mod tests {
     fn create_greeting() -> Greeting {
         let identity =
             Identity { node_id: Hash([1; 32]), address: "a:1".into(), region: "r".into() };
-        Greeting { identity, lane: Some((Lane::Bulk, 7)), tail: None }
+        Greeting { identity, lane: Some((Lane::Bulk, 7)), release_name: "1.2.3".into() }
     }
 
     fn negotiate_version(own: &WireVersions, peer: &WireVersions) -> io::Result<u32> {
@@ -116,14 +106,11 @@ mod tests {
     }
 
     #[test]
-    fn version_6_only_appends_a_tail_to_the_body_of_version_5() {
-        let tail = Some(GreetingTail { release_name: "1.2.3".into() });
-        let greeting = Greeting { tail, ..create_greeting() };
-        let mut previous = encode_greeting(&create_greeting(), &(5..=5)).unwrap();
-        let mut current = encode_greeting(&greeting, &(5..=6)).unwrap();
-        assert!(current[HEADER_SIZE..].starts_with(&previous[HEADER_SIZE..]));
-        assert_eq!(take_greeting(&mut previous, &(5..=6)).unwrap(), Some((create_greeting(), 5)));
-        assert_eq!(take_greeting(&mut current, &(5..=6)).unwrap(), Some((greeting, 6)));
+    fn identifies_a_peer_of_version_5_whose_greeting_has_no_release_name() {
+        let mut received =
+            [&b"MMSH\x05\0\0\0\x2a\0\0\0"[..], &[1; 32], b"\x03a:1\x01r\x01\x01\x07\x05"].concat();
+        let error = take_greeting(&mut received, &(6..=7)).unwrap_err();
+        assert_eq!(find_outdated_peer(&error), Some(&create_greeting().identity));
     }
 
     #[test]

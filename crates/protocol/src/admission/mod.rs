@@ -7,7 +7,7 @@
 //! | Of a fleet | Empty | Waits until the peer has adopted this fleet |
 //! | Of a fleet | Of a fleet | Is admitted if either has an id, or the members, that the other names, and else raises an alarm |
 //!
-//! A link with an ephemeral node waits until the fleet is finalized, since the previous release would count that node.
+//! A link with an ephemeral node waits until the fleet has an id, which its first finalization gives it.
 
 mod foreign_fleets;
 mod seeds;
@@ -36,7 +36,8 @@ use self::{
 };
 use crate::{
     Effect, FleetHello, Identity, LinkId, Message, PROTOCOL_VERSION, REPLICA_COUNT,
-    context::Context, peers::Peers, records::Records, wire::create_identity_record,
+    context::Context, peers::Peers, records::Records, upgrade::is_upgrade_in_progress,
+    wire::create_identity_record,
 };
 
 pub(crate) struct PendingLink {
@@ -126,7 +127,7 @@ pub(crate) fn plan_identity_records(
     };
     let identity = records.get_fleet_identity();
     let is_finalized = identity.is_identified()
-        || records.get_fleet_facts().is_finalized(PROTOCOL_VERSION)
+        || records.get_fleet_facts().is_finalized(6)
         || planned.iter().any(is_finalization);
     let mut fleet_ids = match identity.get_fleet_id() {
         _ if !is_finalized => Vec::new(),
@@ -228,7 +229,7 @@ impl Admission {
             identity,
             member_ids,
             down_member_ids,
-            has_seen_previous_release: context.has_seen_previous_release,
+            has_seen_previous_release: is_upgrade_in_progress(context, records),
             is_upgraded_below_quorum: is_upgraded_below_quorum(peers),
             seed_keys: self.seeds.list_keys(),
             is_reply: received.is_some(),
@@ -241,13 +242,15 @@ impl Admission {
     /// write of this node is in phase two, where it may have founded a fleet on its replicas.
     pub fn handle_hello(
         &mut self,
-        now: Duration,
+        context: &Context,
         peers: &Peers,
         records: &Records,
         link: LinkId,
         hello: &FleetHello,
         is_committing: bool,
     ) -> Option<Decision> {
+        let (now, is_previous_wire) =
+            (context.now, context.previous_wire_links.contains_link(link));
         let PendingLink { peer, dialed_address, .. } = self.pending_links.get(&link)?;
         let is_empty = records.get_fleet_identity().is_empty();
         let awaits_finalization = (peer.is_ephemeral() || peers.get_identity().is_ephemeral())
@@ -267,8 +270,10 @@ impl Admission {
             return hello.is_reply.then(|| {
                 let fleet = ForeignFleet {
                     fleet_id,
-                    is_finalized: hello.identity.is_identified(),
-                    is_upgraded_below_quorum: hello.is_upgraded_below_quorum,
+                    is_finalized: hello.identity.is_identified()
+                        && !hello.has_seen_previous_release
+                        && !is_previous_wire,
+                    is_upgraded_below_quorum: hello.is_upgraded_below_quorum && !is_previous_wire,
                     address: peer.address.clone(),
                 };
                 self.foreign_fleets.record_contact(fleet, now);

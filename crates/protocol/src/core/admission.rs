@@ -41,9 +41,9 @@ impl Core {
     }
 
     pub(super) fn handle_hello(&mut self, link: LinkId, hello: &FleetHello) {
-        let (now, is_committing) = (self.context.now, self.coordinator.is_committing());
+        let is_committing = self.coordinator.is_committing();
         let decision = self.admission.handle_hello(
-            now,
+            &self.context,
             &self.peers,
             &self.records,
             link,

@@ -18,9 +18,9 @@ use crate::{
 };
 
 impl Core {
-    /// A node of the previous release neither sends nor forwards bindings.
+    /// Bindings are a format of wire version 6.
     fn uses_binding(&self, blob: &StoredBlob) -> bool {
-        is_bindable(blob) && self.is_finalized()
+        is_bindable(blob) && self.is_finalized(6)
     }
 
     /// Returns whether this node expects to decode the blob, and so should start while its chunks arrive.

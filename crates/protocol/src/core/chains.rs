@@ -31,7 +31,7 @@ impl Core {
         team: &str,
         reference: Option<BlobRef>,
     ) -> Result<(), ReferenceProblem> {
-        if !self.is_finalized() {
+        if !self.is_finalized(6) {
             return Err(ReferenceProblem::NotFinalized);
         }
         let Some(reference) = reference else { return Ok(()) };

@@ -14,27 +14,21 @@ impl Core {
         dialed_address: Option<Arc<str>>,
     ) {
         self.context.previous_wire_links.add_link(link, release.wire_version);
-        if !self.context.previous_wire_links.contains_link(link) {
-            self.refused_peers.remove_peer(&peer.address);
-            self.admission.add_link(
-                &mut self.context,
-                &self.peers,
-                &self.records,
-                link,
-                peer,
-                dialed_address,
-            );
-        } else if self.refuses_previous_release() {
+        // A member passes the admission first, since it accepts the messages that stop it only after that.
+        if self.is_link_outdated(link) && !self.peers.get_membership().is_node_known(peer.node_id) {
             self.refuse_outdated_link(link, &peer);
-            dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
-        } else if self.get_identity().is_ephemeral() {
-            // The fleet may not be finalized, so the peer must not be stopped.
-            self.close_link(link);
-            dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
-        } else {
-            self.context.has_seen_previous_release = true;
-            self.admit_link(link, peer, dialed_address);
+            return dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
+        } else if !self.context.previous_wire_links.contains_link(link) {
+            self.refused_peers.remove_peer(&peer.address);
         }
+        self.admission.add_link(
+            &mut self.context,
+            &self.peers,
+            &self.records,
+            link,
+            peer,
+            dialed_address,
+        );
     }
 
     pub(super) fn admit_link(
@@ -43,6 +37,12 @@ impl Core {
         peer: Identity,
         dialed_address: Option<Arc<str>>,
     ) {
+        if self.is_link_outdated(link) {
+            self.refuse_outdated_link(link, &peer);
+            return dialed_address.iter().for_each(|address| self.handle_dial_failed(address));
+        }
+        self.context.has_seen_previous_release |=
+            self.context.previous_wire_links.contains_link(link);
         if self.peers.open_link(&mut self.context, link, peer, dialed_address) {
             self.transfers.send_wants(&mut self.context, transfer_view!(self), link);
         } else {
@@ -72,7 +72,7 @@ impl Core {
             start_report: report.map(Box::new),
             probe_number,
             record_root: self.records.get_stored().get_root(),
-            member_root: 0,
+            member_root: self.peers.get_membership().compute_root(),
             is_caught_up: self.catch_up.is_complete(),
             caught_up_age_ms: self.catch_up.get_caught_up_age_ms(self.context.now),
             delegate_key: self.peers.get_delegate_key(),
@@ -83,8 +83,7 @@ impl Core {
     fn send_summaries(&mut self, links: &[LinkId], probe_number: u64) {
         let summary = self.create_summary(probe_number);
         for &link in links {
-            let member_root = self.peers.get_membership().compute_root(&self.context, link);
-            let message = Message::Summary(Summary { member_root, ..summary.clone() });
+            let message = Message::Summary(summary.clone());
             self.peers.get_links().send_message(&mut self.context, link, message);
         }
     }

@@ -169,7 +169,7 @@ impl Core {
 
     pub(super) fn schedule_merges(&mut self) {
         let (gossip, peers) =
-            (self.records.get_gossip(), self.is_finalized().then_some(&self.peers));
+            (self.records.get_gossip(), self.is_finalized(6).then_some(&self.peers));
         self.publishers.schedule_merges(&mut self.context, publish_view!(self), gossip, peers);
     }
 

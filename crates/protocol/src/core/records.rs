@@ -218,7 +218,7 @@ impl Core {
             }
             Some(CatchUpOutput::DialSeeds) => self.peers.dial_awaited_seeds(&mut self.context),
             Some(CatchUpOutput::Completed) => {
-                if !self.is_finalized() {
+                if !self.is_finalized(6) {
                     self.blobs.mark_all_decoded();
                 }
                 self.peers.start_saving_members();

@@ -10,9 +10,9 @@ use crate::{
 };
 
 impl Core {
-    /// Returns whether this node may write what the previous release cannot open.
-    pub fn is_finalized(&self) -> bool {
-        self.records.get_fleet_facts().is_finalized(PROTOCOL_VERSION)
+    /// Returns whether this node may use the formats of the release that introduced `wire_version`.
+    pub fn is_finalized(&self, wire_version: u32) -> bool {
+        self.records.get_fleet_facts().is_finalized(wire_version)
     }
 
     pub fn create_release_report(&self) -> ReleaseReport {
@@ -45,9 +45,8 @@ impl Core {
         members.filter(move |it| it.wire_version == wire_version).map(|it| &it.identity)
     }
 
-    /// Only a finalized fleet has an id, and a joining node learns that id before any record.
-    pub(super) fn refuses_previous_release(&self) -> bool {
-        self.is_finalized() || self.records.get_fleet_identity().is_identified()
+    pub(super) fn is_link_outdated(&self, link: LinkId) -> bool {
+        self.context.previous_wire_links.contains_link(link) && self.is_finalized(PROTOCOL_VERSION)
     }
 
     pub(super) fn refuse_outdated_link(&mut self, link: LinkId, peer: &Identity) {
@@ -59,7 +58,7 @@ impl Core {
     }
 
     pub(super) fn close_outdated_links(&mut self) {
-        if !self.refuses_previous_release() {
+        if !self.is_finalized(PROTOCOL_VERSION) {
             return;
         }
         for link in self.context.previous_wire_links.list_links() {

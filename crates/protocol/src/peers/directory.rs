@@ -20,7 +20,7 @@ pub(crate) fn get_bucket_index(address_key: u64) -> usize {
 }
 
 /// Adds `member` to `hashes`, or removes it again.
-pub(crate) fn toggle_checksum(hashes: &mut BucketHashes, address_key: u64, member: &Member) {
+fn toggle_checksum(hashes: &mut BucketHashes, address_key: u64, member: &Member) {
     let flags = u64::from(member.down_at_ms.is_some()) | u64::from(member.has_stopped) << 1;
     let state = member.incarnation.wrapping_mul(4) | flags;
     let state = state ^ member.remembered_count.map_or(0, |count| mix_bits(count.into()));

@@ -5,7 +5,6 @@
 //! nothing. Waits cover every other member until its [`removal`], even after a [`succession`].
 
 mod exchange;
-mod previous;
 mod removal;
 mod succession;
 #[cfg(test)]
@@ -178,7 +177,6 @@ impl Membership {
             self.suspects.entry(key).or_insert(now.elapsed + SUSPICION_TIMEOUT);
         }
         self.store_member(member.clone(), was_live || member.is_up());
-        self.outrank_for_previous_wire(&member);
         self.updates.insert(key, (member, vec![source]));
     }
 

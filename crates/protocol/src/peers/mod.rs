@@ -18,7 +18,7 @@ use mergemesh_crdt::FleetFacts;
 
 pub use self::membership::{MemberSelection, RemovalError, SilentMember};
 pub(crate) use self::{
-    directory::{BucketHashes, mix_bits, toggle_checksum},
+    directory::mix_bits,
     importers::Slowness,
     links::{Link, LinkHealth, Links},
     membership::Membership,
@@ -264,9 +264,6 @@ impl Peers {
 
     pub fn merge_members(&mut self, context: &Context, source: LinkId, members: Vec<Arc<Member>>) {
         for member in members {
-            if context.previous_wire_links.contains_link(source) {
-                self.membership.infer_replacement(&member, context.get_time());
-            }
             self.membership.merge_member(member, source, context.get_time());
         }
     }

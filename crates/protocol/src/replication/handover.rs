@@ -22,7 +22,7 @@ use super::{
     },
 };
 use crate::{
-    Identity, LinkId, Member, PROTOCOL_VERSION, REPLICA_COUNT,
+    Identity, LinkId, Member, REPLICA_COUNT,
     context::Context,
     peers::MemberFilter,
     wire::{HolderStatus, HoldingPurpose, HoldingReport, ItemSet},
@@ -200,9 +200,7 @@ impl Handover {
         {
             let holder = self.holders.entry(state.get_peer().node_id).or_default();
             let missing = holder.list_missing_items(&self.owed);
-            if context.previous_wire_links.contains_link(link) {
-                holder.status = HolderStatus::Refusing;
-            } else if context.now >= holder.next_request {
+            if context.now >= holder.next_request {
                 let is_retry = std::mem::replace(&mut holder.is_stalled, true);
                 let is_urgent = is_retry && holder.status == HolderStatus::Accepting;
                 let purpose = if is_urgent {
@@ -259,9 +257,7 @@ impl Handover {
     /// A member that has reported stays a suspect, since a partition may start during the handover.
     fn may_be_cut_off(&self, member: &Member) -> bool {
         let node_id = &member.identity.node_id;
-        !member.has_stopped
-            && member.wire_version >= PROTOCOL_VERSION
-            && self.suspected_ids.as_ref().is_some_and(|ids| ids.contains(node_id))
+        !member.has_stopped && self.suspected_ids.as_ref().is_some_and(|ids| ids.contains(node_id))
     }
 
     /// Looks for further holders among the members that are up and have no link. While an item has no

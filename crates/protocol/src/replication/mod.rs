@@ -22,7 +22,7 @@ use self::{
     tuning::{MAX_PAGE_LENGTH, REGION_CHECK_INTERVAL, RETRY_PAGE_LENGTH},
 };
 use crate::{
-    ChunkSet, Identity, LinkId, Message, PROTOCOL_VERSION,
+    ChunkSet, Identity, LinkId, Message,
     blobs::{Blobs, Collector},
     context::Context,
     peers::{Links, MemberFilter, Peers},
@@ -264,12 +264,11 @@ impl Replication {
     ) -> Option<MemberFilter> {
         if context.now >= self.next_region_check && !view.peers.get_identity().is_ephemeral() {
             self.next_region_check = context.now + REGION_CHECK_INTERVAL;
-            let remote_members = (view.peers.get_membership().iter_persistent_entries())
-                .filter(|member| member.identity.region != view.peers.get_identity().region);
-            if let Some(wire_version) = remote_members.map(|member| member.wire_version).max() {
+            let has_remote_member = (view.peers.get_membership().iter_persistent_entries())
+                .any(|member| member.identity.region != view.peers.get_identity().region);
+            if has_remote_member {
                 let gaps =
                     self.region_gaps.get_or_insert_with(|| RegionGaps::new(context.now, view));
-                gaps.are_blobs_confirmable = wire_version >= PROTOCOL_VERSION;
                 gaps.ask_peer(context, view);
             } else {
                 self.region_gaps = None;

@@ -38,8 +38,6 @@ pub(super) struct RegionGaps {
     blob_times: BTreeMap<PayloadId, Duration>,
     /// The requests since the last answer that has confirmed an item.
     attempt_count: u32,
-    /// False while all other regions run the previous release, which confirms only records, by its summaries.
-    pub are_blobs_confirmable: bool,
 }
 
 impl RegionGaps {
@@ -117,9 +115,8 @@ impl RegionGaps {
         if items.is_empty() || !view.is_caught_up {
             return;
         }
-        let links = view.peers.get_links().iter_persistent().filter(|(link, state)| {
-            !state.is_quiet(now) && !context.previous_wire_links.contains_link(**link)
-        });
+        let links =
+            view.peers.get_links().iter_persistent().filter(|(_, state)| !state.is_quiet(now));
         // The neighbors in other regions may lack an item that others there have confirmed to this region.
         let prefers_remote = self.attempt_count.is_multiple_of(2);
         let preferred =
@@ -141,10 +138,7 @@ impl RegionGaps {
     }
 
     pub fn count_items(&self, now: Duration, view: ReplicationView) -> SingleRegionCounts {
-        let needed = self
-            .blob_times
-            .iter()
-            .filter(|(id, _)| self.are_blobs_confirmable && view.is_needed(id));
+        let needed = self.blob_times.iter().filter(|(id, _)| view.is_needed(id));
         let blob_times = Vec::from_iter(needed.map(|(_, time)| *time));
         let record_time = self.record_indexes.min().and_then(|index| self.get_record_time(index));
         SingleRegionCounts {

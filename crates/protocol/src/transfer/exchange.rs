@@ -253,8 +253,7 @@ impl Transfers {
                 refused_stripes.insert(get_stripe_index(index) as u8);
             }
         }
-        // An importer of the previous release would repeat its request.
-        if may_wait && !context.previous_wire_links.contains_link(link) {
+        if may_wait {
             for &stripe_index in &refused_stripes {
                 let message =
                     Message::CancelStripe { payload_id: requested_name.payload_id, stripe_index };

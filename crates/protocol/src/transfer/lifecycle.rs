@@ -93,7 +93,6 @@ impl Transfers {
                     self.subscriptions.add_waiting_peers(context, view.links, &mut transfer);
                 } else {
                     self.subscriptions.apply_to_route(
-                        context,
                         view.peers,
                         &offer.region,
                         &mut transfer.route,

@@ -14,7 +14,7 @@ use mergemesh_types::count_chunks;
 
 use super::{
     stragglers::ImportTimer,
-    tuning::{BACKUP_DELAY, FAR_BACKUP_DISTANCE, STRIPE_COUNT},
+    tuning::{BACKUP_DELAY, FAR_BACKUP_DISTANCE, STRIPE_COUNT, SUBSCRIBED_CHUNK_COUNT},
 };
 use crate::{
     LinkId,
@@ -50,8 +50,8 @@ pub(super) struct Stripe {
     pub is_relayed: bool,
     /// Whether any chunk has been requested from `upstream`.
     pub has_requests: bool,
-    /// The peer that sends the stripe's chunks below this index unasked.
-    pub subscription: Option<(LinkId, u32)>,
+    /// The peer that sends the stripe's first chunk unasked.
+    pub subscription: Option<LinkId>,
     /// Whether this node imports the stripe as a backup, until it sees that another node does.
     pub is_taken_over: bool,
     /// The chunks below this index have been requested from `upstream`.
@@ -78,12 +78,12 @@ pub(super) fn iter_best_links<'a>(
 impl Stripe {
     /// Returns the first chunk of the stripe with `stripe_index` that its subscription does not cover.
     pub fn get_first_requested_index(&self, stripe_index: u32) -> u32 {
-        self.subscription.map_or(0, |(_, chunk_count)| chunk_count) + stripe_index
+        self.subscription.map_or(0, |_| SUBSCRIBED_CHUNK_COUNT) + stripe_index
     }
 
     /// Notes that `link` will send no more chunks of the stripe with `stripe_index` unasked.
     pub fn end_subscription(&mut self, link: LinkId, stripe_index: u32) -> bool {
-        let has_ended = self.subscription.take_if(|(other, _)| *other == link).is_some();
+        let has_ended = self.subscription.take_if(|other| *other == link).is_some();
         if has_ended {
             self.next_index = stripe_index;
         }

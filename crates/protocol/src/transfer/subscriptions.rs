@@ -9,7 +9,7 @@ use mergemesh_types::{MAX_BLOB_SIZE, count_chunks};
 use super::{
     route::{Route, get_stripe_index},
     state::Transfer,
-    tuning::{PREVIOUS_SUBSCRIBED_CHUNK_COUNT, STRIPE_COUNT, SUBSCRIBED_CHUNK_COUNT},
+    tuning::{STRIPE_COUNT, SUBSCRIBED_CHUNK_COUNT},
 };
 use crate::{
     LinkId, Message,
@@ -28,13 +28,6 @@ pub(super) struct Subscriptions {
 
 fn contains_stripe(stripes: StripeSet, stripe_index: usize) -> bool {
     stripes >> stripe_index & 1 == 1
-}
-
-fn count_subscribed_chunks(context: &Context, link: LinkId) -> u32 {
-    match context.previous_wire_links.contains_link(link) {
-        true => PREVIOUS_SUBSCRIBED_CHUNK_COUNT,
-        false => SUBSCRIBED_CHUNK_COUNT,
-    }
 }
 
 impl Subscriptions {
@@ -96,7 +89,7 @@ impl Subscriptions {
                     links.send_message(context, link, message);
                 }
             } else {
-                for index in iter_indexes(count_subscribed_chunks(context, link)) {
+                for index in iter_indexes(SUBSCRIBED_CHUNK_COUNT) {
                     transfer.waiting_peers.entry(index).or_default().push((link, name));
                 }
             }
@@ -104,13 +97,7 @@ impl Subscriptions {
     }
 
     /// Marks the chunks of a new upload in `region` that will arrive unasked as requested.
-    pub fn apply_to_route(
-        &self,
-        context: &Context,
-        peers: &Peers,
-        region: &str,
-        route: &mut Route,
-    ) {
+    pub fn apply_to_route(&self, peers: &Peers, region: &str, route: &mut Route) {
         for (link, stripes) in &self.upstreams {
             if peers
                 .get_links()
@@ -120,8 +107,7 @@ impl Subscriptions {
                 for (index, stripe) in route.stripes.iter_mut().enumerate() {
                     if contains_stripe(*stripes, index) {
                         stripe.upstream = Some(*link);
-                        stripe.subscription =
-                            Some((*link, count_subscribed_chunks(context, *link)));
+                        stripe.subscription = Some(*link);
                         stripe.next_index = stripe.get_first_requested_index(index as u32);
                     }
                 }

@@ -597,22 +597,18 @@ fn an_importer_requests_its_subscribed_chunks_after_its_file_has_failed() {
 
 #[test]
 fn a_subscriber_gets_the_chunks_of_its_stripes_unasked() {
-    for (wire_version, expected) in [(5, vec![1, 33]), (6, vec![1])] {
-        let (context, peers, blobs) =
-            (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
-        let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
-        context.previous_wire_links.add_link(LinkId(FIRST_REMOTE_INDEX), wire_version);
-        transfers.handle_subscription(LinkId(FIRST_REMOTE_INDEX), 0b10);
-        transfers.handle_offer(context, view, LinkId(1), create_upload_offer(40, 1));
-        let file = create_partial_file(&mut transfers, context, view);
-        (0..40)
-            .for_each(|index| transfers.handle_chunk_stored(context, view, LinkId(1), file, index));
-        let sent = take_effects(context).into_iter().filter_map(|effect| match effect {
-            Effect::SendChunk { link: LinkId(FIRST_REMOTE_INDEX), index, .. } => Some(index),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(sent), expected);
-    }
+    let (context, peers, blobs) =
+        (&mut create_context(), create_peers(&[1, FIRST_REMOTE_INDEX]), create_blobs());
+    let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+    transfers.handle_subscription(LinkId(FIRST_REMOTE_INDEX), 0b10);
+    transfers.handle_offer(context, view, LinkId(1), create_upload_offer(40, 1));
+    let file = create_partial_file(&mut transfers, context, view);
+    (0..40).for_each(|index| transfers.handle_chunk_stored(context, view, LinkId(1), file, index));
+    let sent = take_effects(context).into_iter().filter_map(|effect| match effect {
+        Effect::SendChunk { link: LinkId(FIRST_REMOTE_INDEX), index, .. } => Some(index),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(sent), [1]);
 }
 
 #[test]
@@ -652,11 +648,13 @@ fn an_importer_requests_a_stripe_that_its_upstream_has_cancelled() {
         (&mut create_context(), create_peers(&[FIRST_REMOTE_INDEX]), create_blobs());
     let (view, mut transfers, link) =
         (create_view(&peers, &blobs), Transfers::default(), LinkId(FIRST_REMOTE_INDEX));
-    context.previous_wire_links.add_link(link, 5);
     transfers.handle_tick(context, view);
     transfers.handle_offer(context, view, link, create_upload_offer(40, link.0));
     let file = create_partial_file(&mut transfers, context, view);
-    assert_eq!(take_requests(&mut transfers, context, view), []);
+    assert_eq!(
+        take_requests(&mut transfers, context, view),
+        Vec::from_iter((32..40).map(|index| (link.0, index)))
+    );
     transfers.handle_cancel_stripe(link, file.get_payload_id(), 1);
     assert_eq!(take_requests(&mut transfers, context, view), [(link.0, 1), (link.0, 33)]);
 }

@@ -148,8 +148,6 @@ pub const OUTPACED_LINK_FACTOR: u32 = 8;
 /// A subscriber gets this many chunks of an upload unasked, one of each stripe. At 30 MB/s, it has
 /// requested the next ones before those have arrived.
 pub const SUBSCRIBED_CHUNK_COUNT: u32 = STRIPE_COUNT as u32;
-/// The same on a link with the previous release.
-pub const PREVIOUS_SUBSCRIBED_CHUNK_COUNT: u32 = 4 * STRIPE_COUNT as u32;
 /// In a larger region, the copies for three others add under a fifth to the uplinks' load, which costs
 /// less than the hop through a relay.
 pub const MAX_RELAYED_REGION_SIZE: usize = 12;

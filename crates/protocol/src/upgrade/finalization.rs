@@ -6,8 +6,8 @@ use mergemesh_crdt::{FleetFact, Operation, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Identity, Member, MemberSelection, PROTOCOL_VERSION, Release, RemovalError, context::Context,
-    peers::Peers, records::Records,
+    Identity, MIN_PROTOCOL_VERSION, MemberSelection, PROTOCOL_VERSION, Release, RemovalError,
+    context::Context, peers::Peers, records::Records,
 };
 
 const MAX_NAMED_MEMBER_COUNT: usize = 20;
@@ -32,7 +32,7 @@ pub enum FinalizationError {
 /// The members that may run the previous release.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockingMembers {
-    /// They are up, and had the previous release at their last start.
+    /// They have answered with the previous release, or are up and had it at their last start.
     pub outdated: Vec<Identity>,
     /// They did not answer, and may have started with any release since they were last heard.
     pub silent: Vec<Identity>,
@@ -72,6 +72,13 @@ fn list_finalization_facts() -> Vec<FleetFact> {
     vec![FleetFact::Finalized { wire_version: PROTOCOL_VERSION }]
 }
 
+/// See [`FleetHello::has_seen_previous_release`](crate::FleetHello::has_seen_previous_release).
+pub(crate) fn is_upgrade_in_progress(context: &Context, records: &Records) -> bool {
+    let facts = records.get_fleet_facts();
+    (context.has_seen_previous_release || facts.is_finalized(MIN_PROTOCOL_VERSION))
+        && !facts.is_finalized(PROTOCOL_VERSION)
+}
+
 /// Lists the facts that a write must add because it is the first of a new fleet.
 pub(crate) fn list_founding_facts(
     context: &Context,
@@ -96,7 +103,6 @@ pub(crate) fn plan_finalization(
 ) -> Result<Vec<FleetFact>, FinalizationError> {
     let membership = peers.get_membership();
     let answered = Vec::from_iter(reports.iter().map(|report| report.identity.clone()));
-    let has_answered = |member: &Member| answered.contains(&member.identity);
     let node_id_prefixes = Some(removed_prefixes.to_vec());
     let selection = MemberSelection { node_id_prefixes, ..MemberSelection::default() };
     let removed = membership.select_removable_members(&selection, &answered, 0)?;
@@ -106,12 +112,15 @@ pub(crate) fn plan_finalization(
     for member in membership.iter_entries() {
         let (node_id, is_up) = (member.identity.node_id, member.down_at_ms.is_none());
         let has_moved = !is_up && answered_ids.contains(&node_id);
-        if is_up && member.wire_version < PROTOCOL_VERSION && !has_answered(member) {
+        let has_answered = answered.contains(&member.identity);
+        if is_up && member.wire_version < PROTOCOL_VERSION && !has_answered {
             blocking.outdated.push(member.identity.clone());
-        } else if !has_answered(member) && !has_moved && !removed_ids.contains(&node_id) {
+        } else if !has_answered && !has_moved && !removed_ids.contains(&node_id) {
             blocking.silent.push(member.identity.clone());
         }
     }
+    let outdated = reports.iter().filter(|it| it.release.wire_version < PROTOCOL_VERSION);
+    blocking.outdated.extend(outdated.map(|report| report.identity.clone()));
     let is_finalized = records.get_fleet_facts().is_finalized(PROTOCOL_VERSION);
     if !is_finalized && blocking != BlockingMembers::default() {
         return Err(FinalizationError::Blocked(blocking));

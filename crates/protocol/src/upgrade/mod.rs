@@ -5,6 +5,6 @@ mod refusal;
 
 pub use self::finalization::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization};
 pub(crate) use self::{
-    finalization::{list_founding_facts, plan_finalization},
+    finalization::{is_upgrade_in_progress, list_founding_facts, plan_finalization},
     refusal::{RefusedPeers, list_stop_messages},
 };

@@ -36,8 +36,8 @@ impl RefusedPeers {
 }
 
 /// Lists the messages that make a refused `peer` of the previous release withdraw every pool, since it
-/// gets no further retraction. Each record repeats the finalization under a pool's id: that release
-/// stops a pool at a record of an unknown kind, and this one ignores the id.
+/// gets no further retraction. Each record has [`FleetFact::Wire6Refused`] under a pool's id: that
+/// release stops a pool at a record that it cannot decode, and this one ignores the id.
 ///
 /// A peer that was never a member gets none, since it may belong to another fleet with the same pools.
 pub(crate) fn list_stop_messages(
@@ -53,7 +53,7 @@ pub(crate) fn list_stop_messages(
     };
     // Every node creates the same records, so the peer's return adds at most one for each pool.
     let stop_records = Vec::from_iter(records.get_pools().iter_existing().map(|(pool_id, ..)| {
-        let operation = Operation::Fleet { pool_id: *pool_id, fact: fact.clone() };
+        let operation = Operation::Fleet { pool_id: *pool_id, fact: FleetFact::Wire6Refused };
         Record::new(finalization.get_timestamp_ms(), &operation)
     }));
     stop_records

@@ -19,7 +19,8 @@ pub struct FleetHello {
     pub member_ids: Vec<Hash>,
     /// The members that have been down longest, if the fleet has records but no `Identified` fact.
     pub down_member_ids: Vec<Hash>,
-    /// The fleet has run the previous release, so its first write must not finalize it.
+    /// The fleet has run the previous release, and has not been finalized since. Neither its first write
+    /// nor a union may finalize it.
     pub has_seen_previous_release: bool,
     /// The sender's members have all been upgraded, but too few are live to store a finalization.
     pub is_upgraded_below_quorum: bool,

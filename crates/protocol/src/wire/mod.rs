@@ -35,10 +35,10 @@ pub(crate) use self::{
 };
 
 /// The highest wire version that this release speaks.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 /// The lowest wire version that this release speaks, which is that of the previous release.
-pub const MIN_PROTOCOL_VERSION: u32 = 5;
+pub const MIN_PROTOCOL_VERSION: u32 = 6;
 
 /// The largest encoded message that a node accepts. It bounds the buffer of each link.
 pub const MAX_MESSAGE_SIZE: usize = 4 << 20;

@@ -1,17 +1,15 @@
-//! What a link with the previous release, which speaks wire 5, needs. The next release deletes it,
-//! and `peers/membership/previous.rs`.
+//! What a link with the previous release, which speaks wire 6, needs.
 //!
-//! Wire 6 only appends: message kinds, fleet questions and a tail of the greeting. A node of wire 5
-//! skips the last two, but closes the link at a message that it cannot decode.
+//! Wire 7 only appends: message kinds and fleet questions. A node of wire 6 skips such a question, but
+//! closes the link at a message that it cannot decode.
 
 use std::collections::BTreeSet;
 
 use super::{LinkId, MIN_PROTOCOL_VERSION, Message, PROTOCOL_VERSION, Release};
 
 impl Release {
-    /// Returns the release of a peer whose greeting has no name.
     pub fn get_previous() -> Self {
-        Self { name: "0.1.0".into(), wire_version: MIN_PROTOCOL_VERSION }
+        Self { name: "0.2.0".into(), wire_version: MIN_PROTOCOL_VERSION }
     }
 }
 
@@ -47,6 +45,15 @@ impl Message {
                 | Self::Queued(_)
                 | Self::RetentionRequest { .. }
                 | Self::RetentionPage { .. }
+                | Self::FleetHello(_)
+                | Self::SupersededMembers(_)
+                | Self::HoldingRequest(_)
+                | Self::HoldingReport(_)
+                | Self::StoppedMembers(_)
+                | Self::LagRequest { .. }
+                | Self::LagReport(_)
+                | Self::Binding { .. }
+                | Self::BindingRequest(_)
         )
     }
 }

@@ -26,7 +26,7 @@ use crate::is_disk_full;
 type Step = fn(&DataDirectory) -> io::Result<Vec<(&'static str, Vec<u8>)>>;
 
 /// The step at index `i` migrates format `i + 1`.
-const STEPS: &[Step] = &[add_wire_versions, keep_all_files, keep_all_files];
+const STEPS: &[Step] = &[add_wire_versions, keep_all_files, keep_all_files, keep_all_files];
 
 /// The format of a new or migrated directory, which the previous release opens.
 pub const FORMAT_VERSION: u32 = STEPS.len() as u32 + 1;
@@ -47,7 +47,7 @@ fn add_wire_versions(directory: &DataDirectory) -> io::Result<Vec<(&'static str,
     Ok(vec![("members", append_checksum(&bytes))])
 }
 
-/// Formats 3 and 4 only add record kinds and file contents, which an earlier release must not open.
+/// Formats 3 to 5 only add record kinds and file contents, which an earlier release must not open.
 fn keep_all_files(_: &DataDirectory) -> io::Result<Vec<(&'static str, Vec<u8>)>> {
     Ok(Vec::new())
 }
@@ -188,12 +188,12 @@ mod tests {
     }
 
     #[test]
-    fn keeps_format_4_until_the_finalization_and_format_5_after_it() {
+    fn keeps_format_5_until_the_finalization_and_format_6_after_it() {
         let root = tempfile::tempdir().unwrap();
         let open_directory = || DataDirectory::open(root.path()).unwrap();
-        assert_eq!([(); 2].map(|()| open_directory().read_format().unwrap()), [Some(4); 2]);
+        assert_eq!([(); 2].map(|()| open_directory().read_format().unwrap()), [Some(5); 2]);
         open_directory().finalize_format().unwrap();
-        assert_eq!(open_directory().read_format().unwrap(), Some(5));
+        assert_eq!(open_directory().read_format().unwrap(), Some(6));
     }
 
     #[test]

@@ -1,12 +1,15 @@
 //! A rolling upgrade, in which nodes also go back, and its finalization.
 //!
-//! A node of the previous release runs this release's state machine, but all its links have wire 5
+//! A node of the previous release runs this release's state machine, but all its links have wire 6
 //! and its member entry says so.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use mergemesh_crdt::Record;
-use mergemesh_protocol::{Message, REPLICA_COUNT, Release, WriteRequest};
+use mergemesh_crdt::{FleetFact, Operation, Record};
+use mergemesh_protocol::{
+    MIN_PROTOCOL_VERSION, Message, PROTOCOL_VERSION, REPLICA_COUNT, Release, ReleaseReport,
+    WriteRequest, is_finalization,
+};
 use mergemesh_types::Hash;
 use rand::seq::IteratorRandom;
 
@@ -14,9 +17,29 @@ use super::Crash;
 use crate::{Check, faults::UNKNOWN_RECORD_KIND, oracle::decode_fleet_id, world::World};
 
 /// The previous release decodes the variant indexes below these.
-const PREVIOUS_MESSAGE_KIND_COUNT: u8 = 27;
-const PREVIOUS_RECORD_KIND_COUNT: u32 = 18;
+const PREVIOUS_MESSAGE_KIND_COUNT: u8 = 36;
+const PREVIOUS_RECORD_KIND_COUNT: u32 = 24;
+const PREVIOUS_FLEET_FACT_COUNT: u32 = 4;
+/// The kinds from this one on need a finalization by either release.
+const FIRST_FINALIZED_RECORD_KIND: u32 = 18;
 const DOWNGRADE_PROBABILITY: f64 = 0.15;
+/// The other fleets come from an older release, and have never been finalized.
+const PREVIOUS_FINALIZATION_PROBABILITY: f64 = 0.7;
+
+fn encode_variant_index(value: &impl serde::Serialize) -> u32 {
+    postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+}
+
+/// Returns whether only a fleet that this release has finalized may store `record`.
+fn needs_current_release(record: &Record) -> bool {
+    is_finalization(record)
+        || record.decode_operation().is_some_and(|operation| match &operation {
+            Operation::Fleet { fact, .. } => {
+                encode_variant_index(fact) >= PREVIOUS_FLEET_FACT_COUNT
+            }
+            _ => encode_variant_index(&operation) >= PREVIOUS_RECORD_KIND_COUNT,
+        })
+}
 
 #[derive(Default)]
 pub(crate) struct Upgrade {
@@ -31,6 +54,10 @@ pub(crate) struct Upgrade {
     /// Only the operator's union may give those records to a new fleet.
     pub has_requested_union: bool,
     has_stored_record: bool,
+    /// Whether the operator still has to send the previous release's finalization.
+    is_previous_finalization_due: bool,
+    /// Whether it has been sent, so that the fleet may use that release's formats.
+    has_previous_finalization: bool,
 }
 
 impl World {
@@ -42,6 +69,8 @@ impl World {
 
     pub fn start_upgrade(&mut self) {
         self.install_previous_release();
+        self.upgrade.is_previous_finalization_due =
+            self.draw_bool(PREVIOUS_FINALIZATION_PROBABILITY);
         self.schedule_upgrade_step();
     }
 
@@ -95,15 +124,24 @@ impl World {
     /// Plans a finalization at `node`, which removes the members whose disks are gone or in another fleet.
     fn try_finalization(&mut self, node: usize) {
         let Some(core) = self.hosts[node].process.as_ref().map(|it| &it.core) else { return };
-        if !core.is_caught_up() || core.is_finalized() {
+        if !core.is_caught_up() || core.is_finalized(PROTOCOL_VERSION) {
             return;
         }
+        // The previous release's finalization accepts the answers of both releases.
+        let is_previous = self.upgrade.is_previous_finalization_due
+            && self.upgrade.previous_nodes.contains(&node);
         let answering = self.iter_processes().filter(|(peer, _)| {
-            !self.upgrade.previous_nodes.contains(peer)
-                && !self.network.is_blocked_either_way(node, *peer)
+            !self.network.is_blocked_either_way(node, *peer)
                 && !self.are_in_separate_fleets(node, *peer)
         });
-        let reports = Vec::from_iter(answering.map(|(_, it)| it.core.create_release_report()));
+        let reports = Vec::from_iter(answering.map(|(peer, process)| ReleaseReport {
+            release: if is_previous {
+                Release::get_current()
+            } else {
+                self.get_link_release([peer; 2])
+            },
+            ..process.core.create_release_report()
+        }));
         let count_disks = |node_id| {
             let peers = self.list_nodes().filter(|peer| {
                 !self.hosts[*peer].is_destroyed && self.hosts[*peer].disk.node_id == node_id
@@ -120,6 +158,9 @@ impl World {
                 return self.write_trace(Some(node), format_args!("finalization: {error}"));
             }
         };
+        if is_previous {
+            return self.send_previous_finalization(node, facts);
+        }
         // A clone that does not answer looks like an earlier address of the one that does.
         let blocking_node = self.iter_previous_nodes().find(|peer| {
             let node_id = self.hosts[*peer].disk.node_id;
@@ -135,6 +176,14 @@ impl World {
         }
     }
 
+    fn send_previous_finalization(&mut self, node: usize, mut facts: Vec<FleetFact>) {
+        facts.retain(|fact| !matches!(fact, FleetFact::Finalized { .. }));
+        facts.push(FleetFact::Finalized { wire_version: MIN_PROTOCOL_VERSION });
+        self.upgrade.is_previous_finalization_due = false;
+        self.upgrade.has_previous_finalization = true;
+        self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
+    }
+
     /// Returns whether the separate fleets have left the fleet of `node` enough disks for a write.
     fn has_fleet_quorum(&self, node: usize) -> bool {
         let peers = self.list_nodes().filter(|peer| {
@@ -148,12 +197,12 @@ impl World {
         if is_previous { Release::get_previous() } else { Release::get_current() }
     }
 
-    /// Checks a message that `node` sends on a link with wire 5, and corrects its own member entry.
+    /// Checks a message that `node` sends on a link with wire 6, and corrects its own member entry.
     pub(super) fn convert_to_previous_wire(&mut self, node: usize, message: &mut Message) {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
         if bytes[0] >= PREVIOUS_MESSAGE_KIND_COUNT {
-            let description = format!("node{node} sent {message:?} on a link with wire 5");
+            let description = format!("node{node} sent {message:?} on a link with wire 6");
             self.report_violation(Check::PreviousRelease, description);
         } else if let Message::Members(members) = message
             && self.upgrade.previous_nodes.contains(&node)
@@ -173,9 +222,11 @@ impl World {
         self.check_separation_of_new_fleets(node, records);
         let is_first_write = !std::mem::replace(&mut self.upgrade.has_stored_record, true);
         let Some(record) = records.iter().find(|record| {
-            postcard::from_bytes::<(u64, u32)>(record.as_bytes()).is_ok_and(|(_, kind)| {
-                kind >= PREVIOUS_RECORD_KIND_COUNT && kind != UNKNOWN_RECORD_KIND
-            })
+            let kind = postcard::from_bytes::<(u64, u32)>(record.as_bytes()).map_or(0, |it| it.1);
+            let needs_finalization =
+                kind >= FIRST_FINALIZED_RECORD_KIND && kind != UNKNOWN_RECORD_KIND;
+            needs_current_release(record)
+                || needs_finalization && !self.upgrade.has_previous_finalization
         }) else {
             return;
         };
@@ -204,9 +255,12 @@ impl World {
         }
     }
 
-    /// The previous release cannot read a chained file.
+    /// A chained file needs a finalization by either release.
     pub(super) fn check_chained_upload(&mut self, node: usize) {
-        if self.upgrade.is_in_progress && !self.is_in_new_fleet(node, &[]) {
+        if self.upgrade.is_in_progress
+            && !self.upgrade.has_previous_finalization
+            && !self.is_in_new_fleet(node, &[])
+        {
             let message = format!("node{node} accepts a chained upload before the finalization");
             self.report_violation(Check::PreviousRelease, message);
         }

@@ -5,7 +5,7 @@ mod tests;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_protocol::{Identity, REPLICA_COUNT, WriteAck};
+use mergemesh_protocol::{REPLICA_COUNT, WriteAck};
 use mergemesh_types::Hash;
 
 use super::{
@@ -285,15 +285,6 @@ impl World {
                 && host.disk.node_id != node_id
                 && *host.region == *region
         })
-    }
-
-    /// Returns whether the last node id at the address of `identity` is another one. An empty disk has none.
-    pub(super) fn was_address_reused(&self, identity: &Identity) -> bool {
-        let Some(node) = self.find_node(&identity.address) else { return false };
-        let snapshots = self.oracle.durability.snapshots.iter().filter(|it| it.node == node);
-        let mut node_ids =
-            snapshots.map(|it| it.disk.node_id).chain([self.hosts[node].disk.node_id]);
-        node_ids.rfind(|id| *id != Hash::default()).is_some_and(|id| id != identity.node_id)
     }
 
     /// Checks the disks of the replicas of a write that started at `start_time`. They read the

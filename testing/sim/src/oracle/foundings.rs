@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
-use mergemesh_protocol::{Release, WriteRequest};
+use mergemesh_protocol::{PROTOCOL_VERSION, WriteRequest};
 use mergemesh_types::Hash;
 use rand::seq::IndexedRandom;
 
@@ -112,19 +112,12 @@ impl World {
         foundings.filter(|(id, _)| process.core.has_fleet_id(id)).map(|(_, time)| *time).collect()
     }
 
-    /// Returns whether only a union lets the two nodes link. A shared founding admits a peer, and a
-    /// link with wire 5 has no admission.
+    /// Returns whether only a union lets the two nodes link. A shared founding admits a peer.
     pub fn are_in_separate_fleets(&self, node: usize, other: usize) -> bool {
         let [times, other_times] = [node, other].map(|end| self.list_founding_times(end));
-        let is_finalized =
-            |end: usize| self.hosts[end].process.as_ref().is_some_and(|it| it.core.is_finalized());
-        let accepts_wire_5 = self.get_link_release([node, other]) == Release::get_previous()
-            && !is_finalized(node)
-            && !is_finalized(other);
         let are_both_founded = !times.is_empty() && !other_times.is_empty();
         times.is_disjoint(&other_times)
             && (are_both_founded || self.are_separated_by_disk_loss(node, other))
-            && !accepts_wire_5
     }
 
     /// The operator answers each alarm for a fleet that was founded in isolation. A union needs both
@@ -140,7 +133,8 @@ impl World {
             };
             let mut alarms = process.core.list_foreign_fleets();
             alarms.retain(|alarm| separate_ids.contains(&alarm.fleet_id));
-            let needs_finalization = !alarms.is_empty() && !process.core.is_finalized();
+            let needs_finalization =
+                !alarms.is_empty() && !process.core.is_finalized(PROTOCOL_VERSION);
             let united_id = alarms.iter().find_map(|alarm| {
                 process.core.resolve_united_fleet(&alarms, &alarm.fleet_id.to_string()).ok()
             });

@@ -14,14 +14,10 @@ impl World {
         let mut first_awaited = None;
         for (node, process) in self.iter_processes() {
             let silent = process.core.list_silent_members([].into_iter());
-            let mut awaited = Vec::from_iter(silent.into_iter().map(|member| member.identity));
+            let awaited = Vec::from_iter(silent.into_iter().map(|member| member.identity));
             let mut running = self.iter_processes().map(|(_, other)| other.core.get_identity());
             if let Some(identity) = running.find(|identity| !awaited.contains(identity)) {
                 return Err(format!("node{node} does not await {identity:?}"));
-            }
-            // Wire 5 relays one member for each address, so a node may await a replaced one in addition.
-            if !process.core.is_finalized() {
-                awaited.retain(|identity| !self.was_address_reused(identity));
             }
             if *first_awaited.get_or_insert_with(|| awaited.clone()) != awaited {
                 return Err(format!("node{node} awaits {awaited:?} instead of {first_awaited:?}"));

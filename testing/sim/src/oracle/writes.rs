@@ -6,9 +6,7 @@ use std::{
 };
 
 use mergemesh_crdt::{FleetFact, Operation, Purge, Record, SlotAction, Stage};
-use mergemesh_protocol::{
-    REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest, is_finalization,
-};
+use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteError, WriteRequest};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{
@@ -226,10 +224,9 @@ impl World {
     /// Finds the writes behind a record that `node` is the first to send or store.
     pub(super) fn attribute_record(&mut self, node: usize, record: &Record) {
         let operation = record.decode_operation();
-        // A finalized node repeats that fact under each pool's id to a peer that it refuses.
-        if is_finalization(record)
-            && record.decode_envelope().is_some()
-            && self.get_process(node).is_some_and(|it| it.core.is_finalized())
+        // A finalized node sends that fact under each pool's id to a peer that it refuses.
+        if matches!(operation, Some(Operation::Fleet { fact: FleetFact::Wire6Refused, .. }))
+            && self.get_process(node).is_some_and(|it| it.core.is_finalized(7))
         {
             return;
         }

@@ -8,7 +8,7 @@ use crate::world::World;
 impl World {
     /// Acts as an admin who removes every member that `node` considers down, even if it is only cut off.
     pub fn remove_down_members(&mut self, node: usize) {
-        let Some(process) = self.get_process(node).filter(|it| it.core.is_finalized()) else {
+        let Some(process) = self.get_process(node).filter(|it| it.core.is_finalized(6)) else {
             return;
         };
         let members = process.core.select_removable_members(&MemberSelection::default(), &[]);

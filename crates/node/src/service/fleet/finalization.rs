@@ -24,7 +24,6 @@ fn convert_finalization_error(error: FinalizationError) -> ApiError {
 }
 
 impl Node {
-    /// A node of the previous release forwards the question, and gives no answer of its own.
     pub(super) async fn query_releases(&self) -> Vec<ReleaseReport> {
         let result =
             self.query_fleet(QueryScope::EveryNode, &Question::Release, QUERY_TIMEOUT).await;

@@ -59,7 +59,7 @@ impl Node {
         }
         let selection = MemberSelection { node_id_prefixes: Some(node_ids), ..Default::default() };
         let members = self.select_removable_members(selection).await?;
-        if !self.read_state().core.is_finalized() {
+        if !self.read_state().core.is_finalized(6) {
             let message = "the previous release cannot read a removal; end the upgrade with `mergemesh fleet finalize --remove NODE_ID...`";
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }

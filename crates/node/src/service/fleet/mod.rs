@@ -69,7 +69,6 @@ enum Question {
     History(history_copy::HistoryQuestion),
     Model(model_confirmation::ModelQuestion),
     Slots(slot_search::SlotQuestion),
-    /// This and the following questions get no answer from the previous release.
     Release,
     ForeignFleets,
     Keys,

@@ -173,7 +173,7 @@ impl Node {
         channel_warnings: Vec<ChannelWarning>,
         foreign_fleets: Vec<ForeignFleet>,
     ) -> FleetStatus {
-        let finalized = self.read_state().core.is_finalized();
+        let finalized = self.read_state().core.is_finalized(mergemesh_protocol::PROTOCOL_VERSION);
         let addresses = list_pool_addresses(&self.read_state().core);
         let summarize_pool = |(pool, pool_id)| {
             let reports = fleet.answers.iter().filter_map(|node| find_pool_report(node, &pool_id));

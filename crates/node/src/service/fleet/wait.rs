@@ -166,7 +166,7 @@ impl Node {
         let (records, pool) = (state.core.get_records(), state.core.get_pools().get_pool(&pool_id));
         cache.take_if(|(record_count, _)| *record_count != records.get_count());
         let compute_entry = || {
-            let is_finalized = state.core.is_finalized();
+            let is_finalized = state.core.is_finalized(6);
             let hash = pool.map(|it| {
                 let hash = condition.compute_state_hash(
                     records,
@@ -364,7 +364,7 @@ impl Node {
                 false => Question::Serves { pool_id, condition, state_hash, timeout },
             };
             let hash_members = || self.read_state().core.hash_awaited_members();
-            let is_finalized = self.read_state().core.is_finalized();
+            let is_finalized = self.read_state().core.is_finalized(6);
             let first_hash = is_finalized.then(hash_members);
             let rows =
                 self.query_fleet(QueryScope::EveryNode, &question, timeout + ANSWER_TIMEOUT).await;

@@ -53,7 +53,7 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         policy: pool.policy.get_policy().cloned(),
         ancestors: list_ancestors(core.get_pools(), pool_id),
         base_retracted: list_base_retracted_ids(core.get_pools(), pool_id),
-        finalized: core.is_finalized(),
+        finalized: core.is_finalized(6),
         deletion: pool.is_deleted().then(|| DeletionSummary {
             deleted_at_ms: pool.lifecycle.get_deletion_time_ms(),
             unobserved_count: pool.count_unobserved_writes() as u64,

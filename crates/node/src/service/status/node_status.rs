@@ -45,7 +45,7 @@ impl Node {
             node_id: self.0.identity.node_id,
             region: self.0.identity.region.to_string(),
             release: Some(Release::get_current().name.to_string()),
-            finalized: core.is_finalized(),
+            finalized: core.is_finalized(mergemesh_protocol::PROTOCOL_VERSION),
             ephemeral: self.0.identity.is_ephemeral(),
             outdated_peers: core.list_outdated_peers().iter().map(ToString::to_string).collect(),
             ready: self.check_core_readiness(core).is_ok(),

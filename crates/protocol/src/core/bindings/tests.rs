@@ -302,7 +302,7 @@ fn a_start_without_the_finalization_takes_files_for_decoded_only_if_the_fleet_la
         let mut fixture = Fixture::start_node(state, &[1, 2, 3]);
         fixture.run_event(Event::RecordsStored(create_state(is_finalized, true).records));
         fixture.run_for(Duration::from_secs(10));
-        assert!(fixture.core.is_caught_up() && fixture.core.is_finalized() == is_finalized);
+        assert!(fixture.core.is_caught_up() && fixture.core.is_finalized(6) == is_finalized);
         assert_eq!(fixture.request_handover(), (!is_finalized, usize::from(is_finalized)));
     }
 }

@@ -4,7 +4,7 @@ use mergemesh_crdt::Record;
 
 use super::*;
 use crate::{
-    BlockingMembers, Config, Event, Member, Message, Now, RestoredState,
+    BlockingMembers, Config, Event, FleetHello, Member, Message, Now, RestoredState,
     test_support::{create_identity, create_payload, create_pool_record, take_messages},
 };
 
@@ -25,7 +25,7 @@ fn create_member(index: u64, wire_version: u32, is_down: bool) -> Member {
 }
 
 fn create_finalization_record() -> Record {
-    Record::new(9, &FleetFact::Finalized { wire_version: 6 }.into_operation())
+    Record::new(9, &FleetFact::Finalized { wire_version: 7 }.into_operation())
 }
 
 fn create_reports(indexes: &[u64]) -> Vec<ReleaseReport> {
@@ -45,19 +45,10 @@ fn open_previous_wire_link(core: &mut Core, index: u64) {
         Now::default(),
         Event::LinkOpened { link, peer, release, dialed_address: None },
     );
-}
-
-#[test]
-fn sends_no_appended_message_kind_to_the_previous_release() {
-    let mut core = create_core(Vec::new(), Vec::new());
-    open_previous_wire_link(&mut core, 1);
-    core.accept_member_link(Now::default(), LinkId(2), create_identity(2));
-    take_messages(&mut core.context);
-    let (appended, probe) = (Message::FleetHello(Box::default()), Message::Probe { number: 1 });
-    for message in [&appended, &probe] {
-        core.peers.get_links().broadcast_message(&mut core.context, LinkId::LOCAL, message);
-    }
-    assert_eq!(take_messages(&mut core.context), [(2, appended), (1, probe.clone()), (2, probe)]);
+    let identity = core.records.get_fleet_identity().clone();
+    let hello = FleetHello { identity, is_reply: true, ..FleetHello::default() };
+    let message = Message::FleetHello(Box::new(hello));
+    core.handle_event(Now::default(), Event::Message { link, message });
 }
 
 #[test]
@@ -65,17 +56,17 @@ fn only_a_fleet_without_records_and_without_the_previous_release_starts_finalize
     let is_founding = |core: &Core| {
         !upgrade::list_founding_facts(&core.context, &core.peers, &core.records).is_empty()
     };
-    let mut core = create_core(Vec::new(), vec![create_member(1, 6, false)]);
+    let mut core = create_core(Vec::new(), vec![create_member(1, 7, false)]);
     assert!(is_founding(&core));
     open_previous_wire_link(&mut core, 2);
     assert!(!is_founding(&core));
-    assert!(!is_founding(&create_core(Vec::new(), vec![create_member(1, 5, true)])));
+    assert!(!is_founding(&create_core(Vec::new(), vec![create_member(1, 6, true)])));
     assert!(!is_founding(&create_core(vec![create_pool_record(create_payload(1)).1], Vec::new())));
 }
 
 #[test]
 fn a_finalization_needs_an_answer_or_a_removal_for_every_member() {
-    let members = [(1, 5, false), (2, 6, true), (3, 6, false)];
+    let members = [(1, 6, false), (2, 7, true), (3, 7, false)];
     let core = create_core(Vec::new(), members.map(|it| create_member(it.0, it.1, it.2)).into());
     let plan = |answered: &[u64], removed: &[u64]| {
         let prefixes = removed.iter().map(|it| format!("{:.12}", create_identity(*it).node_id));
@@ -87,14 +78,18 @@ fn a_finalization_needs_an_answer_or_a_removal_for_every_member() {
     // Node 3 may have gone back since its entry was written.
     assert!(matches!(plan(&[0, 1], &[2]), Err(FinalizationError::Blocked(_))));
     assert!(plan(&[0, 3], &[1, 2]).is_err(), "node 1 is up");
+    let mut reports = create_reports(&[0, 1, 2, 3]);
+    reports[3].release = Release::get_previous();
+    let blocking = BlockingMembers { outdated: vec![create_identity(3)], silent: Vec::new() };
+    assert_eq!(core.plan_finalization(&reports, &[]), Err(FinalizationError::Blocked(blocking)));
     let removal = FleetFact::MemberRemoved { node_id: create_identity(2).node_id, incarnation: 7 };
-    assert_eq!(plan(&[0, 1, 3], &[2]), Ok(vec![FleetFact::Finalized { wire_version: 6 }, removal]));
+    assert_eq!(plan(&[0, 1, 3], &[2]), Ok(vec![FleetFact::Finalized { wire_version: 7 }, removal]));
 }
 
 #[test]
 fn a_finalized_node_refuses_the_previous_release_and_stops_the_pools_of_a_member() {
     let (pool_id, pool_record) = create_pool_record(create_payload(1));
-    let mut core = create_core(vec![pool_record.clone()], vec![create_member(1, 5, false)]);
+    let mut core = create_core(vec![pool_record.clone()], vec![create_member(1, 6, false)]);
     open_previous_wire_link(&mut core, 1);
     take_messages(&mut core.context);
     assert_eq!(core.count_links(), 1);
@@ -103,7 +98,8 @@ fn a_finalized_node_refuses_the_previous_release_and_stops_the_pools_of_a_member
     // Node 2 is no member.
     [1, 2].into_iter().for_each(|index| open_previous_wire_link(&mut core, index));
     assert_eq!((core.count_links(), core.list_outdated_peers()), (0, vec!["1".into(), "2".into()]));
-    let messages = take_messages(&mut core.context);
+    let mut messages = take_messages(&mut core.context);
+    messages.retain(|message| !matches!(message, (1, Message::FleetHello(_))));
     let [(1, Message::Records(first)), (1, Message::Records(second))] = &messages[..] else {
         panic!("{messages:?}");
     };
@@ -136,18 +132,14 @@ fn an_empty_fleet_does_not_finalize_itself_after_its_last_member_is_upgraded() {
 }
 
 #[test]
-fn a_record_counts_as_single_region_until_a_region_with_the_previous_release_has_it() {
-    let mut member = create_member(1, 5, false);
-    member.identity.region = "remote".into();
-    let (link, peer) = (LinkId(1), member.identity.clone());
-    let mut core = create_core(vec![create_pool_record(create_payload(1)).1], vec![member]);
-    core.tick_replication();
-    assert_eq!(core.count_single_region_items().record_count, 1);
-    core.open_link(link, peer, Release::get_previous(), None);
-    core.broadcast_summary();
-    // The peer's summary equals this node's.
-    for (_, message) in take_messages(&mut core.context) {
-        core.handle_event(Now::default(), Event::Message { link, message });
-    }
-    assert_eq!(core.count_single_region_items(), crate::SingleRegionCounts::default());
+fn a_fleet_that_the_previous_release_has_finalized_links_with_it_and_keeps_its_formats() {
+    let finalization = Record::new(9, &FleetFact::Finalized { wire_version: 6 }.into_operation());
+    let identity = crate::wire::create_identity_record(mergemesh_types::Hash([1; 32]));
+    let mut core = create_core(vec![finalization, identity], Vec::new());
+    assert!(upgrade::is_upgrade_in_progress(&core.context, &core.records));
+    open_previous_wire_link(&mut core, 1);
+    assert_eq!((core.count_links(), core.is_finalized(6), core.is_finalized(7)), (1, true, false));
+    core.handle_event(Now::default(), Event::RecordsStored(vec![create_finalization_record()]));
+    assert_eq!(core.count_links(), 0);
+    assert!(!upgrade::is_upgrade_in_progress(&core.context, &core.records));
 }

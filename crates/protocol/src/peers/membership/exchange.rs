@@ -7,14 +7,13 @@ use crate::{
     LinkId, Member, Message,
     context::Context,
     peers::{
-        directory::{BucketHashes, get_bucket_index},
+        directory::get_bucket_index,
         links::Links,
         tuning::{
             MAX_FLOOD_LINKS, MAX_MEMBERS_PER_MESSAGE, MEMBER_FLUSH_INTERVAL, REPAIR_INTERVAL,
             REPEATED_REPAIR_INTERVAL,
         },
     },
-    wire::hash_address,
 };
 
 fn clear_unencoded_fields(member: &Arc<Member>) -> Arc<Member> {
@@ -34,9 +33,8 @@ pub(super) fn send_members(
     link: LinkId,
     members: Vec<Arc<Member>>,
 ) {
-    let is_previous_wire = context.previous_wire_links.contains_link(link);
     let (superseded, others): (Vec<_>, Vec<_>) =
-        members.into_iter().partition(|member| member.is_superseded && !is_previous_wire);
+        members.into_iter().partition(|member| member.is_superseded);
     for batch in superseded.chunks(MAX_MEMBERS_PER_MESSAGE) {
         links.send_message(
             context,
@@ -45,7 +43,7 @@ pub(super) fn send_members(
         );
     }
     let (stopped, others): (Vec<_>, Vec<_>) =
-        others.into_iter().partition(|it| it.remembered_count.is_some() && !is_previous_wire);
+        others.into_iter().partition(|it| it.remembered_count.is_some());
     for batch in stopped.chunks(MAX_MEMBERS_PER_MESSAGE) {
         let pairs =
             batch.iter().filter_map(|it| Some((clear_unencoded_fields(it), it.remembered_count?)));
@@ -75,16 +73,8 @@ impl Membership {
         send_members(context, links, link, vec![self.get_own_member()]);
     }
 
-    fn compute_bucket_hashes(&self, context: &Context, link: LinkId) -> BucketHashes {
-        match context.previous_wire_links.contains_link(link) {
-            true => self.compute_previous_bucket_hashes(context.unix_ms),
-            false => *self.directory.get_bucket_hashes(),
-        }
-    }
-
-    /// Returns the root of the directory that this node exchanges with the peer of `link`.
-    pub fn compute_root(&self, context: &Context, link: LinkId) -> u64 {
-        self.compute_bucket_hashes(context, link).iter().fold(0, |root, hash| root ^ hash)
+    pub fn compute_root(&self) -> u64 {
+        self.directory.get_bucket_hashes().iter().fold(0, |root, hash| root ^ hash)
     }
 
     /// Asks the peer of `link` for the differing members, if `peer_root` is not this node's.
@@ -96,13 +86,13 @@ impl Membership {
         peer_root: u64,
     ) {
         let Some(state) = links.open.get_mut(&link) else { return };
-        let (now, difference) = (context.now, peer_root ^ self.compute_root(context, link));
+        let (now, difference) = (context.now, peer_root ^ self.compute_root());
         let is_repeated = state.member_repair.0 == difference
             && now < state.member_repair.1 + REPEATED_REPAIR_INTERVAL;
         if difference != 0 && !is_repeated && now >= self.next_repair {
             state.member_repair = (difference, now);
             self.next_repair = now + REPAIR_INTERVAL;
-            let hashes = self.compute_bucket_hashes(context, link);
+            let hashes = self.directory.get_bucket_hashes();
             links.send_message(context, link, Message::MemberBuckets(hashes.to_vec()));
         }
     }
@@ -114,21 +104,11 @@ impl Membership {
         link: LinkId,
         peer_hashes: &[u64],
     ) {
-        let hashes = self.compute_bucket_hashes(context, link);
-        let mut members = match context.previous_wire_links.contains_link(link) {
-            true => self.list_previous_members(context.unix_ms),
-            false => self.iter_replicated_members().collect(),
-        };
+        let hashes = self.directory.get_bucket_hashes();
         let is_different = |index: usize| peer_hashes.get(index) != Some(&hashes[index]);
-        members.retain(|(key, _)| is_different(get_bucket_index(*key)));
-        send_members(context, links, link, members.into_iter().map(|it| it.1.clone()).collect());
-    }
-
-    /// Returns whether an entry at the address of `member` has a higher precedence.
-    fn is_outranked(&self, member: &Member) -> bool {
-        let mut entries =
-            self.directory.iter_address_entries(hash_address(&member.identity.address));
-        entries.any(|entry| entry.member.get_precedence() > member.get_precedence())
+        let members =
+            self.iter_replicated_members().filter(|(key, _)| is_different(get_bucket_index(*key)));
+        send_members(context, links, link, members.map(|it| it.1.clone()).collect());
     }
 
     pub(super) fn flush_member_updates(&mut self, context: &mut Context, links: &Links) {
@@ -138,11 +118,7 @@ impl Membership {
         let mut link_ids = links.get_ids();
         link_ids.sort_by_key(|link| !links.open[link].is_dialer);
         for link in link_ids.into_iter().take(MAX_FLOOD_LINKS) {
-            let is_previous_wire = context.previous_wire_links.contains_link(link);
-            // Wire 5 would turn an outranked, superseded member into one that is down, and counts.
-            let unknown = updates.values().filter(|(member, sources)| {
-                !(sources.contains(&link) || is_previous_wire && self.is_outranked(member))
-            });
+            let unknown = updates.values().filter(|(_, sources)| !sources.contains(&link));
             send_members(context, links, link, unknown.map(|(member, _)| member.clone()).collect());
         }
     }

@@ -18,8 +18,6 @@ pub(super) struct Succession {
     is_address_confirmed: bool,
     /// The id prefixes of the nodes that this process has replaced.
     replaced_ids: BTreeSet<u64>,
-    /// The entries of new nodes that came over wire 5, and don't outrank every member at their address yet.
-    pending_successors: BTreeSet<EntryKey>,
     next_mark: Duration,
 }
 
@@ -43,23 +41,6 @@ impl Membership {
         self.supersede_member(Member { incarnation, ..predecessor.clone() }, now);
     }
 
-    /// If `member` is a new node, replaces the others at its address that have a lower incarnation. A node
-    /// whose clock is behind raises its incarnation above theirs only once it has learned of them.
-    pub(crate) fn replace_outranked_members(&mut self, member: &Member, now: Now) {
-        let key = EntryKey::new(&member.identity);
-        let is_pending = self.succession.pending_successors.remove(&key);
-        if !is_pending && self.is_node_known(member.identity.node_id) {
-            return;
-        }
-        for other in self.list_other_members_at_address(&member.identity) {
-            if other.incarnation < member.incarnation {
-                self.replace_member(&other, member.incarnation, now);
-            } else if member.is_up() {
-                self.succession.pending_successors.insert(key);
-            }
-        }
-    }
-
     /// `former_addresses` are those of earlier holders of the lock that this process holds, so they have ended.
     pub(in crate::peers) fn supersede_former_processes(
         &mut self,
@@ -81,12 +62,6 @@ impl Membership {
         for member in Vec::from_iter(stopped) {
             self.supersede_member(Member::clone(&member), now);
         }
-    }
-
-    pub(crate) fn is_superseded(&self, identity: &Identity) -> bool {
-        self.directory
-            .get_entry(EntryKey::new(identity))
-            .is_some_and(|entry| entry.member.is_superseded)
     }
 
     pub(in crate::peers) fn confirm_own_address(&mut self) {

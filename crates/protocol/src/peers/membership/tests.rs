@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
 use super::{Links, MemberSelection, Membership, RemovalError};
 use crate::{
-    Effect, Identity, LinkId, MIN_PROTOCOL_VERSION, Member, Message, Now,
+    Effect, Identity, LinkId, Member, Message, Now,
     context::Context,
     peers::{
         Peers,
@@ -213,62 +213,6 @@ fn a_selection_has_only_members_that_are_down_and_silent() {
 }
 
 #[test]
-fn a_link_of_wire_5_compares_one_unexpired_member_for_each_address() {
-    let (context, [mut peers, mut previous]) =
-        (&mut create_context(), [(); 2].map(|()| create_peers(&[])));
-    context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);
-    context.unix_ms = 8 * DAY_MS;
-    let replacement = create_member(3, 2, 9);
-    merge_members(
-        context,
-        &mut peers,
-        [create_mark(1, 1), create_member(2, 2, 1), replacement.clone()],
-    );
-    merge_members(context, &mut previous, [replacement]);
-    let expected_root = previous.membership.compute_root(context, LinkId(2));
-    assert_eq!(peers.membership.compute_root(context, LinkId(1)), expected_root);
-    assert_ne!(peers.membership.compute_root(context, LinkId(2)), expected_root);
-    merge_members(context, &mut peers, [Member { has_stopped: true, ..create_mark(2, 20) }]);
-    assert!(!list_identities(&peers).contains(&create_identity(2)), "node 3 has replaced node 2");
-}
-
-#[test]
-fn a_new_node_of_wire_5_whose_clock_is_behind_replaces_a_member_once_it_outranks_it() {
-    let first_entries =
-        [create_member(3, 2, 1), Member { down_at_ms: Some(0), ..create_member(3, 2, 1) }];
-    // An entry that is down and outranked belongs to an earlier node at that address.
-    for (first_entry, expected) in first_entries.into_iter().zip([true, false]) {
-        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
-        context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);
-        merge_members(context, &mut peers, [create_mark(2, 5), first_entry.clone(), first_entry]);
-        assert!(!peers.membership.is_superseded(&create_identity(2)));
-        merge_members(context, &mut peers, [create_member(3, 2, 6)]);
-        assert_eq!(peers.membership.is_superseded(&create_identity(2)), expected);
-    }
-}
-
-#[test]
-fn a_flood_on_a_link_of_wire_5_omits_a_member_that_another_outranks_at_its_address() {
-    let (context, mut peers) = (&mut create_context(), create_peers(&[1, 2]));
-    context.previous_wire_links.add_link(LinkId(1), MIN_PROTOCOL_VERSION);
-    let (replaced, successor) = (create_mark(3, 8).into_superseded(0), create_member(4, 3, 9));
-    let members = [replaced.clone(), successor.clone()].map(Arc::new).to_vec();
-    peers.merge_members(context, LinkId(3), members);
-    run_tick(context, &mut peers);
-    let mut flooded = Vec::new();
-    for (link, message) in take_messages(context) {
-        if let Message::Members(members) | Message::SupersededMembers(members) = message {
-            flooded.extend(members.iter().map(|member| (link, member.identity.clone())));
-        }
-    }
-    flooded.retain(|(_, identity)| identity.address == successor.identity.address);
-    flooded.sort_by_key(|(link, _)| *link);
-    let expected =
-        [(1, successor.identity.clone()), (2, replaced.identity), (2, successor.identity)];
-    assert_eq!(flooded, expected);
-}
-
-#[test]
 fn a_link_that_opens_after_the_announcement_gets_the_count_of_remembered_members() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[]));
     peers.announce_shutdown(context);
@@ -294,7 +238,7 @@ fn an_announced_shutdown_outranks_a_mark_until_the_node_restarts() {
     {
         peers.merge_members(context, LinkId(1), vec![Arc::new(member)]);
         assert_eq!(peers.membership.find_dial_target(&address).unwrap().has_stopped, expected);
-        roots.push(peers.membership.compute_root(context, LinkId(1)));
+        roots.push(peers.membership.compute_root());
     }
     assert_ne!(roots[0], roots[1], "a repair would not spread the announcement");
 }
@@ -346,9 +290,7 @@ fn restart_crashed_fleet(placements: &[(u64, u64)], seed: u64) -> Vec<Membership
     for _ in 0..100 {
         context.now += REFUTATION_INTERVAL;
         nodes.iter_mut().for_each(|node| node.handle_tick(context, &Links::default()));
-        if BTreeSet::from_iter(nodes.iter().map(|it| it.compute_root(context, LinkId(1)))).len()
-            == 1
-        {
+        if BTreeSet::from_iter(nodes.iter().map(|it| it.compute_root())).len() == 1 {
             return nodes;
         }
         let entries = nodes.iter().flat_map(|node| node.directory.iter_entries());

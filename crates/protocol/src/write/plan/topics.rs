@@ -119,7 +119,7 @@ impl Planner<'_> {
         let pool_id = request.get_pool_id().unwrap_or(plan.subject_id);
         let (pool, empty_set) = (self.pools.get_pool(&pool_id), OrSet::default());
         let set = pool.map_or(&empty_set, |pool| &pool.contributions);
-        // The previous release cannot decode that topic, and its fleet has no annotations.
+        // Annotations need wire version 6.
         let is_gated = self.records.get_fleet_facts().is_finalized(6);
         let mut topics =
             BTreeSet::from_iter(list_request_topics(set, request, &plan.subject_id, is_gated));
