@@ -9,7 +9,7 @@ use std::{
 };
 
 use mergemesh_protocol::{Identity, Member, PROTOCOL_VERSION};
-use mergemesh_store::DataDirectory;
+use mergemesh_store::{DataDirectory, Purpose, Reserve};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "members";
@@ -90,13 +90,20 @@ fn read_file(directory: &DataDirectory) -> io::Result<(Vec<Arc<Member>>, Address
     Ok(bytes.and_then(|bytes| decode_file(&bytes)).unwrap_or_default())
 }
 
+fn encode_current_file(
+    directory: &DataDirectory,
+    members: &[Arc<Member>],
+    addresses: Vec<Arc<str>>,
+) -> io::Result<Vec<u8>> {
+    encode_file(members, AddressHistory { lock_id: read_lock_id(directory)?, addresses })
+}
+
 fn write_file(
     directory: &DataDirectory,
     members: &[Arc<Member>],
     addresses: Vec<Arc<str>>,
 ) -> io::Result<()> {
-    let history = AddressHistory { lock_id: read_lock_id(directory)?, addresses };
-    directory.write_checked_file(FILE_NAME, &encode_file(members, history)?)
+    directory.write_checked_file(FILE_NAME, &encode_current_file(directory, members, addresses)?)
 }
 
 /// A start trusts the announcements that have a member count. So only the first start after a clean shutdown
@@ -144,13 +151,16 @@ impl MemberWriter {
         *self.pending.lock().expect("no holder panics") = Some(members);
     }
 
-    pub fn write_members(&self, directory: &DataDirectory) -> io::Result<()> {
+    /// A stale list could make a minority start, so it takes the last space. The file that it replaces returns that.
+    pub fn write_members(&self, directory: &DataDirectory, reserve: &Reserve) -> io::Result<()> {
         let _guard = self.write_lock.lock().expect("no holder panics");
         let Some(members) = self.pending.lock().expect("no holder panics").take() else {
             return Ok(());
         };
         let addresses = Vec::from_iter(members.first().map(|own| own.identity.address.clone()));
-        write_file(directory, &members, addresses)
+        let bytes = encode_current_file(directory, &members, addresses)?;
+        let write_bytes = || directory.write_checked_file(FILE_NAME, &bytes);
+        reserve.allocate_space(Purpose::Removal, bytes.len() as u64, write_bytes)
     }
 }
 

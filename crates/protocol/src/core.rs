@@ -202,6 +202,7 @@ impl Core {
             Event::RecordsStored(records) => self.handle_records_stored(&records),
             Event::RecordsNotStored(records) => self.handle_records_not_stored(&records, false),
             Event::NoSpaceForRecords(records) => self.handle_records_not_stored(&records, true),
+            Event::MembersSaved { is_durable } => self.peers.handle_save_result(is_durable),
             Event::Refresh { request_id } => self.start_refresh(request_id, RefreshPurpose::Read),
 
             Event::ChunkStored { link, file, index } => {

@@ -42,7 +42,7 @@ pub enum Effect {
     /// Append and fsync: `RecordsStored` or `RecordsNotStored`.
     StoreRecords(Vec<Record>),
     /// Replace the stored member list, which the next start reads.
-    /// The first member is this node.
+    /// The first member is this node. The result is `MembersSaved`.
     SaveMembers(Vec<Arc<Member>>),
     /// Replace the stored ages, which the next start reads. A failure only prolongs retention.
     SaveRetentionAges(Vec<RetentionAge>),

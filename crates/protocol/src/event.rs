@@ -61,6 +61,9 @@ pub enum Event {
     RecordsNotStored(Vec<Record>),
     /// Replaces `RecordsNotStored` on a full disk.
     NoSpaceForRecords(Vec<Record>),
+    MembersSaved {
+        is_durable: bool,
+    },
 
     FileCreated(BlobFile),
     /// Creating the file found the disk full.

@@ -41,3 +41,29 @@ fn a_new_node_copies_at_the_rate_of_its_link() {
 fn an_ephemeral_node_copies_only_the_live_payload() {
     assert_eq!(replace_node(create_ephemeral_node_id(Hash([1; 32]))).1, 1);
 }
+
+#[test]
+fn nodes_copy_the_retained_payloads_of_a_united_fleet() {
+    let mut fleet = Fleet::start(6, 1);
+    (0..3).for_each(|_| fleet.push_payload(PAYLOAD_SIZE));
+    let (world, duration) = (&mut fleet.world, Duration::from_secs(30));
+    let sides = world.list_nodes().map(|node| Some(node / 3)).collect();
+    world.partition_nodes(sides, false, 2 * duration);
+    for node in 3..6 {
+        world.stop_process(node, false);
+        let disk = Disk::new(Hash([node as u8; 32]));
+        world.damage_disk(node, |world| world.hosts[node].disk = disk);
+        world.hosts[node].seed_nodes = 3..6;
+        world.start_process(node);
+    }
+    world.run_for(duration).unwrap();
+    world.create_pool_at(3);
+    world.run_for(2 * duration).unwrap();
+    assert!(world.are_in_separate_fleets(0, 3));
+    world.unite_separate_fleets();
+    world.run_for(duration).unwrap();
+    assert_eq!(world.check_readiness(), Ok(()));
+    for host in &world.hosts {
+        assert!(fleet.payload_hashes.iter().all(|hash| host.disk.has_intact_copy(*hash)));
+    }
+}

@@ -33,7 +33,7 @@ impl World {
         &self.hosts[node].process.as_ref().unwrap().core
     }
 
-    fn create_pool_at(&mut self, node: usize) {
+    pub(crate) fn create_pool_at(&mut self, node: usize) {
         let base = BlobRef { hash: Hash(self.rng.random()), size: 1000 };
         let (name, recipe) = (format!("pool{node}"), base.hash.0.to_vec());
         let request = WriteRequest::CreatePool { name, recipe, base, deletion_count: None };

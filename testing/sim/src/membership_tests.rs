@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use mergemesh_protocol::{Event, NotReady};
 use mergemesh_types::Hash;
 
-use crate::{Check, Scenario, disk::Disk, world::World};
+use crate::{Check, Scenario, disk::Disk, faults::Condition, world::World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -240,4 +240,59 @@ fn an_isolated_node_fails_waits_after_its_disk_snapshot_has_started_at_its_addre
     world.hosts[7].process = original;
     assert_eq!(world.get_process(7).unwrap().core.check_readiness(), Ok(()));
     assert_wait_fails(world, &[7]);
+}
+
+/// Cuts off node 6 and `empty_nodes`, which then catch up as a new fleet while node 6 is stopped.
+fn start_empty_nodes_before_old_disk(empty_nodes: Range<usize>) -> World {
+    let mut world = start_partial_fleet(7, empty_nodes.end);
+    shut_down_node(&mut world, 6);
+    isolate_nodes(&mut world, &Vec::from_iter(6..empty_nodes.end));
+    empty_nodes.clone().for_each(|node| world.hosts[node].seed_nodes = 6..9);
+    start_nodes(&mut world, empty_nodes.clone());
+    world.run_for(TIMEOUT).unwrap();
+    assert!(empty_nodes.into_iter().all(|node| world.get_process(node).unwrap().core.is_ready()));
+    world
+}
+
+#[track_caller]
+fn assert_catch_ups_need_heal(world: &mut World) {
+    world.run_for(TIMEOUT).unwrap();
+    for (node, process) in world.iter_processes().skip(6) {
+        assert!(!process.core.is_caught_up(), "node{node}");
+    }
+    world.network.partitions.clear();
+    wait_until_ready(world);
+}
+
+#[test]
+fn empty_nodes_that_started_earlier_are_no_running_fleet_for_an_old_disk() {
+    let world = &mut start_empty_nodes_before_old_disk(7..10);
+    start_nodes(world, 6..7);
+    assert_catch_ups_need_heal(world);
+}
+
+#[test]
+fn empty_nodes_that_remember_each_other_are_no_majority_of_the_fleet_that_they_adopt() {
+    for restarts_after_adoption in [false, true] {
+        // With node 6, they are a majority of the directory.
+        let world = &mut start_empty_nodes_before_old_disk(7..15);
+        if restarts_after_adoption {
+            start_nodes(world, 6..7);
+            world.run_for(TIMEOUT).unwrap();
+        }
+        (7..15).for_each(|node| world.stop_process(node, true));
+        start_nodes(world, 6 + usize::from(restarts_after_adoption)..15);
+        assert_catch_ups_need_heal(world);
+    }
+}
+
+#[test]
+fn a_failed_save_of_the_members_is_repeated() {
+    let world = &mut start_partial_fleet(3, 7);
+    world.impair_node(0, TIMEOUT, Condition { sync_error_probability: 1.0, ..Default::default() });
+    start_nodes(world, 3..7);
+    world.run_for(TIMEOUT - Duration::from_secs(1)).unwrap();
+    assert_eq!(world.hosts[0].disk.members.len(), 3);
+    world.run_for(Duration::from_secs(10)).unwrap();
+    assert_eq!(world.hosts[0].disk.members.len(), 7);
 }

@@ -24,6 +24,8 @@ fn fleets_with_one_key_stay_separate_and_raise_alarms_until_an_admin_unites_them
     first.push_as_team("vision", 2.0, "");
     second.push_as_team("speech", 3.0, "");
     let clusters = [&first, &second];
+    second.wait_for_contribution_count(1);
+    let earlier_manifest = second.get_json(0, "/v1/pools/chat/manifest");
     let fleet_ids = clusters.map(|cluster| cluster.run_json("status")["fleet_id"].clone());
 
     // A further node of the second fleet has a seed of each.
@@ -34,7 +36,7 @@ fn fleets_with_one_key_stay_separate_and_raise_alarms_until_an_admin_unites_them
     let seeds =
         clusters.map(|cluster| get_text(&cluster.description["nodes"][0]["listen"])).join(",");
     let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key --seed {seeds}");
-    let _node = start_node(second.directory.path(), &mut second.build_command(&arguments));
+    let mut node = start_node(second.directory.path(), &mut second.build_command(&arguments));
     for (cluster, other_id) in clusters.iter().zip(fleet_ids.iter().rev()) {
         let get_foreign_id =
             || cluster.get_json(1, "/v1/fleet")["foreign_fleets"][0]["fleet_id"].clone();
@@ -59,4 +61,13 @@ fn fleets_with_one_key_stay_separate_and_raise_alarms_until_an_admin_unites_them
     clusters.iter().for_each(|cluster| cluster.wait_for_contribution_count(2));
     wait_until_equal(|| first.run_json("status --fleet")["foreign_fleets"].clone(), json!([]));
     assert_eq!(first.run_json(&arguments)["duplicate"], true);
+
+    // The first fleet has copied the other's version history.
+    let get_readiness = |index| first.build_request(index, "GET /readyz").send().unwrap().status();
+    (0..NODE_COUNT).for_each(|index| wait_until_equal(|| get_readiness(index).as_u16(), 200));
+    (0..NODE_COUNT).for_each(|index| second.kill_node(index));
+    node.0.stop(rustix::process::Signal::KILL);
+    let digest = get_text(&earlier_manifest["set_digest"]);
+    let manifest = first.get_json(0, &format!("/v1/pools/chat/manifest?version={digest}"));
+    assert_eq!(manifest["model_hash"], earlier_manifest["model_hash"]);
 }

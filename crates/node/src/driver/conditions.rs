@@ -16,6 +16,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum StateCondition {
     CaughtUp,
+    /// [`Core::count_catch_ups`] exceeds this value.
+    CaughtUpAfter(u64),
     HandoverFinished,
     NoPeerRunning,
     NoPeerStopping,
@@ -44,6 +46,7 @@ impl StateCondition {
     pub(super) fn is_met(&self, core: &Core, pools: &HashMap<Hash, PoolVersions>) -> bool {
         match self {
             Self::CaughtUp => core.is_caught_up(),
+            Self::CaughtUpAfter(count) => core.count_catch_ups() > *count,
             Self::HandoverFinished => core.is_handover_finished(),
             Self::NoPeerRunning => !core.has_running_peer(),
             Self::NoPeerStopping => !core.has_stopping_peer(),

@@ -371,7 +371,7 @@ impl Driver {
         let Components { tasks, storage, merger, disk, .. } = &self.components;
         tasks.shut_down().await;
         // The process may exit before a background save has run.
-        if let Err(error) = disk.member_writer.write_members(&disk.directory) {
+        if let Err(error) = disk.member_writer.write_members(&disk.directory, &disk.reserve) {
             tracing::warn!(%error, "cannot save the member list");
         }
         if let Err(error) = disk.directory.preserve_models() {

@@ -122,7 +122,7 @@ impl Node {
         context.driver.start_tasks(listener, &config);
         context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
         let node = Self(context, Account::default(), None);
-        node.0.components.tasks.spawn_task(node.clone().copy_initial_history());
+        node.0.components.tasks.spawn_task(node.clone().copy_history_after_catch_ups());
         node.0.components.tasks.spawn_task(node.clone().expire_downloads());
         node.0.components.tasks.spawn_task(node.clone().delete_earlier_models());
         node.0.components.tasks.spawn_task(node.clone().resolve_missing_manifests());

@@ -178,13 +178,13 @@ impl Storage {
         run_wakeup(move || drop(queue.send(records)));
     }
 
-    pub fn save_members(&self, members: Vec<Arc<Member>>) {
+    pub fn save_members(self: &Arc<Self>, members: Vec<Arc<Member>>) {
         self.disk.member_writer.set_members(members);
-        self.tasks.run_blocking(&self.disk, |disk| {
-            report_result(
-                "save the member list",
-                disk.member_writer.write_members(&disk.directory),
-            );
+        self.tasks.run_blocking(self, |storage| {
+            let disk = &storage.disk;
+            let result = disk.member_writer.write_members(&disk.directory, &disk.reserve);
+            let is_durable = report_result("save the member list", result);
+            storage.host.send_event(Event::MembersSaved { is_durable });
         });
     }
 

@@ -85,7 +85,19 @@ impl Collector {
         let is_missing = |id: &PayloadId| !view.blobs.is_held(id);
         if !list_candidates(view.pools, view.records, &self.config, unix_ms, is_missing).is_empty()
         {
-            (self.backfill, self.backfill_search, self.may_save_ages) = Default::default();
+            self.reset_backfill();
+        }
+    }
+
+    fn reset_backfill(&mut self) {
+        (self.backfill, self.backfill_search, self.may_save_ages) = Default::default();
+    }
+
+    /// For an empty node that adopts a fleet, and so catches up again.
+    pub fn undo_catch_up(&mut self) {
+        if std::mem::take(&mut self.is_caught_up) {
+            self.may_evict = false;
+            self.reset_backfill();
         }
     }
 

@@ -60,6 +60,9 @@ impl Core {
             if !hello.identity.is_identified() {
                 self.peers.forget_members();
             }
+            self.peers.discard_saved_members(&mut self.context);
+            self.catch_up.restart_for_adopted_fleet(&self.peers);
+            self.collector.undo_catch_up();
             self.records.adopt_fleet(&mut self.context, &hello.identity);
         }
         if !hello.is_reply || decision == Some(Decision::Adopt) {
@@ -78,6 +81,16 @@ impl Core {
         {
             self.context.has_seen_previous_release |= hello.has_seen_previous_release;
             self.admit_link(link, peer, dialed_address);
+        }
+    }
+
+    /// Repeats the copies that follow a catch-up, once the records of a united fleet are stored.
+    pub(super) fn start_union_copies(&mut self) {
+        let (now, links) = (self.context.now, self.peers.get_links());
+        if self.new_pools.poll_synced_union(now, links, &self.anti_entropy) {
+            self.catch_up.record_union();
+            self.start_recovery();
+            self.collector.restart_backfill(collector_view!(self), self.context.unix_ms);
         }
     }
 

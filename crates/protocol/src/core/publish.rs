@@ -62,10 +62,6 @@ impl Core {
         let (now, links) = (self.context.now, self.peers.get_links());
         for pool_id in self.new_pools.take_synced_pools(now, links, &self.anti_entropy) {
             let pools = self.records.get_pools();
-            // Empty nodes that started first have taken themselves for a new fleet.
-            if std::mem::take(&mut self.new_pools.awaits_first_pool) {
-                self.collector.restart_backfill(collector_view!(self), self.context.unix_ms);
-            }
             if pools.get_pool(&pool_id).is_some_and(|pool| !pool.is_deleted()) {
                 self.start_publisher(pool_id, false);
             }

@@ -40,6 +40,9 @@ impl Core {
     pub(super) fn handle_records_stored(&mut self, records: &[Record]) {
         let is_caught_up = self.catch_up.is_complete();
         if is_caught_up {
+            if records.iter().any(|record| self.records.is_from_other_history(record)) {
+                self.new_pools.add_union(self.context.now);
+            }
             for record in records {
                 let changes = self.records.apply_record(record);
                 changes.iter().for_each(|change| self.collector.observe_change(change));
@@ -120,6 +123,7 @@ impl Core {
             self.advance_session(link);
         }
         self.start_new_pools();
+        self.start_union_copies();
         self.advance_refreshes();
     }
 
@@ -223,7 +227,6 @@ impl Core {
                 }
                 self.peers.start_saving_members();
                 self.broadcast_summary();
-                self.new_pools.awaits_first_pool = record_count == 0;
                 self.start_existing_pools();
                 self.start_recovery();
             }

@@ -10,9 +10,11 @@ use crate::{
 };
 
 impl Core {
-    /// Returns whether the node is still copying blobs that it lacked at its catch-up.
+    /// Returns whether the node is still copying blobs that it lacked at its catch-up, or at a union.
     pub(super) fn is_recovering(&self) -> bool {
-        self.blobs.is_recovering() || !self.collector.is_backfill_complete()
+        self.blobs.is_recovering()
+            || !self.collector.is_backfill_complete()
+            || self.new_pools.has_unsynced_union()
     }
 
     /// The blobs that the records need go before the retained ones.

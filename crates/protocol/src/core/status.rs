@@ -96,10 +96,15 @@ impl Core {
         node_ids.iter().any(|node_id| answered_ids.contains(node_id))
     }
 
-    /// Returns whether this node has reconciled its records since its start. Until then it is not a
-    /// replica, and publishes nothing.
+    /// Returns whether this node has reconciled its records since it started or adopted a fleet. Until
+    /// then it is not a replica, and publishes nothing.
     pub fn is_caught_up(&self) -> bool {
         self.catch_up.is_complete()
+    }
+
+    /// Counts the catch-ups and the unions of this process. After each, a driver copies the peers' histories.
+    pub fn count_catch_ups(&self) -> u64 {
+        self.catch_up.get_completion_count()
     }
 
     pub fn is_ready(&self) -> bool {

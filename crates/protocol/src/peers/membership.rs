@@ -43,6 +43,15 @@ pub struct SilentMember {
     pub has_stopped: bool,
 }
 
+/// A member that was saved before the catch-up would count as remembered after a restart.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SaveScope {
+    Nothing,
+    /// The disk lists the members that this node had before it adopted its fleet.
+    OwnEntry,
+    AllEntries,
+}
+
 pub(crate) struct Membership {
     pub(super) identity: Identity,
     /// The key of this node's address.
@@ -63,9 +72,9 @@ pub(crate) struct Membership {
     succession: Succession,
     /// Grows whenever the set of live members, or the wire version of one, changes.
     pub(super) view_number: u64,
+    /// Whether the last save has the current members, and has not failed.
     is_saved: bool,
-    /// A member that was saved before the catch-up would count as remembered after a restart.
-    may_save: bool,
+    save_scope: SaveScope,
     next_flush: Duration,
     next_refutation: Duration,
     next_repair: Duration,
@@ -96,7 +105,7 @@ impl Membership {
             succession: Succession::default(),
             view_number: 1,
             is_saved: false,
-            may_save: false,
+            save_scope: SaveScope::Nothing,
             next_flush: now.elapsed,
             next_refutation: now.elapsed,
             next_repair: now.elapsed,
@@ -204,7 +213,7 @@ impl Membership {
 
     /// Counts the node ids that this node's disk lists after a shutdown now, without the removed ones.
     fn count_remembered_nodes(&self) -> usize {
-        if self.may_save || self.remembered.is_empty() {
+        if self.save_scope == SaveScope::AllEntries || self.remembered.is_empty() {
             return count_node_ids(self.iter_entries());
         }
         count_node_ids(self.remembered.iter().map(|it| &**it).filter(|it| !self.is_removed(it)))
@@ -225,14 +234,14 @@ impl Membership {
             exchange::send_members(context, links, link, vec![own.clone()]);
         }
         // A copy of the directory that starts at another address then supersedes this process.
-        if self.may_save {
+        if self.save_scope != SaveScope::Nothing {
             self.save_members(context);
         }
     }
 
     /// Saves the announcements for the next start. The process must handle no event afterwards.
     pub(super) fn finish_shutdown(&self, context: &mut Context) {
-        if self.may_save {
+        if self.save_scope != SaveScope::Nothing {
             context.emit_effect(Effect::SaveMembers(self.iter_saved_members().collect()));
         }
     }
@@ -262,19 +271,35 @@ impl Membership {
         if now >= self.next_flush && !self.updates.is_empty() {
             self.flush_member_updates(context, links);
         }
-        if self.may_save && now >= self.next_save && !self.is_saved {
+        if self.save_scope != SaveScope::Nothing && now >= self.next_save && !self.is_saved {
             self.save_members(context);
         }
     }
 
     pub(super) fn start_saving_members(&mut self) {
-        self.may_save = true;
+        (self.save_scope, self.is_saved) = (SaveScope::AllEntries, false);
+        self.next_save = Duration::ZERO;
     }
 
-    /// Iterates over all entries, starting with this node's.
+    /// Makes this a new node, also after a restart. The nodes that it has met while it was empty are no
+    /// majority of the fleet that it adopts.
+    pub(super) fn discard_saved_members(&mut self, context: &mut Context) {
+        if self.save_scope == SaveScope::AllEntries || !self.remembered.is_empty() {
+            self.remembered.clear();
+            self.save_scope = SaveScope::OwnEntry;
+            self.save_members(context);
+        }
+    }
+
+    pub(super) fn handle_save_result(&mut self, is_durable: bool) {
+        self.is_saved &= is_durable;
+    }
+
+    /// Iterates over the entries in the scope of a save, starting with this node's.
     fn iter_saved_members(&self) -> impl Iterator<Item = Arc<Member>> {
-        let others =
-            self.directory.iter_entries().filter(|(key, _)| **key != self.directory.own_key);
+        let others = self.directory.iter_entries().filter(|(key, _)| {
+            self.save_scope == SaveScope::AllEntries && **key != self.directory.own_key
+        });
         [self.get_own_member()].into_iter().chain(others.map(|it| it.1.member.clone()))
     }
 

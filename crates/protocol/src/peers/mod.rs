@@ -139,6 +139,14 @@ impl Peers {
         self.membership.forget_members();
     }
 
+    pub fn discard_saved_members(&mut self, context: &mut Context) {
+        self.membership.discard_saved_members(context);
+    }
+
+    pub fn handle_save_result(&mut self, is_durable: bool) {
+        self.membership.handle_save_result(is_durable);
+    }
+
     pub fn start_saving_members(&mut self) {
         self.membership.start_saving_members();
     }

@@ -2,6 +2,8 @@
 //!
 //! Only persistent nodes are evidence. An ephemeral node takes no part in a cold start: it waits for a
 //! persistent peer that has caught up, and only relays that such a node exists.
+//!
+//! A catch-up holds for one fleet. An empty node that adopts a fleet discards it, with all its evidence.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,6 +24,8 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct CatchUp {
     is_complete: bool,
+    /// The catch-ups and the unions that this process has completed.
+    completion_count: u64,
     is_ephemeral: bool,
     is_whole_fleet_start: bool,
     /// The persistent nodes whose records this node has stored since its start.
@@ -58,8 +62,22 @@ impl CatchUp {
         Self { cold_start: ColdStart::new(peers), is_ephemeral, ..Self::default() }
     }
 
+    /// Keeps only what does not depend on a fleet.
+    pub fn restart_for_adopted_fleet(&mut self, peers: &Peers) {
+        let Self { completion_count, is_whole_fleet_start, .. } = *self;
+        *self = Self { completion_count, is_whole_fleet_start, ..Self::new(peers) };
+    }
+
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    pub fn get_completion_count(&self) -> u64 {
+        self.completion_count
+    }
+
+    pub fn record_union(&mut self) {
+        self.completion_count += 1;
     }
 
     pub fn declare_whole_fleet_start(&mut self) {
@@ -123,6 +141,7 @@ impl CatchUp {
             }
             tracing::info!(record_count, "caught up with peers");
             self.is_complete = true;
+            self.completion_count += 1;
             Some(CatchUpOutput::Completed)
         } else if are_all_links_synced && now >= self.next_dial {
             // The overlay's neighbors may all be clones of one or two directories.

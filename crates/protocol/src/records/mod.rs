@@ -21,8 +21,8 @@ mod tuning;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use mergemesh_crdt::{
-    Change, FleetFacts, MemoryArchive, Pools, Record, RecordRoot, RecordSet, Revocations,
-    SharedArchive,
+    Change, FleetFact, FleetFacts, MemoryArchive, Operation, Pools, Record, RecordRoot, RecordSet,
+    Revocations, SharedArchive,
 };
 use mergemesh_types::Hash;
 use roaring::RoaringBitmap;
@@ -98,7 +98,21 @@ impl Records {
 
     /// Returns whether `id` is part of this node's identity, or is the id of one of its records.
     pub fn has_fleet_id(&self, id: &Hash) -> bool {
-        self.fleet_identity.iter_ids().any(|own_id| own_id == *id) || self.has_received_record(id)
+        self.fleet_identity.contains_id(id) || self.has_received_record(id)
+    }
+
+    /// Returns whether `record` is new, and belongs to a history that began apart from the stored one. That is
+    /// a second finalization of a version, or the record that names a fleet which was never finalized.
+    pub fn is_from_other_history(&self, record: &Record) -> bool {
+        let is_second_finalization = !record.is_frequent_kind()
+            && matches!(
+                record.decode_operation(),
+                Some(Operation::Fleet { pool_id, fact: FleetFact::Finalized { wire_version } })
+                    if pool_id == Hash::default() && self.fleet_facts.is_finalized(wire_version)
+            );
+        let is_named =
+            self.fleet_identity.is_identified() && self.fleet_identity.contains_id(record.get_id());
+        (is_second_finalization || is_named) && !self.stored.has_record(record.get_id())
     }
 
     pub fn get_revocations(&self) -> &Revocations {

@@ -37,6 +37,10 @@ impl FleetIdentity {
         self.fleet_ids.iter().chain(self.oldest_keys.iter().map(|(_, id)| id)).copied()
     }
 
+    pub(crate) fn contains_id(&self, id: &Hash) -> bool {
+        self.fleet_ids.contains(id) || self.oldest_keys.iter().any(|(_, own_id)| own_id == id)
+    }
+
     /// Lists the records of the `Identified` facts.
     pub(crate) fn list_records(&self) -> Vec<Record> {
         self.fleet_ids.iter().copied().map(create_identity_record).collect()

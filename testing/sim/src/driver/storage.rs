@@ -163,9 +163,11 @@ impl World {
     pub(super) fn save_members(&mut self, node: usize, members: Vec<Arc<Member>>) {
         let delay = self.draw_sync_time(node, 0);
         self.schedule_work(node, delay, move |world| {
-            if !world.draw_sync_error(node) {
+            let is_durable = !world.draw_sync_error(node);
+            if is_durable {
                 world.hosts[node].disk.members = members.into();
             }
+            world.deliver_event(node, Event::MembersSaved { is_durable });
         });
     }
 

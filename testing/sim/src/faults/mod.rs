@@ -319,7 +319,7 @@ impl World {
         }
     }
 
-    fn impair_node(&mut self, node: usize, duration: Duration, condition: Condition) {
+    pub fn impair_node(&mut self, node: usize, duration: Duration, condition: Condition) {
         if !(condition.disk_delay + condition.merge_delay).is_zero() {
             self.observe_slowdown(node, duration);
         }

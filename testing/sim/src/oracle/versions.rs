@@ -80,6 +80,8 @@ impl World {
         let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         let observation = &mut process.observation;
+        // The adoption of a fleet needs another catch-up.
+        observation.catch_up_time.take_if(|_| !process.core.is_caught_up());
         if observation.catch_up_time.is_some() || !process.core.is_caught_up() {
             return;
         }

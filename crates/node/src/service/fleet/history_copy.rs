@@ -1,17 +1,18 @@
 //! Keeps earlier versions known while nodes are replaced.
 //!
 //! A starting node copies the manifests that it lacks from some peers, and is not ready before that.
+//! It repeats that after the adoption of a fleet, and after a union.
 //! Nodes coalesce writes differently, so one may be the only node that published a version. A stopping
 //! node therefore lets a peer copy its manifests.
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicU64, Ordering},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use mergemesh_protocol::{MAX_QUERY_TIMEOUT, QueryScope, REPLICA_COUNT};
+use mergemesh_protocol::{Core, MAX_QUERY_TIMEOUT, QueryScope, REPLICA_COUNT};
 use mergemesh_quota::Account;
 use mergemesh_types::Hash;
 use rand::seq::SliceRandom;
@@ -35,14 +36,15 @@ const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct HistoryCopyState {
-    is_complete: AtomicBool,
+    /// The value of [`Core::count_catch_ups`] at the start of the last complete copy.
+    catch_up_count: AtomicU64,
     /// One copy runs at a time, so that no manifest is stored twice.
     lock: tokio::sync::Mutex<()>,
 }
 
 impl HistoryCopyState {
-    pub fn is_complete(&self) -> bool {
-        self.is_complete.load(Ordering::Relaxed)
+    pub fn is_complete(&self, core: &Core) -> bool {
+        self.catch_up_count.load(Ordering::Relaxed) == core.count_catch_ups()
     }
 }
 
@@ -83,15 +85,21 @@ struct InitialCopy {
     /// A peer without a history may be as new as this node, and does not count.
     source_count: usize,
     has_silent_peer: bool,
+    /// After a union, a single peer may have the other fleet's history.
+    asks_every_peer: bool,
 }
 
 impl InitialCopy {
+    fn has_enough_sources(&self) -> bool {
+        !self.asks_every_peer && self.source_count >= REPLICA_COUNT
+    }
+
     fn is_complete(&self, peer_ids: &[Hash], elapsed: Duration) -> bool {
         if self.answered_ids.is_empty() {
             // Only a node that has had no peer at all may continue without an answer.
             return !self.has_silent_peer && peer_ids.is_empty();
         }
-        self.source_count >= REPLICA_COUNT
+        self.has_enough_sources()
             || elapsed >= SILENT_PEER_TIMEOUT
             || peer_ids.iter().all(|node_id| self.answered_ids.contains(node_id))
     }
@@ -276,7 +284,7 @@ impl Node {
 
     async fn copy_from_peers(&self, copy: &mut InitialCopy) {
         for node_id in self.list_peer_ids() {
-            if copy.source_count >= REPLICA_COUNT || copy.answered_ids.contains(&node_id) {
+            if copy.has_enough_sources() || copy.answered_ids.contains(&node_id) {
                 continue;
             }
             let result = self.copy_history(node_id).await.inspect_err(|error| {
@@ -292,19 +300,26 @@ impl Node {
         }
     }
 
-    pub(crate) async fn copy_initial_history(self) {
-        let node = self.clone_for_history();
-        node.0.driver.wait_until(StateCondition::CaughtUp).await;
-        let (mut copy, start_time) = (InitialCopy::default(), Instant::now());
-        while !node.list_unpurged_pool_ids().is_empty()
-            && !copy.is_complete(&node.list_peer_ids(), start_time.elapsed())
+    async fn complete_copy(&self, mut copy: InitialCopy) {
+        let start_time = Instant::now();
+        while !self.list_unpurged_pool_ids().is_empty()
+            && !copy.is_complete(&self.list_peer_ids(), start_time.elapsed())
         {
             if copy.has_silent_peer {
                 tokio::time::sleep(ROUND_DELAY).await;
             }
-            node.copy_from_peers(&mut copy).await;
+            self.copy_from_peers(&mut copy).await;
         }
-        node.0.history_copy.is_complete.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) async fn copy_history_after_catch_ups(self) {
+        let (node, mut catch_up_count) = (self.clone_for_history(), 0);
+        while node.0.driver.wait_until(StateCondition::CaughtUpAfter(catch_up_count)).await {
+            catch_up_count = node.read_state().core.count_catch_ups();
+            let asks_every_peer = catch_up_count > 1;
+            node.complete_copy(InitialCopy { asks_every_peer, ..InitialCopy::default() }).await;
+            node.0.history_copy.catch_up_count.store(catch_up_count, Ordering::Relaxed);
+        }
     }
 
     /// Returns once a peer has every manifest of this node, or none can take them.

@@ -36,7 +36,7 @@ impl Node {
             return Err(NotReady::Stopping);
         }
         core.check_readiness()?;
-        self.0.history_copy.is_complete().then_some(()).ok_or(NotReady::CopyingHistory)
+        self.0.history_copy.is_complete(core).then_some(()).ok_or(NotReady::CopyingHistory)
     }
 
     pub fn get_pool_metrics(&self) -> Vec<PoolMetrics> {
