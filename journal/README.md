@@ -137,6 +137,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 
 ## Disks and history
 
+- [Read errors are not damage](read-errors.md)
 - [Retention: typed holds, ages and the eviction order](retention.md)
 - [Eviction and holds](eviction-and-holds.md)
 - [Full disks](full-disks.md)

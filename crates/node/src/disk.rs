@@ -95,7 +95,8 @@ pub(crate) fn open_disk(
     )?;
     let members = load_members(&directory)?;
     let has_seen_previous_release = record_previous_release(&directory, &members);
-    let ages = directory.read_checked_file(RETENTION_FILE)?;
+    // Without the ages, their periods only start again.
+    let ages = directory.read_checked_file(RETENTION_FILE).unwrap_or_default();
     let disk = Disk {
         directory,
         reserve,
@@ -110,6 +111,7 @@ pub(crate) fn open_disk(
     disk.delete_summaries(files.durable.iter().chain(&files.partial));
     let restored = RestoredState {
         records: Vec::new(),
+        has_unread_records: record_log.has_unread_records(),
         members,
         has_seen_previous_release,
         former_addresses: Vec::new(),

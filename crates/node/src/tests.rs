@@ -170,8 +170,8 @@ impl MergerHost for RecordingHost {
     fn sync_held_blobs(&self) -> bool {
         true
     }
-    fn read_last_sequence(&self, _: Hash) -> u64 {
-        0
+    fn read_last_sequence(&self, _: Hash) -> io::Result<u64> {
+        Ok(0)
     }
     fn store_merged_version(&self, _: Hash, _: &PublishedVersion, _: EntrySlots) -> io::Result<()> {
         Ok(())

@@ -26,6 +26,8 @@ pub struct Config {
 #[derive(Clone, Debug, Default)]
 pub struct RestoredState {
     pub records: Vec<Record>,
+    /// Whether the disk may have further records, in blocks that it cannot read now.
+    pub has_unread_records: bool,
     pub members: Vec<Arc<Member>>,
     /// The addresses of earlier processes that held the same lock on the data directory, and so have ended.
     pub former_addresses: Vec<Arc<str>>,

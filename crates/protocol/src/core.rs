@@ -115,6 +115,11 @@ impl Core {
             peers,
         };
         core.context.has_seen_previous_release = restored.has_seen_previous_release;
+        if restored.has_unread_records {
+            core.catch_up.has_unread_records = true;
+            let files = restored.durable_files.iter().chain(&restored.partial_files);
+            core.collector.unexplained_ids = files.map(|file| file.get_payload_id()).collect();
+        }
         core.records.restore_records(&restored.records);
         core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
         core.peers.supersede_former_processes(&restored.former_addresses, now);
@@ -199,6 +204,10 @@ impl Core {
                 }
             }
 
+            Event::AllRecordsRead => {
+                self.catch_up.has_unread_records = false;
+                self.collector.unexplained_ids.clear();
+            }
             Event::RecordsStored(records) => self.handle_records_stored(&records),
             Event::RecordsNotStored(records) => self.handle_records_not_stored(&records, false),
             Event::NoSpaceForRecords(records) => self.handle_records_not_stored(&records, true),

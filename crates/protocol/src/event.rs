@@ -64,6 +64,8 @@ pub enum Event {
     MembersSaved {
         is_durable: bool,
     },
+    /// Ends [`RestoredState::has_unread_records`](crate::RestoredState::has_unread_records).
+    AllRecordsRead,
 
     FileCreated(BlobFile),
     /// Creating the file found the disk full.

@@ -19,6 +19,11 @@ pub enum NotReady {
     )]
     NewInStoppedFleet,
     #[error(
+        "blocks of this node's record log are unreadable, and no peer has caught up; repair the storage, \
+         or, if those blocks are lost for good, restart one node with --whole-fleet-start"
+    )]
+    UnreadRecords,
+    #[error(
         "this ephemeral node has reached no finalized fleet; check --seed, and give a new fleet its \
          first write, or end an upgrade with `mergemesh fleet finalize`"
     )]

@@ -14,7 +14,7 @@ use mergemesh_types::Hash;
 pub use migration::FORMAT_VERSION;
 use walkdir::WalkDir;
 
-use crate::read_errors::read_intact_blocks;
+use crate::read_errors::{read_intact_blocks, read_with_retries};
 
 const SUBDIRECTORIES: [&str; 3] = ["payloads", "models", "pools"];
 
@@ -233,14 +233,20 @@ impl DataDirectory {
         replace_file(&self.get_path(name), &append_checksum(bytes))
     }
 
-    /// Returns `None` if the file is missing or does not match its checksum.
+    /// Returns `None` if the file is missing or does not match its checksum, and fails if it is unreadable.
     pub fn read_checked_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         read_checked_path(&self.get_path(name))
     }
 }
 
 pub(crate) fn read_checked_path(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    let Some((content, _)) = read_intact_blocks(path)? else { return Ok(None) };
+    let read_file = || match read_intact_blocks(path)? {
+        Some((_, true)) => Err(io::Error::other(format!(
+            "reading {path:?} gives an I/O error; repair the storage, or delete that file if its block is lost for good"
+        ))),
+        content => Ok(content),
+    };
+    let Some((content, _)) = read_with_retries(read_file)? else { return Ok(None) };
     let checked =
         content.split_last_chunk().filter(|(bytes, sum)| Hash::hash_bytes(bytes).0 == **sum);
     if checked.is_none() {
@@ -252,6 +258,7 @@ pub(crate) fn read_checked_path(path: &Path) -> io::Result<Option<Vec<u8>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::read_errors::injection::ReadFault;
 
     fn get_open_error(path: &Path) -> String {
         DataDirectory::open(path).err().expect("open must fail").to_string()
@@ -266,6 +273,20 @@ mod tests {
         let node_id = first.get_node_id();
         drop(first);
         assert_eq!(DataDirectory::open(&path).unwrap().get_node_id(), node_id);
+    }
+
+    #[test]
+    fn an_unreadable_small_file_fails_the_start_and_is_not_replaced() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        directory.write_checked_file("members", b"members").unwrap();
+        let inject_fault = |name| ReadFault::inject(&root.path().join(name), 0..1);
+        let (node_id, faults) = (directory.get_node_id(), ["node-id", "members"].map(inject_fault));
+        assert!(directory.read_checked_file("members").is_err());
+        drop(directory);
+        assert!(get_open_error(root.path()).contains("node-id\" gives an I/O error"));
+        drop(faults);
+        assert_eq!(DataDirectory::open(root.path()).unwrap().get_node_id(), node_id);
     }
 
     #[test]

@@ -5,35 +5,42 @@
 
 mod archive;
 mod frames;
+mod kept_logs;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fs::File,
     io::{self, BufWriter, Write},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
+    time::{Duration, Instant},
 };
 
 use mergemesh_crdt::{Record, RecordArchive, SharedArchive};
 use serde::de::DeserializeOwned;
 
 use self::{
-    archive::{LogArchive, create_location, exit_after_loss},
+    archive::{LogArchive, create_location, describe_damage, exit_after_loss},
     frames::{Frame, PART_SIZE, Prefix, Scan, get_frame_size, write_frame},
+    kept_logs::{KeptLog, list_kept_logs},
 };
 use crate::{
     Purpose, Reserve,
     directory::{
         discard_cached_pages, is_file_at_path, replace_file, replace_file_with, sync_directory,
     },
-    read_errors::is_resource_shortage,
+    read_errors::{READ_RETRY_TIME, is_resource_shortage},
 };
 
 const GROWTH_STEP: u64 = 256 * 1024;
 /// The parts that a start has read and hashed, and not applied yet.
 const READ_AHEAD_PART_COUNT: usize = 4;
+/// An old record that no rewrite could read for this long is fetched by the next process.
+const UNREADABLE_RECORD_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct RecordLog {
     path: PathBuf,
@@ -44,6 +51,13 @@ pub struct RecordLog {
     /// The frame count from which a snapshot is due.
     next_snapshot_count: usize,
     is_damaged: bool,
+    /// The blocks of the file that its replay could not read, until the file is among `kept_logs`.
+    unread_offsets: BTreeSet<u64>,
+    /// An unread block may have frames, so no append starts before this offset.
+    min_append_offset: u64,
+    kept_logs: Vec<KeptLog>,
+    /// Since when every rewrite has failed to read an old record.
+    unreadable_since: Option<Instant>,
     verification: Scan,
     /// The records that the state machine has, each of which it got right after it was read or appended.
     archive: Arc<LogArchive>,
@@ -85,11 +99,15 @@ fn scan_file(
 pub(crate) fn read_live_log(path: &Path) -> io::Result<Vec<Record>> {
     let (file, mut records) = (File::open(path)?, Vec::new());
     // The first scan may overtake an append. Every frame before the last that it finds is complete.
-    let end = scan_file(&file, Scan::default(), u64::MAX, drop)?.prefix.end;
-    let scan = scan_file(&file, Scan::default(), end, |frames| {
+    let first_scan = scan_file(&file, Scan::default(), u64::MAX, drop)?;
+    let scan = scan_file(&file, Scan::default(), first_scan.prefix.end, |frames| {
         records.extend(frames.into_iter().map(|(_, record)| record));
     })?;
-    (!scan.is_damaged).then_some(records).ok_or_else(|| io::Error::other("it has damaged frames"))
+    let is_intact =
+        !scan.is_damaged && [first_scan, scan].iter().all(|it| it.unread_offsets.is_empty());
+    is_intact
+        .then_some(records)
+        .ok_or_else(|| io::Error::other("it has damaged or unreadable frames"))
 }
 
 /// Creates a log durably and atomically.
@@ -141,12 +159,16 @@ impl RecordLog {
                 _ => (Arc::new(LogArchive::new(file)), None, Scan::default()),
             };
             let mut state = create_state(archive.clone(), snapshot);
+            let snapshot_frame_count = start.prefix.frame_count;
+            let start = Scan { retry_time: READ_RETRY_TIME, ..start };
             let scan = scan_file(&archive.get_file(), start, u64::MAX, |frames| {
                 archive.set_pending_frames(&frames);
                 apply_records(&mut state, frames.into_iter().map(|(_, record)| record).collect());
             })?;
             let mut log = Self::continue_scan(path, scan, archive)?;
-            log.next_snapshot_count += start.prefix.frame_count;
+            log.next_snapshot_count += snapshot_frame_count;
+            log.kept_logs = list_kept_logs(path)?;
+            log.read_kept_logs(|records| apply_records(&mut state, records))?;
             Ok((log, state))
         };
         read_log().map_err(|error: io::Error| {
@@ -156,8 +178,8 @@ impl RecordLog {
 
     /// Returns the log that appends after the frames of a complete `scan`.
     fn continue_scan(path: &Path, scan: Scan, archive: Arc<LogArchive>) -> io::Result<Self> {
-        let Scan { offset: file_size, prefix, is_damaged } = scan;
-        if is_damaged {
+        let Scan { offset: file_size, prefix, is_damaged, unread_offsets, .. } = scan;
+        if is_damaged && unread_offsets.is_empty() {
             tracing::warn!(
                 "the record log has damaged frames; anti-entropy will restore their records"
             );
@@ -173,10 +195,18 @@ impl RecordLog {
             prefix,
             file_size,
             next_snapshot_count,
-            is_damaged,
+            is_damaged: is_damaged || !unread_offsets.is_empty(),
+            min_append_offset: if unread_offsets.is_empty() { 0 } else { file_size },
+            unread_offsets,
+            kept_logs: Vec::new(),
+            unreadable_since: None,
             verification,
             archive,
         })
+    }
+
+    fn get_append_offset(&self) -> u64 {
+        self.prefix.end.max(self.min_append_offset)
     }
 
     /// Returns whether [`Self::append`] fails until [`Self::rewrite`] has succeeded.
@@ -213,12 +243,12 @@ impl RecordLog {
             .as_ref()
             .filter(|_| !self.has_failed())
             .ok_or_else(|| io::Error::other("the record log must be rewritten"))?;
-        let (mut bytes, mut frames) = (Vec::new(), Vec::new());
+        let (start, mut bytes, mut frames) = (self.get_append_offset(), Vec::new(), Vec::new());
         for record in records {
-            frames.push((self.prefix.end + bytes.len() as u64, record.clone()));
+            frames.push((start + bytes.len() as u64, record.clone()));
             write_frame(&mut bytes, record)?;
         }
-        let end = self.prefix.end + bytes.len() as u64;
+        let end = start + bytes.len() as u64;
         if end > self.file_size {
             let zeros = vec![0; (end.next_multiple_of(GROWTH_STEP) - self.file_size) as usize];
             let write_zeros = || file.write_all_at(&zeros, self.file_size);
@@ -226,7 +256,7 @@ impl RecordLog {
             self.file_size += zeros.len() as u64;
         }
         let write_frames = || {
-            file.write_all_at(&bytes, self.prefix.end)?;
+            file.write_all_at(&bytes, start)?;
             file.sync_data()?;
             let describe_absence = || io::Error::other("the record log was deleted or replaced");
             is_file_at_path(file, &self.path)?.then_some(()).ok_or_else(describe_absence)
@@ -257,35 +287,57 @@ impl RecordLog {
         }
         let scan = std::mem::take(scan);
         if !result.as_ref().is_err_and(is_resource_shortage) {
-            self.is_damaged = scan.is_damaged || scan.prefix != self.prefix;
+            self.is_damaged = scan.is_damaged
+                || !scan.unread_offsets.is_empty()
+                || scan.prefix != self.prefix
+                || self.archive.has_unlocated_records();
         }
         Some(!self.is_damaged)
     }
 
-    /// Returns whether the last read found damage.
+    /// Returns whether the file lacks a readable, intact frame for some record, as far as the last read tells.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged
     }
 
     /// Replaces the file with a new one that holds the archive's records. On a full disk it repairs a
     /// failed one. If an old record is lost, it ends the process after it has saved the others.
+    /// If one is unreadable, it fails and changes nothing.
     pub fn rewrite(&mut self, reserve: &Reserve) -> io::Result<()> {
-        self.write_archive(reserve)?.inspect(|loss| exit_after_loss(loss));
-        Ok(())
+        self.keep_unread_file()?;
+        let result = self.write_archive(reserve);
+        let is_overdue =
+            self.unreadable_since.is_some_and(|it| it.elapsed() >= UNREADABLE_RECORD_TIMEOUT);
+        match result {
+            Ok(None) => self.delete_read_logs(),
+            Ok(Some(error)) => exit_after_loss(&error),
+            Err(error) if is_overdue => exit_after_loss(&error),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether the last rewrite has failed for an unreadable record, and should be repeated soon.
+    pub fn has_unreadable_record(&self) -> bool {
+        self.unreadable_since.is_some()
     }
 
     /// Returns the error for a lost record, after which the archive's locations are invalid.
     fn write_archive(&mut self, reserve: &Reserve) -> io::Result<Option<io::Error>> {
         let (archive, mut locations, mut loss) = (self.archive.clone(), Vec::new(), None);
         let (size, mut prefix) = (archive.get_total_size(), Prefix::default());
+        let mut is_unreadable = false;
         // Until it succeeds, a failed log stores no removal either.
         let replace_log = || {
             replace_file_with(&self.path, |file| {
                 let mut output = BufWriter::new(file);
-                (locations, prefix) = Default::default();
+                (locations, prefix, loss) = Default::default();
                 for index in 0..archive.get_count() {
-                    let record = archive.try_read_record(index).map_err(|error| loss = Some(error));
-                    let Ok(record) = record else { continue };
+                    let record =
+                        archive.try_read_record(index).inspect_err(|_| is_unreadable = true);
+                    let Some(record) = record? else {
+                        loss = Some(describe_damage(index));
+                        continue;
+                    };
                     write_frame(&mut output, &record)?;
                     locations.push(create_location(prefix.end, record.get_id()));
                     prefix.add_frame(prefix.end, &record);
@@ -294,6 +346,11 @@ impl RecordLog {
             })
         };
         let result = reserve.allocate_space(Purpose::Removal, size, replace_log);
+        self.unreadable_since =
+            is_unreadable.then(|| self.unreadable_since.unwrap_or_else(Instant::now));
+        if is_unreadable {
+            return result.map(|()| None);
+        }
         self.close_replaced_file(&result);
         if loss.is_some() {
             return Ok(loss);
@@ -305,7 +362,7 @@ impl RecordLog {
         (self.is_damaged, self.next_snapshot_count) = (false, snapshot::draw_interval());
         archive.replace_file(file.try_clone()?, locations);
         (self.file, self.prefix, self.file_size) = (Some(file), prefix, size);
-        self.verification = Scan::default();
+        (self.verification, self.min_append_offset) = Default::default();
         Ok(None)
     }
 
@@ -318,7 +375,8 @@ impl RecordLog {
         let mut log = Self::continue_scan(&self.path, scan, self.archive.clone())?;
         // The failure may have followed the rename of an earlier rewrite.
         sync_directory(self.path.parent().unwrap_or(Path::new(".")))?;
-        let (mut end, mut missing, mut locations) = (log.prefix.end, Vec::new(), Vec::new());
+        let (mut end, mut missing, mut locations) =
+            (log.get_append_offset(), Vec::new(), Vec::new());
         for index in 0..self.archive.get_count() {
             let record = self.archive.read_record(index);
             let offset = offsets.get(record.get_id()).copied();
@@ -330,6 +388,9 @@ impl RecordLog {
         }
         log.append_removals(&missing, reserve)?;
         self.archive.replace_file(file, locations);
+        // The archive has every record of those blocks that no kept log has.
+        log.unread_offsets.clear();
+        log.kept_logs = std::mem::take(&mut self.kept_logs);
         *self = log;
         Ok(())
     }
@@ -340,204 +401,5 @@ impl RecordLog {
         let is_disk_full = replacement.as_ref().is_err_and(crate::is_disk_full);
         let is_linked = |file: &File| file.metadata().is_ok_and(|metadata| metadata.nlink() > 0);
         self.file.take_if(|file| !is_disk_full || !is_linked(file));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use super::{frames::HEADER_SIZE, *};
-
-    fn create_log(directory: &Path, record_count: u8) -> (RecordLog, Vec<Record>, Reserve) {
-        let reserve = Reserve::open(&directory.join("reserve")).unwrap();
-        let (mut log, _) = RecordLog::open(&directory.join("log")).unwrap();
-        let records: Vec<_> =
-            (0..record_count).map(|index| Record::from_bytes(&[index + 1; 20])).collect();
-        records.chunks(2).for_each(|batch| store_records(&mut log, batch, &reserve));
-        (log, records, reserve)
-    }
-
-    /// Does what the log's thread and the state machine do.
-    fn store_records(log: &mut RecordLog, records: &[Record], reserve: &Reserve) {
-        log.append(records, reserve).unwrap();
-        records.iter().for_each(|record| log.archive.append_record(record));
-    }
-
-    fn verify_log(log: &mut RecordLog) -> bool {
-        std::iter::repeat_with(|| log.verify_next_part()).flatten().next().unwrap()
-    }
-
-    /// Returns a log of several parts, of whose records only the last 2 are in memory.
-    fn create_long_log(directory: &Path) -> (RecordLog, Vec<Record>, Reserve) {
-        let (mut log, _, reserve) = create_log(directory, 0);
-        log.archive =
-            Arc::new(LogArchive::new(File::open(&log.path).unwrap()).with_recent_count(2));
-        let records = Vec::from_iter(
-            (1..100).map(|it| Record::from_bytes(&vec![it; 7 * usize::from(it).pow(2) % 65_000])),
-        );
-        records.chunks(7).for_each(|batch| store_records(&mut log, batch, &reserve));
-        assert!(log.prefix.end > 2 * PART_SIZE);
-        (log, records, reserve)
-    }
-
-    fn read_archive(log: &RecordLog) -> Vec<Record> {
-        (0..log.archive.get_count())
-            .map(|index| log.archive.try_read_record(index).unwrap())
-            .collect()
-    }
-
-    #[test]
-    fn old_records_stay_readable_through_a_deletion_a_rewrite_and_a_repair() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_long_log(directory.path());
-        log.append(&records[..3], &reserve).unwrap();
-        assert!(verify_log(&mut log) && read_archive(&log) == records);
-        for repair_log in [RecordLog::rewrite, RecordLog::repair_in_place] {
-            fs::remove_file(&log.path).unwrap();
-            assert!(!verify_log(&mut log));
-            repair_log(&mut log, &reserve).unwrap();
-            assert!(verify_log(&mut log) && read_archive(&log) == records);
-            assert!(RecordLog::open(&log.path).unwrap().1 == records);
-        }
-    }
-
-    #[test]
-    fn a_start_uses_only_an_intact_snapshot_of_the_same_frames() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_log(directory.path(), 5);
-        log.write_snapshot(&("state", &records[0]), &reserve).unwrap();
-        log.append(&records[..1], &reserve).unwrap();
-        let replay_log = || {
-            let create_state = |archive, snapshot: Option<(String, Record)>| (archive, snapshot, 0);
-            RecordLog::replay(&log.path, create_state, |state, part| state.2 += part.len()).unwrap()
-        };
-        let (mut reopened, (archive, snapshot, count)) = replay_log();
-        assert_eq!(
-            (snapshot, count, &archive.read_record(4)),
-            (Some(("state".to_owned(), records[0].clone())), 1, &records[4])
-        );
-        assert!(verify_log(&mut reopened));
-        let snapshot_path = log.path.with_extension(snapshot::EXTENSION);
-        for (path, expected_count) in [(&snapshot_path, 6), (&log.path, 5)] {
-            let original = fs::read(path).unwrap();
-            for index in 0..original.len().min(5 * (HEADER_SIZE + 20)) {
-                let mut bytes = original.clone();
-                bytes[index] ^= 1;
-                fs::write(path, bytes).unwrap();
-                let (_, (_, snapshot, count)) = replay_log();
-                assert_eq!((snapshot, count), (None, expected_count), "byte {index} of {path:?}");
-            }
-            fs::write(path, original).unwrap();
-        }
-        let mut reordered = fs::read(&log.path).unwrap();
-        reordered[..2 * (HEADER_SIZE + 20)].rotate_left(HEADER_SIZE + 20);
-        fs::write(&log.path, reordered).unwrap();
-        assert_eq!(replay_log().1.1, None);
-    }
-
-    #[test]
-    fn appends_between_the_parts_of_a_verification_are_no_damage() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_long_log(directory.path());
-        let results = records.iter().cycle().take(300).filter_map(|record| {
-            log.append(std::slice::from_ref(record), &reserve).unwrap();
-            log.verify_next_part()
-        });
-        assert_eq!(results.reduce(|left, right| left && right), Some(true));
-    }
-
-    #[test]
-    fn a_damaged_old_record_is_an_error_and_a_rewrite_saves_the_others() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_long_log(directory.path());
-        for offset in [HEADER_SIZE as u64, log.prefix.end - 1] {
-            log.file.as_ref().unwrap().write_all_at(&[0], offset).unwrap();
-        }
-        assert!(!verify_log(&mut log) && log.archive.try_read_record(0).is_err());
-        assert!(log.write_archive(&reserve).unwrap().is_some());
-        assert!(RecordLog::open(&log.path).unwrap().1 == records[1..]);
-    }
-
-    #[test]
-    fn any_flipped_bit_loses_exactly_one_record() {
-        let directory = tempfile::tempdir().unwrap();
-        let (log, records, _) = create_log(directory.path(), 3);
-        let original = fs::read(&log.path).unwrap()[..log.prefix.end as usize + 50].to_vec();
-        log.file.as_ref().unwrap().set_len(original.len() as u64).unwrap();
-        for bit in 0..log.prefix.end as usize * 8 {
-            let mut bytes = original.clone();
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            let (mut scan, mut expected) = (Scan::default(), records.clone());
-            expected.remove(bit / 8 / (HEADER_SIZE + 20));
-            log.file.as_ref().unwrap().write_all_at(&bytes, 0).unwrap();
-            let frames = scan.read_part(&log.archive.get_file(), u64::MAX).unwrap().unwrap();
-            let found = Vec::from_iter(frames.into_iter().map(|(_, record)| record));
-            assert!(scan.is_damaged);
-            assert_eq!(found, expected, "bit {bit}");
-        }
-    }
-
-    #[test]
-    fn appends_after_a_torn_frame() {
-        let directory = tempfile::tempdir().unwrap();
-        let (log, records, reserve) = create_log(directory.path(), 3);
-        log.file.unwrap().set_len(log.prefix.end - 5).unwrap();
-        let (mut reopened, found) = RecordLog::open(&log.path).unwrap();
-        assert_eq!(found, records[..2]);
-        reopened.append(&records[2..], &reserve).unwrap();
-        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
-    }
-
-    #[test]
-    fn a_full_disk_during_a_rewrite_fails_appends_only_after_the_rename() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_log(directory.path(), 1);
-        let disk_full = Err(io::Error::from(rustix::io::Errno::NOSPC));
-        log.close_replaced_file(&disk_full);
-        log.append(&records, &reserve).unwrap();
-
-        replace_file(&log.path, &[]).unwrap();
-        log.close_replaced_file(&disk_full);
-        assert!(log.append(&records, &reserve).is_err());
-    }
-
-    #[test]
-    fn a_rewrite_repairs_what_verification_finds() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_log(directory.path(), 5);
-        assert!(verify_log(&mut log));
-        log.file.as_ref().unwrap().write_all_at(&[0; HEADER_SIZE + 20], 0).unwrap();
-        assert!(!verify_log(&mut log));
-        log.rewrite(&reserve).unwrap();
-        assert!(verify_log(&mut log));
-        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
-    }
-
-    #[test]
-    fn an_append_to_a_deleted_log_fails_until_a_rewrite() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, mut records, reserve) = create_log(directory.path(), 1);
-        records.push(Record::from_bytes(&[9]));
-        fs::remove_file(&log.path).unwrap();
-        assert!(log.append(&records[1..], &reserve).is_err() && log.has_failed());
-        log.rewrite(&reserve).unwrap();
-        log.append(&records[1..], &reserve).unwrap();
-        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
-    }
-
-    #[test]
-    fn a_repair_in_place_appends_only_the_lost_records() {
-        let directory = tempfile::tempdir().unwrap();
-        let (mut log, records, reserve) = create_log(directory.path(), 5);
-        let frame_size = HEADER_SIZE + 20;
-        log.file
-            .take()
-            .unwrap()
-            .write_all_at(&[0; 40], log.prefix.end - frame_size as u64 - 4)
-            .unwrap();
-        log.repair_in_place(&reserve).unwrap();
-        assert!(!log.has_failed() && log.prefix.end == 5 * frame_size as u64);
-        assert_eq!(RecordLog::open(&log.path).unwrap().1, records);
     }
 }

@@ -56,7 +56,7 @@ struct Frame {
 
 pub struct VersionLog {
     directory: PathBuf,
-    /// By first sequence number: the prefixes of the segment's set digests, once they were needed.
+    /// By first sequence number: the prefixes of the segment's set digests, once it has been read whole.
     segments: BTreeMap<u64, Option<Vec<u64>>>,
     /// The latest publication time in each segment whose prefixes are in `segments`.
     latest_times_ms: BTreeMap<u64, u64>,
@@ -136,7 +136,11 @@ impl VersionLog {
         if let Some(&segment) = log.segments.keys().next_back() {
             let (frames, intact_size) = log.read_segment(segment)?;
             let last_sequence = frames.last().map(|frame| frame.entry.publication.sequence);
-            log.last_sequence = last_sequence.unwrap_or(segment);
+            log.last_sequence = match log.segments[&segment] {
+                Some(_) => last_sequence.unwrap_or(segment),
+                // The unread frames keep their numbers.
+                None => segment + 2 * VERSIONS_PER_SEGMENT as u64,
+            };
             log.last_set = replay_frames(&frames);
             log.last_slots = replay_slots(&frames);
             log.open_size = intact_size.filter(|_| !frames.is_empty());
@@ -157,19 +161,23 @@ impl VersionLog {
         self.directory.join(format!("{segment:020}"))
     }
 
-    /// Returns the frames before the first damaged one, and the file's size if none is damaged.
+    /// Returns the frames before the first damaged or unreadable one, and the file's size if there is none.
     fn read_segment(&mut self, segment: u64) -> io::Result<(Vec<Frame>, Option<u64>)> {
-        let (mut bytes, _) =
+        let (mut bytes, has_unread_block) =
             read_intact_blocks(&self.get_segment_path(segment))?.unwrap_or_default();
         if let Some(version) = self.unconfirmed.as_ref().filter(|it| it.segment == segment) {
             bytes.truncate(version.offset as usize);
         }
         let mut rest = &bytes[..];
         let frames: Vec<_> = std::iter::from_fn(|| decode_frame(&mut rest)).collect();
-        let prefixes = frames.iter().map(|frame| frame.entry.publication.set_digest.get_prefix());
-        self.segments.insert(segment, Some(prefixes.collect()));
-        let times_ms = frames.iter().map(|frame| frame.entry.publication.unix_ms);
-        self.latest_times_ms.insert(segment, times_ms.max().unwrap_or(0));
+        // The next read may get further.
+        if !has_unread_block {
+            let prefixes =
+                frames.iter().map(|frame| frame.entry.publication.set_digest.get_prefix());
+            self.segments.insert(segment, Some(prefixes.collect()));
+            let times_ms = frames.iter().map(|frame| frame.entry.publication.unix_ms);
+            self.latest_times_ms.insert(segment, times_ms.max().unwrap_or(0));
+        }
         let intact_size = rest.is_empty().then_some(bytes.len() as u64);
         if self.segments.keys().next_back() == Some(&segment) && intact_size != self.open_size {
             self.open_size = None;
@@ -303,7 +311,7 @@ impl VersionLog {
         self.last_slots = slots;
     }
 
-    /// Returns the latest segment that lists the digest. It reads each segment at most once.
+    /// Returns the latest segment that lists the digest. It reads each readable segment at most once.
     pub fn find_segment(&mut self, set_digest: &Hash) -> io::Result<Option<u64>> {
         self.find_segment_by_prefix(set_digest.get_prefix())
     }
@@ -318,10 +326,11 @@ impl VersionLog {
 
     fn find_segment_by_prefix(&mut self, prefix: u64) -> io::Result<Option<u64>> {
         for segment in self.segments.keys().rev().copied().collect::<Vec<_>>() {
-            if self.segments[&segment].is_none() {
-                self.read_segment(segment)?;
-            }
-            if self.segments[&segment].iter().flatten().any(|id| *id == prefix) {
+            let has_prefix = match &self.segments[&segment] {
+                Some(prefixes) => prefixes.contains(&prefix),
+                None => self.list_prefixes(segment)?.contains(&prefix),
+            };
+            if has_prefix {
                 return Ok(Some(segment));
             }
         }
@@ -393,6 +402,7 @@ mod tests {
     use mergemesh_types::Weight;
 
     use super::*;
+    use crate::read_errors::injection::ReadFault;
 
     fn create_digest(sequence: u64) -> Hash {
         Hash::hash_bytes(&sequence.to_le_bytes())
@@ -446,6 +456,22 @@ mod tests {
         let sets = log.read_sets(&[4096, 4097, 8190, 8192, 8193, total + 1].into()).unwrap();
         let expected = [4097, 8190, 8192, 8193].map(|sequence| (sequence, create_set(sequence)));
         assert_eq!(sets, expected.into());
+    }
+
+    #[test]
+    fn a_passing_read_error_hides_no_version_and_reuses_no_sequence_number() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || VersionLog::open(directory.path().to_owned()).unwrap();
+        append_versions(&mut open_log(), 40);
+        let fault = ReadFault::inject(&open_log().get_segment_path(1), 4096..4097);
+        let mut log = open_log();
+        assert!(has_version(&mut log, 1) && !has_version(&mut log, 40));
+        append_versions(&mut log, 1);
+        drop(fault);
+        assert!((1..=40).all(|sequence| has_version(&mut log, sequence)));
+        let entries = log.list_entries(u64::MAX, 50, |_| true).unwrap();
+        assert!(entries.is_sorted_by(|a, b| a.publication.sequence > b.publication.sequence));
+        assert_eq!(entries.len(), 41);
     }
 
     #[test]

@@ -163,6 +163,18 @@ impl Context {
         DiskFault { context: self, node, repair, _fault }
     }
 
+    /// Fails the reads of the file `name` in the data directory, also under a later name.
+    pub fn fail_reads(&self, node: usize, name: &str) -> Result<DiskFault<'_>> {
+        self.log_step(format!("fail reads of {name} on node {node}"));
+        let _fault = self.record_fault(FaultKind::Degraded(node, Degradation::DiskErrors));
+        let metadata = std::fs::metadata(self.get_cluster().get_data_directory(node).join(name))?;
+        self.disks[node]
+            .set_unreadable_inodes([std::os::unix::fs::MetadataExt::ino(&metadata)].into());
+        let repair =
+            |context: &Self, node: usize| context.disks[node].set_unreadable_inodes([].into());
+        Ok(DiskFault { context: self, node, repair, _fault })
+    }
+
     /// Cuts the power of `nodes` at one instant, and leaves them stopped. Each unsynced write
     /// survives with `survival_probability`.
     pub fn cut_power(&self, nodes: &[usize], survival_probability: f64) -> Result<()> {

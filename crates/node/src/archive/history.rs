@@ -237,12 +237,10 @@ impl Archive {
     }
 
     /// Returns the last sequence number that an earlier process stored, or 0. It blocks.
-    pub fn read_last_sequence(&self, pool_id: Hash) -> u64 {
+    pub fn read_last_sequence(&self, pool_id: Hash) -> io::Result<u64> {
         let history = &self.history;
         history.read_logs(|logs| {
-            history
-                .open_log(logs, pool_id, LogKind::Published)
-                .map_or(0, |log| log.get_last_sequence())
+            history.open_log(logs, pool_id, LogKind::Published).map(|log| log.get_last_sequence())
         })
     }
 }

@@ -293,8 +293,9 @@ impl MergerHost for DriverHandle {
         })
     }
 
-    fn read_last_sequence(&self, pool_id: Hash) -> u64 {
-        self.call_driver(|driver| driver.components.archive.read_last_sequence(pool_id))
+    fn read_last_sequence(&self, pool_id: Hash) -> io::Result<u64> {
+        let driver = self.0.upgrade().ok_or(io::ErrorKind::Interrupted)?;
+        driver.components.archive.read_last_sequence(pool_id)
     }
 
     fn store_merged_version(

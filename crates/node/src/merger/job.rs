@@ -63,12 +63,13 @@ impl Merger {
 
         let is_repair =
             previous.as_ref().is_some_and(|previous| previous.get_model_hash() == model_hash);
+        let last_sequence = match &previous {
+            Some(previous) => previous.sequence,
+            None => self.host.read_last_sequence(job.pool_id).map_err(describe_disk_failure)?,
+        };
         let version = PublishedVersion {
             set_digest,
-            sequence: previous.as_ref().map_or_else(
-                || self.host.read_last_sequence(job.pool_id),
-                |previous| previous.sequence,
-            ) + u64::from(!is_repair),
+            sequence: last_sequence + u64::from(!is_repair),
             recipe,
             contributions: job.contributions.clone(),
             model: OpenBlob::for_model(model, job.pool_id, model_file),

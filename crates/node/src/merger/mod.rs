@@ -89,7 +89,7 @@ pub(crate) trait MergerHost: EventSink {
     /// Blocks until the blobs that are held now are durable. Returns false at shutdown.
     fn sync_held_blobs(&self) -> bool;
     /// Returns the last sequence number in the pool's history, or 0. It blocks.
-    fn read_last_sequence(&self, pool_id: Hash) -> u64;
+    fn read_last_sequence(&self, pool_id: Hash) -> io::Result<u64>;
     /// Makes the entry of a version in the pool's history durable. It blocks.
     fn store_merged_version(
         &self,

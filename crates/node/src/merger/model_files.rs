@@ -118,7 +118,7 @@ impl Merger {
 
     /// Returns whether the node has published a version of the pool, in any process. It blocks.
     pub(super) fn was_served(&self, job: &MergeJob, previous: Option<&PublishedVersion>) -> bool {
-        previous.is_some() || self.host.read_last_sequence(job.pool_id) > 0
+        previous.is_some() || self.host.read_last_sequence(job.pool_id).is_ok_and(|it| it > 0)
     }
 
     /// On a full disk, it first gives up what costs users the least.

@@ -15,6 +15,7 @@ use crate::{memory::release_free_memory, space::lacks_space};
 
 const SNAPSHOT_IDLE_TIME: Duration = Duration::from_secs(2);
 const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
+const MIN_READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Storage {
     pub fn start_record_log(
@@ -62,6 +63,17 @@ impl Storage {
         }
     }
 
+    /// Gives the state machine the records of the blocks that have become readable.
+    fn read_unread_records(&self, log: &mut RecordLog) {
+        if log.has_unread_records() {
+            let result = log.read_unread_records(|records| self.report_append(records, Ok(())));
+            if report_result("read a kept record log", result) && !log.has_unread_records() {
+                tracing::info!("no block of a record log is unread any more");
+                self.host.send_event(Event::AllRecordsRead);
+            }
+        }
+    }
+
     /// Appends records with one fsync for all that are waiting, and scrubs the log.
     fn run_record_log(
         &self,
@@ -75,17 +87,27 @@ impl Storage {
                 report_result("rewrite the record log", log.rewrite(&self.disk.reserve));
             }
         };
-        if log.is_damaged() {
+        let needs_read_retry =
+            |log: &RecordLog| log.has_unread_records() || log.has_unreadable_record();
+        if log.is_damaged() || needs_read_retry(&log) {
             self.log_damage_count.fetch_add(1, Relaxed);
+        }
+        if log.is_damaged() {
             rewrite_log(&mut log);
         }
         // The replay has left free memory between the indexes.
         release_free_memory();
         let [mut last_scrub, mut last_append, mut snapshot_due_time] = [Instant::now(); 3];
+        let (mut last_read_retry, mut read_retry_interval) =
+            (Instant::now(), MIN_READ_RETRY_INTERVAL);
         while !self.tasks.is_shut_down() {
             let mut timeout = scrub_interval.saturating_sub(last_scrub.elapsed());
             if log.is_snapshot_due() {
                 timeout = timeout.min(SNAPSHOT_IDLE_TIME);
+            }
+            if needs_read_retry(&log) {
+                timeout =
+                    timeout.min(read_retry_interval.saturating_sub(last_read_retry.elapsed()));
             }
             let first_batch = batches.recv_timeout(timeout);
             let records: Vec<_> =
@@ -101,6 +123,19 @@ impl Storage {
                 self.space.request_maintenance();
                 pace_commits(start, record_count);
                 last_append = Instant::now();
+            }
+            if !needs_read_retry(&log) {
+                (last_read_retry, read_retry_interval) = (Instant::now(), MIN_READ_RETRY_INTERVAL);
+            } else if last_read_retry.elapsed() >= read_retry_interval {
+                self.read_unread_records(&mut log);
+                if log.is_damaged() || log.has_failed() {
+                    rewrite_log(&mut log);
+                }
+                // A bad block can take seconds to fail, while appends wait.
+                if self.host.is_caught_up() {
+                    read_retry_interval = scrub_interval.min(read_retry_interval * 5 / 4);
+                }
+                last_read_retry = Instant::now();
             }
             // Appends wait for a snapshot, so it is written in a pause, or after long without one.
             if !log.is_snapshot_due() || !self.host.is_caught_up() {
@@ -118,9 +153,11 @@ impl Storage {
                 && let Some(is_intact) = log.verify_next_part()
             {
                 if !is_intact || log.has_failed() {
-                    tracing::warn!("the record log is damaged; rewriting it");
+                    tracing::warn!("the record log is damaged or unreadable; rewriting it");
                     self.log_damage_count.fetch_add(1, Relaxed);
                     rewrite_log(&mut log);
+                } else if log.has_unread_records() {
+                    self.log_damage_count.fetch_add(1, Relaxed);
                 }
                 last_scrub = Instant::now();
             }

@@ -31,6 +31,8 @@ pub(crate) struct Collector {
     pub(super) config: RetentionConfig,
     /// Blobs that may have no hold, with the time at which to check.
     pub(super) candidates: BTreeMap<PayloadId, Duration>,
+    /// While records are unread: the blobs that the disk held at the start, and that no record needed at the catch-up.
+    pub unexplained_ids: BTreeSet<PayloadId>,
     pub(super) is_caught_up: bool,
     /// Whether `retention` has the blobs that the disk held at the start.
     pub(super) may_evict: bool,
@@ -74,6 +76,7 @@ impl Collector {
         Self {
             config,
             candidates: BTreeMap::new(),
+            unexplained_ids: BTreeSet::new(),
             is_caught_up: false,
             may_evict: false,
             is_review_due: false,
@@ -126,6 +129,8 @@ impl Collector {
         (self.is_caught_up, self.may_evict) = (true, true);
         let mut candidates = std::mem::take(&mut self.candidates);
         candidates.retain(|payload_id, _| !self.update_retention(view, *payload_id));
+        self.unexplained_ids
+            .retain(|payload_id| view.pools.get_blob_use(payload_id) == BlobUse::Unused);
         self.candidates = candidates;
         self.retention.clear_restored_ages();
         self.rebases.schedule_review();

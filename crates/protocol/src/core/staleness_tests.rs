@@ -125,6 +125,30 @@ fn a_refresh_is_conclusive_only_with_enough_distinct_nodes_and_their_records() {
 }
 
 #[test]
+fn a_node_with_unread_records_ends_no_cold_start_until_it_has_read_them() {
+    let restored = RestoredState { has_unread_records: true, ..RestoredState::default() };
+    let mut fixture = Fixture::start_node(restored, &[1, 2]);
+    fixture.run_cold_start(StartReport::default());
+    assert_eq!(fixture.core.check_readiness(), Err(NotReady::UnreadRecords));
+    fixture.core.handle_event(fixture.now, Event::AllRecordsRead);
+    fixture.run_cold_start(StartReport::default());
+    assert!(fixture.core.is_caught_up());
+}
+
+#[test]
+fn a_file_that_no_known_record_names_stays_while_records_are_unread() {
+    let durable_files = vec![create_file(1, 1)];
+    let restored =
+        RestoredState { has_unread_records: true, durable_files, ..RestoredState::default() };
+    let mut fixture = Fixture::new(restored, &[1, 2]);
+    fixture.run_for(Duration::from_secs(200));
+    assert_eq!(fixture.core.count_blobs().0, 1);
+    fixture.core.handle_event(fixture.now, Event::AllRecordsRead);
+    fixture.run_for(Duration::from_secs(100));
+    assert_eq!(fixture.core.count_blobs().0, 0);
+}
+
+#[test]
 fn a_node_that_has_moved_is_not_silent() {
     let create_moved_member = |index: u64| {
         let identity =

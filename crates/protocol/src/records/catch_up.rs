@@ -39,6 +39,8 @@ pub(crate) struct CatchUp {
     /// Until when the last report of a node that has caught up is valid.
     caught_up_report_expiry: Duration,
     cold_start: ColdStart,
+    /// Such a disk is no evidence in a cold start, since its unread blocks may have any retraction.
+    pub has_unread_records: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -64,8 +66,9 @@ impl CatchUp {
 
     /// Keeps only what does not depend on a fleet.
     pub fn restart_for_adopted_fleet(&mut self, peers: &Peers) {
-        let Self { completion_count, is_whole_fleet_start, .. } = *self;
-        *self = Self { completion_count, is_whole_fleet_start, ..Self::new(peers) };
+        let Self { completion_count, is_whole_fleet_start, has_unread_records, .. } = *self;
+        *self =
+            Self { completion_count, is_whole_fleet_start, has_unread_records, ..Self::new(peers) };
     }
 
     pub fn is_complete(&self) -> bool {
@@ -99,6 +102,8 @@ impl CatchUp {
     fn check_majority(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
         if !self.needs_majority(now) {
             return Ok(());
+        } else if self.has_unread_records {
+            return Err(NotReady::UnreadRecords);
         }
         self.cold_start.check_majority(peers.get_membership())
     }

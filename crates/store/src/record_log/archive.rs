@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::frames::{Frame, get_frame_size, read_frame};
+use crate::read_errors::read_with_retries;
 
 /// About ten days of the records of 3,000 daily pushes, in about 20 MiB. A node needs no disk for them,
 /// and writes them again if the log loses them.
@@ -52,14 +53,18 @@ pub(super) struct ArchiveSnapshot {
     total_size: u64,
 }
 
-/// The node has derived its state from a record that it no longer has. A start derives it from the
-/// intact ones, and fetches the others before the node answers.
+/// The node has derived its state from a record that it cannot read. A start derives it from the
+/// readable ones, and fetches the others before the node answers.
 pub(super) fn exit_after_loss(error: &io::Error) -> ! {
     tracing::error!(
         %error,
-        "records.log has lost an old record; the node exits, and its next start fetches that from its peers"
+        "an old record of records.log is lost or unreadable; the node exits, and its next start fetches that from its peers"
     );
     std::process::exit(1)
+}
+
+pub(super) fn describe_damage(index: u32) -> io::Error {
+    io::Error::other(format!("the frame of record {index} is damaged"))
 }
 
 impl LogArchive {
@@ -92,6 +97,10 @@ impl LogArchive {
         self.state.lock().total_size
     }
 
+    pub(super) fn has_unlocated_records(&self) -> bool {
+        !self.state.lock().unlocated_records.is_empty()
+    }
+
     /// Forgets the frames of the last call, since the state machine has had or refused their records.
     pub(super) fn set_pending_frames(&self, frames: &[Frame]) {
         let offsets = frames.iter().map(|(offset, record)| (*record.get_id(), *offset)).collect();
@@ -113,8 +122,9 @@ impl LogArchive {
         (state.locations, state.total_size) = (snapshot.locations, snapshot.total_size);
         let indexes =
             archive.get_count().saturating_sub(archive.recent_count as u32)..archive.get_count();
-        let recent_records =
-            indexes.map(|index| archive.try_read_record(index)).collect::<io::Result<_>>()?;
+        let recent_records = indexes
+            .map(|index| archive.try_read_record(index)?.ok_or_else(|| describe_damage(index)))
+            .collect::<io::Result<_>>()?;
         archive.state.get_mut().recent_records = recent_records;
         Ok(archive)
     }
@@ -127,22 +137,21 @@ impl LogArchive {
         state.pending_offsets.clear();
     }
 
-    pub(super) fn try_read_record(&self, index: u32) -> io::Result<Record> {
+    /// Returns `None` if the frame is damaged, and fails if it is unreadable.
+    pub(super) fn try_read_record(&self, index: u32) -> io::Result<Option<Record>> {
         let state = self.state.lock();
         let recent_index =
             (index as usize + state.recent_records.len()).checked_sub(state.locations.len());
         let recent = recent_index.map(|index| &state.recent_records[index]);
         if let Some(record) = recent.or_else(|| state.unlocated_records.get(&index)) {
-            return Ok(record.clone());
+            return Ok(Some(record.clone()));
         }
         let (file, location) = (state.file.clone(), state.locations[index as usize]);
         drop(state);
         let offset = location >> ID_BIT_COUNT;
         let record = read_frame(&file, offset)?
             .filter(|it| create_location(offset, it.get_id()) == location);
-        let describe_damage =
-            || io::Error::other(format!("the frame at offset {offset} is damaged"));
-        Ok(record.ok_or_else(describe_damage)?.with_index(index))
+        Ok(record.map(|record| record.with_index(index)))
     }
 }
 
@@ -163,7 +172,9 @@ impl RecordArchive for LogArchive {
     }
 
     fn read_record(&self, index: u32) -> Record {
-        self.try_read_record(index).unwrap_or_else(|error| exit_after_loss(&error))
+        read_with_retries(|| self.try_read_record(index))
+            .and_then(|record| record.ok_or_else(|| describe_damage(index)))
+            .unwrap_or_else(|error| exit_after_loss(&error))
     }
 
     fn get_cache_capacity(&self) -> usize {

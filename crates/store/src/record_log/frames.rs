@@ -3,12 +3,12 @@
 //! Each carries its own checksum and starts with a marker, so a flipped bit or a torn write loses only
 //! the frames that it touches.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{collections::BTreeSet, fs::File, io, os::unix::fs::FileExt, time::Duration};
 
 use mergemesh_crdt::{MAX_ATTRIBUTED_RECORD_SIZE, Record};
 use serde::{Deserialize, Serialize};
 
-use crate::read_errors::{BLOCK_SIZE, read_blocks};
+use crate::read_errors::{BLOCK_SIZE, StoredFile, read_blocks, wait_for_retry};
 
 /// Invalid UTF-8, so no text inside a record can imitate a frame.
 const MARKER: [u8; 4] = [0xff, b'R', b'E', b'C'];
@@ -46,8 +46,15 @@ fn decode_frame(bytes: &[u8]) -> Option<Record> {
     (record.get_id().get_prefix() == checksum).then_some(record)
 }
 
-/// Returns `None` if no valid frame starts at `offset`.
+/// Returns `None` if no valid frame starts at `offset`, and fails if that is unknown.
 pub(super) fn read_frame(file: &File, offset: u64) -> io::Result<Option<Record>> {
+    match read_stored_frame(&StoredFile(file), offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        result => result,
+    }
+}
+
+fn read_stored_frame(file: &StoredFile, offset: u64) -> io::Result<Option<Record>> {
     let mut start = [0; USUAL_FRAME_SIZE];
     let start_size = file.read_at(&mut start, offset).unwrap_or(0);
     let size = match decode_header(&start[..start_size]) {
@@ -82,12 +89,16 @@ impl Prefix {
 }
 
 /// The progress of reading a file from its start.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Scan {
     pub offset: u64,
     pub prefix: Prefix,
-    /// Whether a block was unreadable, or nonzero bytes were outside the valid frames.
+    /// Whether nonzero bytes were outside the valid frames. The rest of a frame in an unread block counts.
     pub is_damaged: bool,
+    /// The offsets of the blocks that gave EIO.
+    pub unread_offsets: BTreeSet<u64>,
+    /// How long the scan may still wait for such blocks.
+    pub retry_time: Duration,
 }
 
 impl Scan {
@@ -101,7 +112,14 @@ impl Scan {
         let start = self.offset - self.offset % BLOCK_SIZE as u64;
         let part_end = file_size.min(start + PART_SIZE);
         let mut bytes = vec![0; (file_size.min(part_end + MAX_FRAME_SIZE as u64) - start) as usize];
-        self.is_damaged |= !read_blocks(file, start, &mut bytes)?.is_empty();
+        let unread_indexes = loop {
+            let indexes = read_blocks(&StoredFile(file), start, &mut bytes)?;
+            if indexes.is_empty() || !wait_for_retry(&mut self.retry_time) {
+                break indexes;
+            }
+        };
+        self.unread_offsets
+            .extend(unread_indexes.iter().map(|it| start + (it * BLOCK_SIZE) as u64));
         let mut frames = Vec::new();
         while self.offset < part_end {
             let rest = &bytes[(self.offset - start) as usize..];

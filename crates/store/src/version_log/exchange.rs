@@ -17,7 +17,11 @@ impl VersionLog {
     /// Returns the prefix of each set digest in `segment`, in the order of its entries.
     pub fn list_prefixes(&mut self, segment: u64) -> io::Result<Vec<u64>> {
         if self.segments.get(&segment).is_some_and(Option::is_none) {
-            self.read_segment(segment)?;
+            let frames = self.read_segment(segment)?.0;
+            return Ok(frames
+                .iter()
+                .map(|it| it.entry.publication.set_digest.get_prefix())
+                .collect());
         }
         Ok(self.segments.get(&segment).cloned().flatten().unwrap_or_default())
     }
@@ -25,17 +29,21 @@ impl VersionLog {
     /// Returns when the latest version in `segment` was published.
     pub fn read_latest_time_ms(&mut self, segment: u64) -> io::Result<u64> {
         if self.segments.get(&segment).is_some_and(Option::is_none) {
-            self.read_segment(segment)?;
+            let frames = self.read_segment(segment)?.0;
+            return Ok(frames.iter().map(|it| it.entry.publication.unix_ms).max().unwrap_or(0));
         }
         Ok(self.latest_times_ms.get(&segment).copied().unwrap_or(0))
     }
 
     /// Returns the latest time and the number of the segment whose versions were published first. The
-    /// last segment may still grow, and does not count.
+    /// last segment may still grow, and does not count. One with an unread block comes after the others.
     fn find_oldest_segment(&mut self) -> io::Result<Option<(u64, u64)>> {
         let segments = self.list_segments().into_iter().rev().skip(1);
-        let times = segments.map(|segment| Ok((self.read_latest_time_ms(segment)?, segment)));
-        Ok(times.collect::<io::Result<Vec<_>>>()?.into_iter().min())
+        let keys = segments.map(|segment| {
+            let time_ms = self.read_latest_time_ms(segment)?;
+            Ok((self.segments[&segment].is_none(), (time_ms, segment)))
+        });
+        Ok(keys.collect::<io::Result<Vec<_>>>()?.into_iter().min().map(|(_, key)| key))
     }
 
     /// Returns the earliest publication time that an import accepts. In a full log, an earlier

@@ -237,7 +237,12 @@ impl Filesystem for ModelFilesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        match self.model.lock().get_inode(inode.0) {
+        let mut model = self.model.lock();
+        if model.unreadable_numbers.contains(&inode.0) {
+            model.counters.failed_reads += 1;
+            return reply.error(Errno::EIO);
+        }
+        match model.get_inode(inode.0) {
             Ok(inode) => reply.data(&inode.content.read_bytes(offset, length.into())),
             Err(error) => reply.error(error),
         }

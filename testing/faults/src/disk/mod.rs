@@ -5,7 +5,7 @@ mod filesystem;
 mod model;
 mod xfs;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use fuser::{BackgroundSession, Config};
@@ -56,6 +56,11 @@ impl SimulatedDisk {
 
     pub fn set_sync_error_probability(&self, probability: f64) {
         self.model.lock().sync_error_probability = probability;
+    }
+
+    /// Makes every read of the files with these inode numbers give EIO, unless the kernel has cached it.
+    pub fn set_unreadable_inodes(&self, numbers: HashSet<u64>) {
+        self.model.lock().unreadable_numbers = numbers;
     }
 
     /// Makes the changes of a scenario durable. The node must not be running.

@@ -47,6 +47,7 @@ struct Snapshot {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
     pub failed_syncs: u64,
+    pub failed_reads: u64,
     /// Pages and directory changes that power losses discarded.
     pub dropped_writes: u64,
 }
@@ -54,6 +55,8 @@ pub struct Counters {
 pub struct Model {
     pub capacity: u64,
     pub sync_error_probability: f64,
+    /// The inodes whose reads give EIO.
+    pub unreadable_numbers: HashSet<u64>,
     pub is_powered: bool,
     pub counters: Counters,
     pub rng: Xoshiro256PlusPlus,
@@ -112,6 +115,7 @@ impl Model {
         Self {
             capacity: DEFAULT_CAPACITY,
             sync_error_probability: 0.0,
+            unreadable_numbers: HashSet::new(),
             is_powered: true,
             counters: Counters::default(),
             rng,

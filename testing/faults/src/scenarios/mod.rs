@@ -21,6 +21,7 @@ mod partitions;
 mod pins;
 mod processes;
 mod publishing;
+mod read_errors;
 mod replicas;
 mod retractions;
 mod scrub;
@@ -209,6 +210,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("full-disk-pushes", full_disks::compete_for_space, loads: &[Load::Normal], configure: full_disks::configure_three_nodes),
     define_scenario!("unstored-retraction", full_disks::fail_to_store_retraction, loads: &[Load::Normal], quick_load: NORMAL, configure: full_disks::configure_four_nodes),
     define_scenario!("fsync-errors", disks::fail_syncs, quick_load: HEAVY, configure: Setup::use_three_nodes),
+    define_scenario!("read-errors-at-start", read_errors::fail_reads_at_start, loads: &[Load::Normal], quick_load: NORMAL, configure: Setup::use_three_nodes),
     define_scenario!("fsync-errors-one-node", disks::fail_syncs_on_one_node, configure: Setup::use_simulated_disks),
     define_scenario!("withheld-payload", publishing::withhold_payload, quick_load: NORMAL),
     define_scenario!("steady-writes", publishing::write_steadily),
