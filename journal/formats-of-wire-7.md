@@ -25,4 +25,6 @@ Cells stay separate by wire version, so a half-upgraded cell shares its merges a
 
 In 70% of the simulation's upgrades, a node of the previous release finalizes at 6 first, so that the fleet uses those formats throughout. The others have never been finalized.
 The tests of wire 5 are deleted with its code. The oracle lost two exemptions for it: in the awaited members, and in separate fleets.
+`outdated-node` failed once `3e43869e` was the previous release: its outdated node took over 15 s to stop. That binary waits 26 s for a handover when it is cut off with the only copy of a record, as its manual says,
+and `d9e2014f` had no handover. That one stop now gets the documented 30 s, and the others keep 15 s.
 `format-5.tar.gz` is a directory of `3e43869e` with chained files, annotations and a fold.

@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     convert::Infallible,
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use anyhow::{Context as _, Result, ensure};
@@ -19,6 +20,8 @@ use crate::{
     requests::PROGRESS_TIMEOUT,
 };
 
+/// What the manual allows. A node that every peer refuses waits 26 s for a handover.
+const ISOLATED_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 const READINESS_POLL_SECONDS: f64 = 0.2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,14 +47,14 @@ fn start_node(context: &Context, node: usize, release: Release) -> Result<()> {
     context.get_cluster().start_node_with(node, command)
 }
 
-async fn stop_node(context: &Context, node: usize) -> Result<()> {
-    let status = context.get_cluster().terminate_node(node, SHUTDOWN_TIMEOUT).await?;
+async fn stop_node(context: &Context, node: usize, timeout: Duration) -> Result<()> {
+    let status = context.get_cluster().terminate_node(node, timeout).await?;
     ensure!(status.success(), "SIGTERM ended node {node} with {status}");
     Ok(())
 }
 
 async fn upgrade_node(context: &Context, node: usize) -> Result<()> {
-    stop_node(context, node).await?;
+    stop_node(context, node, SHUTDOWN_TIMEOUT).await?;
     start_node(context, node, Release::Current)?;
     context.wait_for_replies(&[node], "/readyz", Reply::is_success).await.map(drop)
 }
@@ -125,7 +128,7 @@ impl Rollout<'_> {
         let other = others[context.draw_value(0..others.len())];
         let node_id = get_node_id(context, node).await?;
         self.restarting_node.set(Some(node));
-        stop_node(context, node).await?;
+        stop_node(context, node, SHUTDOWN_TIMEOUT).await?;
         context.save_write(&retraction, other).await?;
         start_node(context, node, release)?;
         context.wait_for_replies(&[node], "/readyz", Reply::is_success).await?;
@@ -207,7 +210,7 @@ pub async fn return_outdated_node(context: &Context) -> Result<()> {
     context.wait_for_replies(upgraded, "/v1/fleet", has_alarm).await?;
     let counts = join_all(upgraded.iter().map(|&node| context.get_metric(node, "outdated_peers")));
     ensure!(counts.await.into_iter().sum::<Result<f64>>()? > 0.0, "no node exports the alarm");
-    stop_node(context, outdated).await?;
+    stop_node(context, outdated, ISOLATED_SHUTDOWN_TIMEOUT).await?;
     drop(refusal);
     let full_disk = context.fill_disk(outdated);
     start_node(context, outdated, Release::Current)?;
