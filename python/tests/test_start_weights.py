@@ -9,7 +9,7 @@ import torch
 
 import mergemesh
 import test_training
-from mergemesh import trainer
+from mergemesh import _start_finder
 from mergemesh.trainer import PushCallback
 from product import run_command
 from small_models import perturb_parameters
@@ -135,20 +135,20 @@ def test_confirms_converted_weights_without_a_record(change, client, pool):
         model.bfloat16()
     else:
         model.resize_token_embeddings(72)
-    target = trainer.PushTarget(client, pool, "production")
-    start = trainer.locate_parent(model, target)
+    target = _start_finder.PushTarget(client, pool, "production")
+    start = _start_finder.locate_parent(model, target)
     assert (start.set_digest, start.is_declared) == (digest, False)
-    trainer.confirm_parent(start, model, target)
+    _start_finder.confirm_parent(start, model, target)
 
 
 def test_keeps_the_verified_version_despite_a_concurrent_pull(client, pool, monkeypatch):
-    digest, confirm_parent = push_other_delta(client, pool), trainer.confirm_parent
+    digest, confirm_parent = push_other_delta(client, pool), _start_finder.confirm_parent
 
     def confirm_and_pull(*arguments):
         confirm_parent(*arguments)
         move_parents(client, pool)
 
-    monkeypatch.setattr(trainer, "confirm_parent", confirm_and_pull)
+    monkeypatch.setattr(_start_finder, "confirm_parent", confirm_and_pull)
     assert train_for_parent(client, pool, load_pulled_weights(), parent="start") == digest
 
 

@@ -132,6 +132,16 @@ def test_a_restart_does_not_undo_a_removal(removal, is_confirmed, client, pool):
     assert not {entry.state for entry in client.list_contributions(pool)} & {"live", "pending"}
 
 
+def test_a_restart_does_not_undo_the_rollback_of_a_push_without_its_label(client, pool):
+    client.pin(pool, "empty")
+    fail_last_push(client, pool)
+    client.push(pool, "run/checkpoint-4", checkpoint=True, slot="run", wait="fleet")
+    client.rollback(pool, "empty", wait="fleet")
+    with pytest.raises(mergemesh.ConflictError, match="could undo its removal"):
+        run_epochs(client, pool, checkpoint="run/checkpoint-4")
+    assert not {entry.state for entry in client.list_contributions(pool)} & {"live", "pending"}
+
+
 def test_a_restart_refuses_a_last_checkpoint_that_lacks_trained_tensors(client, pool):
     fail_last_push(client, pool, unfreeze_norms(create_adapter()))
     with pytest.raises(mergemesh.InvalidInputError, match="the resumed checkpoint lacks"):

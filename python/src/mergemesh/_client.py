@@ -281,6 +281,7 @@ class Client:
         replaces: str | None = None,
         stage: bool = False,
         resubmit: bool = False,
+        no_reactivate: bool = False,
         force: bool = False,
         wait: WaitScope | None = None,
         wait_timeout_seconds: float | None = None,
@@ -292,6 +293,7 @@ class Client:
         It returns once the contribution is durable on 3 nodes and, with `wait`, once the node or
         the whole fleet serves it. It becomes the only live contribution of the team's `slot`, or of
         the slot of the contribution id `replaces`. With `stage`, it is inactive until `activate`.
+        With `no_reactivate`, it fails if the pool has that contribution as inactive or replaced.
         `base` is the path of a local copy of the pool's base, which saves downloading it.
         `parent` is the version that the training started from: "base", a set digest, a pin, or
         "PATH@DIGEST" for a pulled copy. A channel or a path alone must be the version in the
@@ -311,6 +313,7 @@ class Client:
                 replaces=replaces,
                 stage=stage,
                 resubmit=resubmit,
+                no_reactivate=no_reactivate,
                 force=force,
                 wait=wait,
                 wait_timeout=_format_seconds(wait_timeout_seconds),

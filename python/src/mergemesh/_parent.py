@@ -44,6 +44,12 @@ def set_version_mark(model: Any, set_digest: str) -> None:
         setattr(model.config, VERSION_KEY, set_digest)
 
 
+def delete_version_mark(model: Any) -> None:
+    for config in _list_marked_configs(model):
+        # Several modules share one config.
+        vars(config).pop(VERSION_KEY, None)
+
+
 def _create_refusal(cause: str, start: StartModel, target: PushTarget) -> InvalidInputError:
     state = "the pool's base" if start.is_base else f"now version {start.set_digest}"
     message = (
@@ -133,9 +139,3 @@ def check_adapter_parent(start: StartModel, target: PushTarget) -> None:
     if not start.is_declared:
         cause = "the adapter is already trained and has tensors besides its LoRA factors"
         raise _create_refusal(cause, start, target)
-
-
-def check_unrecorded_parent(start: StartModel, target: PushTarget) -> None:
-    """Fail unless `start` is spelled out. A restarted job may have created its pin again."""
-    if target.get_parent_name() not in (BASE_NAME, start.set_digest):
-        raise _create_refusal("the resumed checkpoint has no record of its parent", start, target)

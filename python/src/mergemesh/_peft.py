@@ -43,23 +43,31 @@ def is_factor(name: str) -> bool:
     return ".lora_" in name and ".lora_magnitude" not in name
 
 
+def _list_adapter_parameters(model: Any, adapter: str) -> list[tuple[str, Any]]:
+    return [(name, it) for name, it in model.named_parameters() if adapter in name.split(".")]
+
+
+def _has_absolute_values(model: Any, adapter: str) -> bool:
+    names = (name for name, _ in _list_adapter_parameters(model, adapter))
+    has_biases = getattr(model.peft_config[adapter], "bias", "none") != "none"
+    return has_biases or not all(map(is_factor, names))
+
+
+def _is_trained(model: Any, adapter: str) -> bool:
+    """The usual initializations set one factor to zero. Any other counts as a training."""
+    entries = _list_adapter_parameters(model, adapter)
+    factors = (it for name, it in entries if re.search(r"\.lora_(B|embedding_A)\.", name))
+    return any(not it.is_meta and get_local_value(it).any() for it in factors)
+
+
+def has_trained_factors(model: Any) -> bool:
+    return any(_is_trained(model, adapter) for adapter in list_active_adapters(model))
+
+
 def has_trained_absolute_values(model: Any) -> bool:
     """Return whether an earlier training has set adapter tensors besides the LoRA factors."""
-    for adapter in list_active_adapters(model):
-        config = model.peft_config[adapter]
-        entries = [
-            (name, it) for name, it in model.named_parameters() if adapter in name.split(".")
-        ]
-        has_absolute_values = getattr(config, "bias", "none") != "none" or any(
-            not is_factor(name) for name, _ in entries
-        )
-        # The usual initializations set one factor to zero. Any other counts as a training.
-        factors = (it for name, it in entries if re.search(r"\.lora_(B|embedding_A)\.", name))
-        if has_absolute_values and any(
-            not it.is_meta and get_local_value(it).any() for it in factors
-        ):
-            return True
-    return False
+    adapters = list_active_adapters(model)
+    return any(_has_absolute_values(model, it) and _is_trained(model, it) for it in adapters)
 
 
 def is_sharded(value: Any) -> bool:

@@ -31,6 +31,20 @@ class StartModel:
 
 
 @dataclass(frozen=True)
+class PoolBases:
+    """The bases of the pool that a name has resolved to, and of its ancestors."""
+
+    address: str
+    base_hash: str
+    base_digest: str
+    """The digest of the pool's version without contributions."""
+    ancestor_base_hashes: list[str]
+
+    def has_earlier_base(self) -> bool:
+        return any(it != self.base_hash for it in self.ancestor_base_hashes)
+
+
+@dataclass(frozen=True)
 class PushTarget:
     """The arguments of a push, which can provide the model that the training started from."""
 
@@ -60,6 +74,9 @@ class PushTarget:
         parent, base = (None if it is None else os.fspath(it) for it in (version, self.base))
         result = self.client._run_command("fetch-start", self.pool, parent=parent, base=base)
         return StartModel(path=Path(result.pop("path")), **result)
+
+    def fetch_bases(self) -> PoolBases:
+        return PoolBases(**self.client._run_command("fetch-start", self.pool, list_bases=True))
 
     def has_version(self, set_digest: str) -> bool | None:
         """Return whether the pool has had `set_digest`, or `None` if no node answers."""

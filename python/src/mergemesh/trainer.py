@@ -6,32 +6,23 @@ import shutil
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
-from weakref import WeakKeyDictionary
 
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
-from mergemesh._changed_tensors import ChangeDetector, compute_adapter_checksums
+from mergemesh._changed_tensors import ChangeDetector
 from mergemesh._client import Client
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
 from mergemesh._parent import (
     PARENT_FILE_NAME,
-    check_adapter_parent,
-    check_unrecorded_parent,
-    confirm_parent,
-    find_equal_base,
-    locate_parent,
-    locate_recorded_parent,
+    delete_version_mark,
     set_version_mark,
 )
 from mergemesh._peft import (
     check_model_class,
     find_adapted_model,
     get_active_adapter,
-    has_trained_absolute_values,
-    is_factor,
     is_peft_model,
     iterate_base_tensors,
 )
@@ -41,6 +32,12 @@ from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
+from mergemesh._run_start import (
+    START_STATE_KEY,
+    RunStart,
+    list_parent_digests,
+)
+from mergemesh._start_finder import StartFinder, record_verified_adapter
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 from mergemesh._wrapped_model import WrappedVersion, find_loaded_model, find_wrapped_version
 
@@ -50,15 +47,7 @@ _logger = logging.getLogger("mergemesh")
 
 # A waiting checkpoint keeps its disk space, even after `save_total_limit` has deleted it.
 _MAX_WAITING_COUNT = 4
-# The `Trainer` restores this entry of its state, but does not tell from which directory.
-# It has the set digest of the parent by pool name.
-_PARENT_STATE_KEY = "mergemesh_parent"
-# That entry has this value if the run starts from the pool's base.
-_BASE_RECORD = ""
 _TRAINER_STATE_PATTERNS = ("optimizer*", "scheduler*", "scaler*", "rng_state*", "global_step*")
-
-# By adapted model, the adapter's checksums at the end of each `train()` with a verified parent.
-_verified_adapters: WeakKeyDictionary[Any, set[tuple[int, ...]]] = WeakKeyDictionary()
 
 
 def _link_or_copy(source: str, destination: str) -> None:
@@ -159,14 +148,17 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         }
         self._parent = parent
         self._run_directory: RunDirectory | None = None
-        self._parent_digest: str | None = None
-        self._recorded_digests: dict[str, str] = {}
-        """The entry `_PARENT_STATE_KEY`, which all callbacks of a run share."""
+        self._key = f"{pool.partition('@')[0]}/{slot}"
+        self._start = RunStart(slot, None, is_base=False, is_confirmed=False)
+        self._allows_late_push = True
+        self._states: dict[str, Any] = {}
+        """The entries of the `Trainer`'s state, which all callbacks of a run share. The `Trainer`
+        restores them, but does not tell from which directory."""
         self._detector: ChangeDetector | None = None
         self._wrapped_version: WrappedVersion | None = None
         self._has_other_base_version = False
         """Whether a resumed adapter may be on another version than its parent."""
-        self._is_parent_verified = False
+        self._is_start_verified = False
         self._initial_save_times: dict[int, int] = {}
         self._last_step: int | None = None
         self._run_id: RunId | None = None
@@ -185,17 +177,22 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         return self._run_directory
 
     def _push_snapshot(
-        self, step: int, path: Path, is_adapter: bool, run_directory: RunDirectory
+        self, step: int, path: Path, run_directory: RunDirectory, **options: Any
     ) -> None:
         label = f"step {step}" if self._label is None else f"{self._label}, step {step}"
         try:
-            if self._wrapped_version is not None and not is_adapter:
+            if self._wrapped_version is not None and options["checkpoint"]:
                 with convert_save_errors():
                     self._wrapped_version.write_config(path)
+            # Another pool may have taken the name since the last push.
+            bases = self._create_target().fetch_bases()
+            self._start.set_base(bases)
+            self._start.check_pool(bases, self._allows_late_push)
+            options |= self._options
+            if self._start.is_confirmed and self._start.is_base:
+                options["parent"] = self._start.get_digest(bases)
             with run_directory.share_lock():
-                self.results[step] = self._client.push(
-                    self._pool, path, checkpoint=not is_adapter, label=label, **self._options
-                )
+                self.results[step] = self._client.push(bases.address, path, label=label, **options)
         except Exception as error:
             self._report_failure(step, error)
 
@@ -229,7 +226,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             message = (
                 f"{trained_names[0]!r} is trained outside the adapter, so the resumed checkpoint "
                 "has not restored it, and the model may not have been loaded from that "
-                f"checkpoint's parent. Load version {self._parent_digest or BASE_NAME}"
+                f"checkpoint's parent. Load version {self._start.set_digest or BASE_NAME}"
             )
             raise InvalidInputError("invalid_parameter", message)
 
@@ -242,92 +239,59 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             raise InvalidInputError("invalid_payload", message)
         self._check_base_version(names)
 
-    def _find_parent(self, model: Any, is_resumed: bool, record: str | None) -> StartModel | None:
-        """Return the version that the run starts from, or `None` to leave the checks to each push.
-
-        `record` is the parent that the resumed checkpoint has recorded.
-        """
-        loaded_model, target = find_loaded_model(model), self._create_target()
-        if record is not None:
-            return locate_recorded_parent(record or BASE_NAME, loaded_model, target)
-        adapted_model = find_adapted_model(model)
-        has_loaded_adapter = (
-            adapted_model is not None
-            and has_trained_absolute_values(adapted_model)
-            and compute_adapter_checksums(adapted_model)
-            not in _verified_adapters.get(adapted_model, ())
-        )
-        if self._parent is None:
-            # LoRA factors need no parent, and so no download of the base.
-            names = (name for name, it in model.named_parameters() if it.requires_grad)
-            if is_resumed or has_loaded_adapter or all(map(is_factor, names)):
-                return None
-            return find_equal_base(loaded_model, target)
-        start = locate_parent(loaded_model, target)
-        if is_resumed:
-            check_unrecorded_parent(start, target)
-        elif has_loaded_adapter:
-            check_adapter_parent(start, target)
-        else:
-            confirm_parent(start, loaded_model, target)
-            self._is_parent_verified = True
-        return start
-
     def _prepare_run(self, args: TrainingArguments, state: TrainerState, model: Any) -> None:
         """Record what the model has loaded, since a later `pull` may replace those files."""
-        self._options["parent"], self._parent_digest, self._detector = None, None, None
+        self._options["parent"], self._detector = None, None
         self._has_other_base_version, self._wrapped_version = False, None
-        self._is_parent_verified = False
         check_model_class(model)
         if (adapted_model := find_adapted_model(model)) is not None:
             self._detector = self._create_detector(adapted_model)
             self._detector.record_checksums()
-        states: Any = state.stateful_callbacks
-        is_resumed = state.global_step > 0
-        self._recorded_digests = states.setdefault(_PARENT_STATE_KEY, {})
-        pool_name = self._pool.partition("@")[0]
-        record = self._recorded_digests.get(pool_name) if is_resumed else None
-        if (start := self._find_parent(model, is_resumed, record)) is None:
-            if adapted_model is None:
-                self._wrapped_version = find_wrapped_version(model, self._create_target())
-            return
-        self._options["parent"] = self._retain_parent(start, Path(args.output_dir))
-        self._recorded_digests[pool_name] = _BASE_RECORD if start.is_base else start.set_digest
-        self._parent_digest = None if start.is_base else start.set_digest
-        if self._detector is not None and not self._is_parent_verified:
-            loaded_digest = self._detector.find_loaded_digest()
-            # The config of a base has no mark, or that of another pool.
-            has_base = start.is_base and (
-                loaded_digest is None or find_equal_base(adapted_model, self._create_target())
-            )
-            self._has_other_base_version = loaded_digest != start.set_digest and not has_base
+        finder = StartFinder(model, self._create_target(), self._options["slot"], self._detector)
+        if is_resumed := state.global_step > 0:
+            self._start, parent = finder.find_resumed_start(self._states, self._key)
+        else:
+            self._start, parent = finder.find_new_start()
+        self._is_start_verified = finder.is_verified
+        self._allows_late_push = finder.allows_late_push
+        # The state has the live fields, so a later checkpoint gets the base of a later `set_base`.
+        self._states.setdefault(START_STATE_KEY, {})[self._key] = vars(self._start)
+        if parent is not None:
+            self._options["parent"] = self._retain_parent(parent, Path(args.output_dir))
+        if adapted_model is not None and (is_resumed or parent is not None):
+            self._has_other_base_version = finder.has_other_version(self._start)
             # Each save checks the other tensors.
             self._check_base_version(_list_trained_base_names(adapted_model))
-        if not start.is_base:
-            set_version_mark(find_loaded_model(model), start.set_digest)
+        # The `Trainer` does not restore the config, whose mark may be that of a later pull.
+        resumed_digest = self._start.get_digest(finder.bases) if is_resumed else None
+        if mark := self._find_parent_digest() or resumed_digest:
+            set_version_mark(find_loaded_model(model), mark)
+        elif is_resumed:
+            delete_version_mark(find_loaded_model(model))
+        if parent is None and adapted_model is None:
+            self._wrapped_version = find_wrapped_version(model, self._create_target())
 
-    def _record_start_time(self, state: TrainerState) -> None:
-        states: Any = state.stateful_callbacks
-        start_times = states.setdefault(START_TIME_STATE_KEY, {})
-        key = f"{self._pool.partition('@')[0]}/{self._options['slot']}"
+    def _find_parent_digest(self) -> str | None:
+        """Return the version that this callback subtracts, or else another, unless it is a base."""
+        if self._start.is_confirmed and not self._start.is_base:
+            return self._start.set_digest
+        return min(list_parent_digests(self._states), default=None)
+
+    def _record_start_time(self, step: int) -> None:
+        start_times = self._states.setdefault(START_TIME_STATE_KEY, {})
         self._resumed_run = None
-        if state.global_step > 0 and key in start_times:
-            self._resumed_run = RunId(key, start_times[key]), state.global_step
-        self._run_id = RunId(key, time.time_ns() // 1_000_000)
-        start_times[key] = self._run_id.start_time_ms
+        if step > 0 and self._key in start_times:
+            self._resumed_run = RunId(self._key, start_times[self._key]), step
+        self._run_id = RunId(self._key, time.time_ns() // 1_000_000)
+        start_times[self._key] = self._run_id.start_time_ms
 
-    def _check_resumed_push(self, run_id: RunId, step: int, model: Any) -> None:
+    def _check_resumed_push(self, model: Any) -> None:
         adapted_model = find_adapted_model(model)
         if adapted_model is not None and (names := _list_trained_base_names(adapted_model)):
             message = (
                 f"the resumed checkpoint lacks {names[0]!r}, which is trained outside the adapter"
             )
             raise InvalidInputError("invalid_payload", message)
-        if not self._options["stage"]:
-            slot = self._options["slot"]
-            start_time = datetime.fromtimestamp(run_id.start_time_ms // 1000, UTC)
-            entries = self._client.list_contributions(self._pool, slot=slot, since=start_time)
-            run_id.check_removals(entries, slot, step)
 
     def _submit_push(
         self,
@@ -335,7 +299,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         step: int,
         model: Any,
         is_current: bool,
-        resumed_run_id: RunId | None = None,
+        is_resumed: bool = False,
     ) -> None:
         checkpoint, snapshot = Path(args.output_dir, f"checkpoint-{step}"), None
         self._last_step = step
@@ -344,8 +308,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self.failures.pop(step, None)
         try:
             with convert_save_errors():
-                if resumed_run_id is not None:
-                    self._check_resumed_push(resumed_run_id, step, model)
+                if is_resumed:
+                    self._check_resumed_push(model)
                 elif (step, _list_save_times(args).get(step)) in self._initial_save_times.items():
                     message = (
                         f"{checkpoint} is of an earlier run; this one saves to another directory, "
@@ -356,9 +320,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 snapshot = _create_snapshot(checkpoint, run_directory)
                 (snapshot / PARENT_FILE_NAME).unlink(missing_ok=True)
                 (checkpoint / PARENT_FILE_NAME).unlink(missing_ok=True)
-                if digest := self._parent_digest or min(
-                    filter(None, self._recorded_digests.values()), default=None
-                ):
+                if digest := self._find_parent_digest():
                     (checkpoint / PARENT_FILE_NAME).write_text(digest)
                 adapted_model = find_adapted_model(model)
                 path, is_adapter = _select_input(snapshot, adapted_model), adapted_model is not None
@@ -372,7 +334,15 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             return
         # One thread keeps the pushes in order, so the slot ends with the last checkpoint.
         self._executor = self._executor or ThreadPoolExecutor(1, "mergemesh-push")
-        push = self._executor.submit(self._push_snapshot, step, path, is_adapter, run_directory)
+        push = self._executor.submit(
+            self._push_snapshot,
+            step,
+            path,
+            run_directory,
+            checkpoint=not is_adapter,
+            # An earlier push of a resumed checkpoint may have been saved, and removed since.
+            no_reactivate=is_resumed and not self._options["stage"],
+        )
         push.add_done_callback(lambda _: shutil.rmtree(snapshot, ignore_errors=True))
         self._pushes[step] = push
         self._drop_oldest_pushes()
@@ -393,9 +363,11 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._wait_for_pushes()
         delete_unused_directories(Path(args.output_dir))
         self._initial_save_times, self._last_step = _list_save_times(args), None
-        self._record_start_time(state)
+        states: Any = state.stateful_callbacks
+        self._states = states
         with convert_save_errors():
             self._prepare_run(args, state, kwargs["model"])
+        self._record_start_time(state.global_step)
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -419,17 +391,16 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             # This run has saved nothing, so the resumed checkpoint is the last one.
             run_id, step = self._resumed_run
             if run_id.has_unconfirmed_push(Path(args.output_dir, f"checkpoint-{step}")):
-                self._submit_push(args, step, kwargs["model"], False, run_id)
+                self._submit_push(args, step, kwargs["model"], is_current=False, is_resumed=True)
         self._wait_for_pushes()
         if run_id is not None and self._last_step in self.results:
             run_id.record_push(Path(args.output_dir, f"checkpoint-{self._last_step}"))
         # The push process of a killed run may have held its lock at the start of this one.
         delete_unused_directories(Path(args.output_dir))
         self._detector = None
-        adapted_model = find_adapted_model(kwargs["model"]) if self._is_parent_verified else None
+        adapted_model = find_adapted_model(kwargs["model"]) if self._is_start_verified else None
         if adapted_model is not None:
-            checksums = compute_adapter_checksums(adapted_model)
-            _verified_adapters.setdefault(adapted_model, set()).add(checksums)
+            record_verified_adapter(adapted_model, self._start)
         if self._last_step is not None and (error := self.failures.get(self._last_step)):
             if not isinstance(error, MergemeshError):
                 raise ClientError("client_error", f"step {self._last_step}: {error!r}") from error

@@ -42,8 +42,8 @@ pub struct PushArguments {
     /// A local copy of the pool's base, which saves downloading it. Its hash is verified
     #[arg(long, value_name = "PATH")]
     base: Option<PathBuf>,
-    /// The version that the input was trained from, which is subtracted: `base`, a set digest, a pin,
-    /// or PATH@DIGEST for a pulled copy. A channel or a path alone must be the version in the input's config
+    /// The version that the input was trained from, which is subtracted from a checkpoint: `base`, a set digest,
+    /// a pin, or PATH@DIGEST for a pulled copy. A channel or a path alone must be the version in the input's config
     #[arg(long, value_name = "VERSION")]
     parent: Option<String>,
     /// How the upload is compressed. It changes no id and no model
@@ -58,6 +58,9 @@ pub struct PushArguments {
     /// Push retracted bytes again, as a new contribution
     #[arg(long)]
     resubmit: bool,
+    /// Fail if the pool has this contribution as inactive or replaced, as after a rollback
+    #[arg(long, conflicts_with = "resubmit")]
+    no_reactivate: bool,
     /// Replace the live contribution of this slot of your team. Use one slot for each training run
     #[arg(long, value_name = "NAME", conflicts_with = "replaces")]
     slot: Option<String>,
@@ -88,6 +91,7 @@ pub async fn push_delta(
         weight,
         label,
         resubmit,
+        no_reactivate,
         slot,
         replaces,
         stage,
@@ -116,6 +120,7 @@ pub async fn push_delta(
             parent: parent.clone(),
             codec,
             is_resubmission: resubmit,
+            may_reactivate: !no_reactivate,
             team_slot: slot_name.as_deref().map(|slot| (team, slot)),
         };
         Ok((state.address.clone(), push_input(client, state, parameters, input).await?))

@@ -31,6 +31,9 @@ pub struct StartArguments {
     /// Only list the versions that the team has last downloaded from the node
     #[arg(long)]
     list_downloads: bool,
+    /// Only print the pool's address, its base and those of its ancestors
+    #[arg(long)]
+    list_bases: bool,
 }
 
 /// Prints the path of a verified copy of the model that `--parent` names now, or else of the base.
@@ -38,7 +41,15 @@ pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Out
     let summary = client.get_pool(&resolve_pool(client, &arguments.pool).await?).await?;
     let bases = PoolBases::from_summary(&summary)?;
     let (pool, base_digest) = (summary.get_address(), bases.base_digest);
-    if arguments.list_downloads {
+    if arguments.list_bases {
+        let value = json!({
+            "address": pool.to_string(),
+            "base_hash": bases.base_hash,
+            "base_digest": base_digest,
+            "ancestor_base_hashes": Vec::from_iter(summary.ancestors.iter().map(|it| it.base_hash)),
+        });
+        return output.print_result(&value, format_fields!("base" => bases.base_hash));
+    } else if arguments.list_downloads {
         let query = ParentQuery { set_digest: None, tensors: Vec::new() };
         let versions = json!(client.find_parent(&pool, &query).await?.downloaded_versions);
         return output

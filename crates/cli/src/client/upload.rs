@@ -6,15 +6,18 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Result;
-use mergemesh_api::{FileEntry, PoolAddress, PushParameters, PushResponse, Revision};
+use anyhow::{Result, bail};
+use mergemesh_api::{
+    ApiError, ContributionState, ErrorCode, FileEntry, PoolAddress, PushParameters, PushResponse,
+    Revision,
+};
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
 };
 use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
-use mergemesh_types::Norm;
+use mergemesh_types::{Norm, derive_contribution_id};
 
 use super::{
     adapted_model::check_adapted_model,
@@ -70,6 +73,7 @@ pub struct PushInput<'a> {
     pub parent: Option<String>,
     pub codec: Codec,
     pub is_resubmission: bool,
+    pub may_reactivate: bool,
     /// The team and the name of the slot that is written.
     pub team_slot: Option<(&'a str, &'a str)>,
 }
@@ -173,6 +177,19 @@ impl Pusher<'_> {
         Ok(self.client.find_revision_state(self.pool, &payload_hash, 0).await?.is_some())
     }
 
+    async fn check_not_removed(&self, upload: &Upload) -> Result<()> {
+        let payload_hash = upload.compute_hash().await?;
+        let state = self.client.find_revision_state(self.pool, &payload_hash, 0).await?;
+        if matches!(state, Some(ContributionState::Inactive | ContributionState::Replaced)) {
+            let message = format!(
+                "the input is contribution {}, which is inactive or replaced, so a second push could undo its removal; activate it if it must be live",
+                derive_contribution_id(&payload_hash, 0)
+            );
+            bail!(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
+    }
+
     /// An input with two possible deltas keeps the one that the pool knows, so that it neither counts
     /// twice nor escapes its retraction.
     async fn select_upload(
@@ -271,6 +288,11 @@ impl Pusher<'_> {
             // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
             parameters.revision = Some(Revision::Number(revision));
+        }
+        if !self.input.may_reactivate {
+            // With this head, a removal after the check makes the push fail.
+            *parameters = client.guard_push(pool, parameters).await?;
+            self.check_not_removed(&upload).await?;
         }
         if let Some(limit) = self.state.max_norm {
             parameters.norm = compute_suspect_norm(&**upload.get_source(), limit)

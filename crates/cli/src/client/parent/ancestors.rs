@@ -16,7 +16,7 @@ use crate::{client::upload::BASE_DIRECTORY, prepare::create_cache_directory};
 pub struct PoolBases {
     /// The digest of the pool's version without contributions.
     pub base_digest: Hash,
-    base_hash: Hash,
+    pub base_hash: Hash,
     ancestors: Vec<Ancestor>,
 }
 

@@ -1,0 +1,27 @@
+# The start of a resumed run
+
+## Problem
+
+A `Trainer` restores a checkpoint's weights and state, but not its config. A restarted job has pulled again, so its mark, its `parent=` and even its pool's name can belong to the next round.
+The callback recorded the start by pool name, and only for some runs. Three scripts got a wrong model from that, with an acknowledged push.
+
+## Choice
+
+Every run stores its slot, the hash of its pool's base and its set digest in the `Trainer`'s state. The digest says what to subtract. The base hash says where that is right: LoRA factors
+subtract nothing, and a pool that was created from a pulled model has no record of the digest.
+
+| Option | Verdict |
+|---|---|
+| Record only the digest, and let `push` decide | Factors with an unknown parent are accepted, since a version's manifest expires |
+| Accept every pool that descends from the first, as a late push | The usual job was folded, and would train to its end before `train()` raises the conflict. Under a new slot's name, nothing would refuse it |
+| Bind the run to the pool's address | Refuses a fork, or a pool that was created again with the same base, for which the delta is right |
+| **Refuse another base at the start, unless `parent=` repeats the recorded digest in the same slot** | Chosen. A job that passes the digest of each pull never meets that by accident |
+| Declare a recorded mark as the parent | A run whose weights were not confirmed would skip the checks that refused its first part. It gets its mark back instead, and is pushed without a parent again |
+| Let `"base"` replace a missing record | It is a name: a script with `parent="base"` passes it in every round |
+
+## Limits
+
+A record of 3e43869e has no base hash. It can only contradict a declared digest, by its own digest or its pool's name. So such a checkpoint is accepted with a wrong digest
+if the next round has taken the name, and the run had started from the base or had only factors.
+
+A run that starts while no node answers takes the base that its first push finds.

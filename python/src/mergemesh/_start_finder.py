@@ -1,0 +1,152 @@
+"""Decides from which version a new or a resumed `train()` starts, before its first step."""
+
+from contextlib import suppress
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from mergemesh._changed_tensors import ChangeDetector, compute_adapter_checksums
+from mergemesh._errors import MergemeshError
+from mergemesh._parent import (
+    check_adapter_parent,
+    confirm_parent,
+    find_equal_base,
+    get_version_mark,
+    locate_parent,
+    locate_recorded_parent,
+)
+from mergemesh._peft import (
+    find_adapted_model,
+    has_trained_absolute_values,
+    has_trained_factors,
+    is_factor,
+)
+from mergemesh._push_target import BASE_NAME, PoolBases, PushTarget, StartModel
+from mergemesh._run_start import (
+    RunStart,
+    check_declared_start,
+    find_recorded_start,
+    require_declared_start,
+)
+from mergemesh._wrapped_model import find_loaded_model
+
+# By adapted model, the pool's base hash and the adapter's checksums at the end of each `train()`
+# with a verified start.
+_verified_adapters: WeakKeyDictionary[Any, set[tuple[str | None, tuple[int, ...]]]] = (
+    WeakKeyDictionary()
+)
+
+
+def record_verified_adapter(adapted_model: Any, start: RunStart) -> None:
+    if not start.has_loaded_factors:
+        entry = start.base_hash, compute_adapter_checksums(adapted_model)
+        _verified_adapters.setdefault(adapted_model, set()).add(entry)
+
+
+class StartFinder:
+    """Each `find_` method returns the start and its model, or `None` if `push` gets no parent."""
+
+    def __init__(
+        self, model: Any, target: PushTarget, slot: str, detector: ChangeDetector | None
+    ) -> None:
+        self._model, self._loaded_model = model, find_loaded_model(model)
+        self._target, self._slot, self._detector = target, slot, detector
+        self.is_verified = False
+        """Whether the model is known to have no training from another start."""
+        self.allows_late_push = True
+        """Whether the run may push to a later round."""
+        self.bases: PoolBases | None = None
+        # An outage must not stop the training. Each push checks the pool again.
+        with suppress(MergemeshError):
+            self.bases = target.fetch_bases()
+
+    def _has_loaded_adapter(self) -> bool:
+        """Return whether an adapter's earlier training may have started from another model."""
+        if (model := find_adapted_model(self._model)) is None or not has_trained_factors(model):
+            return False
+        base_hash = None if self.bases is None else self.bases.base_hash
+        entry = base_hash, compute_adapter_checksums(model)
+        return entry not in _verified_adapters.get(model, ())
+
+    def _find_new_parent(self, is_loaded: bool) -> StartModel | None:
+        """`is_loaded` is true for a loaded adapter with tensors besides its factors."""
+        model, target = self._loaded_model, self._target
+        if target.parent is not None:
+            parent = locate_parent(model, target)
+            if is_loaded:
+                check_adapter_parent(parent, target)
+            else:
+                confirm_parent(parent, model, target)
+                self.is_verified = True
+            return parent
+        # LoRA factors need no parent, and so no download of the base.
+        names = (name for name, it in self._model.named_parameters() if it.requires_grad)
+        if is_loaded or all(map(is_factor, names)):
+            self.is_verified = not is_loaded
+            return None
+        return find_equal_base(model, target)
+
+    def _create_start(self, parent: StartModel | None, base_hash: str | None = None) -> RunStart:
+        if parent is not None:
+            digest = None if parent.set_digest == BASE_NAME else parent.set_digest
+            is_base = parent.is_base
+        elif self._detector is not None:
+            digest = self._detector.find_loaded_digest()
+            is_base = digest is None and self.is_verified
+        else:
+            digest, is_base = get_version_mark(self._loaded_model), False
+        start = RunStart(self._slot, digest, is_base, parent is not None, base_hash)
+        if self.bases is not None:
+            start.set_base(self.bases)
+        return start
+
+    def find_new_start(self) -> tuple[RunStart, StartModel | None]:
+        is_loaded = self._has_loaded_adapter()
+        parent = self._find_new_parent(
+            is_loaded and has_trained_absolute_values(self._loaded_model)
+        )
+        start = self._create_start(parent)
+        # Factors are the same for any parent, but a later round's base may contain them.
+        start.has_loaded_factors = is_loaded and not (parent is not None and parent.is_declared)
+        if self.bases is not None:
+            start.check_pool(self.bases, self.allows_late_push)
+        return start, parent
+
+    def find_resumed_start(
+        self, states: dict[str, Any], key: str
+    ) -> tuple[RunStart, StartModel | None]:
+        """The mark and the weights that the restarted job has loaded tell nothing."""
+        model, target, bases = self._loaded_model, self._target, self.bases
+        if (record := find_recorded_start(states, key, bases)) is None:
+            require_declared_start(states, key, target, bases)
+            parent = locate_parent(model, target)
+            check_declared_start(states, key, parent)
+            return self._create_start(parent), parent
+        name = target.get_parent_name()
+        is_declared = name is not None and name == record.set_digest
+        self.allows_late_push = is_declared and record.slot == self._slot
+        if bases is not None:
+            record.check_pool(bases, self.allows_late_push)
+        if record.is_confirmed:
+            digest = record.get_digest(bases) or BASE_NAME
+            return record, locate_recorded_parent(digest, model, target)
+        if target.parent is None:
+            return record, None
+        # The first run had no parent. Its record shows that the base is still the same.
+        if name != BASE_NAME:
+            require_declared_start({}, key, target, bases)
+        parent = locate_parent(model, target)
+        return self._create_start(parent, record.base_hash), parent
+
+    def has_other_version(self, start: RunStart) -> bool:
+        """Return whether the model under an adapter may be another version than `start`."""
+        if self._detector is None or self.is_verified:
+            return False
+        loaded_digest = self._detector.find_loaded_digest()
+        if loaded_digest == start.get_digest(self.bases):
+            return False
+        if not start.is_base or (self.bases and self.bases.base_hash != start.base_hash):
+            return True
+        # The config of a base has no mark, or that of another pool.
+        return loaded_digest is not None and not (
+            start.is_confirmed and find_equal_base(self._loaded_model, self._target)
+        )
