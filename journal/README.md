@@ -124,6 +124,8 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [The fleet page](fleet-page.md)
 - [Rolling upgrades](upgrades.md)
 - [Backups](backups.md)
+- [Committing a backup](backup-commits.md)
+- [Backups of a busy fleet](backups-under-load.md)
 
 ## Overload and slow nodes
 

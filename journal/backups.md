@@ -21,4 +21,5 @@ duplicates the node id. A test of it with the fleet's key joins the fleet.
   `Identified` record, so that a backup of the copy cannot put test writes into the original's backup.
 - `object_store` asks the instance metadata service when it has no credentials, so the command requires them in the environment.
 
-**Limits.** Both commands hold all records in memory, and `create` reads all record segments back each time. Nothing excludes two concurrent `create` commands at one location.
+**Limits.** Both commands hold all records in memory, and `create` reads all record segments back each time.
+[Overlapping runs](backup-commits.md) and [busy fleets](backups-under-load.md) have their own files.

@@ -79,7 +79,7 @@ fn main() -> ExitCode {
             run_async(credentials::run_token_command(command, client_options, output))
         }
         Command::Node(arguments) => node::run_node(arguments),
-        Command::Backup(command) => run_async(backup::run_command(command, output)),
+        Command::Backup(command) => backup::run_command(command, output),
         Command::Client(command) => run_async(client::run_command(command, client_options, output)),
         Command::Merge(arguments) => merge::run_merge(arguments, output),
     };

@@ -59,8 +59,8 @@ pub use self::{
     admission::{ForeignFleet, UnionError},
     bindings::{MIN_BOUND_PAYLOAD_SIZE, StoredBinding, is_bindable},
     blobs::{
-        DependencyProblem, DiskUsage, EvictionScope, MAX_HELD_LINK_COUNT, RebaseCause,
-        RetentionAge, RetentionConfig, RollbackGaps,
+        DependencyProblem, DiskUsage, EvictionScope, MAX_HELD_LINK_COUNT, PermanentBlobs,
+        RebaseCause, RetentionAge, RetentionConfig, RollbackGaps,
     },
     config::{Config, RestoredState},
     context::Now,

@@ -4,18 +4,18 @@ use std::{
     fs::{self, File},
     io::{self, BufReader, Read},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
+    time::SystemTime,
 };
 
 use mergemesh_crdt::Record;
-use mergemesh_types::{BlobRef, Hash, StoredBlob};
+use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob};
 
 use crate::{
-    BlobReader, BlobStore, DataDirectory, Reserve,
+    BlobReader, BlobStore, DataDirectory, KeyHistory, Reserve,
+    blob_file::read_trailer,
     blob_store::names::parse_final_name,
-    directory::{
-        RESTORE_MARKER_NAME, key_fingerprints, lock_directory, read_checked_path, sync_directory,
-    },
+    directory::{RESTORE_MARKER_NAME, key_fingerprints, lock_directory, sync_directory},
     pack::decode_slot,
     read_errors::BLOCK_SIZE,
     record_log::{read_live_log, write_log},
@@ -24,24 +24,60 @@ use crate::{
 /// A data directory that a node may be using. It is neither locked nor written.
 pub struct BackupSource(pub PathBuf);
 
+/// A complete blob of a [`BackupSource`].
 pub struct SourceBlob {
     pub blob: StoredBlob,
+    /// Distinguishes the node's files of one blob. It is 0 for a packed blob.
+    pub file_id: u64,
     content: Content,
 }
 
 enum Content {
-    File(PathBuf),
+    /// The path, and the result of [`SourceBlob::keep_open`].
+    File(PathBuf, OnceLock<File>),
     Packed(Vec<u8>),
 }
 
+/// A blob that the node is receiving, verifying or fsyncing.
+pub struct ArrivingBlob {
+    pub payload_hash: Hash,
+    pub modification_time: SystemTime,
+}
+
+#[derive(Default)]
+pub struct SourceListing {
+    pub complete: Vec<SourceBlob>,
+    pub arriving: Vec<ArrivingBlob>,
+}
+
 impl SourceBlob {
-    /// Fails if the node has deleted the file since the listing.
+    /// Keeps the blob readable after the node has deleted its file, whose disk space then stays
+    /// allocated until `self` is dropped.
+    pub fn keep_open(&self) -> io::Result<()> {
+        if let Content::File(path, file) = &self.content
+            && file.get().is_none()
+        {
+            let _ = file.set(File::open(path)?);
+        }
+        Ok(())
+    }
+
+    /// Fails if the node has deleted the file since the listing, unless it was kept open.
     pub fn open_reader(&self) -> io::Result<BlobReader> {
         match &self.content {
-            Content::File(path) => BlobReader::new(File::open(path)?, self.blob),
+            Content::File(path, file) => {
+                let file = file.get().map_or_else(|| File::open(path), File::try_clone)?;
+                BlobReader::new(file, self.blob)
+            }
             Content::Packed(bytes) => Ok(BlobReader::from_verified_bytes(bytes.clone(), self.blob)),
         }
     }
+}
+
+fn read_arriving_blob(path: &Path) -> io::Result<ArrivingBlob> {
+    let file = File::open(path)?;
+    let payload_hash = read_trailer(&file)?.get_payload().hash;
+    Ok(ArrivingBlob { payload_hash, modification_time: file.metadata()?.modified()? })
 }
 
 impl BackupSource {
@@ -49,32 +85,34 @@ impl BackupSource {
         read_live_log(&self.0.join("records.log"))
     }
 
-    /// Returns the fingerprint of every cluster key that the directory has had, in order.
-    pub fn read_key_fingerprints(&self) -> io::Result<Vec<String>> {
-        let bytes = read_checked_path(&self.0.join(key_fingerprints::FILE_NAME))?;
-        Ok(String::from_utf8_lossy(&bytes.unwrap_or_default()).lines().map(Into::into).collect())
+    pub fn read_key_history(&self) -> io::Result<KeyHistory> {
+        KeyHistory::read_directory(&self.0)
     }
 
-    /// Lists the complete blobs.
-    pub fn list_blobs(&self) -> io::Result<Vec<SourceBlob>> {
-        let mut blobs = Vec::new();
+    /// It may omit a file that the node renames meanwhile.
+    pub fn list_blobs(&self) -> io::Result<SourceListing> {
+        let mut listing = SourceListing::default();
         for entry in fs::read_dir(self.0.join("payloads"))? {
             let entry = entry?;
-            if let Some(file) = parse_final_name(&entry.file_name().to_string_lossy()) {
-                blobs.push(SourceBlob { blob: file.blob, content: Content::File(entry.path()) });
-            } else if entry.file_name() == "packed" {
-                let mut pack = BufReader::new(File::open(entry.path())?);
-                let mut slot = Vec::new();
+            let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+            if let Some(BlobFile { blob, file_id }) = parse_final_name(&name) {
+                let content = Content::File(path, OnceLock::new());
+                listing.complete.push(SourceBlob { blob, file_id, content });
+            } else if name.ends_with(".partial") {
+                listing.arriving.extend(read_arriving_blob(&path));
+            } else if name == "packed" {
+                let (mut pack, mut slot) = (BufReader::new(File::open(path)?), Vec::new());
                 while pack.by_ref().take(BLOCK_SIZE as u64).read_to_end(&mut slot)? > 0 {
-                    blobs.extend(decode_slot(&slot).map(|(hash, bytes)| SourceBlob {
+                    listing.complete.extend(decode_slot(&slot).map(|(hash, bytes)| SourceBlob {
                         blob: StoredBlob::for_payload(BlobRef { hash, size: bytes.len() as u64 }),
+                        file_id: 0,
                         content: Content::Packed(bytes.to_vec()),
                     }));
                     slot.clear();
                 }
             }
         }
-        Ok(blobs)
+        Ok(listing)
     }
 }
 
@@ -85,10 +123,11 @@ pub struct RestoreTarget {
 }
 
 /// The entries that a restore creates besides its marker, without their extensions.
-const RESTORED_FILE_STEMS: [&str; 8] = [
+const RESTORED_FILE_STEMS: [&str; 9] = [
     "format",
     "node-id",
     key_fingerprints::FILE_NAME,
+    key_fingerprints::ROTATIONS_FILE_NAME,
     "reserve",
     "records",
     "payloads",
@@ -125,9 +164,8 @@ impl RestoreTarget {
     }
 
     /// Every blob must be durable before this call.
-    pub fn commit_restore(self, records: &[Record], key_fingerprints: &[String]) -> io::Result<()> {
-        let text = key_fingerprints.join("\n");
-        self.directory.write_checked_file(key_fingerprints::FILE_NAME, text.as_bytes())?;
+    pub fn commit_restore(self, records: &[Record], key_history: &KeyHistory) -> io::Result<()> {
+        key_history.write_directory(&self.directory)?;
         write_log(&self.directory.get_path("records.log"), records)?;
         fs::remove_file(self.directory.get_path(RESTORE_MARKER_NAME))?;
         sync_directory(&self.directory.get_path(""))

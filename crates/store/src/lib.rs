@@ -14,11 +14,14 @@ mod record_log;
 mod reserve;
 mod version_log;
 
-pub use backup::{BackupSource, RestoreTarget, SourceBlob};
+pub use backup::{ArrivingBlob, BackupSource, RestoreTarget, SourceBlob, SourceListing};
 pub use blob_file::{BlobReader, BlobWriter, TemporaryPath, get_file_size, verify_chunk};
 pub use blob_store::{BlobStore, PrefaultedPages, StoredFiles, Upload};
 pub use direct::evict_stale_pages;
-pub use directory::{DataDirectory, FORMAT_VERSION};
+pub use directory::{
+    DataDirectory, FORMAT_VERSION,
+    key_fingerprints::{KeyConflict, KeyHistory},
+};
 pub use pack::MAX_PACKED_SIZE;
 pub use record_log::RecordLog;
 pub use reserve::{Purpose, Reserve, get_free_size, is_disk_full};

@@ -1,56 +1,82 @@
 //! The deleted and purged pools whose files a backup keeps, and their restore.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use mergemesh_api::get_unix_time_ms;
-use mergemesh_crdt::{Operation, Pool, PoolDefinition, Pools, Record, Status};
+use mergemesh_crdt::{Operation, Pools, Record, Status};
 use mergemesh_types::{Hash, StoredBlob};
 
+use super::{
+    chains::{Forms, Selection},
+    manifest::Manifest,
+};
 use crate::output::print_warning;
 
-fn collect_payload_hashes(blobs: &[StoredBlob]) -> HashSet<Hash> {
-    blobs.iter().map(|blob| blob.get_payload().hash).collect()
+/// Iterates over the id and the revision of each purged pool.
+pub fn list_purged_pools(pools: &Pools) -> impl Iterator<Item = (Hash, u32)> {
+    let purged = pools.iter_all().filter(|(_, pool)| pool.lifecycle.is_purged());
+    purged.map(|(pool_id, pool)| (*pool_id, pool.lifecycle.get_revision()))
 }
 
-/// Lists the payloads of `blobs` that a restored pool would use. It omits those that any pool has
-/// retracted, since a purged fork takes no retraction of its own.
-pub fn list_restorable_payloads(pools: &Pools, blobs: &[StoredBlob]) -> Vec<Hash> {
-    let (stored_hashes, mut hashes) = (collect_payload_hashes(blobs), Vec::new());
-    for (.., pool) in iter_deleted_pools(pools, &stored_hashes) {
-        let required_hashes: HashSet<_> = pool.iter_blobs().map(|blob| blob.hash).collect();
-        hashes.extend(stored_hashes.iter().filter(|hash| {
-            let status = pool.contributions.get_payload_status(hash);
-            required_hashes.contains(hash) || matches!(status, Some(Status::Replaced { .. }))
+/// Adds to `selection` those of the `previous` blobs that a restored pool would use, unless it is one of
+/// `pruned_pools`. A retraction in another pool does not concern it. Returns the warnings.
+pub fn keep_deleted_pools(
+    pools: &Pools,
+    pruned_pools: &BTreeSet<(Hash, u32)>,
+    previous: impl Iterator<Item = StoredBlob>,
+    selection: &mut Selection,
+) -> Vec<String> {
+    let sum_sizes = |selection: &Selection| selection.values().map(|blob| blob.size).sum::<u64>();
+    let (forms, initial_size) = (Forms::from_iter(previous), sum_sizes(selection));
+    let mut hashes = BTreeSet::from_iter(forms.iter_payload_hashes());
+    hashes.retain(|hash| !selection.contains_key(hash));
+    let mut kept_hashes = BTreeSet::new();
+    for (pool_id, _, pool) in pools.iter_created().filter(|(.., pool)| pool.is_deleted()) {
+        if pool.lifecycle.is_purged()
+            && pruned_pools.contains(&(*pool_id, pool.lifecycle.get_revision()))
+        {
+            continue;
+        }
+        let (set, required) =
+            (&pool.contributions, HashSet::<_>::from_iter(pool.iter_blobs().map(|it| it.hash)));
+        kept_hashes.extend(hashes.iter().filter(|hash| {
+            required.contains(hash)
+                || set.has_spared_push(hash)
+                || matches!(set.get_payload_status(hash), Some(Status::Replaced { .. }))
         }));
     }
-    hashes.retain(|hash| {
+    // A lost base or link may return, as when another pool is created on that base.
+    kept_hashes.iter().for_each(|hash| forms.select_partial_chain(*hash, selection));
+    kept_hashes.retain(|hash| {
         let mut statuses =
             pools.iter_all().map(|(_, it)| it.contributions.get_payload_status(hash));
-        !statuses.any(|status| status == Some(Status::Retracted))
+        statuses.any(|status| status == Some(Status::Retracted))
     });
-    hashes
-}
-
-/// Iterates over the deleted and purged pools whose base is in `stored_hashes`.
-fn iter_deleted_pools<'a>(
-    pools: &'a Pools,
-    stored_hashes: &HashSet<Hash>,
-) -> impl Iterator<Item = (&'a Hash, &'a PoolDefinition, &'a Pool)> {
-    pools.iter_created().filter(|(_, definition, pool)| {
-        pool.is_deleted() && stored_hashes.contains(&definition.base.hash)
-    })
+    let kept_size = sum_sizes(selection) - initial_size;
+    let size_warning = (kept_size > 0).then(|| {
+        format!(
+            "the backup keeps {kept_size} bytes of deleted or purged pools that the node no longer \
+             has; `backup restore --restore-pool` recovers such a pool, and `backup create \
+             --prune-deleted-pools` deletes those files"
+        )
+    });
+    let retraction_warnings = kept_hashes.iter().map(|hash| {
+        format!(
+            "a deleted or purged pool keeps the payload {hash}, which another pool has retracted"
+        )
+    });
+    size_warning.into_iter().chain(retraction_warnings).collect()
 }
 
 /// Returns the record that restores the deleted pool whose name or id is `selector`. It prevails over
 /// a purge in the running fleet, as a restore on the other side of a partition does.
-pub fn create_restore_record(
-    pools: &Pools,
-    blobs: &[StoredBlob],
-    selector: &str,
-) -> Result<Record> {
-    let stored_hashes = collect_payload_hashes(blobs);
-    let mut matches = Vec::from_iter(iter_deleted_pools(pools, &stored_hashes));
+pub fn create_restore_record(pools: &Pools, manifest: &Manifest, selector: &str) -> Result<Record> {
+    let stored_hashes =
+        HashSet::<_>::from_iter(manifest.iter_blobs().map(|it| it.get_payload().hash));
+    let mut matches = Vec::from_iter(pools.iter_created().filter(|(_, definition, pool)| {
+        pool.is_deleted() && stored_hashes.contains(&definition.base.hash)
+    }));
     matches.retain(|(id, definition, _)| definition.name == selector || id.to_string() == selector);
     let (&pool_id, definition, pool) = match matches[..] {
         [only_match] => only_match,

@@ -1,19 +1,23 @@
 //! `mergemesh backup`. `docs/reference/backups.md` describes the format.
 
+mod chains;
+mod copier;
 mod create;
 mod deleted_pools;
+mod lease;
+mod manifest;
+mod needs;
+mod node_files;
+mod records;
 mod repository;
 mod restore;
-
-use std::collections::BTreeSet;
+mod s3;
 
 use anyhow::Result;
 use clap::Subcommand;
-use mergemesh_crdt::{FleetFact, Operation, Record};
-use mergemesh_types::Hash;
 use serde_json::json;
 
-use self::repository::Manifest;
+use self::manifest::Manifest;
 use crate::output::{Output, format_fields, print_warning};
 
 #[derive(Subcommand)]
@@ -24,34 +28,27 @@ pub enum BackupCommand {
     Restore(restore::RestoreArguments),
 }
 
-pub async fn run_command(command: BackupCommand, output: Output) -> Result<()> {
-    let (Manifest { created_at, record_count, blobs, .. }, copied_size) = match command {
-        BackupCommand::Create(arguments) => create::create_backup(arguments).await?,
-        BackupCommand::Restore(arguments) => restore::restore_backup(arguments).await?,
+pub fn run_command(command: BackupCommand, output: Output) -> Result<()> {
+    // The command blocks this thread, so another one renews its lease.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (Manifest { created_at, record_count, objects, .. }, copied_size) = match command {
+        BackupCommand::Create(arguments) => runtime.block_on(create::create_backup(arguments))?,
+        BackupCommand::Restore(arguments) => {
+            runtime.block_on(restore::restore_backup(arguments))?
+        }
     };
     print_warning(&format!(
         "the backup has the node's records of {created_at}; later retractions may be missing, and \
          a restored fleet serves those contributions until they are retracted again"
     ));
     let result = json!({
-        "created_at": created_at, "record_count": record_count, "file_count": blobs.len(),
+        "created_at": created_at, "record_count": record_count, "file_count": objects.len(),
         "copied_bytes": copied_size,
     });
     let rows = format_fields!(
-        "created at" => created_at, "records" => record_count, "files" => blobs.len(),
+        "created at" => created_at, "records" => record_count, "files" => objects.len(),
         "copied bytes" => copied_size,
     );
     output.print_result(&result, rows)
-}
-
-fn decode_fleet_id(record: &Record) -> Option<Hash> {
-    match record.decode_operation()? {
-        Operation::Fleet { fact: FleetFact::Identified { fleet_id }, .. } => Some(fleet_id),
-        _ => None,
-    }
-}
-
-/// Only a finalized fleet has an id, and a united one has several.
-fn list_fleet_ids(records: &[Record]) -> BTreeSet<Hash> {
-    records.iter().filter_map(decode_fleet_id).collect()
 }

@@ -81,6 +81,7 @@ impl Node {
             merger::delete_incomplete_snapshots(&directory)?;
             let (disk, record_log, records, mut restored) = open_disk(directory)?;
             disk.directory.bind_cluster_key(
+                &disk.reserve,
                 &config.keyring.cluster_fingerprints,
                 config.previous_key_fingerprint.as_deref(),
                 records.get_records().get_count() > 0 || !restored.members.is_empty(),

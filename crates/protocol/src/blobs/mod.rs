@@ -15,6 +15,7 @@ mod eviction;
 mod headroom;
 mod hold;
 mod link_space;
+mod permanent;
 mod pins;
 mod prefetch;
 mod rebases;
@@ -33,6 +34,7 @@ use std::{
 
 use mergemesh_types::{BlobFile, PayloadId};
 
+pub use self::permanent::PermanentBlobs;
 pub(crate) use self::{
     collector::Collector,
     dependencies::{DependencyIndex, collect_reachable_ids},

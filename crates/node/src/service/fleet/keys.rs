@@ -32,8 +32,13 @@ impl Node {
                  key before it on every node, and remove it only after that"
             )));
         }
-        let directory = &self.0.components.disk.directory;
-        directory.bind_cluster_key(&keyring.cluster_fingerprints, None, true)?;
+        let disk = &self.0.components.disk;
+        disk.directory.bind_cluster_key(
+            &disk.reserve,
+            &keyring.cluster_fingerprints,
+            None,
+            true,
+        )?;
         keys.keyring.send_replace(Arc::new(keyring));
         Ok(())
     }

@@ -1,5 +1,11 @@
 //! `backup create` and `backup restore`.
 
+mod busy_node;
+mod damage;
+mod formats;
+mod keys;
+mod overlap;
+
 use std::{
     fs,
     net::{TcpListener, TcpStream},
@@ -7,6 +13,8 @@ use std::{
     process::{Command, Stdio},
 };
 
+use mergemesh_store::{BackupSource, SourceBlob};
+use mergemesh_types::Hash;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -31,12 +39,40 @@ impl Backup {
         command
     }
 
-    fn run_json(&self, directory: &Path, arguments: &str) -> Value {
+    /// Returns the result and the warnings of a command that must succeed.
+    #[track_caller]
+    fn run_with_warnings(&self, directory: &Path, arguments: &str) -> (Value, String) {
         let output = self.build_command(directory, arguments).output().unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success(), "{stderr}");
         assert!(stderr.contains("later retractions may be missing"), "{stderr}");
-        serde_json::from_slice(&output.stdout).unwrap()
+        (serde_json::from_slice(&output.stdout).unwrap(), stderr.into_owned())
+    }
+
+    #[track_caller]
+    fn run_json(&self, directory: &Path, arguments: &str) -> Value {
+        self.run_with_warnings(directory, arguments).0
+    }
+
+    fn spawn_command(&self, directory: &Path, arguments: &str) -> Process {
+        Process(self.build_command(directory, arguments).stdout(Stdio::null()).spawn().unwrap())
+    }
+
+    /// Restores into a temporary directory without a loss, and returns the payloads and the record count.
+    #[track_caller]
+    fn restore_payloads(&self) -> (Vec<Hash>, Value) {
+        let directory = tempfile::tempdir().unwrap();
+        let (result, warnings) =
+            self.run_with_warnings(directory.path(), "restore --data-dir node");
+        assert!(!warnings.contains("missing or corrupt"), "{warnings}");
+        (list_payloads(&directory.path().join("node")), result["record_count"].clone())
+    }
+
+    fn find_object(&self, stored_hash: &Hash) -> PathBuf {
+        let has_hash = |path: &PathBuf| {
+            path.file_stem().unwrap().to_string_lossy().starts_with(&stored_hash.to_string())
+        };
+        self.list_objects().into_iter().find(has_hash).unwrap()
     }
 
     fn create_from(&self, cluster: &TestCluster) -> Value {
@@ -47,6 +83,62 @@ impl Backup {
         let entries = fs::read_dir(Path::new(&self.location).join("objects")).unwrap();
         entries.map(|entry| entry.unwrap().path()).collect()
     }
+}
+
+const CREATE: &str = "create --data-dir data/node-0";
+
+fn list_blobs(data_directory: &Path) -> Vec<SourceBlob> {
+    BackupSource(data_directory.into()).list_blobs().unwrap().complete
+}
+
+fn list_payloads(data_directory: &Path) -> Vec<Hash> {
+    let hashes = list_blobs(data_directory).into_iter().map(|file| file.blob.get_payload().hash);
+    Vec::from_iter(std::collections::BTreeSet::from_iter(hashes))
+}
+
+/// A payload's file at a node.
+struct PayloadFile {
+    blob: mergemesh_types::StoredBlob,
+    path: PathBuf,
+}
+
+impl PayloadFile {
+    /// Waits until the node has the final file.
+    fn find_file(cluster: &TestCluster, node_index: usize, payload_hash: &Hash) -> Self {
+        let directory = cluster.get_path(&format!("data/node-{node_index}"));
+        wait_until_equal(|| list_payloads(&directory).contains(payload_hash), true);
+        let mut blobs = list_blobs(&directory).into_iter().map(|file| file.blob);
+        let blob = blobs.find(|blob| blob.get_payload().hash == *payload_hash).unwrap();
+        let mut entries = fs::read_dir(directory.join("payloads")).unwrap().map(Result::unwrap);
+        let entry =
+            entries.find(|it| it.file_name().to_string_lossy().starts_with(&blob.hash.to_string()));
+        Self { blob, path: entry.unwrap().path() }
+    }
+
+    fn hide_file(&self) {
+        fs::rename(&self.path, self.path.with_file_name(self.blob.hash.to_string())).unwrap();
+    }
+
+    fn reveal_file(&self) {
+        fs::rename(self.path.with_file_name(self.blob.hash.to_string()), &self.path).unwrap();
+    }
+}
+
+/// Pushes random values, which are too large to be packed, and returns the file at node 0.
+fn push_random_delta(cluster: &TestCluster, pool: &str, flags: &str) -> PayloadFile {
+    let values = Vec::from_iter((0..WEIGHT_SHAPE.iter().product()).map(|_| rand::random::<f32>()));
+    let delta = serialize_tensors(&[("weight", &WEIGHT_SHAPE, &values)]);
+    fs::write(cluster.get_path("delta.safetensors"), delta).unwrap();
+    let result =
+        cluster.run_json(&format!("push {pool} delta.safetensors --force --wait fleet {flags}"));
+    PayloadFile::find_file(cluster, 0, &get_text(&result["payload_hash"]).parse().unwrap())
+}
+
+fn flip_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let index = bytes.len() / 2;
+    bytes[index] ^= 1;
+    fs::write(path, bytes).unwrap();
 }
 
 /// Stops the cluster, deletes its files, and returns a new directory that has only its key.
@@ -64,7 +156,7 @@ fn read_fleet_state(cluster: &TestCluster) -> Value {
             if version == "latest" { String::new() } else { format!("--version {version}") };
         let result = cluster.run_json(&format!("pull chat {flags} --output {version}.safetensors"));
         let bytes = fs::read(cluster.get_path(&format!("{version}.safetensors"))).unwrap();
-        json!([get_text(&result["set_digest"]), mergemesh_types::Hash::hash_bytes(&bytes)])
+        json!([get_text(&result["set_digest"]), Hash::hash_bytes(&bytes)])
     };
     json!({
         "fleet_id": get_text(&cluster.run_json("status")["fleet_id"]),
@@ -124,7 +216,7 @@ fn a_destroyed_fleet_is_restored_from_a_directory() {
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` in PATH; scripts/test runs it"]
-fn a_destroyed_fleet_is_restored_from_s3() {
+fn a_destroyed_fleet_is_restored_from_s3_and_overlapping_runs_are_safe() {
     let directory = tempfile::tempdir().unwrap();
     let identity = json!({
         "name": "test", "actions": ["Admin", "Read", "List", "Write"],
@@ -156,7 +248,16 @@ fn a_destroyed_fleet_is_restored_from_s3() {
         ("AWS_ACCESS_KEY_ID", "test-id".to_owned()),
         ("AWS_SECRET_ACCESS_KEY", "test-secret".to_owned()),
     ];
-    check_recovery(&Backup { location: "s3://backups/fleet".to_owned(), variables });
+    let open_backup = |prefix| Backup {
+        location: format!("s3://backups/{prefix}"),
+        variables: variables.clone(),
+    };
+    let has_object = |key: &str| {
+        create_http_client().get(format!("{bucket_url}{key}")).send().unwrap().status().is_success()
+    };
+    check_recovery(&open_backup("fleet~é"));
+    assert!(has_object("fleet~é/manifest"));
+    overlap::check_overlapping_runs(&open_backup("overlap"), || has_object("overlap/create.lease"));
     server.stop(Signal::KILL);
 }
 
@@ -223,11 +324,12 @@ fn a_backup_deletes_retracted_payloads_detects_corruption_and_survives_a_failed_
     fs::write(base_path, bytes).unwrap();
     assert_command_fails(
         &mut backup.build_command(root, "restore --data-dir corrupt"),
-        "is corrupt",
+        "of pool chat",
     );
-    assert!(!root.join("corrupt/records.log").exists());
+    assert_eq!(list_payloads(&root.join("corrupt")), []);
+    let base_size = base_path.metadata().unwrap().len();
     let repaired = backup.run_json(root, "create --data-dir data/node-0 --verify-all");
-    assert_eq!(repaired["copied_bytes"], base_path.metadata().unwrap().len());
+    assert_eq!(repaired["copied_bytes"], base_size);
 
     cluster.push_as_team("speech", 3.0, "");
     cluster.process.stop(Signal::TERM);
@@ -250,9 +352,12 @@ fn a_node_refuses_the_directory_of_a_failed_restore_until_the_restore_is_repeate
     let (root, arguments) = (directory.path(), "restore --data-dir solo");
     let node_arguments =
         format!("{} --cluster-key-file data/cluster.key", crate::node::NODE_COMMAND);
+    fs::remove_dir_all(Path::new(&backup.location).join("record-copies")).unwrap();
     for object_path in backup.list_objects() {
+        // A loop of symbolic links gives a read error, which is no evidence of a loss.
         fs::rename(&object_path, root.join("object")).unwrap();
-        assert_command_fails(&mut backup.build_command(root, arguments), "not found");
+        std::os::unix::fs::symlink(&object_path, &object_path).unwrap();
+        assert_command_fails(&mut backup.build_command(root, arguments), "symbolic links");
         assert_command_fails(&mut build_command(root, &node_arguments), "`backup restore` into it");
         fs::rename(root.join("object"), &object_path).unwrap();
     }
@@ -282,7 +387,10 @@ fn a_purged_pool_stays_in_the_backup_until_it_is_pruned_and_returns_to_its_fleet
     let expected_state = read_fleet_state(&cluster);
     cluster.run_json("pool delete chat --purge");
     for _ in 0..2 {
-        assert_eq!(backup.create_from(&cluster)["file_count"], file_count - 1);
+        // The retracted payload is live in the purged fork.
+        let (result, warnings) = backup.run_with_warnings(root, CREATE);
+        assert_eq!(result["file_count"], file_count);
+        assert!(warnings.contains("which another pool has retracted"), "{warnings}");
     }
     let output = backup.build_command(root, "create --data-dir data/node-0").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("of deleted or purged pools"));
@@ -299,4 +407,19 @@ fn a_purged_pool_stays_in_the_backup_until_it_is_pruned_and_returns_to_its_fleet
     let cluster = TestCluster::start_nodes(cluster.directory, 4, &[]);
     cluster.wait_for_contribution_count(2);
     assert_eq!(read_fleet_state(&cluster), expected_state);
+}
+
+#[test]
+fn a_retraction_deletes_a_payload_unless_a_purged_pool_that_is_not_pruned_had_it_live() {
+    let cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    let [first_id, second_id] = [2.0, 3.0].map(|value| cluster.push_as_team("vision", value, ""));
+    cluster.run_json("pool fork chat copy --wait");
+    cluster.run_json(&format!("retract chat {first_id} --wait fleet"));
+    assert_eq!(backup.create_from(&cluster)["file_count"], 3);
+    cluster.run_json("pool delete copy --purge");
+    assert_eq!(backup.create_from(&cluster)["file_count"], 3);
+    assert_eq!(backup.run_json(root, &format!("{CREATE} --prune-deleted-pools"))["file_count"], 2);
+    cluster.run_json(&format!("retract chat {second_id} --wait fleet"));
+    assert_eq!(backup.create_from(&cluster)["file_count"], 1);
 }
