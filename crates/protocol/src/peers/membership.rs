@@ -252,7 +252,7 @@ impl Membership {
 
     pub(super) fn handle_tick(&mut self, context: &mut Context, links: &Links) {
         let now = context.now;
-        self.check_own_address(context.get_time());
+        self.check_own_address(links, context.get_time());
         for (key, _) in Vec::from_iter(self.suspects.extract_if(.., |_, end| *end <= now)) {
             if let Some(entry) = self.directory.get_entry(key) {
                 self.store_member(entry.member.clone(), false);

@@ -178,6 +178,8 @@ impl Peers {
             if *address != peer.address {
                 // Another node answers at this address now, so a member listed under it is gone.
                 self.handle_dial_failed(context, address);
+            } else if *address != self.get_identity().address {
+                self.membership.mark_displaced_members_down(&peer, context.get_time());
             }
             self.overlay.handle_dial_succeeded(address, &peer.address);
         }

@@ -1,6 +1,6 @@
 //! Plans the facts that finalize a fleet.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{fmt, sync::Arc};
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
 use serde::{Deserialize, Serialize};
@@ -106,19 +106,15 @@ pub(crate) fn plan_finalization(
     let node_id_prefixes = Some(removed_prefixes.to_vec());
     let selection = MemberSelection { node_id_prefixes, ..MemberSelection::default() };
     let removed = membership.select_removable_members(&selection, &answered, 0)?;
-    let removed_ids = BTreeSet::from_iter(removed.iter().map(|member| member.identity.node_id));
-    let answered_ids = BTreeSet::from_iter(reports.iter().map(|report| report.identity.node_id));
-    let mut blocking = BlockingMembers::default();
-    for member in membership.iter_entries() {
-        let (node_id, is_up) = (member.identity.node_id, member.down_at_ms.is_none());
-        let has_moved = !is_up && answered_ids.contains(&node_id);
-        let has_answered = answered.contains(&member.identity);
-        if is_up && member.wire_version < PROTOCOL_VERSION && !has_answered {
-            blocking.outdated.push(member.identity.clone());
-        } else if !has_answered && !has_moved && !removed_ids.contains(&node_id) {
-            blocking.silent.push(member.identity.clone());
-        }
-    }
+    let outdated_entries =
+        membership.iter_entries().filter(|it| it.is_up() && it.wire_version < PROTOCOL_VERSION);
+    let outdated_entries = Vec::from_iter(outdated_entries.map(|member| &member.identity));
+    // These are the members that a wait awaits, and the stopped ones, which may start with any release.
+    let unanswered = membership.list_silent_members(answered.iter()).into_iter();
+    let (outdated, silent) = (unanswered.map(|member| member.identity))
+        .filter(|identity| removed.iter().all(|member| member.identity != *identity))
+        .partition(|identity| outdated_entries.contains(&identity));
+    let mut blocking = BlockingMembers { outdated, silent };
     let outdated = reports.iter().filter(|it| it.release.wire_version < PROTOCOL_VERSION);
     blocking.outdated.extend(outdated.map(|report| report.identity.clone()));
     let is_finalized = records.get_fleet_facts().is_finalized(PROTOCOL_VERSION);

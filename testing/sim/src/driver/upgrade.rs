@@ -150,7 +150,12 @@ impl World {
         };
         let members = core.list_silent_members([].into_iter());
         let member_ids = BTreeSet::from_iter(members.iter().map(|it| it.identity.node_id));
-        let removed_ids = member_ids.iter().filter(|node_id| count_disks(**node_id) == 0);
+        // A removal covers every silent copy of a directory, so it needs an answer from each remaining one.
+        let count_answers =
+            |node_id| reports.iter().filter(|it| it.identity.node_id == node_id).count();
+        let silent = core.list_silent_members(reports.iter().map(|report| &report.identity));
+        let silent_ids = BTreeSet::from_iter(silent.iter().map(|it| it.identity.node_id));
+        let removed_ids = silent_ids.iter().filter(|id| count_disks(**id) == count_answers(**id));
         let removed_ids = Vec::from_iter(removed_ids.map(ToString::to_string));
         let facts = match core.plan_finalization(&reports, &removed_ids) {
             Ok(facts) => facts,
@@ -161,10 +166,13 @@ impl World {
         if is_previous {
             return self.send_previous_finalization(node, facts);
         }
-        // A clone that does not answer looks like an earlier address of the one that does.
+        // A clone that has started behind a partition may be unknown.
         let blocking_node = self.iter_previous_nodes().find(|peer| {
             let node_id = self.hosts[*peer].disk.node_id;
+            let is_listed =
+                members.iter().any(|it| it.identity == self.hosts[*peer].get_identity());
             member_ids.contains(&node_id) && count_disks(node_id) == 1
+                || is_listed && !self.are_in_separate_fleets(node, *peer)
         });
         if let Some(peer) = blocking_node {
             let message = format!("node{node} would finalize while node{peer} is not upgraded");
@@ -185,7 +193,7 @@ impl World {
     }
 
     /// Returns whether the separate fleets have left the fleet of `node` enough disks for a write.
-    fn has_fleet_quorum(&self, node: usize) -> bool {
+    pub fn has_fleet_quorum(&self, node: usize) -> bool {
         let peers = self.list_nodes().filter(|peer| {
             !self.hosts[*peer].is_destroyed && !self.are_in_separate_fleets(node, *peer)
         });

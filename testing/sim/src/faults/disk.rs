@@ -38,7 +38,10 @@ impl World {
             }
             Fault::ClonedDirectory => {
                 let source = self.draw_node();
-                if !self.hosts[source].is_destroyed
+                let host = &self.hosts[source];
+                // A real directory gets its node id at its first start.
+                if !host.is_destroyed
+                    && host.started_ids.contains(&host.disk.node_id)
                     && self.is_ephemeral(source) == self.is_ephemeral(node)
                 {
                     let copy = self.copy_disk(source);

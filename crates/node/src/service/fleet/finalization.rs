@@ -11,7 +11,11 @@ use mergemesh_protocol::{
     FinalizationError, PROTOCOL_VERSION, QueryScope, Release, ReleaseReport, WriteRequest,
 };
 
-use super::{Question, decode_rows, member_removal::convert_removal_error};
+use super::{
+    Question, decode_rows,
+    member_removal::convert_removal_error,
+    members::{get_listed_process_key, get_process_key},
+};
 use crate::{Node, service::check_caught_up};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,11 +40,12 @@ impl Node {
         status.outdated_peers = addresses.into_iter().map(ToString::to_string).collect();
         let mut releases = HashMap::new();
         for member in self.read_state().core.iter_previous_release_members() {
-            releases.insert(member.address.clone(), Release::get_previous());
+            releases.insert(get_process_key(member), Release::get_previous());
         }
-        releases.extend(reports.into_iter().map(|it| (it.identity.address, it.release)));
+        releases.extend(reports.into_iter().map(|it| (get_process_key(&it.identity), it.release)));
         for node in &mut status.nodes {
-            node.release = releases.get(&*node.identity.address).map(|it| it.name.to_string());
+            node.release =
+                releases.get(&get_listed_process_key(&node.identity)).map(|it| it.name.to_string());
         }
     }
 

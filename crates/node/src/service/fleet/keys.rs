@@ -6,7 +6,10 @@ use mergemesh_api::{ApiError, FleetStatus, NodeKeys, TokenClaims};
 use mergemesh_auth::Keyring;
 use mergemesh_protocol::QueryScope;
 
-use super::{Question, decode_rows};
+use super::{
+    Question, decode_rows,
+    members::{ProcessKey, get_listed_process_key},
+};
 use crate::Node;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -14,10 +17,9 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node's address and keys.
 pub(super) type KeyReport = (String, NodeKeys);
 
-pub(super) fn add_key_reports(status: &mut FleetStatus, reports: Vec<KeyReport>) {
-    let reports = HashMap::<_, _>::from_iter(reports);
+pub(super) fn add_key_reports(status: &mut FleetStatus, reports: HashMap<ProcessKey, NodeKeys>) {
     for node in &mut status.nodes {
-        node.keys = reports.get(&node.identity.address).cloned();
+        node.keys = reports.get(&get_listed_process_key(&node.identity)).cloned();
     }
 }
 
@@ -73,8 +75,9 @@ impl Node {
         (self.0.identity.address.to_string(), self.describe_keys())
     }
 
-    pub(super) async fn query_keys(&self) -> Vec<KeyReport> {
+    pub(super) async fn query_keys(&self) -> HashMap<ProcessKey, NodeKeys> {
         let result = self.query_fleet(QueryScope::EveryNode, &Question::Keys, QUERY_TIMEOUT).await;
-        decode_rows(&result).map(|(_, report)| report).collect()
+        let rows = decode_rows::<KeyReport>(&result);
+        rows.map(|(node_id, (address, keys))| ((node_id, address.into()), keys)).collect()
     }
 }

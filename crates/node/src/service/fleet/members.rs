@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use mergemesh_api::NodeIdentity;
 use mergemesh_protocol::{Event, Identity};
 use mergemesh_types::Hash;
 
@@ -12,6 +13,10 @@ pub(super) type ProcessKey = (Hash, Arc<str>);
 
 pub(super) fn get_process_key(identity: &Identity) -> ProcessKey {
     (identity.node_id, identity.address.clone())
+}
+
+pub(super) fn get_listed_process_key(identity: &NodeIdentity) -> ProcessKey {
+    (identity.node_id, identity.address.as_str().into())
 }
 
 impl Node {

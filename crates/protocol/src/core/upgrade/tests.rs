@@ -143,3 +143,20 @@ fn a_fleet_that_the_previous_release_has_finalized_links_with_it_and_keeps_its_f
     assert_eq!(core.count_links(), 0);
     assert!(!upgrade::is_upgrade_in_progress(&core.context, &core.records));
 }
+
+#[test]
+fn a_finalization_awaits_a_replaced_member_and_the_original_of_a_copy() {
+    let replaced = create_member(1, 6, true).into_superseded(0);
+    let identity = Identity { node_id: create_identity(2).node_id, ..create_identity(3) };
+    let original = Member { identity, ..create_member(2, 6, true) };
+    for member in [replaced, original] {
+        let core = create_core(Vec::new(), vec![member.clone(), create_member(2, 7, false)]);
+        let (reports, prefix) = (create_reports(&[0, 2]), member.identity.node_id.to_string());
+        let blocking = BlockingMembers { outdated: Vec::new(), silent: vec![member.identity] };
+        assert_eq!(
+            core.plan_finalization(&reports, &[]),
+            Err(FinalizationError::Blocked(blocking))
+        );
+        assert!(core.plan_finalization(&reports, &[prefix]).is_ok());
+    }
+}

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use super::Membership;
 use crate::{
     Identity, LinkId, Member, Now,
-    peers::{directory::EntryKey, tuning::FIRST_MARK_DELAY},
+    peers::{Links, directory::EntryKey, tuning::FIRST_MARK_DELAY},
 };
 
 #[derive(Default)]
@@ -82,9 +82,16 @@ impl Membership {
         members.filter(|it| it.identity.node_id != identity.node_id).cloned().collect()
     }
 
-    /// Replaces the other members at this node's address, or else marks them down at intervals: dials
-    /// to that address succeed, so no peer would notice their failure.
-    pub(super) fn check_own_address(&mut self, now: Now) {
+    /// A dial to the address of `peer` has reached that node, and so none of the others that are listed there.
+    pub(in crate::peers) fn mark_displaced_members_down(&mut self, peer: &Identity, now: Now) {
+        for member in self.list_other_members_at_address(peer).iter().filter(|it| it.is_up()) {
+            self.mark_member_down(member, now);
+        }
+    }
+
+    /// Replaces the other members at this node's address, or else marks them down at intervals: a peer
+    /// that has a link from that address does not dial it, and so would not notice their failure.
+    pub(super) fn check_own_address(&mut self, links: &Links, now: Now) {
         let may_replace = self.remembered.is_empty() && self.succession.is_address_confirmed;
         let is_mark_due = now.elapsed >= self.succession.next_mark;
         for member in self.list_other_members_at_address(&self.identity) {
@@ -96,7 +103,10 @@ impl Membership {
                 if !self.succession.next_mark.is_zero() {
                     tracing::warn!(%node_id, %address, "another running node advertises this node's address; check --advertise");
                 }
-                self.succession.next_mark = now.elapsed + FIRST_MARK_DELAY;
+                // An entry from the disk may be outranked by one that is older than this mark.
+                if links.iter().len() > 0 {
+                    self.succession.next_mark = now.elapsed + FIRST_MARK_DELAY;
+                }
                 self.mark_member_down(&member, now);
             }
         }

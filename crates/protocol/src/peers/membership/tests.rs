@@ -65,6 +65,37 @@ fn no_clock_removes_a_member() {
     assert_eq!(list_identities(&peers), [create_identity(1)]);
 }
 
+fn is_member_up(peers: &Peers, index: u64) -> bool {
+    let node_id = create_identity(index).node_id;
+    peers.membership.iter_entries().any(|it| it.identity.node_id == node_id && it.is_up())
+}
+
+#[test]
+fn a_dial_that_reaches_another_node_marks_the_dialed_member_down() {
+    for (dialed_address, expected) in [(None, true), (Some(create_identity(1).address), false)] {
+        let (context, mut peers) = (&mut create_context(), create_peers(&[]));
+        merge_members(context, &mut peers, [create_member(1, 1, 5)]);
+        peers.open_link(context, LinkId(2), create_member(2, 1, 9).identity, dialed_address);
+        assert_eq!(is_member_up(&peers, 1), expected);
+    }
+}
+
+#[test]
+fn only_a_refutation_delays_the_next_mark_of_the_member_at_the_own_address() {
+    let restored = [create_member(1, 0, 5), create_member(2, 2, 5)].map(Arc::new).to_vec();
+    let context = &mut create_context();
+    let mut peers = Peers::new(&create_identity(0), Vec::new(), restored, Now::default());
+    peers.update_overlay(context, Duration::ZERO);
+    peers.open_link(context, LinkId(1), create_identity(2), None);
+    // The fleet's entry is newer than the disk's, and the next one refutes a mark.
+    let states = [6, 7].map(|incarnation| {
+        merge_members(context, &mut peers, [create_member(1, 0, incarnation)]);
+        peers.update_overlay(context, Duration::ZERO);
+        is_member_up(&peers, 1)
+    });
+    assert_eq!(states, [false, true]);
+}
+
 #[test]
 fn members_that_advertise_one_address_are_awaited_separately() {
     let (context, mut peers) = (&mut create_context(), create_peers(&[]));
