@@ -22,6 +22,8 @@ pub struct NodeConfig {
     pub seeds: Vec<String>,
     /// Whether every node of the fleet is starting now, so none is waited for.
     pub is_whole_fleet_start: bool,
+    /// Whether a copy of another node's directory may join that node's fleet without one of its seeds.
+    pub accepts_directory_copy: bool,
     /// Whether the node counts as no replica. It must be the same at each start with `data_directory`.
     pub is_ephemeral: bool,
     pub merge_threads: usize,

@@ -8,6 +8,7 @@
 mod archive;
 mod blob;
 mod config;
+mod directory_copy;
 mod disk;
 mod driver;
 mod events;

@@ -28,6 +28,13 @@ struct LockId {
     creation_time: Option<SystemTime>,
 }
 
+impl LockId {
+    /// A moved disk keeps this part, and a copy of the files does not.
+    fn get_directory_id(&self) -> (u64, Option<SystemTime>) {
+        (self.inode, self.creation_time)
+    }
+}
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 struct AddressHistory {
     lock_id: Option<LockId>,
@@ -116,9 +123,8 @@ pub(crate) fn load_members(directory: &DataDirectory) -> io::Result<Vec<Arc<Memb
     if cleared == members {
         return Ok(members);
     }
-    let get_directory_id = |id: &LockId| (id.inode, id.creation_time);
-    let is_original = history.lock_id.as_ref().map(get_directory_id)
-        == read_lock_id(directory)?.as_ref().map(get_directory_id);
+    let is_original = history.lock_id.as_ref().map(LockId::get_directory_id)
+        == read_lock_id(directory)?.as_ref().map(LockId::get_directory_id);
     // A node must also start on a full disk.
     let is_cleared =
         directory.write_checked_file(FILE_NAME, &encode_file(&cleared, history)?).is_ok();
@@ -162,6 +168,14 @@ impl MemberWriter {
         let write_bytes = || directory.write_checked_file(FILE_NAME, &bytes);
         reserve.allocate_space(Purpose::Removal, bytes.len() as u64, write_bytes)
     }
+}
+
+/// Returns whether the files were copied from a directory that last ran at another address than `address`.
+pub(crate) fn is_copy_at_new_address(directory: &DataDirectory, address: &str) -> io::Result<bool> {
+    let (_, AddressHistory { lock_id, addresses }) = read_file(directory)?;
+    let is_copy = (lock_id.zip(read_lock_id(directory)?))
+        .is_some_and(|(saved, own)| saved.get_directory_id() != own.get_directory_id());
+    Ok(is_copy && !addresses.contains(&address.into()))
 }
 
 /// Records a start at `address`, and returns the addresses of the earlier holders of the same lock, which

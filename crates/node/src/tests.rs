@@ -273,6 +273,7 @@ fn create_config(data_directory: &Path, cluster_key: ClusterKey) -> NodeConfig {
         seeds: Vec::new(),
         is_ephemeral: false,
         is_whole_fleet_start: true,
+        accepts_directory_copy: false,
         merge_threads: 1,
         io_threads: 1,
         merge_memory: 512 << 20,

@@ -184,7 +184,8 @@ impl NodeSpawner<'_> {
                 || bytes.ends_with(b"_RETENTION")
                 || matches!(
                     bytes,
-                    b"MERGEMESH_HUB_FILE_LIMIT"
+                    b"MERGEMESH_ACCEPT_DIRECTORY_COPY"
+                        | b"MERGEMESH_HUB_FILE_LIMIT"
                         | b"MERGEMESH_MAX_BANDWIDTH"
                         | b"MERGEMESH_MEMORY_LIMIT"
                         | b"MERGEMESH_MERGE_MEMORY"

@@ -59,18 +59,29 @@ pub struct NodeArguments {
     /// node is starting, since a restored node may otherwise serve its backup. It has no TOML key
     #[arg(long, env = "MERGEMESH_WHOLE_FLEET_START")]
     whole_fleet_start: bool,
+    /// Let a file copy of a data directory join its original's fleet from a new address, although no seed
+    /// is of that fleet. Only the copy's first start needs it. It has no TOML key
+    #[arg(long, env = "MERGEMESH_ACCEPT_DIRECTORY_COPY")]
+    accept_directory_copy: bool,
     /// Shut down when the pipe on standard input is closed. For the children of `cluster up`
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
 }
 
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments { config, mut settings, whole_fleet_start, exit_with_stdin } = arguments;
+    let NodeArguments {
+        config,
+        mut settings,
+        whole_fleet_start,
+        accept_directory_copy,
+        exit_with_stdin,
+    } = arguments;
     if let Some(path) = config {
         settings = settings.apply_file(&path)?;
     }
     let files = CredentialFiles::new(&settings)?;
-    let node_config = create_node_config(&settings, &files, whole_fleet_start)?;
+    let node_config =
+        create_node_config(&settings, &files, whole_fleet_start, accept_directory_copy)?;
     let http_address = settings.http_listen.unwrap_or(DEFAULT_HTTP_LISTEN);
     let certificate = files.read_certificate()?;
     let reload_state = watch::Sender::new(ReloadState { certificate, has_failed: false });
@@ -153,6 +164,7 @@ fn create_node_config(
     settings: &NodeSettings,
     files: &CredentialFiles,
     is_whole_fleet_start: bool,
+    accepts_directory_copy: bool,
 ) -> Result<NodeConfig> {
     let data_directory = settings.data_dir.clone().context("--data-dir is required")?;
     let listen = settings.listen.unwrap_or(DEFAULT_LISTEN);
@@ -186,6 +198,7 @@ fn create_node_config(
         region,
         seeds: seeds.map(|text| parse_host_and_port("--seed", text)).collect::<Result<_>>()?,
         is_whole_fleet_start,
+        accepts_directory_copy,
         is_ephemeral: settings.ephemeral == Some(true),
         io_threads: get_io_thread_count(settings),
         merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),

@@ -1,7 +1,13 @@
-//! Two fleets with one cluster key, and `fleet unite`.
+//! Two fleets with one cluster key, `fleet unite`, and nodes that could be taken for others.
 
-use std::fs;
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::TcpListener,
+    process::{Command, Stdio},
+};
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::{
@@ -66,8 +72,64 @@ fn fleets_with_one_key_stay_separate_and_raise_alarms_until_an_admin_unites_them
     let get_readiness = |index| first.build_request(index, "GET /readyz").send().unwrap().status();
     (0..NODE_COUNT).for_each(|index| wait_until_equal(|| get_readiness(index).as_u16(), 200));
     (0..NODE_COUNT).for_each(|index| second.kill_node(index));
-    node.0.stop(rustix::process::Signal::KILL);
+    node.0.stop(Signal::KILL);
     let digest = get_text(&earlier_manifest["set_digest"]);
     let manifest = first.get_json(0, &format!("/v1/pools/chat/manifest?version={digest}"));
     assert_eq!(manifest["model_hash"], earlier_manifest["model_hash"]);
+}
+
+#[test]
+fn a_copied_directory_joins_its_fleet_only_with_a_seed_of_it_or_the_flag() {
+    let cluster = TestCluster::start_with_pool();
+    let directory = cluster.directory.path();
+    let arguments = format!("{NODE_COMMAND} --cluster-key-file data/cluster.key");
+    let create_command = |flags: &str| build_command(directory, &format!("{arguments} {flags}"));
+    let join_fleet = |flags: &str| {
+        let (mut process, url) = start_node(directory, &mut create_command(flags));
+        let request = || create_http_client().get(format!("{url}/readyz")).send().unwrap();
+        wait_until_equal(|| request().status().as_u16(), 200);
+        process.stop(Signal::TERM);
+    };
+    let member_seed = format!("--seed {}", get_text(&cluster.description["nodes"][0]["listen"]));
+    // The second seed stands for a name, which is no member's address.
+    join_fleet(&format!("{member_seed} --seed 127.0.0.1:1"));
+    fs::rename(directory.join("solo"), directory.join("original")).unwrap();
+    let copy_directory = || {
+        let _ = fs::remove_dir_all(directory.join("solo"));
+        run_command(Command::new("cp").args(["-a", "original", "solo"]).current_dir(directory));
+    };
+    copy_directory();
+    for flags in ["", "--seed 127.0.0.1:2 --whole-fleet-start"] {
+        let mut command = create_command(&format!("{flags} --exit-with-stdin"));
+        assert_command_fails(command.stdin(Stdio::piped()), "--accept-directory-copy");
+    }
+    for flags in [&member_seed, "--seed 127.0.0.1:1", "--accept-directory-copy"] {
+        copy_directory();
+        join_fleet(flags);
+    }
+    // A moved directory is no copy.
+    fs::remove_dir_all(directory.join("solo")).unwrap();
+    fs::rename(directory.join("original"), directory.join("solo")).unwrap();
+    join_fleet("");
+}
+
+#[test]
+fn a_replaced_member_has_neither_the_release_nor_the_keys_of_its_successor() {
+    let cluster = TestCluster::start_with_pool();
+    let directory = cluster.directory.path();
+    let lost_id = cluster.get_json(2, "/v1/status")["node_id"].take();
+    let [seed, address] = [0, 2].map(|it| get_text(&cluster.description["nodes"][it]["listen"]));
+    cluster.kill_node(2);
+    wait_until_equal(|| TcpListener::bind(address).is_ok(), true);
+    let arguments = NODE_COMMAND.replacen("127.0.0.1:0", address, 1);
+    let arguments = format!("{arguments} --cluster-key-file data/cluster.key --seed {seed}");
+    let _node = start_node(directory, &mut build_command(directory, &arguments));
+    let list_reports = || {
+        let nodes = cluster.get_json(0, "/v1/fleet")["nodes"].take();
+        let nodes = nodes.as_array().unwrap().iter().filter(|node| node["address"] == address);
+        BTreeSet::from_iter(nodes.map(|node| {
+            (node["node_id"] == lost_id, node["release"].is_null(), node["keys"].is_null())
+        }))
+    };
+    wait_until_equal(list_reports, [(false, false, false), (true, true, true)].into());
 }

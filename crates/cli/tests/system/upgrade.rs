@@ -161,7 +161,9 @@ fn check_archived_directory(format_version: u32, merge_flags: &str) -> TestClust
     );
     let node_id = Hash(*read_file("data/node-0/node-id").first_chunk().unwrap());
 
-    let cluster = TestCluster::start_in(directory);
+    // The archive is a copy, and the cluster has new addresses.
+    let variables = [("MERGEMESH_ACCEPT_DIRECTORY_COPY", "true")];
+    let cluster = TestCluster::start_with_variables(directory, &variables);
     let format = fs::read_to_string(cluster.get_path("data/node-0/format")).unwrap();
     assert_eq!(format, "mergemesh data directory, format 5\n");
     assert_eq!(cluster.get_json(0, "/v1/status")["node_id"], node_id.to_string());

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     config::NodeConfig,
+    directory_copy::{check_directory_copy, record_seeds},
     disk::open_disk,
     driver::{Components, Driver},
     member_file::record_address,
@@ -80,6 +81,7 @@ impl Node {
             let directory = open_directory_for_role(&config)?;
             merger::delete_incomplete_snapshots(&directory)?;
             let (disk, record_log, records, mut restored) = open_disk(directory)?;
+            check_directory_copy(&disk, &config, &restored, &address)?;
             disk.directory.bind_cluster_key(
                 &disk.reserve,
                 &config.keyring.cluster_fingerprints,
@@ -87,6 +89,7 @@ impl Node {
                 records.get_records().get_count() > 0 || !restored.members.is_empty(),
             )?;
             restored.former_addresses = record_address(&disk.directory, &address)?;
+            record_seeds(&disk, &config.seeds)?;
             anyhow::Ok((disk, record_log, records, restored))
         };
         let (disk, record_log, records, restored) = open_data_directory().with_context(|| {
