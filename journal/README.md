@@ -115,6 +115,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Membership: a replicated directory over fixed links](membership.md)
 - [A member is a node id, and leaves by a record](members-by-node-id.md)
 - [A fleet has an identity](fleet-identity.md)
+- [Founders, unions and copies are stored, not inferred](inferred-identity.md)
 - [Ephemeral nodes](ephemeral-nodes.md)
 - [Finding missing records](anti-entropy.md)
 - [Cold starts: waiting for a fleet that the seeds don't know of](cold-start.md)

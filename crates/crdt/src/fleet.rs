@@ -29,6 +29,10 @@ impl FleetFacts {
         self.0.len()
     }
 
+    pub fn iter_facts(&self) -> impl Iterator<Item = &FleetFact> {
+        self.0.keys()
+    }
+
     /// Iterates over the node id and the incarnation of each removal.
     pub fn iter_removals(&self) -> impl Iterator<Item = (Hash, u64)> {
         self.0.keys().filter_map(|fact| match *fact {

@@ -198,7 +198,8 @@ impl Core {
             Event::LinkClosed { link } => self.remove_link(link),
             Event::Message { link, message } => {
                 let is_awaited_hello =
-                    matches!(message, Message::FleetHello(_)) && self.admission.is_pending(link);
+                    matches!(message, Message::FleetHello(_) | Message::MajorityMissing)
+                        && self.admission.is_pending(link);
                 if is_awaited_hello || self.peers.record_activity(link, context.now) {
                     self.route_message(link, message);
                 }
@@ -329,6 +330,7 @@ impl Core {
         let view = transfer_view!(self);
         match message {
             Message::FleetHello(hello) => self.handle_hello(link, &hello),
+            Message::MajorityMissing => self.admission.record_missing_majority(link),
             Message::Summary(summary) => self.handle_summary(link, &summary),
             Message::Probe { number } => self.send_summary(link, number),
             Message::Members(members) => self.peers.merge_members(context, link, members),

@@ -56,7 +56,7 @@ mod write;
 pub use roaring::RoaringBitmap as ChunkSet;
 
 pub use self::{
-    admission::{ForeignFleet, UnionError},
+    admission::{ForeignContact, ForeignFleet, UnionError, plan_union},
     bindings::{MIN_BOUND_PAYLOAD_SIZE, StoredBinding, is_bindable},
     blobs::{
         DependencyProblem, DiskUsage, EvictionScope, MAX_HELD_LINK_COUNT, PermanentBlobs,

@@ -160,6 +160,29 @@ fn first_writes_on_both_sides_of_a_partition_found_one_fleet() {
 }
 
 #[test]
+fn sides_that_have_been_members_together_heal_although_each_has_gained_many_nodes() {
+    const ORIGINAL_COUNT: usize = 4;
+    for seed in SEEDS {
+        let mut world = World::new(Scenario::create_scale_test(seed, 24), None);
+        world.hosts.iter_mut().for_each(|host| host.seed_nodes = 0..2);
+        (0..ORIGINAL_COUNT).for_each(|node| world.start_process(node));
+        world.run_for(PHASE_DURATION).unwrap();
+        let sides = world.list_nodes().map(|node| Some(node % 2));
+        world.partition_nodes(sides.collect(), false, 3 * PHASE_DURATION);
+        world.list_nodes().skip(ORIGINAL_COUNT).for_each(|node| world.start_process(node));
+        world.run_for(PHASE_DURATION).unwrap();
+        world.create_pool_at(0);
+        world.run_for(PHASE_DURATION).unwrap();
+        world.create_pool_at(1);
+        world.run_for(PHASE_DURATION).unwrap();
+        assert!(!world.are_in_separate_fleets(0, 1), "seed {seed}");
+        let result = world.wait_until(Check::Convergence, TIMEOUT, World::check_convergence);
+        assert_eq!(result.map(drop), Ok(()), "seed {seed}");
+        assert_eq!(world.get_core(0).get_pools().iter_existing().count(), 2, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_wiped_and_cut_off_region_without_a_write_rejoins_by_itself() {
     for seed in SEEDS {
         let mut world = World::start_with_wiped_group(seed);

@@ -29,6 +29,7 @@ pub fn rank_in_write(operation: &Operation) -> u8 {
     match operation {
         Operation::RestrictResubmission { .. }
         | Operation::RestrictActivation { .. }
+        | Operation::Fleet { fact: super::FleetFact::MemberUnited { .. }, .. }
         | Operation::SetAncestry(_) => 0,
         // The first record of a deletion observes nothing.
         Operation::SoftDeletePool(deletion) | Operation::PurgeObserved(Purge { deletion, .. })

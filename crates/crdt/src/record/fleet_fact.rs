@@ -19,6 +19,8 @@ pub enum FleetFact {
     ShutdownRevoked { node_id: Hash, incarnation: u64 },
     /// It has no effect here. A node of wire version 6 cannot decode it, and stops the pool of its record.
     Wire6Refused,
+    /// A union has made this node of the fleet `fleet_id` a member, before the two fleets have linked.
+    MemberUnited { fleet_id: Hash, node_id: Hash, address: String, region: String },
 }
 
 impl FleetFact {

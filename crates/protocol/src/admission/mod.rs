@@ -25,12 +25,12 @@ use mergemesh_crdt::{FleetFact, Operation, Record};
 use mergemesh_types::Hash;
 
 pub(crate) use self::foreign_fleets::resolve_united_fleet;
-pub use self::foreign_fleets::{ForeignFleet, UnionError};
+pub use self::foreign_fleets::{ForeignContact, ForeignFleet, UnionError, plan_union};
 use self::{
     foreign_fleets::ForeignFleets,
     seeds::{Adoption, SeedStatus, Seeds},
     tuning::{
-        ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, FOUNDING_ID_COUNT, HELLO_INTERVAL, HELLO_MEMBER_COUNT,
+        ADMISSION_TIMEOUT, DEFERRAL_TIMEOUT, HELLO_ID_COUNT, HELLO_INTERVAL, HELLO_MEMBER_COUNT,
         MAX_ACCEPTED_PENDING_LINKS,
     },
 };
@@ -43,6 +43,7 @@ use crate::{
 pub(crate) struct PendingLink {
     pub peer: Identity,
     pub dialed_address: Option<Arc<str>>,
+    lacks_majority: bool,
     next_hello: Duration,
     deadline: Duration,
 }
@@ -88,7 +89,8 @@ fn are_members_known(peers: &Peers, member_ids: &[Hash]) -> bool {
 /// See [`FleetHello::member_ids`].
 fn list_hello_member_ids(peers: &Peers) -> Vec<Hash> {
     let own_id = peers.get_identity().node_id;
-    let other_ids = iter_sorted_node_ids(peers).filter(|id| *id != own_id);
+    let node_ids = peers.get_membership().iter_members().map(|(_, member, _)| member.node_id);
+    let other_ids = BTreeSet::from_iter(node_ids.filter(|id| *id != own_id));
     [own_id].into_iter().chain(other_ids).take(HELLO_MEMBER_COUNT).collect()
 }
 
@@ -105,15 +107,18 @@ fn is_upgraded_below_quorum(peers: &Peers) -> bool {
     is_below_quorum && membership.iter_entries().all(|it| it.wire_version >= PROTOCOL_VERSION)
 }
 
-fn iter_sorted_node_ids(peers: &Peers) -> impl Iterator<Item = Hash> {
-    let members = peers.get_membership().iter_members();
-    BTreeSet::from_iter(members.map(|(_, member, _)| member.node_id)).into_iter()
+/// Includes the members that are down or replaced, and the peers whose entries have not arrived.
+fn list_founding_ids(peers: &Peers) -> Vec<Hash> {
+    let members = peers.get_membership().iter_replicated_members().map(|(_, it)| &it.identity);
+    let identities = members.chain(peers.get_links().iter().map(|(_, link)| link.get_peer()));
+    let fleet_ids = identities.map(|identity| Hash::hash_bytes(&identity.node_id.0));
+    BTreeSet::from_iter(fleet_ids).into_iter().collect()
 }
 
 /// Lists the identity records that the replicas of a write with `planned` records must store too.
 ///
-/// An upgraded fleet keeps the id of its oldest record, and a new one derives its ids from its lowest
-/// node ids. So two sides of a partition that each write the first such records share an id.
+/// An upgraded fleet keeps the id of its oldest record, and a new one derives an id from each founding
+/// member. So two sides of a partition that have had a common member share an id.
 pub(crate) fn plan_identity_records(
     peers: &Peers,
     records: &Records,
@@ -132,10 +137,7 @@ pub(crate) fn plan_identity_records(
     let mut fleet_ids = match identity.get_fleet_id() {
         _ if !is_finalized => Vec::new(),
         Some(fleet_id) => vec![fleet_id],
-        None => iter_sorted_node_ids(peers)
-            .take(FOUNDING_ID_COUNT)
-            .map(|id| Hash::hash_bytes(&id.0))
-            .collect(),
+        None => list_founding_ids(peers),
     };
     // A union's record has an author, so it differs from the one that every node derives from the id.
     for operation in
@@ -161,8 +163,8 @@ impl Admission {
         }
     }
 
-    pub fn list_foreign_fleets(&self) -> Vec<ForeignFleet> {
-        self.foreign_fleets.list_fleets()
+    pub fn list_foreign_contacts(&self) -> Vec<ForeignContact> {
+        self.foreign_fleets.list_contacts()
     }
 
     /// Returns whether this empty node may be about to adopt a fleet, and so must not start a new one.
@@ -191,7 +193,10 @@ impl Admission {
         if dialed_address.is_none() && accepted.count() >= MAX_ACCEPTED_PENDING_LINKS {
             return context.emit_effect(Effect::CloseLink { link });
         }
-        self.pending_links.insert(link, PendingLink { peer, dialed_address, next_hello, deadline });
+        self.pending_links.insert(
+            link,
+            PendingLink { peer, dialed_address, lacks_majority: false, next_hello, deadline },
+        );
     }
 
     pub fn remove_link(&mut self, link: LinkId) -> Option<PendingLink> {
@@ -204,6 +209,10 @@ impl Admission {
 
     pub fn is_pending(&self, link: LinkId) -> bool {
         self.pending_links.contains_key(&link)
+    }
+
+    pub fn record_missing_majority(&mut self, link: LinkId) {
+        self.pending_links.entry(link).and_modify(|pending| pending.lacks_majority = true);
     }
 
     pub fn handle_dial_failed(&mut self, address: &str) {
@@ -219,7 +228,12 @@ impl Admission {
         link: LinkId,
         received: Option<&FleetHello>,
     ) {
-        let identity = records.get_fleet_identity().clone();
+        let shared_id = received.and_then(|hello| find_shared_id(peers, records, hello));
+        // A refusal follows only a reply, so only a reply without a shared id needs every id.
+        let may_be_foreign =
+            shared_id.is_none() && received.is_some_and(|it| !it.identity.is_empty());
+        let id_count = if may_be_foreign { usize::MAX } else { HELLO_ID_COUNT };
+        let identity = records.get_fleet_identity().copy_lowest_ids(id_count);
         let (mut member_ids, mut down_member_ids) = (Vec::new(), Vec::new());
         if !identity.is_empty() && !identity.is_identified() {
             member_ids = list_hello_member_ids(peers);
@@ -233,7 +247,7 @@ impl Admission {
             is_upgraded_below_quorum: is_upgraded_below_quorum(peers),
             seed_keys: self.seeds.list_keys(),
             is_reply: received.is_some(),
-            shared_id: received.and_then(|hello| find_shared_id(peers, records, hello)),
+            shared_id,
         };
         context.emit_effect(Effect::Send { link, message: Message::FleetHello(Box::new(hello)) });
     }
@@ -251,7 +265,8 @@ impl Admission {
     ) -> Option<Decision> {
         let (now, is_previous_wire) =
             (context.now, context.previous_wire_links.contains_link(link));
-        let PendingLink { peer, dialed_address, .. } = self.pending_links.get(&link)?;
+        let PendingLink { peer, dialed_address, lacks_majority, .. } =
+            self.pending_links.get(&link)?;
         let is_empty = records.get_fleet_identity().is_empty();
         let awaits_finalization = (peer.is_ephemeral() || peers.get_identity().is_ephemeral())
             && !hello.identity.is_identified()
@@ -276,7 +291,10 @@ impl Admission {
                     is_upgraded_below_quorum: hello.is_upgraded_below_quorum && !is_previous_wire,
                     address: peer.address.clone(),
                 };
-                self.foreign_fleets.record_contact(fleet, now);
+                self.foreign_fleets.record_contact(
+                    ForeignContact { fleet, peer: peer.clone(), lacks_majority: *lacks_majority },
+                    now,
+                );
                 Decision::Refuse
             });
         }

@@ -8,6 +8,8 @@ use mergemesh_types::Hash;
 use super::{UnionError, plan_identity_records};
 use crate::{
     Config, Core, Effect, Event, LinkId, Member, Now, PROTOCOL_VERSION, Release, RestoredState,
+    peers::Peers,
+    plan_union,
     test_support::{
         create_context, create_identity, create_payload, create_peers, create_pool_record,
         create_records,
@@ -74,8 +76,12 @@ impl Network {
             let dialed_address = (node == dialer).then(|| peer.address.clone());
             self.send_event(node, Event::LinkOpened { link, peer, release, dialed_address });
         }
-        while (0..self.cores.len()).filter(|node| self.execute_effect(*node)).count() > 0 {}
+        self.execute_effects();
         self.open_links.contains_key(&link)
+    }
+
+    fn execute_effects(&mut self) {
+        while (0..self.cores.len()).filter(|node| self.execute_effect(*node)).count() > 0 {}
     }
 
     fn execute_effect(&mut self, node: usize) -> bool {
@@ -228,6 +234,66 @@ fn two_founders_share_an_id_although_each_lacks_one_member() {
 }
 
 #[test]
+fn fleets_link_if_they_share_one_founding_member() {
+    for (first_indexes, expected) in [(10..21, true), (10..20, false)] {
+        let mut network = Network::default();
+        for indexes in [first_indexes, 20..30] {
+            let identity = create_identity(indexes.start);
+            let members = create_members(&Vec::from_iter(indexes)).into_iter().map(Into::into);
+            let peers = Peers::new(&identity, Vec::new(), members.collect(), Now::default());
+            let planned = [create_finalization(1)];
+            network.add_node(&[], plan_identity_records(&peers, &create_records(&[]), &planned));
+        }
+        assert_eq!(network.dial_node(0, 1), expected);
+    }
+}
+
+#[test]
+fn a_united_fleet_is_awaited_until_it_has_linked() {
+    let (mut network, fleet_id) = (Network::default(), Hash([2; 32]));
+    [1, 2].into_iter().for_each(|number| _ = network.add_node(&[], create_fleet_records(number)));
+    assert!(!network.dial_node(0, 1));
+    let facts = plan_union(fleet_id, &network.cores[0].list_foreign_contacts());
+    let union = facts.into_iter().map(|fact| Record::new(5, &fact.into_operation()));
+    // This node has never had a contact with the other fleet.
+    let node = network.add_node(&[], create_fleet_records(1).into_iter().chain(union).collect());
+    let core = &network.cores[node];
+    let silent = core.list_silent_members([core.get_identity()].into_iter());
+    let awaited = Vec::from_iter(silent.into_iter().map(|it| (it.identity, it.has_stopped)));
+    assert_eq!(awaited, [(create_identity(1), false)]);
+    assert!(core.awaits_united_fleet(fleet_id));
+    assert!(network.dial_node(node, 1));
+    // Its clock is at 0, so node 1 has to refute the union's entry.
+    network.send_event(1, Event::Timeout);
+    network.execute_effects();
+    assert!(!network.cores[node].awaits_united_fleet(fleet_id));
+}
+
+#[test]
+fn a_union_refuses_a_minority_of_a_stopped_fleet_unless_its_start_is_declared() {
+    let fleet_id = Hash([2; 32]);
+    for (member_indexes, is_declared, expected) in [
+        (&[1, 5, 6][..], false, Err(UnionError::NoMajority(fleet_id))),
+        (&[1, 5, 6], true, Ok(fleet_id)),
+        (&[], false, Ok(fleet_id)),
+    ] {
+        let mut network = Network::default();
+        network.add_node(&[], create_fleet_records(1));
+        let members = create_members(member_indexes).into_iter().map(Into::into).collect();
+        let records = create_fleet_records(2);
+        network.restore_node(&[], RestoredState { records, members, ..RestoredState::default() });
+        if is_declared {
+            network.cores[1].declare_whole_fleet_start();
+        }
+        assert!(!network.dial_node(0, 1));
+        let core = &network.cores[0];
+        let result =
+            core.resolve_united_fleet(&core.list_foreign_contacts(), &fleet_id.to_string());
+        assert_eq!(result, expected);
+    }
+}
+
+#[test]
 fn a_union_needs_two_finalized_fleets_that_have_met() {
     let mut network = Network::default();
     let upgraded_id = *create_record(3).get_id();
@@ -238,7 +304,7 @@ fn a_union_needs_two_finalized_fleets_that_have_met() {
     assert!(!network.dial_node(0, 1) && !network.dial_node(0, 2));
     let resolve_fleet = |node: usize, prefix: &str| {
         let core = &network.cores[node];
-        core.resolve_united_fleet(&core.list_foreign_fleets(), prefix)
+        core.resolve_united_fleet(&core.list_foreign_contacts(), prefix)
     };
     assert_eq!(resolve_fleet(0, "ABABABABABAB"), Ok(Hash([0xab; 32])));
     assert_eq!(resolve_fleet(0, "abab"), Err(UnionError::MalformedFleetId));
@@ -332,9 +398,11 @@ fn a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize
         let mut network = Network::default();
         network.add_node(&[], create_fleet_records(1));
         restore_unfinalized_node(&mut network, 2, members);
+        network.cores[1].declare_whole_fleet_start();
         assert!(!network.dial_node(0, 1));
         let core = &network.cores[0];
-        let result = core.resolve_united_fleet(&core.list_foreign_fleets(), &fleet_id.to_string());
+        let result =
+            core.resolve_united_fleet(&core.list_foreign_contacts(), &fleet_id.to_string());
         assert_eq!(result, expected);
         if result.is_ok() {
             let records = [create_fleet_records(1), vec![create_identity_record(fleet_id)]];

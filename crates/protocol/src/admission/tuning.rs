@@ -10,8 +10,8 @@ pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(6);
 pub const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the connections of a seed in a mass join. Most links are pending for half a round trip.
 pub const MAX_ACCEPTED_PENDING_LINKS: usize = 16;
-/// With several ids, two sides of a partition share one even if each knows a node that the other lacks.
-pub const FOUNDING_ID_COUNT: usize = 3;
+/// A fleet has an id for each founding member. Its own nodes recognize the lowest, so a hello has only these.
+pub const HELLO_ID_COUNT: usize = 3;
 /// An alarm ends this long after the last contact. It exceeds two scrape intervals.
 pub const FOREIGN_FLEET_TIMEOUT: Duration = Duration::from_secs(150);
 /// Bounds a node's status and its row of a fleet query.

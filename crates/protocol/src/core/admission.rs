@@ -6,7 +6,7 @@ use mergemesh_types::Hash;
 
 use super::Core;
 use crate::{
-    FleetHello, ForeignFleet, Identity, LinkId, UnionError,
+    Effect, FleetHello, ForeignContact, ForeignFleet, Identity, LinkId, Message, UnionError,
     admission::{Decision, PendingLink, resolve_united_fleet},
 };
 
@@ -22,13 +22,22 @@ impl Core {
     }
 
     pub fn list_foreign_fleets(&self) -> Vec<ForeignFleet> {
-        self.admission.list_foreign_fleets()
+        self.list_foreign_contacts().into_iter().map(|contact| contact.fleet).collect()
+    }
+
+    pub fn list_foreign_contacts(&self) -> Vec<ForeignContact> {
+        self.admission.list_foreign_contacts()
+    }
+
+    /// Returns whether a stored union with `fleet_id` has not led to a link with that fleet yet.
+    pub fn awaits_united_fleet(&self, fleet_id: Hash) -> bool {
+        self.peers.get_membership().awaits_united_fleet(self.records.get_fleet_facts(), fleet_id)
     }
 
     /// Returns the id that a union with the fleet `prefix` adds. `reported` are the answers to a query.
     pub fn resolve_united_fleet(
         &self,
-        reported: &[ForeignFleet],
+        reported: &[ForeignContact],
         prefix: &str,
     ) -> Result<Hash, UnionError> {
         resolve_united_fleet(&self.records, reported, prefix)
@@ -64,6 +73,12 @@ impl Core {
             self.catch_up.restart_for_adopted_fleet(&self.peers);
             self.collector.undo_catch_up();
             self.records.adopt_fleet(&mut self.context, &hello.identity);
+        }
+        if decision.is_none()
+            && hello.identity.get_fleet_id().is_some_and(|id| !self.has_fleet_id(&id))
+            && self.catch_up.check_majority(self.context.now, &self.peers).is_err()
+        {
+            self.context.emit_effect(Effect::Send { link, message: Message::MajorityMissing });
         }
         if !hello.is_reply || decision == Some(Decision::Adopt) {
             self.admission.send_hello(

@@ -9,6 +9,7 @@ mod removal;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod union;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

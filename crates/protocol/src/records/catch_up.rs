@@ -99,7 +99,7 @@ impl CatchUp {
     }
 
     /// Fails while a cold start has heard from too few nodes to rely on their disks.
-    fn check_majority(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
+    pub fn check_majority(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
         if !self.needs_majority(now) {
             return Ok(());
         } else if self.has_unread_records {

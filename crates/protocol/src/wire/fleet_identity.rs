@@ -41,6 +41,11 @@ impl FleetIdentity {
         self.fleet_ids.contains(id) || self.oldest_keys.iter().any(|(_, own_id)| own_id == id)
     }
 
+    pub(crate) fn copy_lowest_ids(&self, count: usize) -> Self {
+        let fleet_ids = self.fleet_ids.iter().copied().take(count).collect();
+        Self { fleet_ids, oldest_keys: self.oldest_keys.clone() }
+    }
+
     /// Lists the records of the `Identified` facts.
     pub(crate) fn list_records(&self) -> Vec<Record> {
         self.fleet_ids.iter().copied().map(create_identity_record).collect()

@@ -8,6 +8,7 @@ use super::FleetIdentity;
 /// The first message on a link, from which the receiver decides whether both ends are of one fleet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FleetHello {
+    /// It has every fleet id only in a reply without `shared_id`.
     pub identity: FleetIdentity,
     /// The hashes of the sender's seeds, and of the addresses that those advertise.
     pub seed_keys: BTreeSet<u64>,

@@ -243,6 +243,9 @@ pub enum Message {
         is_flooded: bool,
     },
     BindingRequest(Box<BindingRequest>),
+
+    /// Precedes the reply to a hello of another fleet, if the sender's cold start lacks its majority.
+    MajorityMissing,
 }
 
 impl Message {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::{FleetFact, Operation, Record};
-use mergemesh_protocol::{PROTOCOL_VERSION, WriteRequest};
+use mergemesh_protocol::{ForeignContact, PROTOCOL_VERSION, WriteRequest, plan_union};
 use mergemesh_types::Hash;
 use rand::seq::IndexedRandom;
 
@@ -47,6 +47,8 @@ impl World {
     /// The ids of a fleet that is not finalized are those of its first records.
     pub(super) fn observe_founding(&mut self, node: usize, records: &[Record]) {
         let mut fleet_ids = Vec::from_iter(records.iter().filter_map(decode_fleet_id));
+        let is_new_fleet = !fleet_ids.is_empty() && self.get_fleet_id(node).is_none();
+        let founders = if is_new_fleet { self.list_known_node_ids(node) } else { Vec::new() };
         let own_time = self.list_founding_times(node).first().copied();
         if fleet_ids.is_empty() && own_time.is_none() {
             fleet_ids.extend(records.iter().map(Record::get_id));
@@ -61,11 +63,21 @@ impl World {
         if fleet_ids.iter().all(|id| founding_times.contains_key(id)) {
             return;
         }
-        let earlier_time =
-            fleet_ids.iter().find_map(|id| founding_times.get(id)).copied().or(own_time);
+        // Nodes that have been members together are one fleet, whichever ids their first writes have.
+        let founder_time = founders.iter().find_map(|id| self.oracle.founder_times.get(id));
+        let id_time = fleet_ids.iter().find_map(|id| founding_times.get(id));
+        let earlier_time = founder_time.or(id_time).copied().or(own_time);
         if let Some(time) = earlier_time.or_else(|| is_isolated().then_some(self.now)) {
             self.oracle.founding_times.extend(fleet_ids.iter().map(|id| (*id, time)));
+            self.oracle.founder_times.extend(founders.into_iter().map(|id| (id, time)));
         }
+    }
+
+    fn list_known_node_ids(&self, node: usize) -> Vec<Hash> {
+        let cores = self.hosts[node].process.iter().map(|process| &process.core);
+        let identities = cores
+            .flat_map(|core| core.iter_members().map(|it| it.0).chain(core.iter_linked_peers()));
+        identities.map(|identity| identity.node_id).collect()
     }
 
     /// Before the finalization, two sides that each have a first write share only their members. A
@@ -120,6 +132,16 @@ impl World {
             && (are_both_founded || self.are_separated_by_disk_loss(node, other))
     }
 
+    /// Follows the refusal of a union with a stopped fleet, if that has too few nodes to start by itself.
+    fn declare_start_of_small_fleet(&mut self, contact: &ForeignContact) {
+        let node = self.find_node(&contact.peer.address).filter(|it| !self.has_fleet_quorum(*it));
+        if contact.lacks_majority
+            && let Some(process) = node.and_then(|node| self.get_process(node))
+        {
+            process.core.declare_whole_fleet_start();
+        }
+    }
+
     /// The operator answers each alarm for a fleet that was founded in isolation. A union needs both
     /// fleets finalized, unless one has too few nodes for that.
     pub fn unite_separate_fleets(&mut self) {
@@ -131,20 +153,22 @@ impl World {
             let Some(process) = self.get_process(node).filter(|_| !separate_ids.is_empty()) else {
                 continue;
             };
-            let mut alarms = process.core.list_foreign_fleets();
-            alarms.retain(|alarm| separate_ids.contains(&alarm.fleet_id));
+            let mut alarms = process.core.list_foreign_contacts();
+            alarms.retain(|alarm| separate_ids.contains(&alarm.fleet.fleet_id));
             let needs_finalization =
                 !alarms.is_empty() && !process.core.is_finalized(PROTOCOL_VERSION);
             let united_id = alarms.iter().find_map(|alarm| {
-                process.core.resolve_united_fleet(&alarms, &alarm.fleet_id.to_string()).ok()
+                process.core.resolve_united_fleet(&alarms, &alarm.fleet.fleet_id.to_string()).ok()
             });
             if let Some(fleet_id) = united_id {
                 self.observe_disturbance();
                 self.upgrade.has_requested_union = true;
-                let facts = vec![FleetFact::Identified { fleet_id }];
+                let facts = plan_union(fleet_id, &alarms);
                 self.send_request(node, WriteRequest::AddFleetFacts(facts), 0);
             } else if needs_finalization {
                 unfinalized_nodes.push(node);
+            } else {
+                alarms.iter().for_each(|alarm| self.declare_start_of_small_fleet(alarm));
             }
         }
         if let Some(&node) = unfinalized_nodes.choose(&mut self.rng) {

@@ -145,6 +145,8 @@ pub(crate) struct Oracle {
     pub versions: Versions,
     /// By fleet id, when its fleet was founded out of reach of every other.
     founding_times: BTreeMap<Hash, Duration>,
+    /// By node id, the founding time of the new fleet whose first write knew that node.
+    founder_times: BTreeMap<Hash, Duration>,
     /// By the id of a fleet's first record, the node ids of all disks at the time of its commit.
     founding_node_ids: BTreeMap<Hash, BTreeSet<Hash>>,
     /// The ids of the fleets that have committed a write after the loss of all their founding disks.

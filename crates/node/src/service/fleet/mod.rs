@@ -79,6 +79,7 @@ enum Question {
         state_hash: Hash,
         timeout: Duration,
     },
+    ForeignContacts,
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -132,6 +133,10 @@ impl Node {
             Question::ForeignFleets => {
                 let fleets = self.read_state().core.list_foreign_fleets();
                 (!fleets.is_empty()).then(|| encode_value(&fleets))?
+            }
+            Question::ForeignContacts => {
+                let contacts = self.read_state().core.list_foreign_contacts();
+                (!contacts.is_empty()).then(|| encode_value(&contacts))?
             }
             Question::Model(question) => self.answer_model_question(question).await?,
             Question::Slots(question) => self.answer_slot_question(question).await?,

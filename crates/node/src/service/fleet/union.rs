@@ -6,8 +6,11 @@ use std::{
 };
 
 use mergemesh_api::{ApiError, ErrorCode, UniteRequest, UniteResponse};
-use mergemesh_crdt::FleetFact;
-use mergemesh_protocol::{ForeignFleet, QueryScope, UnionError, WriteRequest};
+use mergemesh_protocol::{
+    ForeignContact, ForeignFleet, QueryScope, UnionError, WriteRequest, plan_union,
+};
+use mergemesh_types::Hash;
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::{Question, decode_rows};
@@ -32,32 +35,39 @@ fn convert_union_error(error: UnionError) -> ApiError {
     let code = match error {
         UnionError::MalformedFleetId => ErrorCode::InvalidParameter,
         UnionError::UnknownFleet(_) => ErrorCode::NotFound,
-        UnionError::NotFinalized(_) => ErrorCode::Conflict,
+        UnionError::NotFinalized(_) | UnionError::NoMajority(_) => ErrorCode::Conflict,
     };
     ApiError::new(code, error)
 }
 
 impl Node {
-    /// This node's own are included even if the query exceeds its rate limit.
-    pub(super) async fn query_foreign_fleets(&self) -> Vec<ForeignFleet> {
-        let result =
-            self.query_fleet(QueryScope::EveryNode, &Question::ForeignFleets, QUERY_TIMEOUT).await;
-        let reported = decode_rows::<Vec<ForeignFleet>>(&result).flat_map(|(_, fleets)| fleets);
-        reported.chain(self.read_state().core.list_foreign_fleets()).collect()
+    /// Concatenates the nodes' lists and `own`, which a query that exceeds its rate limit would lack.
+    async fn query_lists<T: DeserializeOwned>(&self, question: Question, own: Vec<T>) -> Vec<T> {
+        let result = self.query_fleet(QueryScope::EveryNode, &question, QUERY_TIMEOUT).await;
+        decode_rows::<Vec<T>>(&result).flat_map(|(_, items)| items).chain(own).collect()
     }
 
-    /// Returns once one of `contacts` is a member, and so is every node that answers a query. Before that,
-    /// a wait for the fleet would omit the other side of a union.
-    async fn wait_for_united_members(&self, contacts: &[&ForeignFleet]) {
-        let list_addresses = || {
-            let state = self.read_state();
-            BTreeSet::from_iter(state.core.iter_members().map(|(it, _)| it.address.clone()))
+    pub(super) async fn query_foreign_fleets(&self) -> Vec<ForeignFleet> {
+        let own = self.read_state().core.list_foreign_fleets();
+        self.query_lists(Question::ForeignFleets, own).await
+    }
+
+    async fn query_foreign_contacts(&self) -> Vec<ForeignContact> {
+        let own = self.read_state().core.list_foreign_contacts();
+        self.query_lists(Question::ForeignContacts, own).await
+    }
+
+    /// Returns once the fleet `fleet_id` has linked, and every node that answers a query is a member.
+    async fn wait_for_united_members(&self, fleet_id: Hash) {
+        let list_linked_ids = || {
+            let core = &self.read_state().core;
+            let node_ids = core.iter_members().map(|(identity, _)| identity.node_id);
+            (!core.awaits_united_fleet(fleet_id)).then(|| BTreeSet::from_iter(node_ids))
         };
         loop {
-            let addresses = list_addresses();
-            if contacts.iter().any(|it| addresses.contains(&it.address))
+            if let Some(node_ids) = list_linked_ids()
                 && let Ok(status) = self.query_fleet_status().await
-                && status.answers.iter().all(|it| addresses.contains(&it.identity.address))
+                && status.answers.iter().all(|it| node_ids.contains(&it.identity.node_id))
             {
                 return;
             }
@@ -67,20 +77,14 @@ impl Node {
 
     pub async fn unite_fleets(&self, request: UniteRequest) -> Result<UniteResponse, ApiError> {
         check_caught_up(&self.read_state().core)?;
-        let reported = self.query_foreign_fleets().await;
+        let reported = self.query_foreign_contacts().await;
         let fleet_id = self.read_state().core.resolve_united_fleet(&reported, &request.fleet_id);
         let fleet_id = fleet_id.map_err(convert_union_error)?;
-        let facts = vec![FleetFact::Identified { fleet_id }];
-        let ack = self.write(WriteRequest::AddFleetFacts(facts)).await?;
+        let ack = self.write(WriteRequest::AddFleetFacts(plan_union(fleet_id, &reported))).await?;
         self.wait_for_local_copy(&ack).await?;
-        let contacts = Vec::from_iter(reported.iter().filter(|it| it.fleet_id == fleet_id));
-        if !contacts.is_empty()
-            && timeout(MEMBER_EXCHANGE_TIMEOUT, self.wait_for_united_members(&contacts))
-                .await
-                .is_err()
-        {
+        if timeout(MEMBER_EXCHANGE_TIMEOUT, self.wait_for_united_members(fleet_id)).await.is_err() {
             let message = format!(
-                "the union is saved, but fleet {fleet_id:.12} has not linked yet; waits omit its nodes until `status --fleet` lists them"
+                "the union is saved, but fleet {fleet_id:.12} has not linked yet; `--wait fleet` fails until it has, or until its members are removed"
             );
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }

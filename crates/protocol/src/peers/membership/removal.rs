@@ -91,7 +91,7 @@ impl Membership {
         facts
     }
 
-    /// Applies the new removals of `facts`. A node that `is_caught_up` when it learns of its own removal
+    /// Applies the new unions and removals of `facts`. A node that `is_caught_up` when it learns of its own removal
     /// has served clients while the fleet's waits ignored it.
     pub(in crate::peers) fn apply_removals(
         &mut self,
@@ -104,6 +104,7 @@ impl Membership {
         {
             return;
         }
+        self.add_united_members(facts, context.get_time());
         self.revoked_shutdowns = facts.iter_revoked_shutdowns().collect();
         for (node_id, incarnation) in facts.iter_removals() {
             if self.removed_incarnations.get(&node_id) >= Some(&incarnation) {
