@@ -87,6 +87,8 @@ pub struct Copier<'a> {
     max_open_count: usize,
     /// The objects that the manifest may name, by stored hash.
     pub stored: BTreeMap<Hash, BlobObject>,
+    /// The read error of each of those that `--verify-all` could not read. It is replaced, but never dropped.
+    unreadable: HashMap<ObjectName, anyhow::Error>,
     /// The objects that interrupted runs have written for this generation, by stored hash.
     leftovers: HashMap<Hash, ObjectName>,
     manifests: VersionManifests,
@@ -104,11 +106,17 @@ impl<'a> Copier<'a> {
         progress: &'a mut Progress,
         verify_all: bool,
     ) -> Result<Self> {
-        let (mut stored, mut warnings) = (BTreeMap::new(), Vec::new());
+        let (mut stored, mut unreadable, mut warnings) =
+            (BTreeMap::new(), HashMap::new(), Vec::new());
         for &object in &reader.previous.objects {
-            let is_intact = snapshot.listing.get(&object.name) == Some(&object.blob.size)
-                && progress.verified.get(&object.name) != Some(&false)
-                && (!verify_all || progress.verify_object(repository, object).await?);
+            let mut is_intact = snapshot.listing.get(&object.name) == Some(&object.blob.size)
+                && progress.verified.get(&object.name) != Some(&false);
+            if is_intact && verify_all {
+                match progress.verify_object(repository, object).await {
+                    Ok(is_verified) => is_intact = is_verified,
+                    Err(error) => _ = unreadable.insert(object.name, error),
+                }
+            }
             if is_intact {
                 stored.insert(object.blob.hash, object);
             } else {
@@ -129,6 +137,7 @@ impl<'a> Copier<'a> {
             writer_id: rand::random(),
             max_open_count: raise_descriptor_limit(),
             stored,
+            unreadable,
             leftovers: leftovers.map(|name| (name.hash, *name)).collect(),
             manifests: VersionManifests::default(),
             failures: HashMap::new(),
@@ -198,35 +207,45 @@ impl<'a> Copier<'a> {
     }
 
     fn create_tasks(&self, files: &NodeFiles, mut blobs: Vec<StoredBlob>) -> Vec<CopyTask> {
-        blobs.retain(|blob| self.stored.get(&blob.hash).is_none_or(|object| object.blob != *blob));
+        blobs.retain(|blob| match self.stored.get(&blob.hash) {
+            Some(object) if object.blob == *blob => {
+                self.unreadable.contains_key(&object.name) && files.contains_blob(blob)
+            }
+            _ => true,
+        });
         blobs.into_iter().map(|blob| files.create_task(blob)).collect()
+    }
+
+    /// Returns an interrupted run's object of the blob, if it reads back intact. That run has decoded it.
+    async fn find_leftover(&mut self, blob: StoredBlob) -> Option<BlobObject> {
+        let object = BlobObject { blob, name: self.leftovers.remove(&blob.hash)? };
+        let result = self.progress.verify_object(self.repository, object).await;
+        matches!(result, Ok(true)).then_some(object)
+    }
+
+    /// The outer error is that of the location, and the inner one that of the node's files.
+    async fn write_blob(&mut self, task: &CopyTask) -> Result<Result<BlobObject>> {
+        let reader = match task.open_verified_reader() {
+            Ok(reader) => reader,
+            Err(error) => return Ok(Err(error)),
+        };
+        match self.repository.write_blob(&reader, self.create_name(task.blob.hash)).await {
+            Err(error) if error.is::<SourceError>() => Ok(Err(error)),
+            result => {
+                let payload_hash = task.blob.get_payload().hash;
+                let object = result.context(format!("cannot copy the payload {payload_hash}"))?;
+                self.progress.copied_size += task.blob.size;
+                Ok(Ok(object))
+            }
+        }
     }
 
     /// Returns whether the blob is stored. It is not if the node's file is missing, damaged or undecodable.
     async fn copy_blob(&mut self, task: &CopyTask) -> Result<bool> {
         let (blob, payload_hash) = (task.blob, task.blob.get_payload().hash);
-        let leftover = self.leftovers.remove(&blob.hash).map(|name| BlobObject { blob, name });
-        let result = match leftover {
-            // Its run has decoded it.
-            Some(object) if self.progress.verify_object(self.repository, object).await? => {
-                Ok(object)
-            }
-            _ => match task.open_verified_reader() {
-                Ok(reader) => {
-                    match self.repository.write_blob(&reader, self.create_name(blob.hash)).await {
-                        Ok(object) => {
-                            self.progress.copied_size += blob.size;
-                            Ok(object)
-                        }
-                        Err(error) if error.is::<SourceError>() => Err(error),
-                        Err(error) => {
-                            return Err(error)
-                                .context(format!("cannot copy the payload {payload_hash}"));
-                        }
-                    }
-                }
-                Err(error) => Err(error),
-            },
+        let result = match self.find_leftover(blob).await {
+            Some(object) => Ok(object),
+            None => self.write_blob(task).await?,
         };
         match result {
             Ok(object) => {
@@ -396,5 +415,12 @@ impl<'a> Copier<'a> {
                 if is_stored { &node_forms } else { &previous_forms }.select_chain(hash, selection);
         }
         Ok(())
+    }
+
+    /// Fails if one of them is unreadable, and the node could not replace it.
+    pub fn list_objects(&mut self, selection: &Selection) -> Result<Vec<BlobObject>> {
+        let objects = Vec::from_iter(selection.values().map(|blob| self.stored[&blob.hash]));
+        let error = objects.iter().find_map(|object| self.unreadable.remove(&object.name));
+        error.map_or(Ok(objects), Err)
     }
 }

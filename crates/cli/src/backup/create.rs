@@ -8,7 +8,7 @@ use mergemesh_store::BackupSource;
 
 use super::{
     copier::{Copier, Progress},
-    deleted_pools::{keep_deleted_pools, list_purged_pools},
+    deleted_pools::{iter_purged_pools, keep_deleted_pools},
     lease::run_with_lease,
     manifest::Manifest,
     records::{RecordReader, Refusal},
@@ -64,12 +64,13 @@ async fn update_backup(
     copier.copy_retained_blobs(&reading.pools, &mut selection).await?;
     let mut pruned_pools = previous.pruned_pools.clone();
     if arguments.prune_deleted_pools {
-        pruned_pools.extend(list_purged_pools(&reading.pools));
+        pruned_pools.extend(iter_purged_pools(&reading.pools));
     } else {
         let blobs = previous.iter_blobs().filter(|blob| copier.stored.contains_key(&blob.hash));
         let warnings = keep_deleted_pools(&reading.pools, &pruned_pools, blobs, &mut selection);
         copier.warnings.extend(warnings);
     }
+    let objects = copier.list_objects(&selection)?;
     let create_name = |hash| copier.create_name(hash);
     let mut manifest = Manifest {
         generation: snapshot.next_generation,
@@ -79,7 +80,7 @@ async fn update_backup(
         record_segments: repository
             .write_records(&reading.records, &stored_records, create_name)
             .await?,
-        objects: selection.values().map(|blob| copier.stored[&blob.hash]).collect(),
+        objects,
         pruned_pools,
         obsolete_names: previous.iter_names().chain(previous.obsolete_names.clone()).collect(),
     };

@@ -14,7 +14,7 @@ use super::{
 use crate::output::print_warning;
 
 /// Iterates over the id and the revision of each purged pool.
-pub fn list_purged_pools(pools: &Pools) -> impl Iterator<Item = (Hash, u32)> {
+pub fn iter_purged_pools(pools: &Pools) -> impl Iterator<Item = (Hash, u32)> {
     let purged = pools.iter_all().filter(|(_, pool)| pool.lifecycle.is_purged());
     purged.map(|(pool_id, pool)| (*pool_id, pool.lifecycle.get_revision()))
 }

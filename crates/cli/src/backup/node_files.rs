@@ -74,6 +74,10 @@ impl NodeFiles {
         self.files.values().flatten().map(|file| file.blob)
     }
 
+    pub fn contains_blob(&self, blob: &StoredBlob) -> bool {
+        self.files.get(&blob.get_payload().hash).into_iter().flatten().any(|it| it.blob == *blob)
+    }
+
     pub fn iter_payload_hashes(&self) -> impl Iterator<Item = Hash> {
         self.files.keys().copied()
     }

@@ -137,3 +137,33 @@ fn a_backup_neither_deletes_nor_replaces_a_file_of_another_program() {
         assert_eq!(fs::read(&foreign_path).unwrap(), b"other");
     }
 }
+
+/// Runs `backup create` while each read of the object at `path` gives EIO.
+fn build_faulty_command(cluster: &TestCluster, path: &Path, flags: &str) -> Command {
+    let options = format!("-f -P {} -e inject=read,pread64:error=EIO", path.display());
+    let arguments = format!("backup {CREATE} backup --retry-timeout 0s --json {flags}");
+    cluster.build_traced_command(&options, &arguments)
+}
+
+#[test]
+fn an_unreadable_object_is_replaced_if_the_node_has_its_payload_and_otherwise_kept() {
+    let mut cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    let file = push_random_delta(&cluster, "chat", "");
+    cluster.process.stop(Signal::TERM);
+    backup.run_json(root, CREATE);
+    // The objects become those of an interrupted first run.
+    fs::remove_file(root.join("backup/manifest")).unwrap();
+    fs::remove_dir_all(root.join("backup/manifest-copies")).unwrap();
+    for flags in ["", "--verify-all"] {
+        let path = backup.find_object(&file.blob.hash);
+        let output = run_command(&mut build_faulty_command(&cluster, &path, flags));
+        assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["copied_bytes"], file.blob.size);
+        assert!(!path.exists());
+    }
+    let expected = backup.restore_payloads();
+    file.hide_file();
+    let path = backup.find_object(&file.blob.hash);
+    assert_command_fails(&mut build_faulty_command(&cluster, &path, "--verify-all"), "cannot read");
+    assert_eq!(backup.restore_payloads(), expected);
+}
