@@ -105,6 +105,12 @@ impl Lifecycle {
         purges.is_some_and(|purges| purges.observed_prefixes.contains(&record.get_id_prefix()))
     }
 
+    /// Returns whether a purge that is in effect had observed the creation with this id prefix.
+    pub(crate) fn has_purged_creation(&self, prefix: &[u8; 8]) -> bool {
+        let mut lists = self.get_purges().iter().map(Record::decode_purged_creations);
+        lists.any(|prefixes| prefixes.is_none_or(|prefixes| prefixes.contains(prefix)))
+    }
+
     /// Returns whether the pool is deleted, reversibly or not.
     pub fn is_deleted(&self) -> bool {
         let deleted_revision = self.deletions.as_ref().map(|deletions| deletions.revision);

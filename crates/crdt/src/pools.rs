@@ -3,7 +3,7 @@ mod pinned;
 mod push_rate;
 mod storage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{BlobRef, Hash};
 
@@ -32,6 +32,8 @@ pub struct Pools {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Pool {
     creation: Option<(Record, PoolDefinition)>,
+    /// The id prefixes of all creations. Each side of a partition may have acknowledged its own.
+    pub(crate) creation_prefixes: BTreeSet<[u8; 8]>,
     /// The earliest record of each distinct bundle, in ascending sort key order.
     files: Vec<(Record, PoolFiles)>,
     has_unknown_record: bool,
@@ -39,6 +41,7 @@ pub struct Pool {
     pub(crate) unpurged_payload: Uncompared<Option<Hash>>,
     /// Whether it has not observed a pin, a channel or config files.
     pub(crate) has_unpurged_files: bool,
+    pub(crate) has_unpurged_creation: bool,
     pub lifecycle: Lifecycle,
     pub contributions: OrSet,
     pub pins: PinSet,
@@ -57,7 +60,7 @@ pub enum Change {
     PoolDeleted(Hash),
     /// A deleted pool was purged. This follows `PoolDeleted` if the pool existed.
     PoolPurged(Hash),
-    /// A deleted pool that is not purged got a record, which may change the use of its blobs.
+    /// A record may have changed the use of the pool's blobs: any of a deleted pool that is not purged, or a fold of it.
     BlobUse(Hash),
     /// The pool got its first record of an unknown kind.
     UpgradeRequired(Hash),
@@ -107,6 +110,7 @@ impl Pool {
     }
 
     fn apply_creation(&mut self, record: &Record, definition: PoolDefinition) {
+        self.creation_prefixes.insert(record.get_id_prefix());
         let current = self.get_any_creation();
         if current.is_none_or(|(current, _)| record.get_sort_key() < current.get_sort_key()) {
             self.creation = Some((record.clone(), definition));
@@ -143,7 +147,9 @@ impl Pool {
                 self.apply_creation(record, definition)
             }
             Operation::PurgePool { .. } => self.lifecycle.apply_purge(record),
-            Operation::PurgeObserved(purge) => self.lifecycle.apply_observed_purge(record, purge),
+            Operation::PurgeObserved(purge) | Operation::PurgeObservedCreations(purge, _) => {
+                self.lifecycle.apply_observed_purge(record, purge)
+            }
             Operation::SoftDeletePool(deletion) => self.lifecycle.apply_deletion(record, deletion),
             Operation::RestorePool { revision, .. } => {
                 self.lifecycle.apply_restore(record, revision)
@@ -213,8 +219,10 @@ impl Pools {
             return record.decode_envelope().map_or_else(Vec::new, |id| self.require_upgrade(id));
         };
         let Some(pool_id) = operation.get_pool_id() else { return Vec::new() };
+        let mut fold_change = None;
         if let Operation::SetAncestry(ancestry) = &operation {
             self.ancestries.apply_ancestry(record, ancestry, &self.pools);
+            fold_change = Some(Change::BlobUse(ancestry.source_id));
         }
         // A resubmission implies the retraction of the earlier revisions.
         let removed_hash = match &operation {
@@ -236,6 +244,7 @@ impl Pools {
             })
         });
         changes.extend(self.update_pool(pool_id, |pool| pool.apply_operation(record, operation)));
+        changes.extend(fold_change);
         if let Some(payload_hash) = removed_hash {
             self.ancestries.update_payload(pool_id, self.pools.get(&pool_id), payload_hash);
         }

@@ -6,6 +6,8 @@ use crate::{Change, PinnedVersion, Pool, Purge, Record};
 
 /// More than one write can name.
 const MAX_REPLACED_RECORD_COUNT: usize = 1 << 19;
+/// As many as fit in a record beside the observed writes. The next purge lists the others.
+const MAX_CREATION_COUNT: usize = 128;
 /// A search evicts what it has derived after this many contributions.
 const SEARCH_PAGE_LENGTH: usize = 8192;
 
@@ -46,6 +48,15 @@ impl Pool {
             self.lifecycle.create_deletions(pool_id, replaced_records).into_iter().skip(1);
         let (deletions, sequence) = (deletions.chain(replaced), self.lifecycle.get_purge_count());
         deletions.map(|deletion| Purge { deletion, sequence }).collect()
+    }
+
+    /// Lists the id prefixes of the creations that the next purge must name.
+    pub fn list_unpurged_creations(&self) -> Vec<[u8; 8]> {
+        let prefixes = self.creation_prefixes.iter().copied();
+        prefixes
+            .filter(|it| !self.lifecycle.has_purged_creation(it))
+            .take(MAX_CREATION_COUNT)
+            .collect()
     }
 
     /// Iterates over the versions of the pins and the channels, except those that a purge has freed.
@@ -96,7 +107,8 @@ impl Pool {
     pub(crate) fn update_spared_writes(&mut self, change: Option<&Change>, has_new_purge: bool) {
         if self.lifecycle.get_purge_count() == 0 {
             self.unpurged_payload.0 = None;
-            (self.has_unpurged_files, self.lifecycle.has_spared_writes) = (false, false);
+            (self.has_unpurged_files, self.has_unpurged_creation) = (false, false);
+            self.lifecycle.has_spared_writes = false;
             return;
         }
         self.unpurged_payload.0 = match (self.unpurged_payload.0, change) {
@@ -110,8 +122,10 @@ impl Pool {
         if !matches!(change, Some(Change::Contributions(..))) {
             let is_purged = self.iter_file_records().all(|it| self.lifecycle.has_purged(it));
             self.has_unpurged_files = !is_purged;
+            self.has_unpurged_creation = !self.list_unpurged_creations().is_empty();
         }
-        self.lifecycle.has_spared_writes =
-            self.has_unpurged_files || self.unpurged_payload.0.is_some();
+        self.lifecycle.has_spared_writes = self.has_unpurged_files
+            || self.has_unpurged_creation
+            || self.unpurged_payload.0.is_some();
     }
 }

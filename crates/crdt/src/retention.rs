@@ -89,6 +89,7 @@ impl Pool {
         let payloads = self.contributions.iter_required().map(|saved| saved.get_payload());
         payloads.filter(|payload| !self.has_observed_payload(&payload.hash)).count()
             + self.iter_file_records().filter(|record| !self.lifecycle.has_observed(record)).count()
+            + usize::from(self.has_unpurged_creation)
     }
 
     /// Iterates over the blobs that the pool needs while it exists, the base first.
@@ -177,7 +178,7 @@ impl Pool {
         let is_observed = |record| self.lifecycle.has_observed(record);
         let (is_base, is_pinned) = (self.is_base_or_bundle(blob_hash), self.is_pinned(blob_hash));
         let is_evictable = if is_base {
-            self.iter_blob_records().all(is_observed)
+            !self.has_unpurged_creation && self.iter_blob_records().all(is_observed)
         } else {
             let mut pins = self.iter_pinned().filter(|(.., version)| version.has_blob(blob_hash));
             self.has_observed_payload(blob_hash)

@@ -124,8 +124,12 @@ fn add_observations(records: &[Record], mask: u64) -> Vec<Record> {
         let observed_prefixes = observed.map(|(_, record)| record.get_id_prefix()).collect();
         match record.decode_operation() {
             Some(Operation::PurgeObserved(mut purge)) => {
-                purge.deletion.observed_prefixes = observed_prefixes;
-                Record::new(record.get_timestamp_ms(), &Operation::PurgeObserved(purge))
+                purge.deletion.observed_prefixes = Vec::clone(&observed_prefixes);
+                let operation = match index % 3 {
+                    0 => Operation::PurgeObserved(purge),
+                    _ => Operation::PurgeObservedCreations(purge, observed_prefixes),
+                };
+                Record::new(record.get_timestamp_ms(), &operation)
             }
             Some(retraction @ Operation::Retract { .. }) if index % 4 > 0 => {
                 let details = RetractionDetails { observed_prefixes, prerequisites: Vec::new() };

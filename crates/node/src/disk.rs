@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use mergemesh_crdt::Record;
-use mergemesh_protocol::{DiskUsage, ReplayedRecords, RestoredState, is_finalization};
+use mergemesh_protocol::{ReplayedRecords, RestoredState, is_finalization};
 use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
 use mergemesh_types::{ContributionSet, Hash};
 
@@ -16,8 +16,6 @@ use crate::{
 
 pub(crate) const RETENTION_FILE: &str = "retention";
 pub(crate) const HISTORY_DIRECTORY: &str = "history";
-/// Marks the file of a model that a read has derived.
-pub(crate) const DERIVED_MODEL_INFIX: &str = ".derived.";
 const SUBDIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Disk {
@@ -48,22 +46,9 @@ impl Disk {
 
     /// Returns the total size of the files in the subdirectory `name`. It blocks.
     pub fn read_directory_size(&self, name: &str) -> u64 {
-        self.read_file_sizes(name, "")
-    }
-
-    /// Returns the total size of the files in `directory_name` whose names contain `infix`.
-    fn read_file_sizes(&self, directory_name: &str, infix: &str) -> u64 {
-        (fs::read_dir(self.directory.get_path(directory_name)).into_iter().flatten().flatten())
-            .filter(|entry| entry.file_name().to_string_lossy().contains(infix))
+        (fs::read_dir(self.directory.get_path(name)).into_iter().flatten().flatten())
             .filter_map(|entry| Some(entry.metadata().ok()?.len()))
             .sum()
-    }
-
-    /// It blocks.
-    pub fn read_usage(&self) -> std::io::Result<DiskUsage> {
-        let (free_size, total_size) = self.get_space()?;
-        let temporary_size = self.read_file_sizes("models", DERIVED_MODEL_INFIX);
-        Ok(DiskUsage { total_size, free_size, temporary_size })
     }
 
     /// Returns the available and the total bytes of the data directory's file system.

@@ -91,6 +91,27 @@ fn the_payloads_of_a_pin_and_a_channel_outlast_the_period_and_a_restart() {
 }
 
 #[test]
+fn the_payloads_of_a_folded_version_stay_while_both_pools_exist() {
+    let cluster = start_cluster();
+    let folded = push_delta(&cluster, 2.0, "--slot run");
+    let harmful = push_delta(&cluster, 6.0, "--slot other");
+    let digest = get_text(&cluster.get_json(0, "/v1/pools/chat/version")["set_digest"]).to_owned();
+    cluster.run_json("pool fork chat round-2 --fold --wait fleet");
+    let later = push_delta(&cluster, 3.0, "--slot run");
+    push_delta(&cluster, 4.0, "--slot run");
+    wait_until_equal(|| count_holders(&cluster, &later), 0);
+    assert_eq!(count_holders(&cluster, &folded), NODE_COUNT);
+
+    let harmful_id = get_text(&harmful["contribution_id"]);
+    cluster.run_json(&format!("retract chat {harmful_id} --wait fleet"));
+    cluster.run_json(&format!(
+        "pull chat --version {digest} --without {harmful_id} --output repaired.safetensors"
+    ));
+    cluster.run_json("pool delete round-2");
+    wait_until_equal(|| count_holders(&cluster, &folded), 0);
+}
+
+#[test]
 fn a_staged_push_of_a_replaced_contribution_is_kept() {
     let cluster = start_cluster();
     let staged = push_delta(&cluster, 2.0, "--slot run");

@@ -170,6 +170,21 @@ impl Pools {
         folds.map(|(id, origin, _)| (*id, *origin)).collect()
     }
 
+    /// Lists, by the pool whose version was folded, the contribution ids in the bases of the existing
+    /// pools. The repair of such a base merges them again.
+    pub fn list_folded_ids(&self) -> BTreeMap<Hash, BTreeSet<Hash>> {
+        let origins =
+            self.iter_existing().flat_map(|(id, ..)| self.ancestries.list_base_origins(id));
+        let states = BTreeMap::from_iter(origins.map(|(id, origin, state)| ((id, origin), state)));
+        let mut folded_ids = BTreeMap::<_, BTreeSet<_>>::new();
+        for ((_, origin), state) in states {
+            let ids =
+                state.folded.iter().map(|(hash, revision)| derive_contribution_id(hash, *revision));
+            folded_ids.entry(origin.source_id).or_default().extend(ids);
+        }
+        folded_ids
+    }
+
     /// Lists the retracted contributions in the pool's base, through any number of folds.
     pub fn list_base_retractions(&self, pool_id: &Hash) -> BTreeSet<BaseRetraction> {
         let origins = self.ancestries.list_base_origins(pool_id).into_iter();

@@ -132,6 +132,9 @@ pub enum Operation {
     Annotate(Annotation),
     /// It needs wire version 6.
     SetAncestry(Ancestry),
+    /// A `PurgeObserved`, as which [`Record::decode_operation`] returns it, that also spares the base for
+    /// each `CreatePool` whose id prefix it does not list. It needs wire version 7.
+    PurgeObservedCreations(Purge, Vec<[u8; 8]>),
 }
 
 impl Operation {
@@ -164,6 +167,7 @@ impl Operation {
             | Self::Unpin { pool_id, .. }
             | Self::SoftDeletePool(Deletion { pool_id, .. })
             | Self::PurgeObserved(Purge { deletion: Deletion { pool_id, .. }, .. })
+            | Self::PurgeObservedCreations(Purge { deletion: Deletion { pool_id, .. }, .. }, _)
             | Self::RestorePool { pool_id, .. }
             | Self::RestrictActivation { pool_id, .. }
             | Self::RestrictResubmission { pool_id, .. } => Some(*pool_id),
@@ -332,6 +336,9 @@ impl Record {
                 (write.policy.max_rate, write.policy.require) = (rules.max_rate, rules.require);
                 (Operation::SetPolicy(write), details)
             }
+            (Operation::PurgeObservedCreations(purge, _), details) => {
+                (Operation::PurgeObserved(purge), details)
+            }
             (Operation::Attributed { .. }, _) => return None,
             decoded => decoded,
         })
@@ -419,6 +426,14 @@ impl Record {
     pub(crate) fn decode_extended_rules(&self) -> Option<ExtendedRules> {
         match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
             Ok(Operation::SetExtendedPolicy(_, rules)) => Some(rules),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` for a purge of the earlier kind, which counts as having observed every creation.
+    pub fn decode_purged_creations(&self) -> Option<Vec<[u8; 8]>> {
+        match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
+            Ok(Operation::PurgeObservedCreations(_, prefixes)) => Some(prefixes),
             _ => None,
         }
     }

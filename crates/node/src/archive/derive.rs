@@ -13,7 +13,6 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{Archive, SingleFlight, VersionDescription};
 use crate::{
     blob::{Model, OpenBlob},
-    disk::DERIVED_MODEL_INFIX,
     merger::{SIZE_CLASS_COUNT, compute_traffic_size, find_size_class},
     space::Demand,
     threads::spawn_thread,
@@ -105,7 +104,7 @@ impl Archive {
         let pool_engine = self.merger.get_engine(pool_id).filter(|_| !description.has_other_recipe);
         let engine = pool_engine.map_or_else(open_new_engine, Ok)?;
         let size = engine.get_model_size();
-        let name = format!("models/{pool_id}{DERIVED_MODEL_INFIX}{:016x}", rand::random::<u64>());
+        let name = format!("models/{pool_id}.derived.{:016x}", rand::random::<u64>());
         let path = self.disk.directory.get_path(&name);
         let create_file = || self.disk.reserve.create_blob_file(Purpose::Payload, &path, size);
         let (writer, path) = self

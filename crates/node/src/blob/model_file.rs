@@ -18,7 +18,6 @@ use mergemesh_types::{BlobFile, BlobRef, count_chunks};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{Model, OpenBlob, Origin, WeakBlob};
-use crate::disk::DERIVED_MODEL_INFIX;
 
 /// Linux starts writing a dirty file to disk after 30 s. One that is deleted earlier costs no I/O.
 const MAX_REUSED_AGE: Duration = Duration::from_secs(20);
@@ -215,18 +214,6 @@ impl UnservedModels {
     pub fn find_model(&self, blob: BlobRef) -> Option<OpenBlob> {
         let models = self.list_models();
         models.into_iter().find(|model| model.get_blob() == blob)
-    }
-
-    /// Returns the bytes on disk of the replaced models. It omits the derived ones, which
-    /// [`crate::disk::Disk::read_usage`] counts from the start of their derivation.
-    pub fn compute_replaced_size(&self) -> u64 {
-        let models = self.list_models();
-        let has_replaced_file = |model: &&OpenBlob| {
-            let Origin::Model { file, .. } = &model.0.origin else { return false };
-            (file.file.lock().as_ref().and_then(|file| file.get_path()?.file_name()))
-                .is_some_and(|name| !name.to_string_lossy().contains(DERIVED_MODEL_INFIX))
-        };
-        models.iter().filter(has_replaced_file).map(|model| model.get_blob().size).sum()
     }
 
     /// Deletes models on disk until they make up `size` bytes. It skips those that a write is copying.

@@ -136,12 +136,12 @@ impl SpaceHost for DriverHandle {
     }
 
     fn read_disk_usage(&self) -> Option<DiskUsage> {
-        self.call_driver(|driver| {
-            // Read first: a download that ends meanwhile must not count as neither free nor temporary.
-            let replaced_size = driver.components.merger.compute_replaced_model_size();
-            let usage = driver.components.disk.read_usage().ok()?;
-            Some(DiskUsage { temporary_size: usage.temporary_size + replaced_size, ..usage })
-        })
+        // A model that is created or deleted meanwhile must not count as neither free nor temporary.
+        let earlier_size = self.read_unserved_model_size();
+        let (free_size, total_size) =
+            self.call_driver(|driver| driver.components.disk.get_space().ok())?;
+        let temporary_size = earlier_size.max(self.read_unserved_model_size());
+        Some(DiskUsage { total_size, free_size, temporary_size })
     }
 
     fn compute_headroom(&self) -> u64 {

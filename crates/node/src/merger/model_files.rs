@@ -53,10 +53,6 @@ impl Merger {
         self.unserved_models.find_model(blob)
     }
 
-    pub fn compute_replaced_model_size(&self) -> u64 {
-        self.unserved_models.compute_replaced_size()
-    }
-
     pub fn delete_downloaded_models(&self, size: u64) {
         self.unserved_models.delete_oldest_models(size);
     }

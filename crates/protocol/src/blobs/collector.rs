@@ -46,6 +46,8 @@ pub(crate) struct Collector {
     pub(super) may_save_ages: bool,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
     requests: BTreeMap<PayloadId, Duration>,
+    /// The retained blobs that only a read has brought, each with its removal id at that time.
+    read_copies: BTreeMap<PayloadId, u64>,
     /// The payloads that each running operation of the driver needs.
     operations: BTreeMap<RequestId, BTreeSet<PayloadId>>,
     pub(super) pins: PinIndex,
@@ -86,6 +88,7 @@ impl Collector {
             resized_ids: BTreeSet::new(),
             last_age_save: Duration::ZERO,
             requests: BTreeMap::new(),
+            read_copies: BTreeMap::new(),
             operations: BTreeMap::new(),
             pins: PinIndex::default(),
             are_pins_outdated: true,
@@ -288,6 +291,24 @@ impl Collector {
         self.rebases.schedule_review();
     }
 
+    /// Notes that the blob, which this node did not retain, has arrived. `list_dependents` gives it and
+    /// the blobs that wait for it.
+    pub fn classify_fetch(
+        &mut self,
+        view: &CollectorView<impl BlobUsers>,
+        payload_id: PayloadId,
+        list_dependents: impl FnOnce() -> BTreeSet<PayloadId>,
+    ) {
+        let is_read = |id: &PayloadId| self.is_requested(id) || view.users.has_hold(Hold::Read, id);
+        if self.retention.get_blob(&payload_id).is_none()
+            && !self.backfill.contains_blob(&payload_id)
+            && let BlobUse::Retained { removal_id, .. } = view.pools.get_blob_use(&payload_id)
+            && list_dependents().iter().any(is_read)
+        {
+            self.read_copies.insert(payload_id, removal_id);
+        }
+    }
+
     /// Notes that a record needs the blob again.
     pub fn end_retention(&mut self, payload_id: &PayloadId) {
         self.retention.remove_blob(payload_id);
@@ -322,6 +343,7 @@ impl Collector {
             }
         }
         self.requests.retain(|_, end_time| *end_time > now);
+        self.read_copies.retain(|payload_id, _| view.get_saved_blob(payload_id).is_some());
         garbage.extend(self.evict_excess(context, view, 0, false));
         self.save_ages(context);
         garbage
@@ -410,6 +432,7 @@ impl Collector {
         };
         let rank =
             self.pins.find_rank(view.pools, payload_id).unwrap_or(match (is_pinned, is_base) {
+                _ if self.read_copies.get(payload_id) == Some(&removal_id) => Rank::ReadCopy,
                 (true, _) => Rank::DeletedPin,
                 (false, true) => Rank::DeletedBase,
                 (false, false) => Rank::Ordinary,

@@ -820,3 +820,15 @@ fn a_backfill_copies_only_what_fits_beside_the_headroom() {
     payloads.sort_by_key(|payload| payload.get_payload_id());
     assert_eq!(payloads, [2, 3].map(create_payload));
 }
+
+#[test]
+fn a_payload_that_a_read_has_brought_displaces_none_and_goes_first() {
+    let mut fixture = Fixture::new(2 * BLOB_SIZE);
+    assert_eq!(fixture.push_payloads(&[1, 2, 3, 4]), [1]);
+    fixture.collector.request_blob(fixture.context.now, get_id(1));
+    fixture.collector.classify_fetch(create_view!(fixture), get_id(1), || [get_id(1)].into());
+    fixture.blobs.restore_file(create_file(1, 1));
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), NOTHING);
+    assert_eq!(fixture.collector.get_retained_size(), 3 * BLOB_SIZE);
+    assert_eq!(fixture.collect_after(super::tuning::REQUEST_LIFETIME), [1]);
+}

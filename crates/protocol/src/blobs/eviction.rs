@@ -83,9 +83,16 @@ impl Collector {
             } else if self.get_hold(view, &payload_id) <= Some(Hold::Retention) {
                 excess.payload_ids.push(payload_id);
                 excess.size += blob.size;
+            } else if blob.rank == Rank::ReadCopy {
+                // It goes once its read has ended.
+                excess.size += blob.size;
             }
         }
-        if may_rebase && excess.payload_ids.is_empty() && outdated_ids.is_empty() {
+        if may_rebase
+            && excess.size < excess_size
+            && excess.payload_ids.is_empty()
+            && outdated_ids.is_empty()
+        {
             self.rebases.record_space_shortage();
         }
         outdated_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));

@@ -17,7 +17,7 @@ use super::{
 pub struct DiskUsage {
     pub total_size: u64,
     pub free_size: u64,
-    /// The bytes that reads and unsaved uploads occupy. They count as free, so they evict nothing.
+    /// The bytes of unsaved uploads, and of the models and patches that are not served. They count as free, so they evict nothing.
     pub temporary_size: u64,
 }
 

@@ -1,4 +1,4 @@
-//! The contributions of pinned versions.
+//! The contributions of pinned and folded versions.
 //!
 //! A record names only a version's manifest, so the driver reads the contribution ids from that file.
 
@@ -38,6 +38,8 @@ struct PoolPins {
     next_index: u32,
     versions: BTreeMap<PayloadId, RoaringBitmap>,
     unread_manifests: BTreeSet<PayloadId>,
+    /// The contributions of its versions that are the base of an existing pool, or a part of that.
+    folded_ids: BTreeSet<Hash>,
     is_deleted: bool,
 }
 
@@ -46,8 +48,12 @@ fn get_payload_id(set: &OrSet, contribution_id: &Hash) -> Option<PayloadId> {
 }
 
 impl PoolPins {
+    fn iter_ids(&self) -> impl Iterator<Item = &Hash> {
+        self.indexes.keys().chain(&self.folded_ids)
+    }
+
     /// Returns the contributions whose rank may have changed.
-    fn update_versions(&mut self, pool: &Pool) -> Vec<Hash> {
+    fn update_versions(&mut self, pool: &Pool, folded_ids: BTreeSet<Hash>) -> Vec<Hash> {
         let manifests: BTreeSet<_> = pool
             .iter_unpurged_versions()
             .map(|version| version.manifest.get_payload_id())
@@ -60,7 +66,9 @@ impl PoolPins {
         let is_toggled =
             std::mem::replace(&mut self.is_deleted, pool.is_deleted()) != self.is_deleted;
         let mut changed_ids =
-            if is_toggled { self.indexes.keys().copied().collect() } else { Vec::new() };
+            if is_toggled { self.iter_ids().copied().collect() } else { Vec::new() };
+        changed_ids.extend(self.folded_ids.symmetric_difference(&folded_ids));
+        self.folded_ids = folded_ids;
         if self.versions.len() < version_count {
             let pinned = self.versions.values().fold(RoaringBitmap::new(), |all, next| all | next);
             let unpinned = self.indexes.extract_if(.., |_, index| !pinned.contains(*index));
@@ -83,9 +91,10 @@ impl PoolPins {
         new_ids
     }
 
-    fn find_rank(&self, set: &OrSet, payload_id: &PayloadId) -> Option<Rank> {
+    fn find_rank(&self, set: &OrSet, payload_id: &PayloadId, includes_folds: bool) -> Option<Rank> {
         let contribution_id = derive_contribution_id(payload_id, set.get_open_revision(payload_id));
-        self.indexes.get(&contribution_id)?;
+        let is_folded = includes_folds && self.folded_ids.contains(&contribution_id);
+        (is_folded || self.indexes.contains_key(&contribution_id)).then_some(())?;
         // Without its add, the node knows neither the payload's size nor that it is still saved.
         set.get_saved(payload_id)?;
         Some(if self.is_deleted { Rank::DeletedPin } else { Rank::Pin })
@@ -95,16 +104,17 @@ impl PoolPins {
 impl PinIndex {
     /// Follows the records, and returns the payloads whose rank may have changed.
     pub fn update_pools(&mut self, pools: &Pools) -> Vec<PayloadId> {
-        let mut payload_ids = Vec::new();
+        let (mut payload_ids, mut folded_ids) = (Vec::new(), pools.list_folded_ids());
         for (pool_id, _, pool) in pools.iter_created() {
             let changed_ids = if pool.lifecycle.is_purged() {
                 self.pools
                     .remove(pool_id)
                     .into_iter()
-                    .flat_map(|pins| pins.indexes.into_keys())
+                    .flat_map(|pins| pins.indexes.into_keys().chain(pins.folded_ids))
                     .collect()
             } else {
-                self.pools.entry(*pool_id).or_default().update_versions(pool)
+                let folded_ids = folded_ids.remove(pool_id).unwrap_or_default();
+                self.pools.entry(*pool_id).or_default().update_versions(pool, folded_ids)
             };
             payload_ids.extend(
                 changed_ids.iter().filter_map(|id| get_payload_id(&pool.contributions, id)),
@@ -119,11 +129,11 @@ impl PinIndex {
         self.pools.get(pool_id).is_some_and(is_readable)
     }
 
-    /// Lists the payloads of all manifests that have been read.
+    /// Lists the payloads of all folds, and of all manifests that have been read.
     pub fn list_payload_ids(&self, pools: &Pools) -> Vec<PayloadId> {
         let ids = self
             .iter_with_sets(pools)
-            .flat_map(|(pins, set)| pins.indexes.keys().filter_map(|id| get_payload_id(set, id)));
+            .flat_map(|(pins, set)| pins.iter_ids().filter_map(|id| get_payload_id(set, id)));
         ids.collect()
     }
 
@@ -179,19 +189,22 @@ impl PinIndex {
         self.pools.iter().filter_map(with_set)
     }
 
-    /// Returns `None` unless a read manifest has an unretracted contribution of the payload.
+    /// Returns `None` unless a read manifest or a fold has an unretracted contribution of the payload.
     pub fn find_rank(&self, pools: &Pools, payload_id: &PayloadId) -> Option<Rank> {
-        let pinning = self.iter_with_sets(pools).filter(|(pins, _)| !pins.indexes.is_empty());
-        pinning.filter_map(|(pins, set)| pins.find_rank(set, payload_id)).max()
+        let pinning =
+            self.iter_with_sets(pools).filter(|(pins, _)| pins.iter_ids().next().is_some());
+        pinning.filter_map(|(pins, set)| pins.find_rank(set, payload_id, true)).max()
     }
 
-    /// Returns whether a pin or a channel of an existing pool has the payload.
+    /// Returns whether a pin, a channel or a fold of an existing pool has the payload.
     pub fn is_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
         self.find_rank(pools, payload_id) == Some(Rank::Pin)
     }
 
+    /// A fold does not count, since no command ends the alarm for a payload that an earlier release has evicted.
     pub fn is_pinned_in_pool(&self, pool_id: &Hash, set: &OrSet, payload_id: &PayloadId) -> bool {
-        self.pools.get(pool_id).and_then(|pins| pins.find_rank(set, payload_id)) == Some(Rank::Pin)
+        self.pools.get(pool_id).and_then(|pins| pins.find_rank(set, payload_id, false))
+            == Some(Rank::Pin)
     }
 
     /// Returns a hold if one of the payload's pools has a manifest that has not been read. The

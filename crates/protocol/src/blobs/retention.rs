@@ -48,6 +48,8 @@ pub struct RetentionAge {
 /// The variants are in eviction order. Within one, the oldest blob goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
+    /// Only a read has brought it. It takes no other blob's share.
+    ReadCopy,
     Ordinary,
     /// The base or the config files of a deleted pool, without which no payload is of use.
     DeletedBase,

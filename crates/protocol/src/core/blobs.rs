@@ -41,7 +41,14 @@ impl Core {
     }
 
     pub(super) fn hold_file(&mut self, file: BlobFile, is_durable: bool) {
-        let (context, payload_id) = (&mut self.context, file.get_payload_id());
+        let payload_id = file.get_payload_id();
+        let list_dependents = || {
+            crate::blobs::collect_reachable_ids(payload_id, |id| {
+                self.transfers.iter_dependents(&id)
+            })
+        };
+        self.collector.classify_fetch(collector_view!(self), payload_id, list_dependents);
+        let context = &mut self.context;
         let partial_file = self.transfers.get_partial_file(&payload_id);
         if let Some(other) = self.blobs.hold_file(context, file, is_durable, partial_file) {
             self.transfers.add_alternate_copy(other);

@@ -191,6 +191,7 @@ impl World {
         let purge =
             self.get_purge(ledger, pool_id).and_then(|it| it.omit_lost_attempts(ledger, pool_id));
         purge.and_then(|it| it.purged_record_count) == Some(ledger.count_content_records(&pool_id))
+            && !ledger.has_unpurged_creation(&pool_id)
     }
 
     fn get_deletion(&self, ledger: &Ledger, pool_id: Hash) -> Option<&Deletion> {
@@ -247,6 +248,11 @@ impl World {
                     .is_some_and(|it| ledger.are_spared_pushes_in(&it.purge_ledgers, pool_id, hash))
             {
                 return Err("no retraction has observed its push");
+            }
+            if ledger.has_unpurged_creation(&pool_id)
+                && ledger.get_definition(&pool_id).is_some_and(|it| it.base.hash == hash)
+            {
+                return Err("no purge has observed a creation of its pool");
             }
             for subject in Subject::list_content(ledger, pool_id) {
                 if !subject.needs_blob(ledger, hash) {
@@ -370,6 +376,10 @@ impl World {
             }
             if !ledger.is_pool_deleted(&pool_id) {
                 continue;
+            }
+            if ledger.has_unpurged_creation(&pool_id) {
+                blobs.kept.extend(ledger.get_definition(&pool_id).map(|it| it.base.hash));
+                blobs.kept.extend(ledger.iter_bundles(&pool_id));
             }
             // A crash during its write may have left only the deletion's first record.
             let lifecycle = ledger.get_lifecycle(&pool_id);

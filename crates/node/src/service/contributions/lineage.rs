@@ -9,12 +9,12 @@ use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
 use mergemesh_protocol::Core;
 use mergemesh_tensor::Layout;
-use mergemesh_types::{BlobFile, Contribution, Hash};
+use mergemesh_types::{Contribution, Hash};
 use tokio::sync::OnceCell;
 
 use super::{
     downloaded_versions::{SampledVersion, sample_model},
-    plausibility::FORCE_HINT,
+    plausibility::{FORCE_HINT, UploadedDelta},
 };
 use crate::{Node, ResolvedVersion, VersionDescription, threads::run_and_wait};
 
@@ -200,13 +200,13 @@ impl Node {
         Ok(ParentResponse { parent, downloaded_versions })
     }
 
-    /// Fails if the uploaded delta in `file` evidently contains a version that was downloaded.
+    /// Fails if the uploaded delta evidently contains a version that was downloaded.
     pub(super) async fn check_lineage(
         &self,
         address: &PoolAddress,
         pool_id: Hash,
         team: &str,
-        file: BlobFile,
+        upload: UploadedDelta,
     ) -> Result<(), ApiError> {
         let versions = self.0.downloaded_versions.list_versions(pool_id);
         if versions.is_empty() {
@@ -214,7 +214,7 @@ impl Node {
         }
         let node = self.clone();
         let read_sample = move || {
-            let delta = node.open_upload(file).ok()?;
+            let delta = node.open_upload(upload).ok()?;
             Sample::read(&*delta, &Layout::read(&*delta).ok()?).ok()
         };
         let Some(delta) = run_and_wait(read_sample).await else { return Ok(()) };

@@ -93,13 +93,11 @@ impl Node {
             Some(result) => (result?, None),
             None => {
                 let upload = self.receive_delta(rules.clone(), body_size, body).await?;
-                // An upload without a file is checked when it is sent again, unless its payload is held.
-                let held_file = self.read_state().core.get_file(&upload.file.get_payload_id());
-                let file = upload.path.as_ref().map(|_| upload.file).or(held_file);
-                if let Some(file) = file.filter(|_| !parameters.force) {
-                    self.check_plausibility(file, rules).await?;
+                if !parameters.force {
+                    let delta = (upload.file, upload.sample.clone());
+                    self.check_plausibility(delta.clone(), rules).await?;
                     if parameters.parent.is_none() {
-                        self.check_lineage(address, pool_id, &principal.team, file).await?;
+                        self.check_lineage(address, pool_id, &principal.team, delta).await?;
                     }
                 }
                 ((upload.file.blob.get_payload(), upload.norm), Some(upload))

@@ -1,13 +1,13 @@
 //! Stores a safetensors upload in its canonical form, whose size its header gives.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use mergemesh_quota::Permit;
 use mergemesh_store::{Upload, is_disk_full};
 use mergemesh_tensor::{ChunkSink, Ingest, IngestError, PayloadWriter, TemporarySpill};
 use mergemesh_types::{BlobFile, Hash, Norm, StoredBlob};
 
-use super::{BATCH_SIZE, BatchWriter, Progress, UploadedFile, reserve_disk_space};
+use super::{BATCH_SIZE, BatchWriter, Progress, SampledUpload, UploadedFile, reserve_disk_space};
 use crate::space::Demand;
 
 pub(super) struct CanonicalWriter {
@@ -20,12 +20,19 @@ pub(super) struct CanonicalWriter {
     writer: PayloadWriter<Sink, TemporarySpill>,
 }
 
-/// Without a file, it discards the chunks.
-struct Sink(Option<Upload>);
+enum Sink {
+    File(Upload),
+    /// The upload is only validated.
+    Sample(SampledUpload),
+}
 
 impl ChunkSink for Sink {
     fn write_chunk(&self, index: u32, bytes: &[u8], chunk_hash: &Hash) -> io::Result<()> {
-        self.0.iter().try_for_each(|upload| upload.write_chunk(index, bytes, chunk_hash))
+        match self {
+            Self::File(upload) => return upload.write_chunk(index, bytes, chunk_hash),
+            Self::Sample(sample) => sample.add_chunk(index, bytes),
+        }
+        Ok(())
     }
 }
 
@@ -46,16 +53,18 @@ impl BatchWriter for CanonicalWriter {
                 storage.check_pool_space(3 * size)?;
             }
             if self.is_discarding {
-                return Ok(Sink(None));
+                return SampledUpload::new(layout).map(Sink::Sample);
             } else if size > BATCH_SIZE as u64 {
                 self.space_permit = Some(reserve_disk_space(node, size).map_err(io::Error::other)?);
             }
             match storage.create_upload(size, Demand::Upload(size, &self.progress.loan)) {
-                Err(error) if is_disk_full(&error) && storage.can_fit_write(size) => Ok(Sink(None)),
-                result => result.map(|upload| Sink(Some(upload))),
+                Err(error) if is_disk_full(&error) && storage.can_fit_write(size) => {
+                    SampledUpload::new(layout).map(Sink::Sample)
+                }
+                result => result.map(Sink::File),
             }
         })?;
-        if let Some(Sink(Some(upload))) = self.writer.get_sink().filter(|_| should_spread) {
+        if let Some(Sink::File(upload)) = self.writer.get_sink().filter(|_| should_spread) {
             self.progress.report_chunks(&upload.take_written_chunks(), |key| upload.get_file(key));
         }
         Ok(())
@@ -68,10 +77,16 @@ impl BatchWriter for CanonicalWriter {
     fn finish(self) -> Result<UploadedFile, IngestError> {
         let stored = self.writer.finish()?;
         let blob = StoredBlob::for_payload(stored.blob);
-        let (file, path) = stored.sink.0.map(|upload| upload.finish(blob)).transpose()?.unzip();
+        let (file, path, sample) = match stored.sink {
+            Sink::File(upload) => {
+                upload.finish(blob).map(|(file, path)| (file, Some(path), None))?
+            }
+            Sink::Sample(sample) => (BlobFile { blob, file_id: 0 }, None, Some(Arc::new(sample))),
+        };
         Ok(UploadedFile {
-            file: file.unwrap_or(BlobFile { blob, file_id: 0 }),
+            file,
             path,
+            sample,
             progress: self.progress,
             norm: Some(Norm::from_square_sum(stored.square_sum)),
         })

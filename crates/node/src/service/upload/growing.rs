@@ -194,7 +194,7 @@ impl GrowingUpload {
         progress.summary_path = disk.write_summary(file, &summary);
         storage.report_summary(file.blob, &summary);
         let norm = Some(Norm::from_square_sum(square_sum));
-        Ok((UploadedFile { file, path: Some(path), progress, norm }, decoder))
+        Ok((UploadedFile { file, path: Some(path), sample: None, progress, norm }, decoder))
     }
 }
 

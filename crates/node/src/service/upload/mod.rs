@@ -6,6 +6,7 @@ mod growing;
 mod loans;
 mod plain;
 mod references;
+mod sample;
 
 use std::{
     io,
@@ -28,8 +29,8 @@ use mergemesh_tensor::{
 use mergemesh_types::{BlobFile, BlobRef, Hash, Norm, UploadKey, Weight};
 use tokio::sync::mpsc;
 
-pub(super) use self::references::convert_reference_problem;
 use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
+pub(super) use self::{references::convert_reference_problem, sample::SampledUpload};
 use super::{convert_write_error, limits::MAX_UPLOAD_MEMORY};
 use crate::{
     Node,
@@ -54,6 +55,8 @@ pub(super) struct UploadedFile {
     pub file: BlobFile,
     /// `None` if the upload was only validated, because it fits only after an eviction.
     pub path: Option<TemporaryPath>,
+    /// Stands in for the file if there is none.
+    pub sample: Option<Arc<SampledUpload>>,
     pub progress: Progress,
     /// The L2 norm of a delta, once it is verified.
     pub norm: Option<Norm>,

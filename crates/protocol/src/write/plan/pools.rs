@@ -154,7 +154,11 @@ impl Planner<'_> {
         } else {
             purge_count.map_or(Ok(()), |count| check_purge_count(pool, count))?;
             let parts = pool.create_purges(pool_id).into_iter();
-            parts.map(|part| self.create_record(&Operation::PurgeObserved(part))).collect()
+            let create_operation = |part| match self.records.get_fleet_facts().is_finalized(7) {
+                true => Operation::PurgeObservedCreations(part, pool.list_unpurged_creations()),
+                false => Operation::PurgeObserved(part),
+            };
+            parts.map(|part| self.create_record(&create_operation(part))).collect()
         };
         // The writes of a record that is left out are spared.
         let creation = pool.get_any_creation().map(|(record, _)| record.clone());

@@ -193,6 +193,26 @@ fn a_repeated_deletion_does_not_observe_a_write_that_arrived_since() {
 }
 
 #[test]
+fn a_purge_spares_the_base_for_a_creation_that_it_has_not_observed() {
+    for (wire_version, is_spared) in [(6, false), (7, true)] {
+        let fact = mergemesh_crdt::FleetFact::Finalized { wire_version };
+        let mut node = create_node(&[&[Record::new(1, &fact.into_operation())]]);
+        let (pool_id, creation) = create_pool(&mut node, 0);
+        let purge = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
+        commit_write(&mut node, purge.clone());
+        assert!(node.records.get_pools().is_purged(&pool_id));
+        let operations = creation.iter().filter_map(Record::decode_operation);
+        node.records.restore_records(&Vec::from_iter(operations.map(|it| Record::new(77, &it))));
+        let pools = node.records.get_pools();
+        let base = pools.get_pool(&pool_id).unwrap().get_any_creation().unwrap().1.base;
+        assert_eq!(pools.is_purged(&pool_id), !is_spared);
+        assert_eq!(pools.get_blob_use(&base.hash) == mergemesh_crdt::BlobUse::Kept, is_spared);
+        commit_write(&mut node, purge);
+        assert!(node.records.get_pools().is_purged(&pool_id));
+    }
+}
+
+#[test]
 fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
     let mut node = create_node(&[]);
     let (pool_id, _) = create_pool(&mut node, 0);

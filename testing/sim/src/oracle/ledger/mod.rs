@@ -50,6 +50,9 @@ struct PoolEntry {
     content_record_count: usize,
     /// The id prefixes that its deletions and purges list.
     observed_prefixes: Arc<BTreeSet<[u8; 8]>>,
+    creation_prefixes: BTreeSet<[u8; 8]>,
+    /// The revision of each purge's record, and the creations that it lists, if its kind has that list.
+    purged_creations: BTreeSet<(u32, Option<Vec<[u8; 8]>>)>,
     elements: BTreeMap<Hash, Element>,
     slots: Arc<SlotLedger>,
     /// By the results of [`hash_name`].
@@ -145,7 +148,11 @@ impl Ledger {
                     .or_default()
                     .apply_promotion(record.get_sort_key(), promotion);
             }
-            Some(Operation::CreatePool(definition)) => self.apply_creation(definition),
+            Some(Operation::CreatePool(definition)) => {
+                let pool = self.pools.entry(definition.compute_pool_id()).or_default();
+                pool.creation_prefixes.insert(record.get_id_prefix());
+                self.apply_creation(definition)
+            }
             Some(Operation::PurgePool { pool_id }) => {
                 self.get_lifecycle_mut(pool_id).is_purged = true
             }
@@ -158,7 +165,12 @@ impl Ledger {
                     (!deletion.observed_prefixes.is_empty()).then_some(deletion.revision);
                 lifecycle.observing_revision = lifecycle.observing_revision.max(revision);
             }
-            Some(Operation::PurgeObserved(Purge { deletion, sequence })) => {
+            Some(
+                Operation::PurgeObserved(Purge { deletion, sequence })
+                | Operation::PurgeObservedCreations(Purge { deletion, sequence }, _),
+            ) => {
+                let pool = self.pools.entry(deletion.pool_id).or_default();
+                pool.purged_creations.insert((deletion.revision, record.decode_purged_creations()));
                 self.add_observed_prefixes(&deletion);
                 let lifecycle = self.get_lifecycle_mut(deletion.pool_id);
                 lifecycle.deleted_revision =
@@ -343,6 +355,21 @@ impl Ledger {
     /// Returns whether the pool's deletions and purges list each of `prefixes`.
     pub fn has_observed_prefixes(&self, pool_id: &Hash, prefixes: &BTreeSet<[u8; 8]>) -> bool {
         self.pools.get(pool_id).is_some_and(|pool| prefixes.is_subset(&pool.observed_prefixes))
+    }
+
+    /// Returns whether a purge is in effect, and none lists one of the pool's creations.
+    pub fn has_unpurged_creation(&self, pool_id: &Hash) -> bool {
+        self.pools.get(pool_id).filter(|pool| pool.lifecycle.get_purge_count() > 0).is_some_and(
+            |pool| {
+                let purges =
+                    pool.purged_creations.iter().filter(|it| it.0 == pool.lifecycle.get_revision());
+                pool.creation_prefixes.iter().any(|prefix| {
+                    purges
+                        .clone()
+                        .all(|(_, list)| list.as_ref().is_some_and(|it| !it.contains(prefix)))
+                })
+            },
+        )
     }
 
     /// Returns the definition also if the pool is deleted.
