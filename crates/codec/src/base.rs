@@ -13,7 +13,7 @@ use mergemesh_merge::AlignedBuffer;
 use mergemesh_tensor::{
     ChunkSource, Dtype, FloatDtype, IngestError, Layout, Tensor, chunk::visit_ranges,
 };
-use mergemesh_types::Hash;
+use mergemesh_types::{CHUNK_SIZE, Hash, get_chunk_range};
 
 use crate::error::BaseError;
 
@@ -28,6 +28,7 @@ pub struct Base {
     hash: Hash,
     layout: Arc<Layout>,
     source: Option<Arc<dyn ChunkSource>>,
+    is_verified: bool,
 }
 
 impl Base {
@@ -38,12 +39,25 @@ impl Base {
 
     /// Like [`Self::open`], for a caller that has parsed the `layout` of `source`.
     pub fn new(hash: Hash, layout: Arc<Layout>, source: Arc<dyn ChunkSource>) -> Arc<Self> {
-        Arc::new(Self { id: create_cache_id(), hash, layout, source: Some(source) })
+        Arc::new(Self {
+            id: create_cache_id(),
+            hash,
+            layout,
+            source: Some(source),
+            is_verified: false,
+        })
     }
 
     /// Returns a base that a container names, but of which no tensor is a difference.
     pub fn without_elements(hash: Hash, layout: Arc<Layout>) -> Arc<Self> {
-        Arc::new(Self { id: create_cache_id(), hash, layout, source: None })
+        Arc::new(Self { id: create_cache_id(), hash, layout, source: None, is_verified: false })
+    }
+
+    /// Returns a base whose reads fail if their chunks are damaged. An encoder whose output is stored needs
+    /// it, since a difference from a damaged base decodes only until that base is repaired.
+    pub fn with_verified_reads(&self) -> Arc<Self> {
+        let (layout, source) = (self.layout.clone(), self.source.clone());
+        Arc::new(Self { id: create_cache_id(), hash: self.hash, layout, source, is_verified: true })
     }
 
     pub fn has_elements(&self) -> bool {
@@ -82,6 +96,43 @@ pub(crate) struct BaseBuffer {
     /// The base's id, and the range of its bytes.
     key: Option<(u64, Range<u64>)>,
     bytes: AlignedBuffer,
+    last_chunk: VerifiedChunk,
+}
+
+/// A chunk that consecutive frames share.
+#[derive(Default)]
+struct VerifiedChunk {
+    /// The base's id, and the chunk's index.
+    key: Option<(u64, u32)>,
+    bytes: Vec<u8>,
+}
+
+impl VerifiedChunk {
+    /// Like [`read_verified`], but reads no chunk of `tensor`'s base twice in a row.
+    fn read_range(
+        &mut self,
+        tensor: &BaseTensor,
+        mut offset: u64,
+        mut target: &mut [u8],
+    ) -> io::Result<()> {
+        while !target.is_empty() {
+            let (index, start) =
+                ((offset / CHUNK_SIZE as u64) as u32, offset as usize % CHUNK_SIZE);
+            let key = Some((tensor.base.id, index));
+            if self.key.take() != key {
+                let range = get_chunk_range(tensor.source.get_size(), index);
+                self.bytes.resize((range.end - range.start) as usize, 0);
+                read_verified(tensor.source, range.start, &mut self.bytes)?;
+            }
+            self.key = key;
+            let piece =
+                target.split_off_mut(..target.len().min(CHUNK_SIZE - start)).unwrap_or_default();
+            let bytes = self.bytes.get(start..start + piece.len());
+            piece.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -107,7 +158,7 @@ impl BaseTensor<'_> {
         io::Error::new(cause.kind(), BaseError { hash: self.base.hash, cause })
     }
 
-    /// The caller verifies the result, by the checksum of the frame that it decodes.
+    /// A decoder verifies the result by its frame's checksum. See [`Base::with_verified_reads`] for an encoder.
     pub fn read_elements<'a>(
         &self,
         elements: &Range<u64>,
@@ -120,6 +171,9 @@ impl BaseTensor<'_> {
         let result = match self.is_verified {
             true => read_verified(self.source, range.start, bytes),
             false if is_cached => Ok(()),
+            false if self.base.is_verified => {
+                buffer.last_chunk.read_range(self, range.start, bytes)
+            }
             false => self.source.read_unverified(range.start, bytes),
         };
         result.map_err(|error| self.describe_error(error))?;

@@ -56,7 +56,7 @@ impl Decoder {
         output: impl Write,
     ) -> io::Result<()> {
         let options = EncodeOptions {
-            base: self.base.clone(),
+            base: self.base.as_ref().map(|base| base.with_verified_reads()),
             is_fleet_finalized: true,
             trim_density: self.container.get_header().trim_density,
             thread_count,

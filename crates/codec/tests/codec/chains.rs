@@ -1,6 +1,6 @@
 //! A chained payload decodes to its canonical bytes, whatever form each reference payload has.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use mergemesh_codec::{
     Base, Container, Decoder, EarlyVerification, EncodeOptions, Factors, Reference,
@@ -8,8 +8,11 @@ use mergemesh_codec::{
 use mergemesh_merge::{
     AlignedBuffer, ElementRange, PayloadReader, PayloadTensor, list_simd_levels,
 };
-use mergemesh_tensor::FloatDtype::{self, BF16, F16, F32};
-use mergemesh_types::Hash;
+use mergemesh_tensor::{
+    ChunkSource,
+    FloatDtype::{self, BF16, F16, F32},
+};
+use mergemesh_types::{Hash, count_chunks};
 use proptest::{prelude::*, test_runner::RngSeed};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -189,4 +192,47 @@ fn a_tile_of_a_successor_continues_from_that_of_its_predecessor() {
     assert_eq!(links[3].1.get_reference_hash(), Some(links[2].0.compute_hash()));
     // A rollback decodes its chain from the start, but finds the base.
     assert_eq!(list_read_files(&links[1]), [false, true, true, false, false]);
+}
+
+/// A stored base whose last chunk fails a verified read, but whose unverified reads decode correctly.
+struct DamagedSource(Vec<u8>);
+
+impl ChunkSource for DamagedSource {
+    fn get_size(&self) -> u64 {
+        self.0.get_size()
+    }
+
+    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        if index + 1 == count_chunks(self.get_size()) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.0.read_chunk(index, buffer)
+    }
+
+    fn read_unverified(&self, offset: u64, target: &mut [u8]) -> io::Result<()> {
+        self.0.read_unverified(offset, target)
+    }
+}
+
+#[test]
+fn a_rebase_fails_for_damage_of_the_base_that_the_chain_does_not_notice() {
+    const COUNT: usize = 200_000;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let values = round_values(BF16, &sample_values(rng, COUNT, 0.03));
+    let create_payload = |dtype, values: &[f32]| {
+        TestPayload::new(&[create_tensor("a", dtype, &[COUNT as u64], values)])
+    };
+    let mut updates = sample_values(rng, COUNT, 3e-4);
+    let link = create_payload(F32, &compute_delta(&values, &updates, BF16));
+    updates[0] += 0.01;
+    let payload = create_payload(F32, &compute_delta(&values, &updates, BF16));
+    let (base, reference) = (create_payload(BF16, &values), link.open_as_reference());
+    let encoded = payload.encode_against(&base.open_as_base(), &reference);
+
+    let damaged_base =
+        Base::open(base.compute_hash(), Arc::new(DamagedSource(base.bytes))).unwrap();
+    let decoder = open_chained(&encoded, &damaged_base, &reference).unwrap();
+    assert!(decode_payload(&decoder) == payload.bytes);
+    let error = decoder.rebase_payload(payload.compute_hash(), 2, Vec::new()).unwrap_err();
+    assert!(mergemesh_codec::is_base_error(&error), "{error}");
 }

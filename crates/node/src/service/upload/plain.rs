@@ -4,9 +4,7 @@ use std::{io, sync::Arc};
 
 use mergemesh_codec::{Base, EncodeOptions, FRAME_LENGTH, StreamEncoder};
 use mergemesh_store::is_disk_full;
-use mergemesh_tensor::{ChunkSource, Ingest, IngestError, Layout};
-use mergemesh_types::CHUNK_SIZE;
-use parking_lot::Mutex;
+use mergemesh_tensor::{Ingest, IngestError, Layout};
 
 use super::{
     BatchWriter, CanonicalWriter, DeltaRules, Progress, UploadedFile, growing::GrowingUpload,
@@ -30,43 +28,6 @@ struct EncodingWriter {
     encoder: StreamEncoder<GrowingUpload>,
 }
 
-/// Verifies every read of the base. A difference from a damaged base would decode on this node only.
-struct VerifiedSource {
-    source: Arc<dyn ChunkSource>,
-    /// The index and the bytes of the last chunk, which consecutive frames share.
-    last_chunk: Mutex<(Option<u32>, Vec<u8>)>,
-}
-
-impl ChunkSource for VerifiedSource {
-    fn get_size(&self) -> u64 {
-        self.source.get_size()
-    }
-
-    fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        self.source.read_chunk(index, buffer)
-    }
-
-    fn read_unverified(&self, mut offset: u64, mut target: &mut [u8]) -> io::Result<()> {
-        let (last_index, bytes) = &mut *self.last_chunk.lock();
-        while !target.is_empty() {
-            let (index, start) =
-                ((offset / CHUNK_SIZE as u64) as u32, offset as usize % CHUNK_SIZE);
-            if last_index.take() != Some(index) {
-                // The sources of stored files read into the buffer.
-                self.source.read_chunk(index, bytes)?;
-            }
-            *last_index = Some(index);
-            let piece =
-                target.split_off_mut(..target.len().min(CHUNK_SIZE - start)).unwrap_or_default();
-            piece.copy_from_slice(
-                bytes.get(start..start + piece.len()).ok_or(io::ErrorKind::UnexpectedEof)?,
-            );
-            offset += piece.len() as u64;
-        }
-        Ok(())
-    }
-}
-
 impl PlainWriter {
     pub fn new(progress: Progress, rules: DeltaRules) -> Self {
         Self { rules, progress: Some(progress), canonical: None, encoding: None }
@@ -75,10 +36,9 @@ impl PlainWriter {
     fn create_options(&self, progress: &Progress) -> io::Result<EncodeOptions> {
         let (storage, base) = (&progress.node.0.components.storage, self.rules.base);
         let source = storage.open_base_source(&base.get_payload_id())?.1;
-        let source = Arc::new(VerifiedSource { source, last_chunk: Mutex::default() });
         let base = Base::new(base.hash, self.rules.base_layout.clone(), source);
         Ok(EncodeOptions {
-            base: Some(base),
+            base: Some(base.with_verified_reads()),
             trim_density: self.rules.trim_density,
             ..EncodeOptions::default()
         })
