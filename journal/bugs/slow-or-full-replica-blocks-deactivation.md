@@ -9,3 +9,4 @@
 - **Test:** `write/tests/exemptions.rs`, and the scripts `slow_replica_blocks_deactivation` and `full_replica_blocks_deactivation`.
 - **Cost:** Promises 3 and 55 have a limit: a sole survivor of such a write may lack the files. A write whose only holder fails before its commit can take 30 s to fail.
   A team's deactivation still waits, or gives `disk_full`, while no single node holds all of its payloads.
+- **Later:** That [lost an inactive payload](deactivation-acknowledged-with-one-copy.md), so only an unpin still has the exemption.

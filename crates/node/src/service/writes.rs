@@ -70,9 +70,12 @@ impl Node {
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         wait_for_result(result).await.map_err(|error| {
             let is_gone = matches!(error.get_cause(), WriteError::PayloadsGone(_));
+            let is_full = matches!(error.get_cause(), WriteError::DiskFull { .. });
             let mut error = convert_write_error(error);
             if is_gone {
                 error.message += ". A deactivation keeps the payload, so send it to a node that reaches a holder, or retract the contribution, which needs no payload";
+            } else if is_full {
+                error.message += ". A deactivation keeps the payload on 3 nodes; a retraction needs no space";
             }
             error
         })

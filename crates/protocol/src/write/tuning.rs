@@ -69,7 +69,7 @@ pub const ROUND_TRIP_RESOLUTION_MS: u128 = 10;
 /// A lease ends this long after the coordinator's last message. It outlasts a link's timeout, so
 /// only a stalled coordinator loses one.
 pub const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
-/// An unpin or a deactivation waits this long for its blobs on 3 replicas, and then needs them on one.
+/// An unpin waits this long for the pool's base on 3 replicas, and then needs it on one.
 /// Full replicas must answer again before [`QUORUM_TIMEOUT`].
 pub const EXEMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the memory for other nodes' writes. Beyond it, they use other replicas.

@@ -1,5 +1,5 @@
-//! An unpin or a deactivation is urgent and adds no bytes. Once one replica holds its blobs, the slow
-//! and the full replicas therefore store only its records. That holder keeps the payloads from eviction.
+//! An unpin is urgent, and its record needs no file. Once one replica holds the pool's base, the slow and the
+//! full replicas therefore store only that record. No replica is exempt from a payload of the write.
 
 use super::{Replica, Write, phases::send_prepare};
 use crate::{
@@ -16,12 +16,19 @@ impl Replica {
 }
 
 impl Write {
+    pub(super) fn allows_exemptions(&self) -> bool {
+        let base_id = self.get_optional_base_id();
+        let mut awaited = self.plan.blobs.iter().filter(|leased| leased.is_awaited);
+        self.request.allows_lost_base()
+            && awaited.all(|it| Some(it.blob.get_payload_id()) == base_id)
+    }
+
     pub(super) fn exempt_waiting_replicas(&mut self, context: &mut Context, view: WriteView) {
         let now = context.now;
         let is_overdue = |local: &Replica| now > local.selected_at + EXEMPTION_TIMEOUT;
         let is_holder =
             |it: &Replica| it.holds_blobs() && self.is_replica_on_schedule(context, view, it);
-        if !self.request.allows_lost_base()
+        if !self.allows_exemptions()
             || !self.replicas.first().is_some_and(is_overdue)
             || !self.iter_counted_replicas().any(is_holder)
         {

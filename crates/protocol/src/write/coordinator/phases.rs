@@ -138,14 +138,14 @@ impl Write {
     }
 
     /// A write that cannot succeed ends at once, since other writes may be waiting for its space. An
-    /// unpin or a deactivation can still succeed with exempt replicas.
+    /// unpin can still succeed with exempt replicas.
     fn are_too_many_disks_full(&self, now: Duration, view: WriteView) -> bool {
         let is_candidate = |(_, identity, is_live): &(u64, &Identity, bool)| {
             *is_live && !identity.is_ephemeral() && !self.full_node_ids.contains(&identity.node_id)
         };
         let members = view.peers.get_membership().iter_members();
         self.phase == Phase::Preparing
-            && !self.request.allows_lost_base()
+            && !self.allows_exemptions()
             && !self.full_node_ids.is_empty()
             && self.is_space_the_cause(now)
             && members.filter(is_candidate).nth(REPLICA_COUNT - 1).is_none()
