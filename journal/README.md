@@ -45,6 +45,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Holding chained payloads](holding-chains.md)
 - [The client's reference for a slot's next push](client-slot-cache.md)
 - [Chains on a full disk](chains-on-a-full-disk.md)
+- [The evidence for deleting or confirming a payload file](payload-file-evidence.md)
 - [Payload distribution](payload-distribution.md)
 - [The transport's CPU time per byte](bulk-transport.md)
 - [Distribution in bursts, with slow nodes and in a heal](bursts-and-slow-nodes.md)

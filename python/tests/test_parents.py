@@ -523,7 +523,7 @@ def test_accepts_the_next_checkpoint_after_a_retraction(
     wait_until(find_parent, lambda parent: parent == set_digest)
     client.retract(pool, retracted.contribution_id, wait="fleet")
     wait_until(
-        lambda: node.http.get(f"/v1/payloads/{retracted.payload_hash}"),
+        lambda: node.http.head(f"/v1/payloads/{retracted.payload_hash}"),
         lambda response: response.status_code == 404,
     )
     with pytest.raises(mergemesh.InvalidInputError, match="seems to be trained from version"):

@@ -408,6 +408,9 @@ impl Space {
                 result = self.retry_during_deletions(EVICTION_INTERVAL, &mut allocate);
             }
         }
+        if lacks_space(&result) && !matches!(demand, Demand::Read(_)) {
+            self.host.send_event(Event::SpaceRefused { size: self.read_shortfall(demand) });
+        }
         result
     }
 }

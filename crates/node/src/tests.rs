@@ -377,16 +377,17 @@ fn space_evicts_nothing_for_a_write_that_cannot_fit_and_no_payload_for_a_read_or
     let request_space = |demand| {
         let allocate = || io::Result::<()>::Err(io::ErrorKind::StorageFull.into());
         assert!(fixture.space.allocate_with_eviction(demand, Duration::ZERO, allocate).is_err());
-        fixture.events.try_recv().ok()
+        Vec::from_iter(fixture.events.try_iter())
     };
-    assert!(request_space(Demand::Write(1 << 60)).is_none());
+    assert!(matches!(request_space(Demand::Write(1 << 60))[..], [Event::SpaceRefused { .. }]));
     assert!(fixture.host.evictions.lock().unwrap().is_empty());
 
     *fixture.host.evictable_size.lock().unwrap() = u64::MAX;
     let write = request_space(Demand::Write(1 << 60));
-    assert!(matches!(write, Some(Event::SpaceNeeded { is_for_manifest: false, .. })));
-    assert!(request_space(Demand::Read(1 << 60)).is_none());
-    assert!(request_space(Demand::Upload(1 << 60, &loan)).is_none());
+    assert!(matches!(write[0], Event::SpaceNeeded { is_for_manifest: false, .. }));
+    assert!(request_space(Demand::Read(1 << 60)).is_empty());
+    let upload = request_space(Demand::Upload(1 << 60, &loan));
+    assert!(matches!(upload[..], [Event::SpaceRefused { .. }]));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use crate::{Counters, Effect, LinkId, Message, wire::PreviousWireLinks};
+use crate::{Counters, Effect, LinkId, Message, blobs::ConfirmedFiles, wire::PreviousWireLinks};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -20,6 +20,7 @@ pub(crate) struct Context {
     pub unix_ms: u64,
     pub rng: Xoshiro256PlusPlus,
     pub counters: Counters,
+    pub confirmed_files: ConfirmedFiles,
     pub previous_wire_links: PreviousWireLinks,
     /// Whether this node or a peer knows that the fleet has run the previous release.
     pub has_seen_previous_release: bool,
@@ -36,6 +37,7 @@ impl Context {
             unix_ms: now.unix_ms,
             rng: Xoshiro256PlusPlus::seed_from_u64(random_seed),
             counters: Counters::default(),
+            confirmed_files: ConfirmedFiles::default(),
             previous_wire_links: PreviousWireLinks::default(),
             has_seen_previous_release: false,
             effects: VecDeque::new(),

@@ -9,6 +9,8 @@ mod admission;
 mod bindings;
 mod blobs;
 mod chains;
+#[cfg(test)]
+mod copy_tests;
 mod encodings;
 mod peers;
 mod publish;
@@ -244,10 +246,14 @@ impl Core {
                 self.handle_binding_loaded(stored, requester)
             }
             Event::FileDecoded { file, result } => self.handle_file_decoded(file, result),
-            Event::FileScanned { file, valid_chunks } => {
-                self.handle_file_scanned(file, valid_chunks)
+            Event::FileScanned { file, valid_chunks, has_io_error } => {
+                self.handle_file_scanned(file, valid_chunks, has_io_error)
             }
+            Event::FileFound(file) => self.restore_file(file, false),
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
+            Event::SpaceRefused { size } => {
+                self.collector.handle_space_refusal(collector_view!(self), size)
+            }
             Event::FileRebased { payload_id, cause, new_file } => {
                 self.handle_file_rebased(payload_id, cause, new_file)
             }

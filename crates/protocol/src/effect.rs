@@ -78,6 +78,8 @@ pub enum Effect {
     RebaseFile {
         file: BlobFile,
         cause: RebaseCause,
+        /// How much of the reserve the new file may take. The end of the rebase frees as much.
+        max_loan_size: u64,
     },
     /// Read the held manifest of a pinned version: `ManifestRead`.
     ReadManifest(PayloadId),

@@ -93,14 +93,21 @@ pub enum Event {
         result: Result<(), DecodeFailure>,
     },
     /// `valid_chunks` is `None` if the file is missing. It lists every chunk only if the whole blob
-    /// matches its hash.
+    /// matches its hash. With `has_io_error`, the other chunks may be valid too.
     FileScanned {
         file: BlobFile,
         valid_chunks: Option<ChunkSet>,
+        has_io_error: bool,
     },
+    /// A partial or packed file that a read error kept out of the restored state.
+    FileFound(BlobFile),
     FileSynced {
         file: BlobFile,
         is_durable: bool,
+    },
+    /// A write lacks `size` bytes after every eviction that it is allowed.
+    SpaceRefused {
+        size: u64,
     },
     /// `new_file` is `None` after a failure. The state machine owns it from now on.
     FileRebased {
@@ -125,7 +132,7 @@ pub enum Event {
     },
     /// A client's upload is complete and verified, and [`crate::Core::check_dependencies`]
     /// accepts it. If the node already has a file of this payload, the upload must be durable,
-    /// because it replaces that file. A `Write` must follow at once, or the file is deleted as
+    /// because it may replace that file. A `Write` must follow at once, or the file is deleted as
     /// unreferenced.
     FileUploaded {
         file: BlobFile,

@@ -16,7 +16,7 @@ mod version_log;
 
 pub use backup::{ArrivingBlob, BackupSource, RestoreTarget, SourceBlob, SourceListing};
 pub use blob_file::{BlobReader, BlobWriter, TemporaryPath, get_file_size, verify_chunk};
-pub use blob_store::{BlobStore, PrefaultedPages, StoredFiles, Upload};
+pub use blob_store::{BlobStore, FileScan, PrefaultedPages, StoredFiles, Upload};
 pub use direct::evict_stale_pages;
 pub use directory::{
     DataDirectory, FORMAT_VERSION,

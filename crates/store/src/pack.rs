@@ -60,6 +60,8 @@ struct State {
     free_slots: BTreeSet<u32>,
     /// Slots of deleted blobs, which the next commit erases.
     deleted_slots: Vec<u32>,
+    /// Slots that have given a read error at each attempt since the start. They may have a blob.
+    unreadable_slots: BTreeSet<u32>,
     segments: BTreeSet<u32>,
 }
 
@@ -90,7 +92,7 @@ fn release_segment(file: &File, segment: u32) {
 
 impl Pack {
     /// Returns the pack and its intact blobs, which are durable. It erases all other slots that it
-    /// can read. An unreadable one stays unused, since a later start may find its blob.
+    /// can read. An unreadable one stays unused until [`Self::retry_unreadable_slots`] reads it.
     pub fn open(path: PathBuf) -> io::Result<(Self, Vec<BlobFile>)> {
         let (mut state, mut blobs, cell) = (State::default(), Vec::new(), Mutex::default());
         if path.try_exists()? {
@@ -106,6 +108,7 @@ impl Pack {
                     for (index, slot) in list_slots(segment).enumerate() {
                         if bad_indexes.contains(&index) {
                             state.free_slots.remove(&slot);
+                            state.unreadable_slots.insert(slot);
                         } else if let Some(content) = bytes.chunks(SLOT_SIZE).nth(index) {
                             file.write_all_at(content, get_offset(slot))?;
                         }
@@ -125,6 +128,31 @@ impl Pack {
         Ok((Self { path, file: cell, state: Mutex::new(state), write_lock, slot_lock }, blobs))
     }
 
+    pub fn has_unreadable_slots(&self) -> bool {
+        !self.state.lock().unreadable_slots.is_empty()
+    }
+
+    /// Returns the blobs in the slots that have become readable. They are staged, so a commit writes them.
+    pub fn retry_unreadable_slots(&self) -> Vec<BlobFile> {
+        let (slots, mut files) = (self.state.lock().unreadable_slots.clone(), Vec::new());
+        for slot in slots {
+            let mut content = vec![0; SLOT_SIZE];
+            let read_slot = |file: Arc<File>| file.read_exact_at(&mut content, get_offset(slot));
+            if self.get_file().and_then(read_slot).is_err() {
+                continue;
+            }
+            let mut state = self.state.lock();
+            state.unreadable_slots.remove(&slot);
+            if let Some(file) = state.restore_slot(slot, &content) {
+                state.staged.insert(file.file_id, content.into());
+                files.push(file);
+            } else {
+                state.deleted_slots.push(slot);
+            }
+        }
+        files
+    }
+
     fn get_file(&self) -> io::Result<Arc<File>> {
         Ok(self.file.lock().clone().ok_or(io::ErrorKind::NotFound)?)
     }
@@ -142,8 +170,7 @@ impl Pack {
         replace_file_with(&self.path, |new_file| {
             segments.iter().try_for_each(|segment| {
                 let offset = get_offset(list_slots(*segment).start);
-                // A slot that cannot be read is found to be corrupt, and is fetched again.
-                let _ = file.read_exact_at(&mut bytes, offset).inspect_err(|_| bytes.fill(0));
+                file.read_exact_at(&mut bytes, offset)?;
                 new_file.write_all_at(&bytes, offset)
             })
         })?;
@@ -284,7 +311,7 @@ impl Pack {
     }
 
     /// Erases the deleted blobs, and makes those of `file_ids` durable that still exist. After an
-    /// error their slots have unknown content: delete them.
+    /// error they stay staged, and their slots have unknown content.
     pub fn commit_blobs(&self, file_ids: &[u64]) -> io::Result<()> {
         let _guard = self.write_lock.lock();
         let slot_guard = self.slot_lock.lock();
@@ -336,18 +363,21 @@ impl State {
         file_ids.iter().filter_map(get_blob).collect()
     }
 
+    /// Returns the blob in `content`, if it is intact.
+    fn restore_slot(&mut self, slot: u32, content: &[u8]) -> Option<BlobFile> {
+        let ((hash, bytes), file_id) = (decode_slot(content)?, rand::random());
+        self.slots.insert(file_id, slot);
+        let blob = StoredBlob::for_payload(BlobRef { hash, size: bytes.len() as u64 });
+        Some(BlobFile { blob, file_id })
+    }
+
     /// Returns the intact blobs of a segment, and zeroes its other slots in `bytes`.
     fn restore_segment(&mut self, segment: u32, bytes: &mut [u8]) -> Vec<BlobFile> {
         self.segments.insert(segment);
         let mut files = Vec::new();
         for (slot, content) in list_slots(segment).zip(bytes.chunks_mut(SLOT_SIZE)) {
-            if let Some((hash, bytes)) = decode_slot(content) {
-                let file_id = rand::random();
-                self.slots.insert(file_id, slot);
-                files.push(BlobFile {
-                    blob: StoredBlob::for_payload(BlobRef { hash, size: bytes.len() as u64 }),
-                    file_id,
-                });
+            if let Some(file) = self.restore_slot(slot, content) {
+                files.push(file);
             } else {
                 content.fill(0);
                 self.free_slots.insert(slot);
@@ -466,6 +496,21 @@ mod tests {
         let allocated_size = fs::metadata(&pack.path).unwrap().blocks() as usize * 512;
         assert!(allocated_size <= MAX_FREE_SLOT_COUNT * SLOT_SIZE + SEGMENT_SIZE);
         assert_eq!(list_stored_blobs(&pack), [last.blob]);
+    }
+
+    #[test]
+    fn a_deleted_pack_is_not_written_again_from_a_failed_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let (pack, _) = Pack::open(directory.path().join("packed")).unwrap();
+        let blob = stage_blob(&pack, 0).blob;
+        pack.commit_blobs(&[0]).unwrap();
+        let write_only = File::options().write(true).open(&pack.path).unwrap();
+        let readable = pack.file.lock().replace(Arc::new(write_only));
+        fs::remove_file(&pack.path).unwrap();
+        assert!(pack.evict_stale_slot(0).is_err());
+        *pack.file.lock() = readable;
+        pack.evict_stale_slot(0).unwrap();
+        assert_eq!(list_stored_blobs(&pack), [blob]);
     }
 
     #[test]

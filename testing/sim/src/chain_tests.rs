@@ -141,11 +141,15 @@ impl Fleet {
     }
 
     fn damage_step(&mut self, node: usize, step: usize) {
+        self.damage_chunk(node, step, 0);
+    }
+
+    fn damage_chunk(&mut self, node: usize, step: usize, chunk_index: u32) {
         let hash = self.pushes[step].payload.hash;
         self.world.damage_disk(node, |world| {
             let files = world.hosts[node].disk.files.values_mut();
             for file in files.filter(|file| file.content_hash == Some(hash)) {
-                file.corrupt_chunks.insert(0);
+                file.corrupt_chunks.insert(chunk_index);
                 file.was_damaged = true;
             }
         });
@@ -255,7 +259,7 @@ fn a_retracted_link_is_deleted_although_a_late_lease_outlasts_its_retraction() {
 }
 
 #[test]
-fn a_failed_rebase_keeps_the_retracted_link_to_itself_and_raises_the_alarm() {
+fn a_failed_rebase_raises_the_alarm_and_a_wiped_node_gets_the_retracted_link_for_its_successor() {
     let mut fleet = Fleet::start_with_chain(0, 2);
     fleet.world.scenario.defect = Some(Defect::FailRebases);
     fleet.retract_step(0);
@@ -266,8 +270,7 @@ fn a_failed_rebase_keeps_the_retracted_link_to_itself_and_raises_the_alarm() {
     assert_eq!(count_alarms(&mut fleet), 0);
     fleet.run_for(250);
     assert_eq!((count_alarms(&mut fleet), fleet.list_stored_steps(0)), (1, vec![0, 1]));
-    assert_eq!(fleet.get_served_step(0), Some(1));
-    assert!(!fleet.list_stored_steps(5).contains(&0));
+    assert_eq!([0, 5].map(|node| fleet.get_served_step(node)), [Some(1); 2]);
     fleet.world.scenario.defect = None;
     fleet.wait_for_cleanup();
     fleet.assert_stored_steps([1]);
@@ -285,6 +288,42 @@ fn a_link_that_is_damaged_on_all_nodes_but_one_is_repaired() {
         let hash = fleet.pushes[3].payload.hash;
         assert!(fleet.world.hosts.iter().all(|host| host.disk.has_intact_copy(hash)));
     }
+}
+
+#[test]
+fn a_retracted_link_with_another_damaged_chunk_on_each_node_is_repaired_for_its_successor() {
+    let mut fleet = Fleet::start_with_chain(0, 2);
+    fleet.run_for(10);
+    fleet.world.observe_disturbance();
+    fleet.world.scenario.defect = Some(Defect::FailRebases);
+    fleet.retract_step(0);
+    fleet.run_for(1);
+    (0..NODE_COUNT).for_each(|node| fleet.damage_chunk(node, 0, node as u32));
+    fleet.world.scenario.defect = None;
+    fleet.run_for(60);
+    fleet.assert_stored_steps([1]);
+    assert!((0..NODE_COUNT).all(|node| fleet.get_served_step(node) == Some(1)));
+    fleet.wait_for_cleanup();
+}
+
+#[test]
+fn the_oracle_reports_a_sent_retracted_link_that_no_file_needs() {
+    let mut fleet = Fleet::start_with_chain(0, 2);
+    fleet.world.scenario.defect = Some(Defect::FailRebases);
+    fleet.retract_step(0);
+    fleet.run_for(5);
+    let [link_hash, hash] = [0, 1].map(|step| fleet.pushes[step].payload.hash);
+    let link_file = fleet.world.get_process(5).unwrap().get_file(link_hash).unwrap();
+    fleet.world.check_sent_chunk(5, link_file);
+    fleet.run_for(1);
+    // The state machine still counts on the successor, so it would send the link.
+    fleet.world.damage_disk(5, |world| {
+        world.hosts[5].disk.files.retain(|_, file| file.content_hash != Some(hash))
+    });
+    fleet.world.check_chains(5);
+    fleet.world.now += Duration::from_secs(2);
+    fleet.world.check_sent_chunk(5, link_file);
+    assert_eq!(fleet.world.advance_time(STEP).unwrap_err().check, Check::RetractedLinkWithheld);
 }
 
 #[test]
@@ -340,9 +379,9 @@ fn a_wiped_node_raises_the_alarm_for_a_lost_payload_whose_link_is_retracted() {
     }
 }
 
-/// The link is intact on the other nodes, which withhold it although another pool had it until its purge.
+/// The link is intact on the other nodes, and a peer with an intact successor may still return.
 #[test]
-fn a_purged_link_of_a_lost_payload_is_not_repaired() {
+fn a_purged_link_of_a_lost_payload_is_repaired() {
     let mut fleet = Fleet::start_with_chain(0, 2);
     let pool_id = fleet.world.create_pool_everywhere("other").unwrap();
     let push = Push { pool_id, ..fleet.pushes[0] };
@@ -361,7 +400,7 @@ fn a_purged_link_of_a_lost_payload_is_not_repaired() {
     fleet.run_for(1);
     fleet.damage_step(5, 0);
     fleet.run_for(90);
-    assert!(fleet.get_blob(0, 0).is_some() && fleet.get_blob(5, 0).is_none());
+    assert!(fleet.get_blob(0, 0).is_some() && fleet.get_blob(5, 0).is_some());
     fleet.wait_for_cleanup();
 }
 
@@ -376,6 +415,34 @@ fn a_write_that_lacks_space_has_the_links_rebased_away() {
     fleet.replace_slot();
     fleet.wait_for_cleanup();
     assert_eq!([0, 5].map(|node| fleet.list_stored_steps(node).len()), [5, 2]);
+}
+
+#[test]
+fn a_refusal_for_space_causes_a_rebase_only_if_that_frees_enough() {
+    let mut fleet = Fleet::start_with_chain(0, 4);
+    fleet.world.deliver_event(0, Event::SpaceRefused { size: 10 * PAYLOAD_SIZE });
+    fleet.world.deliver_event(5, Event::SpaceRefused { size: PAYLOAD_SIZE / 10 });
+    fleet.run_for(20);
+    assert_eq!([0, 5].map(|node| fleet.list_stored_steps(node)), [vec![0, 1, 2, 3], vec![3]]);
+}
+
+#[test]
+fn a_rebase_on_a_full_disk_borrows_no_more_than_it_frees() {
+    // Without its first link, the chain is smaller than the rebased file.
+    for (step, expected_steps) in [(0, vec![1, 2]), (1, vec![0, 1, 2])] {
+        let mut fleet = Fleet::start_with_chain(0, 3);
+        let pool_id = fleet.world.create_pool_everywhere("other").unwrap();
+        let push = Push { pool_id, ..fleet.pushes[0] };
+        if step == 1 {
+            fleet.world.workload.add_push(push);
+            fleet.write_request(push.create_request(Some(0)));
+        }
+        fleet.run_for(10);
+        fleet.world.hosts[5].disk.capacity = fleet.world.hosts[5].disk.get_used_size();
+        fleet.retract_step(step);
+        fleet.run_for(30);
+        assert_eq!(fleet.list_stored_steps(5), expected_steps);
+    }
 }
 
 /// Runs the checkpoints of the benchmark `train` at 1/128 of their size: 24 slots of 10 GB in all, and

@@ -199,6 +199,31 @@ fn a_retracted_link_is_deleted_after_the_rebase_of_its_successor() {
 }
 
 #[test]
+fn a_retracted_link_that_cannot_be_deleted_reaches_no_client() {
+    let run = Run::start(2, &[]);
+    let ids = run.push_steps(2);
+    run.wait_for_files(&list_chain(2));
+    (0..NODE_COUNT).for_each(|index| run.damage_step(index, 1));
+    run.cluster.run_json(&format!("retract chat {}", ids[0]));
+    let path = format!("/v1/payloads/{}", Hash::hash_bytes(&run.deltas[0]));
+    let get_status = |method| {
+        run.cluster.build_request(0, &format!("{method} {path}")).send().unwrap().status().as_u16()
+    };
+    wait_until_equal(|| ["GET", "HEAD"].map(get_status), [404, 200]);
+}
+
+#[test]
+fn an_upload_restores_a_held_payload_whose_link_is_damaged_on_every_node() {
+    let run = Run::start(2, &EXPIRING);
+    run.push_steps(2);
+    run.wait_for_files(&list_chain(2));
+    (0..NODE_COUNT).for_each(|index| run.damage_step(index, 0));
+    push_body(&run.cluster, 0, PUSH, run.encode_step(1, None));
+    run.wait_for_files(&[(1, None)]);
+    (0..NODE_COUNT).for_each(|index| wait_for_payload(&run.cluster, index, &run.deltas[1]));
+}
+
+#[test]
 fn a_damaged_or_missing_link_is_repaired_and_reaches_no_download() {
     let run = Run::start(4, &EXPIRING);
     run.push_steps(4);

@@ -429,9 +429,18 @@ fn flip_bit(path: &PathBuf) {
 #[test]
 fn repairs_a_damaged_encoding_from_another_one_and_a_damaged_base_alone() {
     let models = generate_models(1);
-    let cluster = start_cluster(&models);
-    push_body(&cluster, 0, PUSH, encode_delta(&models.delta, Some(&models.base)));
-    push_body(&cluster, 0, PUSH, encode_delta(&models.delta, None));
+    // No upload replaces an intact file, so node 0 gets its encoding from another cluster.
+    let [(_other, other_path), (cluster, path)] = [None, Some(&models.base)].map(|base| {
+        let mut cluster = start_cluster(&models);
+        push_body(&cluster, 0, PUSH, encode_delta(&models.delta, base));
+        cluster.process.stop(Signal::INT);
+        let path = list_stored_files(&cluster, 0, &models.delta).remove(0);
+        (cluster, path)
+    });
+    fs::copy(&other_path, path.with_file_name(other_path.file_name().unwrap())).unwrap();
+    fs::remove_file(path).unwrap();
+    let cluster = TestCluster::start_in(cluster.directory);
+    (0..NODE_COUNT).for_each(|index| wait_for_payload(&cluster, index, &models.delta));
     let list_files = |node_index, canonical| list_stored_files(&cluster, node_index, canonical);
     wait_until_equal(|| list_files(0, &models.delta).len(), 1);
     let stored_size =
@@ -458,12 +467,10 @@ fn an_encoding_keeps_its_base_for_another_pool_after_a_purge_and_for_a_wiped_nod
     let (models, other_base) = (generate_models(1), generate_models(2).base);
     let mut cluster = start_cluster(&models);
     create_pool(&cluster, "other", &other_base);
+    // Each node keeps the difference from the base of `chat`.
+    push_body(&cluster, 0, PUSH, encode_delta(&models.delta, Some(&models.base)));
     push_body(&cluster, 0, "POST /v1/pools/other/contributions", encode_delta(&models.delta, None));
-    // Each node replaces its file with a difference from the base of `chat`.
-    for node_index in 0..NODE_COUNT {
-        push_body(&cluster, node_index, PUSH, encode_delta(&models.delta, Some(&models.base)));
-        wait_until_equal(|| list_stored_files(&cluster, node_index, &models.delta).len(), 1);
-    }
+    wait_until_equal(|| list_stored_files(&cluster, 0, &models.delta).len(), 1);
     // Its deletion shows that the purge has been collected.
     let other_delta = generate_models(3).base;
     push_body(&cluster, 0, PUSH, other_delta.clone());

@@ -1,6 +1,6 @@
 use axum::{
     Extension, Json,
-    http::{HeaderMap, header::RANGE, request::Parts},
+    http::{HeaderMap, Method, header::RANGE, request::Parts},
     response::{AppendHeaders, IntoResponse, IntoResponseParts, Response},
 };
 use mergemesh_api::{
@@ -182,6 +182,11 @@ pub async fn get_payload(
     request: Parts,
 ) -> HttpResult<Response> {
     principal.require_role(Role::Admin)?;
-    let payload = state.node.open_payload(parse_hash("payload_hash", &payload_hash)?).await?;
+    let payload_hash = parse_hash("payload_hash", &payload_hash)?;
+    let payload = state.node.open_payload(payload_hash).await?;
+    // `HEAD` sends no byte of the payload, and shows whether the node still stores it.
+    if request.method != Method::HEAD {
+        state.node.check_payload_download(payload_hash)?;
+    }
     create_blob_response(&state, &request, payload)
 }

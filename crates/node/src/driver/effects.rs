@@ -50,7 +50,9 @@ impl Driver {
             Effect::ScanFile(file) => storage.scan_file(file),
             Effect::SyncFile(file) => storage.sync_file(file),
             Effect::DeleteFile(file) => storage.delete_file(file),
-            Effect::RebaseFile { file, cause } => storage.rebase_file(file, cause),
+            Effect::RebaseFile { file, cause, max_loan_size } => {
+                storage.rebase_file(file, cause, max_loan_size)
+            }
             Effect::Merge(job) => {
                 self.update_reserve_target(state);
                 let pool = state.pools.entry(job.pool_id).or_default();

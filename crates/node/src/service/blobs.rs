@@ -14,22 +14,32 @@ use crate::{
     threads::run_and_wait,
 };
 
+fn describe_absence(payload_hash: Hash) -> ApiError {
+    ApiError::new(
+        ErrorCode::NotFound,
+        format!("this node holds no verified payload {payload_hash}"),
+    )
+}
+
 impl Node {
+    /// Fails for a retracted or purged payload, whose file may remain for a chain or a merge.
+    pub fn check_payload_download(&self, payload_hash: Hash) -> Result<(), ApiError> {
+        let is_removed = self.read_state().core.is_payload_removed(&PayloadId(payload_hash));
+        if is_removed { Err(describe_absence(payload_hash)) } else { Ok(()) }
+    }
+
     /// Opens a base or payload that this node holds and has verified.
     pub async fn open_payload(&self, payload_hash: Hash) -> Result<OpenBlob, ApiError> {
-        let describe_absence = || {
-            ApiError::new(
-                ErrorCode::NotFound,
-                format!("this node holds no verified payload {payload_hash}"),
-            )
-        };
         let storage = self.0.components.storage.clone();
         let open_payload = move || {
             let payload_id = PayloadId(payload_hash);
             let payload = storage.open_held_payload(&payload_id, BlobStore::open_reader)?;
             payload.inspect_err(|error| storage.report_read_error(payload_id, error)).ok()
         };
-        run_and_wait(open_payload).await.map(OpenBlob::for_payload).ok_or_else(describe_absence)
+        run_and_wait(open_payload)
+            .await
+            .map(OpenBlob::for_payload)
+            .ok_or_else(|| describe_absence(payload_hash))
     }
 
     /// Streams `range` of the blob, which must lie within it. A corrupt chunk yields an error.

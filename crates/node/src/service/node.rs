@@ -124,6 +124,8 @@ impl Node {
             config.scrub_interval,
         )?;
         context.driver.start_tasks(listener, &config);
+        let storage = context.components.storage.clone();
+        context.components.tasks.spawn_task(storage.retry_unreadable_files());
         context.components.tasks.spawn_task(context.components.archive.clone().expire_patches());
         let node = Self(context, Account::default(), None);
         node.0.components.tasks.spawn_task(node.clone().copy_history_after_catch_ups());

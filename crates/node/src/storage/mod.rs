@@ -23,7 +23,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, EvictionScope, MAX_SPACE_WAIT, Member, RetentionAge};
-use mergemesh_store::{MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
+use mergemesh_store::{FileScan, MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
 
@@ -41,7 +41,7 @@ use crate::{
     disk::{Disk, RETENTION_FILE},
     events::EventSink,
     space::{Demand, Space, SpaceLoan, lacks_space},
-    threads::{Tasks, run_wakeup},
+    threads::{Tasks, run_and_wait, run_wakeup},
     work_queue::WorkQueue,
 };
 
@@ -51,6 +51,8 @@ const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The state machine has forgotten a file whose deletion failed, so nothing else would repeat it.
 const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The first and the longest delay before a file that was unreadable at the start is read again.
+const READ_RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// A growing upload borrows this fraction of its remaining size at a time.
 const LOAN_STEP_COUNT: u64 = 8;
 /// Enough operations of one kind to fill a disk's queue.
@@ -116,6 +118,10 @@ fn report_result(action: &str, result: io::Result<()>) -> bool {
         Ok(()) => {}
     }
     result.is_ok()
+}
+
+fn create_scan_event(file: BlobFile, FileScan { valid_indexes, has_io_error }: FileScan) -> Event {
+    Event::FileScanned { file, valid_chunks: valid_indexes.map(ChunkSet::from_iter), has_io_error }
 }
 
 /// After a commit of several items, lets the next one collect more. Concurrent writes then share
@@ -245,16 +251,26 @@ impl Storage {
         // Chunks that have been verified early may be replaced.
         self.received_files.take_arrival(file);
         self.spawn_operation(&self.scan_queue, move |storage| {
-            let valid_chunks = storage.disk.blobs.scan_file(file).map(ChunkSet::from_iter);
-            Event::FileScanned { file, valid_chunks }
+            create_scan_event(file, storage.disk.blobs.scan_file(file))
         });
     }
 
     pub fn scrub_file(self: &Arc<Self>, file: BlobFile) {
         self.spawn_operation(&self.scan_queue, move |storage| {
-            let valid_chunks = storage.disk.blobs.scrub_file(file).map(ChunkSet::from_iter);
-            Event::FileScanned { file, valid_chunks }
+            create_scan_event(file, storage.disk.blobs.scrub_file(file))
         });
+    }
+
+    /// Reports each file that was unreadable at the start, once it can be read.
+    pub async fn retry_unreadable_files(self: Arc<Self>) {
+        let (mut delay, max_delay) = READ_RETRY_DELAYS;
+        while self.disk.blobs.has_unreadable_files() {
+            tokio::time::sleep(delay).await;
+            delay = max_delay.min(2 * delay);
+            let disk = self.disk.clone();
+            let files = run_and_wait(move || disk.blobs.retry_unreadable_files()).await;
+            self.host.send_events(&mut files.into_iter().map(Event::FileFound));
+        }
     }
 
     pub fn sync_file(self: &Arc<Self>, file: BlobFile) {

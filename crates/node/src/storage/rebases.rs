@@ -2,7 +2,10 @@
 
 use std::{
     io::{self, Write},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use mergemesh_codec::{Container, Decoder, compute_max_size};
@@ -32,13 +35,29 @@ fn run_in_background<T: Send>(
     run_at_niceness("rebase", if cause.is_urgent() { URGENT_NICENESS } else { IDLE_NICENESS }, work)
 }
 
+/// The disk space that a rebase may take beyond the free one.
+struct RebaseBudget {
+    /// A rebase for space serves a write that may still be refused, and one for a long chain can wait.
+    may_evict: bool,
+    loan: SpaceLoan,
+    /// What the end of the rebase frees, less what it has borrowed from the reserve.
+    remaining_loan_size: AtomicU64,
+}
+
+impl RebaseBudget {
+    fn borrow_space(&self, size: u64) -> bool {
+        let subtract_size = |remaining_size: u64| remaining_size.checked_sub(size);
+        self.remaining_loan_size.fetch_update(Relaxed, Relaxed, subtract_size).is_ok()
+            && self.loan.borrow_space(size)
+    }
+}
+
 /// Appends to a growing file. It holds the last chunk back, since the hash of a blob's only chunk differs
 /// from that of its first.
 struct RebaseWriter<'a> {
     storage: &'a Storage,
     file: BlobFile,
-    /// A rebase that frees space may take that of the reserve until then.
-    loan: Option<&'a SpaceLoan>,
+    budget: &'a RebaseBudget,
     last_chunk: Vec<u8>,
     chunk_hashes: Vec<Hash>,
 }
@@ -51,12 +70,9 @@ impl RebaseWriter<'_> {
         mut write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         let space = &self.storage.space;
-        let demand = if self.loan.is_some() { Demand::Write(size) } else { Demand::Read(size) };
+        let demand = if self.budget.may_evict { Demand::Write(size) } else { Demand::Read(size) };
         let result = space.allocate_with_eviction(demand, Default::default(), &mut write);
-        match self.loan {
-            Some(loan) if lacks_space(&result) && loan.borrow_space(size) => write(),
-            _ => result,
-        }
+        if lacks_space(&result) && self.budget.borrow_space(size) { write() } else { result }
     }
 
     /// `blob_size` tells whether the chunk is the only one.
@@ -104,10 +120,15 @@ impl Write for RebaseWriter<'_> {
 }
 
 impl Storage {
-    pub fn rebase_file(self: &Arc<Self>, file: BlobFile, cause: RebaseCause) {
+    pub fn rebase_file(self: &Arc<Self>, file: BlobFile, cause: RebaseCause, max_loan_size: u64) {
         self.tasks.run_blocking(self, move |storage| {
-            let (loan, mut new_file) = (storage.create_loan(), None);
-            let result = storage.write_rebased_file(file, cause, &loan).map(|staged| {
+            let budget = RebaseBudget {
+                may_evict: cause.is_urgent(),
+                loan: storage.create_loan(),
+                remaining_loan_size: max_loan_size.into(),
+            };
+            let mut new_file = None;
+            let result = storage.write_rebased_file(file, cause, &budget).map(|staged| {
                 new_file = Some(staged.file);
                 staged.path.keep_file();
             });
@@ -122,14 +143,13 @@ impl Storage {
         self: &Arc<Self>,
         old_file: BlobFile,
         cause: RebaseCause,
-        loan: &SpaceLoan,
+        budget: &RebaseBudget,
     ) -> io::Result<StagedBlob> {
         let held = self.open_held_payload(&old_file.get_payload_id(), BlobStore::open_reader);
         let held = held.ok_or(io::ErrorKind::NotFound)??;
         let staged = match held.content {
             PayloadContent::Encoded(decoder) if cause != RebaseCause::PurgedBase => {
-                let loan = (cause != RebaseCause::LongChain).then_some(loan);
-                run_in_background(cause, || self.stage_encoding(held.file.blob, &decoder, loan))?
+                run_in_background(cause, || self.stage_encoding(held.file.blob, &decoder, budget))?
             }
             content => {
                 let payload = old_file.blob.get_payload();
@@ -154,13 +174,13 @@ impl Storage {
         &self,
         old_blob: StoredBlob,
         decoder: &Decoder,
-        loan: Option<&SpaceLoan>,
+        budget: &RebaseBudget,
     ) -> io::Result<StagedBlob> {
         let max_size = compute_max_size(decoder.get_container().get_layout());
         let blob = StoredBlob::for_growing_upload(UploadKey(Hash::default()), max_size);
         let file = BlobFile { blob, file_id: rand::random() };
         let (last_chunk, chunk_hashes) = Default::default();
-        let mut writer = RebaseWriter { storage: self, file, loan, last_chunk, chunk_hashes };
+        let mut writer = RebaseWriter { storage: self, file, budget, last_chunk, chunk_hashes };
         let path =
             writer.allocate_space(1, || self.disk.blobs.create_growing_file(file.file_id))?;
         decoder.rebase_payload(old_blob.get_payload().hash, self.thread_count, &mut writer)?;

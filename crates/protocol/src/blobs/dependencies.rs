@@ -3,7 +3,10 @@
 //! A reference may be chained too. The payloads below a file are the **links** of its **chain**. Every
 //! dependency of a held file is held, so no chain of held files is a cycle.
 
-use std::{collections::BTreeSet, iter::successors};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
 use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob};
 
@@ -18,6 +21,9 @@ pub enum DependencyProblem {
     /// A dependency is the blob's own payload, or needs it. So the node holds that payload already.
     Cycle,
 }
+
+/// The retracted or purged links, each with whether a payload that will stay depends on it.
+pub(crate) type RemovedLinks = BTreeMap<PayloadId, bool>;
 
 /// Each dependency of some files, paired with the payload of each such file.
 #[derive(Default)]
@@ -136,18 +142,27 @@ impl Blobs {
         }
     }
 
-    /// Returns whether the payload is a retracted or purged link, which this node neither sends nor requests.
+    pub fn is_removed_link(&self, payload_id: &PayloadId) -> bool {
+        self.removed_links.contains_key(payload_id)
+    }
+
+    /// Returns whether the payload is a removed link without a needed dependent, so that this node neither
+    /// sends nor requests it.
     pub fn is_withheld(&self, payload_id: &PayloadId) -> bool {
-        self.withheld_ids.contains(payload_id)
+        self.removed_links.get(payload_id) == Some(&false)
     }
 
-    pub fn iter_withheld_ids(&self) -> impl Iterator<Item = PayloadId> {
-        self.withheld_ids.iter().copied()
+    pub fn iter_removed_link_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.removed_links.keys().copied()
     }
 
-    /// Returns the previous ones.
-    pub fn replace_withheld_ids(&mut self, ids: BTreeSet<PayloadId>) -> BTreeSet<PayloadId> {
-        std::mem::replace(&mut self.withheld_ids, ids)
+    /// Returns the links that are no longer withheld.
+    pub fn replace_removed_links(&mut self, links: RemovedLinks) -> Vec<PayloadId> {
+        let previous = std::mem::replace(&mut self.removed_links, links).into_iter();
+        previous
+            .filter(|(id, is_needed)| !is_needed && !self.is_withheld(id))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Returns the file that it replaces.

@@ -8,7 +8,7 @@ use std::{
 use mergemesh_types::{BlobFile, PayloadId};
 
 use super::{
-    Blobs, Durability,
+    Blobs, Durability, HeldBlob,
     tuning::{MAX_BACKGROUND_SYNCS, MAX_SYNC_OFFSET_MS, MAX_SYNC_POSTPONEMENT, SYNC_DELAY},
 };
 use crate::{Effect, context::Context};
@@ -43,19 +43,38 @@ pub(crate) enum SyncOutcome {
     Outdated,
 }
 
+/// From when on a verification of each file that a payload needs counts. Zero is the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct VerificationTimes {
+    /// For the payload's own file and its links.
+    pub chain: Duration,
+    pub base: Duration,
+}
+
+impl VerificationTimes {
+    pub fn for_all_files(time: Duration) -> Self {
+        Self { chain: time, base: time }
+    }
+
+    /// Iterates over the dependencies of `file`, each with the times that apply to it.
+    fn iter_dependencies(self, file: BlobFile) -> impl Iterator<Item = (PayloadId, Self)> {
+        let base = file.blob.get_base_id().map(|id| (id, Self::for_all_files(self.base)));
+        base.into_iter().chain(file.blob.get_reference_id().map(|id| (id, self)))
+    }
+}
+
 impl Blobs {
-    /// Returns whether the blob is durable, and has been verified since `verified_after`. Its base
-    /// and its links must be durable too, and verified since the start.
+    /// Returns whether the blob, its base and its links are durable, and have been verified since `times`.
     pub fn is_verified_and_durable(
         &self,
         payload_id: &PayloadId,
-        verified_after: Duration,
+        times: VerificationTimes,
     ) -> bool {
         self.held.get(payload_id).is_some_and(|held| {
-            held.verified_at >= Some(verified_after)
+            held.verified_at >= Some(times.chain)
                 && held.durability == Durability::Durable
-                && (held.file.blob.iter_dependency_ids())
-                    .all(|id| self.is_verified_and_durable(&id, Duration::ZERO))
+                && (times.iter_dependencies(held.file))
+                    .all(|(id, times)| self.is_verified_and_durable(&id, times))
         })
     }
 
@@ -64,11 +83,6 @@ impl Blobs {
         self.is_held(payload_id)
             && !self.is_unsynced(payload_id)
             && self.iter_dependency_ids(payload_id).all(|id| self.is_durable(&id))
-    }
-
-    /// Returns whether the blob is held, and has not been read back since the start.
-    pub fn is_unverified(&self, payload_id: &PayloadId) -> bool {
-        self.held.get(payload_id).is_some_and(|held| held.verified_at.is_none())
     }
 
     pub fn is_unsynced(&self, payload_id: &PayloadId) -> bool {
@@ -85,14 +99,15 @@ impl Blobs {
         &mut self,
         context: &mut Context,
         payload_id: &PayloadId,
-        verified_after: Duration,
+        times: VerificationTimes,
     ) {
-        if self.held.get(payload_id).is_some_and(|held| held.verified_at < Some(verified_after)) {
+        let Some(&HeldBlob { file, verified_at, .. }) = self.held.get(payload_id) else { return };
+        if verified_at < Some(times.chain) {
             self.scan_blob(context, payload_id);
         }
         self.sync_blob(context, payload_id);
-        for dependency_id in self.iter_dependency_ids(payload_id) {
-            self.verify_and_sync_blob(context, &dependency_id, Duration::ZERO);
+        for (dependency_id, times) in times.iter_dependencies(file) {
+            self.verify_and_sync_blob(context, &dependency_id, times);
         }
     }
 
@@ -149,6 +164,7 @@ impl Blobs {
             return SyncOutcome::Outdated;
         }
         held.durability = Durability::Durable;
+        context.confirmed_files.insert_file(file);
         self.end_repair_and_recovery(&file.get_payload_id());
         SyncOutcome::Durable
     }

@@ -9,6 +9,7 @@ mod backfill_search;
 mod collector;
 #[cfg(test)]
 mod collector_tests;
+mod deletion;
 mod dependencies;
 mod durability;
 mod eviction;
@@ -27,18 +28,16 @@ mod tests;
 mod tuning;
 mod undecoded;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_types::{BlobFile, PayloadId};
 
 pub use self::permanent::PermanentBlobs;
 pub(crate) use self::{
     collector::Collector,
-    dependencies::{DependencyIndex, collect_reachable_ids},
-    durability::SyncOutcome,
+    deletion::{ConfirmedFiles, DeletionEvidence},
+    dependencies::{DependencyIndex, RemovedLinks, collect_reachable_ids},
+    durability::{SyncOutcome, VerificationTimes},
     hold::{BlobUsers, CollectorView, Hold},
 };
 pub use self::{
@@ -50,20 +49,22 @@ pub use self::{
     retention::{RetentionAge, RetentionConfig},
     tuning::MAX_HELD_LINK_COUNT,
 };
-use self::{durability::SyncQueue, recovery::Recovery, scrub::Scrub, undecoded::UndecodedBlobs};
+use self::{
+    durability::SyncQueue,
+    recovery::Recovery,
+    scrub::Scrub,
+    undecoded::{RepeatedDecoding, UndecodedBlobs},
+};
 use crate::{Effect, context::Context};
 
 pub(crate) struct Blobs {
     held: BTreeMap<PayloadId, HeldBlob>,
     held_size: u64,
     dependencies: DependencyIndex,
-    withheld_ids: BTreeSet<PayloadId>,
+    removed_links: RemovedLinks,
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
     /// It may be a replica's copy and still intact, so only a durable file replaces it.
     repaired_files: BTreeMap<PayloadId, u64>,
-    /// Second durable files of a blob at the start, until they are scanned. A power loss can bring
-    /// back a corrupt file beside the one that replaced it.
-    duplicate_files: BTreeSet<BlobFile>,
     undecoded: UndecodedBlobs,
     syncs: SyncQueue,
     scrub: Scrub,
@@ -76,6 +77,14 @@ struct HeldBlob {
     is_scanning: bool,
     /// When this process last verified all of the file.
     verified_at: Option<Duration>,
+    repeated_decoding: RepeatedDecoding,
+}
+
+impl HeldBlob {
+    fn new(file: BlobFile, durability: Durability, verified_at: Option<Duration>) -> Self {
+        let repeated_decoding = RepeatedDecoding::NotStarted;
+        Self { file, durability, is_scanning: false, verified_at, repeated_decoding }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,9 +96,6 @@ enum Durability {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum ScanOutcome {
-    /// A second file of a blob is intact and durable, and should replace the first.
-    DuplicateIntact,
-    DuplicateDeleted,
     Verified,
     /// The held file must be demoted.
     Corrupt,
@@ -126,9 +132,8 @@ impl Blobs {
             held: BTreeMap::new(),
             held_size: 0,
             dependencies: DependencyIndex::default(),
-            withheld_ids: BTreeSet::new(),
+            removed_links: RemovedLinks::new(),
             repaired_files: BTreeMap::new(),
-            duplicate_files: BTreeSet::new(),
             undecoded: UndecodedBlobs::default(),
             syncs: SyncQueue::new(own_key),
             scrub: Scrub::new(scrub_interval),
@@ -142,43 +147,29 @@ impl Blobs {
 
     /// Holds a file that was durable at the start.
     pub fn restore_file(&mut self, file: BlobFile) {
-        let durability = Durability::Durable;
-        self.insert_held(HeldBlob { file, durability, is_scanning: false, verified_at: None });
+        self.insert_held(HeldBlob::new(file, Durability::Durable, None));
     }
 
-    /// Handles a further file of a blob at the start.
-    pub fn restore_duplicate(&mut self, context: &mut Context, file: BlobFile, is_durable: bool) {
-        let is_kept = is_durable && self.duplicate_files.insert(file);
-        context.emit_effect(if is_kept {
-            Effect::ScanFile(file)
-        } else {
-            Effect::DeleteFile(file)
-        });
-    }
-
-    /// Holds a file that has just been verified. It replaces a held one, or else `partial_file`.
-    /// Returns the replaced file if it has another form, so that it must outlast the new one's fsyncs.
+    /// Holds a file that has just been verified. Returns the held file that it replaces, which the caller
+    /// must keep as an alternate copy.
     pub fn hold_file(
         &mut self,
         context: &mut Context,
         file: BlobFile,
         is_durable: bool,
-        partial_file: Option<BlobFile>,
     ) -> Option<BlobFile> {
         let payload_id = file.get_payload_id();
         let durability = if is_durable { Durability::Durable } else { Durability::Unsynced };
-        let held =
-            HeldBlob { file, durability, is_scanning: false, verified_at: Some(context.now) };
+        let held = HeldBlob::new(file, durability, Some(context.now));
         tracing::debug!(blob = ?payload_id, "held");
-        let mut replaced = self.insert_held(held).or(partial_file);
-        let other_form = replaced.take_if(|other| other.blob != file.blob);
-        context.emit_effects(replaced.filter(|other| *other != file).map(Effect::DeleteFile));
+        let replaced = self.insert_held(held).filter(|other| *other != file);
         if is_durable {
+            context.confirmed_files.insert_file(file);
             self.end_repair_and_recovery(&payload_id);
         } else {
             self.syncs.schedule_sync(payload_id, context.now);
         }
-        other_form
+        replaced
     }
 
     fn end_repair_and_recovery(&mut self, payload_id: &PayloadId) {
@@ -203,10 +194,15 @@ impl Blobs {
         payload_id: &PayloadId,
         partial_file: Option<BlobFile>,
     ) {
+        debug_assert!(
+            self.iter_dependents(payload_id).next().is_none(),
+            "a held file depends on {payload_id:?}"
+        );
         self.end_repair_and_recovery(payload_id);
         self.undecoded.remove_payload(*payload_id);
-        let file = self.remove_held(payload_id).or(partial_file);
-        context.emit_effects(file.map(Effect::DeleteFile));
+        if let Some(file) = self.remove_held(payload_id).or(partial_file) {
+            context.delete_file(file, DeletionEvidence::Unneeded);
+        }
     }
 
     /// Makes the next write that leases the held `file` read it back.
@@ -223,21 +219,12 @@ impl Blobs {
         }
     }
 
-    /// `has_other_file` is whether the blob still has a file, complete or not.
     pub fn handle_file_scanned(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         file: BlobFile,
         is_intact: bool,
-        has_other_file: bool,
     ) -> ScanOutcome {
-        if self.duplicate_files.remove(&file) {
-            if is_intact && has_other_file {
-                return ScanOutcome::DuplicateIntact;
-            }
-            context.emit_effect(Effect::DeleteFile(file));
-            return ScanOutcome::DuplicateDeleted;
-        }
         let Some(held) = self.get_held(file) else { return ScanOutcome::NotHeld };
         held.is_scanning = false;
         if !is_intact {

@@ -54,7 +54,7 @@ pub(super) struct Rebases {
     long_chain_times: BTreeMap<u64, Duration>,
     /// By file id, the time of the next attempt and the delay before it.
     retries: BTreeMap<u64, (Duration, Duration)>,
-    /// When each withheld link raises the alarm, unless its file has been deleted.
+    /// When each removed link raises the alarm, unless its file has been deleted.
     alarm_times: BTreeMap<PayloadId, Duration>,
     /// Whether an eviction has fallen short since the last review.
     lacks_space: bool,
@@ -88,19 +88,28 @@ impl Blobs {
 }
 
 impl<U: BlobUsers> CollectorView<'_, U> {
+    /// Returns whether the payload is retracted or purged.
+    pub fn is_removed_by_records(&self, payload_id: &PayloadId) -> bool {
+        self.pools.get_blob_use(payload_id) == BlobUse::Unused
+            && is_known_blob(self.pools, payload_id)
+    }
+
     /// Returns whether the payload is retracted or purged, and no write is bringing it back.
     pub fn is_removed(&self, payload_id: &PayloadId) -> bool {
-        self.pools.get_blob_use(payload_id) == BlobUse::Unused
+        self.is_removed_by_records(payload_id)
             && ![Hold::Offer, Hold::Lease].iter().any(|hold| self.users.has_hold(*hold, payload_id))
-            && is_known_blob(self.pools, payload_id)
+    }
+
+    /// Returns whether the payload will stay, unless it is evicted.
+    pub fn is_needed(&self, payload_id: &PayloadId) -> bool {
+        self.pools.get_blob_use(payload_id) != BlobUse::Unused
+            || self.users.has_hold(Hold::Lease, payload_id)
     }
 
     /// Iterates over the files that have `dependency_id`, and whose payloads will stay.
     fn iter_needed_dependents(&self, dependency_id: PayloadId) -> impl Iterator<Item = BlobFile> {
-        let is_needed = |id: &PayloadId| {
-            self.pools.get_blob_use(id) != BlobUse::Unused || self.users.has_hold(Hold::Lease, id)
-        };
-        let payload_ids = self.blobs.iter_dependents(&dependency_id).filter(is_needed);
+        let payload_ids =
+            self.blobs.iter_dependents(&dependency_id).filter(|id| self.is_needed(id));
         payload_ids.filter_map(|id| self.blobs.get_file(&id))
     }
 
@@ -127,26 +136,42 @@ impl Collector {
         self.rebases.is_review_due
     }
 
-    /// Returns by how much the links that only `file` keeps exceed what a rebase would add to it.
-    fn compute_freed_size(&self, view: &CollectorView<impl BlobUsers>, file: BlobFile) -> u64 {
-        let (mut dependent_id, mut freed_size) = (file.get_payload_id(), file.blob.size);
-        // Such a file is evicted itself.
-        if self.find_hold(view, &dependent_id, |_| true) <= Some(Hold::Retention) {
-            return 0;
-        }
+    /// Returns the size of `file`, and of the links that only it keeps.
+    fn compute_exclusive_size(&self, view: &CollectorView<impl BlobUsers>, file: BlobFile) -> u64 {
+        let (mut dependent_id, mut size) = (file.get_payload_id(), file.blob.size);
         for link in view.blobs.iter_links(&file.blob) {
             let link_id = link.get_payload_id();
             if self.find_hold(view, &link_id, |id| *id == dependent_id) > Some(Hold::Retention) {
                 break;
             }
-            (dependent_id, freed_size) = (link_id, freed_size + link.size);
+            (dependent_id, size) = (link_id, size + link.size);
         }
-        freed_size.saturating_sub(measure_chain(view.blobs, &file.blob).1)
+        size
+    }
+
+    /// Returns by how much the links that only `file` keeps exceed what a rebase would add to it.
+    fn compute_freed_size(&self, view: &CollectorView<impl BlobUsers>, file: BlobFile) -> u64 {
+        // Such a file is evicted itself.
+        if self.find_hold(view, &file.get_payload_id(), |_| true) <= Some(Hold::Retention) {
+            return 0;
+        }
+        let (_, new_size) = measure_chain(view.blobs, &file.blob);
+        self.compute_exclusive_size(view, file).saturating_sub(new_size)
+    }
+
+    /// Notes that a write was refused for lack of `size` bytes, if rebases would let it evict them.
+    pub fn handle_space_refusal(&mut self, view: &CollectorView<impl BlobUsers>, size: u64) {
+        let missing_size = size - self.compute_evictable_size(view, size, false, true);
+        let files = view.blobs.iter_chained_files();
+        let freed_size: u64 = files.map(|file| self.compute_freed_size(view, file)).sum();
+        if (1..=freed_size).contains(&missing_size) {
+            self.rebases.record_space_shortage();
+        }
     }
 
     /// Lists the files to rebase, the most urgent first.
     fn list_rebases(&self, view: &CollectorView<impl BlobUsers>) -> Vec<(RebaseCause, BlobFile)> {
-        let removed_ids = view.blobs.iter_base_ids().chain(view.blobs.iter_withheld_ids());
+        let removed_ids = view.blobs.iter_base_ids().chain(view.blobs.iter_removed_link_ids());
         let files = (removed_ids.filter(|id| view.is_removed(id)))
             .flat_map(|id| view.iter_needed_dependents(id));
         let mut rebases = Vec::from_iter(files.map(|file| {
@@ -155,7 +180,11 @@ impl Collector {
                 false => (RebaseCause::RemovedReference, file),
             }
         }));
-        if self.rebases.lacks_space {
+        // The old file of the last rebase keeps its links until the new one has been read back.
+        let is_pending = |copy: &StoredBlob| {
+            copy.get_reference_id().is_some() && view.blobs.is_held(&copy.get_payload_id())
+        };
+        if self.rebases.lacks_space && !view.users.list_alternate_copies().iter().any(is_pending) {
             // Each rebase decodes a whole payload, so the one that frees the most goes first.
             let files = view.blobs.iter_chained_files();
             let mut gains = Vec::from_iter(files.map(|it| (self.compute_freed_size(view, it), it)));
@@ -180,6 +209,7 @@ impl Collector {
         // A shortage is reported less often than the reviews run, so a retry outlasts its cause.
         state.retries.retain(|_, (time, _)| now < *time + REBASE_RETRY_DELAYS.1);
         for (cause, file) in rebases {
+            let state = &mut self.rebases;
             let is_delayed = cause == RebaseCause::LongChain
                 && now
                     < *state.long_chain_times.entry(file.file_id).or_insert(now) + LONG_CHAIN_DELAY
@@ -190,7 +220,11 @@ impl Collector {
             if !is_delayed && !is_blocked {
                 tracing::info!(payload_hash = %file.get_payload_id(), ?cause, "rebasing a payload");
                 state.running.insert(cause.is_urgent(), file);
-                context.emit_effect(Effect::RebaseFile { file, cause });
+                let max_loan_size = match cause {
+                    RebaseCause::PurgedBase | RebaseCause::LongChain => 0,
+                    _ => self.compute_exclusive_size(view, file),
+                };
+                context.emit_effect(Effect::RebaseFile { file, cause, max_loan_size });
             }
         }
     }
@@ -207,17 +241,17 @@ impl Collector {
         state.schedule_review();
     }
 
-    /// Raises the alarm for each withheld link whose file outlasts [`LINK_DELETION_TIMEOUT`], whatever the
+    /// Raises the alarm for each removed link whose file outlasts [`LINK_DELETION_TIMEOUT`], whatever the
     /// cause, and repeats it at that period.
-    pub fn check_withheld_links(
+    pub fn check_removed_links(
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
     ) {
         let has_file = |id: &PayloadId| view.blobs.is_held(id) || view.users.has_partial_file(id);
         let (now, alarm_times) = (view.now, &mut self.rebases.alarm_times);
-        alarm_times.retain(|id, _| view.blobs.is_withheld(id) && has_file(id));
-        for payload_id in view.blobs.iter_withheld_ids().filter(has_file) {
+        alarm_times.retain(|id, _| view.blobs.is_removed_link(id) && has_file(id));
+        for payload_id in view.blobs.iter_removed_link_ids().filter(has_file) {
             let alarm_time = alarm_times.entry(payload_id).or_insert(now + LINK_DELETION_TIMEOUT);
             if now >= *alarm_time {
                 *alarm_time = now + LINK_DELETION_TIMEOUT;

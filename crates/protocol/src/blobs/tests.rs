@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use super::{
     ScanOutcome,
     durability::SyncOutcome,
@@ -17,7 +15,7 @@ use crate::{
 fn background_syncs_are_delayed_and_limited_but_a_write_syncs_at_once() {
     let (context, mut blobs) = (&mut create_context(), create_blobs());
     let files = [1, 2, 3, 4, 5, 6].map(|number| create_file(number, 1));
-    files.iter().for_each(|file| _ = blobs.hold_file(context, *file, false, None));
+    files.iter().for_each(|file| _ = blobs.hold_file(context, *file, false));
     blobs.start_background_syncs(context, false, false);
     assert_effects!(context, []);
     context.now += SYNC_DELAY;
@@ -25,23 +23,23 @@ fn background_syncs_are_delayed_and_limited_but_a_write_syncs_at_once() {
     assert_eq!(take_effects(context).len(), MAX_BACKGROUND_SYNCS);
 
     let payload_id = files[5].blob.get_payload_id();
-    blobs.verify_and_sync_blob(context, &payload_id, Duration::ZERO);
+    blobs.verify_and_sync_blob(context, &payload_id, Default::default());
     assert_effects!(context, [Effect::SyncFile(file)] if file == files[5]);
-    assert!(!blobs.is_verified_and_durable(&payload_id, Duration::ZERO));
+    assert!(!blobs.is_verified_and_durable(&payload_id, Default::default()));
     assert_eq!(blobs.handle_file_synced(context, files[5], true), SyncOutcome::Durable);
-    assert!(blobs.is_verified_and_durable(&payload_id, Duration::ZERO));
+    assert!(blobs.is_verified_and_durable(&payload_id, Default::default()));
 }
 
 #[test]
 fn a_node_that_is_receiving_postpones_background_syncs_unless_a_snapshot_waits_for_them() {
     let (context, mut blobs) = (&mut create_context(), create_blobs());
     let files = [1, 2].map(|number| create_file(number, 1));
-    _ = blobs.hold_file(context, files[0], false, None);
+    _ = blobs.hold_file(context, files[0], false);
     context.now += MAX_SYNC_POSTPONEMENT;
     blobs.start_background_syncs(context, false, true);
     assert_effects!(context, []);
     context.now += SYNC_DELAY;
-    _ = blobs.hold_file(context, files[1], false, None);
+    _ = blobs.hold_file(context, files[1], false);
     blobs.start_background_syncs(context, false, true);
     assert_effects!(context, [Effect::SyncFile(file)] if file == files[0]);
 
@@ -55,8 +53,8 @@ fn an_fsync_that_began_before_a_repair_does_not_make_the_file_durable() {
     let (context, mut blobs, file) = (&mut create_context(), create_blobs(), create_file(1, 1));
     for _ in 0..2 {
         blobs.demote_file(file);
-        blobs.hold_file(context, file, false, None);
-        blobs.verify_and_sync_blob(context, &file.get_payload_id(), Duration::ZERO);
+        blobs.hold_file(context, file, false);
+        blobs.verify_and_sync_blob(context, &file.get_payload_id(), Default::default());
     }
     assert_effects!(context, [Effect::SyncFile(_)]);
     assert_eq!(blobs.handle_file_synced(context, file, true), SyncOutcome::Outdated);
@@ -68,13 +66,13 @@ fn an_fsync_that_began_before_a_repair_does_not_make_the_file_durable() {
 fn a_restored_file_counts_for_a_write_only_after_a_scan() {
     let (context, mut blobs, file) = (&mut create_context(), create_blobs(), create_file(1, 1));
     blobs.restore_file(file);
-    blobs.verify_and_sync_blob(context, &file.get_payload_id(), Duration::ZERO);
+    blobs.verify_and_sync_blob(context, &file.get_payload_id(), Default::default());
     assert_effects!(context, [Effect::ScrubFile(_)]);
-    assert!(!blobs.is_verified_and_durable(&file.get_payload_id(), Duration::ZERO));
-    assert_eq!(blobs.handle_file_scanned(context, file, true, true), ScanOutcome::Verified);
-    assert!(blobs.is_verified_and_durable(&file.get_payload_id(), Duration::ZERO));
+    assert!(!blobs.is_verified_and_durable(&file.get_payload_id(), Default::default()));
+    assert_eq!(blobs.handle_file_scanned(context, file, true), ScanOutcome::Verified);
+    assert!(blobs.is_verified_and_durable(&file.get_payload_id(), Default::default()));
 
-    assert_eq!(blobs.handle_file_scanned(context, file, false, true), ScanOutcome::Corrupt);
+    assert_eq!(blobs.handle_file_scanned(context, file, false), ScanOutcome::Corrupt);
     assert!(blobs.demote_file(file) && blobs.is_being_repaired(file));
 }
 
@@ -86,7 +84,7 @@ fn the_scrub_reads_one_file_at_a_time_within_its_rate() {
     blobs.advance_scrub(context, false);
     assert_effects!(context, []);
     blobs.advance_scrub(context, true);
-    blobs.handle_file_scanned(context, first, true, true);
+    blobs.handle_file_scanned(context, first, true);
     advance_time(context, 900);
     blobs.advance_scrub(context, true);
     assert_effects!(context, [Effect::ScrubFile(file)] if file == first);
@@ -108,6 +106,6 @@ fn recovery_ends_when_each_referenced_blob_is_durable_or_unavailable() {
         *payload_id == payload.get_payload_id()
     });
     assert!(blobs.is_recovering());
-    blobs.hold_file(context, base, true, None);
+    blobs.hold_file(context, base, true);
     assert!(!blobs.is_recovering());
 }

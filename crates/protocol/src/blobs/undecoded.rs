@@ -4,11 +4,20 @@ use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob};
 
-use super::Blobs;
+use super::{Blobs, HeldBlob};
+use crate::{Effect, context::Context};
 
 /// By payload and stored hash, the start of the running decoding. An entry outlasts a repair of its file.
 #[derive(Default)]
 pub(super) struct UndecodedBlobs(BTreeMap<(PayloadId, Hash), Option<Duration>>);
+
+/// The state of [`Blobs::repeat_decoding`], which runs at most once for a held file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RepeatedDecoding {
+    NotStarted,
+    Running,
+    Finished,
+}
 
 fn get_key(blob: &StoredBlob) -> (PayloadId, Hash) {
     (blob.get_payload_id(), blob.hash)
@@ -41,12 +50,38 @@ impl Blobs {
         self.undecoded.0.insert(get_key(blob), decoding_start);
     }
 
+    /// Decodes the held `file` although it has been decoded, since an earlier release may have erred. Leases
+    /// don't wait for that, but the deletion of an alternate copy does.
+    pub fn repeat_decoding(&mut self, context: &mut Context, file: BlobFile) {
+        if !file.blob.is_canonical()
+            && self.get_undecoded_file(&file.get_payload_id()).is_none()
+            && let Some(held) = self.get_held(file)
+            && held.repeated_decoding == RepeatedDecoding::NotStarted
+        {
+            held.repeated_decoding = RepeatedDecoding::Running;
+            context.emit_effect(Effect::DecodeFile(file));
+        }
+    }
+
+    /// Returns whether a decoding of the payload's held file is due or running.
+    pub fn awaits_decoding(&self, payload_id: &PayloadId) -> bool {
+        let is_running = |held: &HeldBlob| held.repeated_decoding == RepeatedDecoding::Running;
+        self.get_undecoded_file(payload_id).is_some()
+            || self.held.get(payload_id).is_some_and(is_running)
+    }
+
     pub fn mark_all_decoded(&mut self) {
         self.undecoded.0.clear();
     }
 
     /// Notes that a decoding of the blob has ended.
     pub fn finish_decoding(&mut self, blob: &StoredBlob, is_success: bool) {
+        if let Some(held) = self.held.get_mut(&blob.get_payload_id())
+            && held.file.blob == *blob
+            && held.repeated_decoding == RepeatedDecoding::Running
+        {
+            held.repeated_decoding = RepeatedDecoding::Finished;
+        }
         if is_success {
             self.undecoded.0.remove(&get_key(blob));
         } else {

@@ -49,9 +49,8 @@ impl Core {
         };
         self.collector.classify_fetch(collector_view!(self), payload_id, list_dependents);
         let context = &mut self.context;
-        let partial_file = self.transfers.get_partial_file(&payload_id);
-        if let Some(other) = self.blobs.hold_file(context, file, is_durable, partial_file) {
-            self.transfers.add_alternate_copy(other);
+        if let Some(replaced) = self.blobs.hold_file(context, file, is_durable) {
+            self.transfers.add_alternate_copy(context.now, replaced);
         }
         self.collector.observe_new_file(context.now, self.records.get_pools(), payload_id);
         self.replication.observe_new_file(context.now, payload_id);
@@ -98,10 +97,30 @@ impl Core {
         is_durable: bool,
         upload_key: Option<UploadKey>,
     ) {
+        let held_file = self.blobs.get_file(&file.get_payload_id());
         if let Some(key) = upload_key {
-            self.transfers.seal_own_offer(&mut self.context, transfer_view!(self), key, file.blob);
+            if held_file.is_none_or(|held| held.blob == file.blob) {
+                let view = transfer_view!(self);
+                self.transfers.seal_own_offer(&mut self.context, view, key, file.blob);
+            } else {
+                // Peers can fetch only the held form. The file of the cancelled transfer is `file`.
+                self.transfers.cancel_transfer(&key.get_provisional_id());
+                self.finish_own_offers(key.get_provisional_id(), true);
+            }
         }
-        self.hold_file(file, is_durable);
+        match held_file {
+            None => self.hold_file(file, is_durable),
+            // The upload replaces the held file only if that fails its read-back or its decoding.
+            Some(held) => {
+                if is_durable {
+                    self.context.confirmed_files.insert_file(file);
+                }
+                if held.blob != file.blob {
+                    self.blobs.repeat_decoding(&mut self.context, held);
+                }
+                self.transfers.add_alternate_copy(self.context.now, file);
+            }
+        }
         self.release_blobs([file.get_payload_id()]);
     }
 
@@ -120,20 +139,19 @@ impl Core {
         self.transfers.handle_file_unreadable(&mut self.context, file);
     }
 
-    pub(super) fn handle_file_scanned(&mut self, file: BlobFile, valid_chunks: Option<ChunkSet>) {
+    pub(super) fn handle_file_scanned(
+        &mut self,
+        file: BlobFile,
+        valid_chunks: Option<ChunkSet>,
+        has_io_error: bool,
+    ) {
         // A scan under an upload key compared the bytes with the wrong hash.
         let resolved = self.transfers.resolve_file(file);
         if resolved != file {
             return self.context.emit_effect(Effect::ScanFile(resolved));
         }
         let is_intact = has_every_chunk(&file.blob, valid_chunks.as_ref());
-        let has_other_file = self.has_any_file(&file.get_payload_id());
-        match self.blobs.handle_file_scanned(&mut self.context, file, is_intact, has_other_file) {
-            ScanOutcome::DuplicateIntact if self.blobs.check_dependencies(&file.blob).is_ok() => {
-                return self.hold_file(file, true);
-            }
-            ScanOutcome::DuplicateIntact => return self.transfers.add_alternate_copy(file),
-            ScanOutcome::DuplicateDeleted => return,
+        match self.blobs.handle_file_scanned(&self.context, file, is_intact) {
             ScanOutcome::Verified => self.advance_blob_leases(&file.get_payload_id()),
             ScanOutcome::Corrupt => {
                 // The scan may be for a peer or a write, and cancel the merge that would find the others.
@@ -142,7 +160,8 @@ impl Core {
             }
             ScanOutcome::NotHeld => {}
         }
-        let output = self.transfers.handle_file_scanned(&mut self.context, file, valid_chunks);
+        let output =
+            self.transfers.handle_file_scanned(&mut self.context, file, valid_chunks, has_io_error);
         self.route_transfer_output(output);
         self.advance_scrub();
     }
@@ -152,8 +171,7 @@ impl Core {
             SyncOutcome::Durable => self.advance_blob_leases(&file.get_payload_id()),
             SyncOutcome::Failed => {
                 self.demote_file(file);
-                let is_repair = self.blobs.is_being_repaired(file);
-                let output = self.transfers.handle_failed_sync(&mut self.context, file, is_repair);
+                let output = self.transfers.handle_failed_sync(&mut self.context, file);
                 self.route_transfer_output(output);
             }
             SyncOutcome::Outdated => {}
@@ -242,6 +260,10 @@ impl Core {
 
     pub(super) fn delete_blobs(&mut self, payload_ids: impl IntoIterator<Item = PayloadId>) {
         for payload_id in payload_ids {
+            debug_assert!(
+                !self.records.get_pools().is_referenced(&payload_id),
+                "the records need {payload_id:?}"
+            );
             let reference_id =
                 self.transfers.get_blob(&payload_id).and_then(|it| it.get_reference_id());
             let partial_file = self.transfers.cancel_transfer(&payload_id);

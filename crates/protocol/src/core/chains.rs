@@ -1,12 +1,13 @@
 //! Decides which payloads a push may be chained to, and routes the rebases that end chains.
 
-use std::collections::BTreeSet;
-
 use mergemesh_crdt::BlobUse;
 use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId, StoredBlob};
 
 use super::Core;
-use crate::{DependencyProblem, Effect, RebaseCause};
+use crate::{
+    DependencyProblem, RebaseCause,
+    blobs::{DeletionEvidence, collect_reachable_ids},
+};
 
 /// Why a node refuses an upload that is encoded against a reference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,14 +68,23 @@ impl Core {
         self.blobs.check_dependencies(blob)
     }
 
-    /// A removed link stays withheld until its file is deleted, or a write brings it back.
-    pub(super) fn update_withheld_links(&mut self) {
-        let stored_ids = self.blobs.iter_withheld_ids().filter(|id| self.has_any_file(id));
+    /// Returns whether the payload is retracted or purged, so that no client may get its file.
+    pub fn is_payload_removed(&self, payload_id: &PayloadId) -> bool {
+        collector_view!(self).is_removed_by_records(payload_id)
+    }
+
+    /// A link counts as removed until its file is deleted, or a write brings it back.
+    pub(super) fn update_removed_links(&mut self) {
+        let stored_ids = self.blobs.iter_removed_link_ids().filter(|id| self.has_any_file(id));
         let link_ids = self.blobs.iter_link_ids().chain(self.transfers.iter_link_ids());
         let view = collector_view!(self);
-        let ids = BTreeSet::from_iter(link_ids.chain(stored_ids).filter(|id| view.is_removed(id)));
-        let previous_ids = self.blobs.replace_withheld_ids(ids);
-        for payload_id in previous_ids.into_iter().filter(|id| !self.blobs.is_withheld(id)) {
+        let list_dependents =
+            |id| self.blobs.iter_dependents(&id).chain(self.transfers.iter_dependents(&id));
+        let has_needed_dependent =
+            |id| collect_reachable_ids(id, list_dependents).iter().any(|id| view.is_needed(id));
+        let removed_ids = link_ids.chain(stored_ids).filter(|id| view.is_removed(id));
+        let links = removed_ids.map(|id| (id, has_needed_dependent(id))).collect();
+        for payload_id in self.blobs.replace_removed_links(links) {
             self.transfers.announce_file(&mut self.context, transfer_view!(self), payload_id);
         }
     }
@@ -83,17 +93,22 @@ impl Core {
         let is_review_due = self.collector.is_rebase_review_due();
         if is_review_due
             || !self.catch_up.is_complete()
-            || self.blobs.iter_withheld_ids().chain(self.transfers.iter_link_ids()).next().is_some()
+            || self
+                .blobs
+                .iter_removed_link_ids()
+                .chain(self.transfers.iter_link_ids())
+                .next()
+                .is_some()
         {
-            self.update_withheld_links();
+            self.update_removed_links();
             self.transfers.abandon_unobtainable_forms(&mut self.context, &self.blobs);
         }
         if self.catch_up.is_complete() {
             let view = collector_view!(self);
-            if is_review_due || self.blobs.iter_withheld_ids().next().is_some() {
+            if is_review_due || self.blobs.iter_removed_link_ids().next().is_some() {
                 self.collector.start_rebases(&mut self.context, view);
             }
-            self.collector.check_withheld_links(&mut self.context, view);
+            self.collector.check_removed_links(&mut self.context, view);
         }
     }
 
@@ -113,10 +128,11 @@ impl Core {
         };
         // The payload may have been deleted meanwhile, or its base lost.
         if !self.has_any_file(&payload_id) || self.blobs.check_dependencies(&file.blob).is_err() {
-            return self.context.emit_effect(Effect::DeleteFile(file));
+            return self.context.delete_file(file, DeletionEvidence::Unconfirmed);
         }
         self.context.counters.rebased_files += 1;
-        self.handle_file_uploaded(file, true, None);
+        self.hold_file(file, true);
+        self.release_blobs([payload_id]);
         self.transfers.announce_file(&mut self.context, transfer_view!(self), payload_id);
     }
 }

@@ -28,15 +28,16 @@ impl Core {
         partial.into_iter().for_each(|file| self.restore_file(file, false));
     }
 
-    fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
+    pub(super) fn restore_file(&mut self, file: BlobFile, is_durable: bool) {
         let payload_id = file.get_payload_id();
-        match self.blobs.get_file(&payload_id).or(self.transfers.get_partial_file(&payload_id)) {
-            Some(other) if other.blob != file.blob => {
-                return self.transfers.add_alternate_copy(file);
-            }
-            Some(_) => return self.blobs.restore_duplicate(&mut self.context, file, is_durable),
-            None if is_durable => self.blobs.restore_file(file),
-            None => self.transfers.restore_file(&mut self.context, file),
+        // A repair gives a durable file its partial name again.
+        self.context.confirmed_files.insert_file(file);
+        if self.blobs.is_held(&payload_id) || self.transfers.get_blob(&payload_id).is_some() {
+            return self.transfers.add_alternate_copy(self.context.now, file);
+        } else if is_durable {
+            self.blobs.restore_file(file);
+        } else {
+            self.transfers.restore_file(&mut self.context, file);
         }
         self.collector.add_restored_blob(payload_id, self.context.now);
     }
@@ -154,8 +155,10 @@ impl Core {
                 .for_each(|id| self.release_unreferenced_dependency(&id));
         }
         let view = transfer_view!(self);
-        for payload_id in self.transfers.maintain_alternate_copies(&mut self.context, view) {
-            self.blobs.scan_blob(&mut self.context, &payload_id);
+        for (payload_id, times) in self.transfers.maintain_alternate_copies(&mut self.context, view)
+        {
+            self.blobs.verify_and_sync_blob(&mut self.context, &payload_id, times);
+            self.decode_next_held_file(&[payload_id]);
         }
     }
 }

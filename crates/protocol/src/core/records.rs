@@ -55,7 +55,7 @@ impl Core {
         self.close_outdated_links();
         self.peers.apply_removals(&mut self.context, self.records.get_fleet_facts(), is_caught_up);
         self.update_pins();
-        self.update_withheld_links();
+        self.update_removed_links();
         self.collector.schedule_rebase_review();
         let may_need_backlog = !self.records.get_backlog().is_empty()
             && records.iter().any(|record| !record.decode_prerequisites().is_empty());

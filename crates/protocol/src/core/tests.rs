@@ -132,7 +132,11 @@ fn a_failed_read_of_a_held_file_starts_a_scrub_of_the_others() {
 
 #[test]
 fn a_failed_scan_of_a_held_file_starts_a_scrub_of_the_others() {
-    check_scrub_after_damage(|file| Event::FileScanned { file, valid_chunks: None });
+    check_scrub_after_damage(|file| Event::FileScanned {
+        file,
+        valid_chunks: None,
+        has_io_error: false,
+    });
 }
 
 /// Each write leases its pool's base on up to 24 replicas, whose searches would exceed the rate limit.

@@ -116,7 +116,13 @@ impl Core {
         } else if self.replication.declines_lease(self.get_identity(), key.0) {
             return self.end_lease(key, ReplicaStatus::Failed);
         }
-        self.leases.handle_prepare(&mut self.context, key, poll_ms, blobs);
+        self.leases.handle_prepare(
+            &mut self.context,
+            self.records.get_pools(),
+            key,
+            poll_ms,
+            blobs,
+        );
         self.leases.set_guard(key, guard);
         // A renewal names more blobs if the write was planned again. Nothing would release those.
         for blob in blobs.iter().map(|leased| leased.blob) {
@@ -145,8 +151,8 @@ impl Core {
     }
 
     fn advance_lease(&mut self, key: LeaseKey, is_polled: bool) {
-        for (payload_id, verified_after) in self.leases.iter_required_blobs(key) {
-            self.blobs.verify_and_sync_blob(&mut self.context, payload_id, verified_after);
+        for (payload_id, times) in self.leases.iter_required_blobs(key) {
+            self.blobs.verify_and_sync_blob(&mut self.context, payload_id, times);
         }
         let required_ids = Vec::from_iter(self.leases.iter_required_blobs(key).map(|(id, _)| *id));
         self.decode_next_held_file(&required_ids);
@@ -170,8 +176,8 @@ impl Core {
 
     fn advance_own_leases(&mut self, payload_id: &PayloadId) {
         for key in self.leases.list_with_blob(payload_id) {
-            if let Some(verified_after) = self.leases.get_verification_time(key, payload_id) {
-                self.blobs.verify_and_sync_blob(&mut self.context, payload_id, verified_after);
+            if let Some(times) = self.leases.get_verification_times(key, payload_id) {
+                self.blobs.verify_and_sync_blob(&mut self.context, payload_id, times);
             }
             if self.leases.update_blob(&self.blobs, key, payload_id) {
                 self.advance_lease(key, false);

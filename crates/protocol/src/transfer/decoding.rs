@@ -180,6 +180,7 @@ impl Transfers {
             Err(DecodeFailure::UnreadableBlob(_)) => {}
             Err(DecodeFailure::Malformed) => {
                 tracing::error!(payload_hash = %payload_id, "a peer's encoding does not decode to its payload");
+                transfer.malformed_forms.record_failed_decoding(&file.blob);
                 self.select_form(context, StoredBlob::for_payload(file.blob.get_payload()), None);
             }
         }

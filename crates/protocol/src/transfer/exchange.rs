@@ -121,6 +121,9 @@ impl Transfers {
                 }
             };
             let Some(transfer) = self.table.get_mut(&blob.get_payload_id()) else { continue };
+            if let Some(peer) = view.links.get_link(link) {
+                transfer.malformed_forms.record_holder(peer.get_peer().node_id, &blob);
+            }
             if is_selected {
                 transfer.holders.insert(link, availability);
                 self.pace.compare_progress(view.links, transfer);

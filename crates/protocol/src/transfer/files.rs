@@ -7,7 +7,10 @@ use super::{
     state::{FileOrigin, Naming, Phase},
 };
 use crate::{
-    ChunkSet, Effect, LinkId, Message, blobs::Blobs, context::Context, wire::Availability,
+    ChunkSet, Effect, LinkId, Message,
+    blobs::{Blobs, DeletionEvidence},
+    context::Context,
+    wire::Availability,
 };
 
 #[derive(Debug, PartialEq, Eq)]
@@ -25,7 +28,7 @@ impl Transfers {
     pub fn handle_file_created(&mut self, context: &mut Context, file: BlobFile) {
         let file = self.resolve_file(file);
         let Some(transfer) = self.table.find_by_file(file) else {
-            return context.emit_effect(Effect::DeleteFile(file));
+            return context.delete_file(file, DeletionEvidence::Unconfirmed);
         };
         (transfer.phase, transfer.suspension.lacks_space) = (Phase::Receiving, false);
         self.queue.record_change(transfer);
@@ -174,15 +177,13 @@ impl Transfers {
         }
     }
 
-    /// `is_repair` is whether the file was durable before, so that it may still be intact.
     pub fn handle_failed_sync(
         &mut self,
         context: &mut Context,
         file: BlobFile,
-        is_repair: bool,
     ) -> Option<TransferOutput> {
         self.table.find_by_file(file)?;
-        if is_repair {
+        if context.confirmed_files.contains_file(file) {
             // The driver has dropped the cached pages, so a scan finds what the disk holds.
             self.scan_transfer(context, &file.get_payload_id());
         } else {
@@ -216,14 +217,21 @@ impl Transfers {
         context: &mut Context,
         file: BlobFile,
         valid_chunks: Option<ChunkSet>,
+        has_io_error: bool,
     ) -> Option<TransferOutput> {
         let transfer = self.table.find_by_file(file)?;
         // A growing file can be scanned only once it is sealed, which needs disk space.
         if transfer.has_origin(FileOrigin::Growing) && valid_chunks.is_none() {
             return self.handle_file_unwritable(context, file);
         }
-        // This scan may have had a transient read error too, so the search must repeat it.
-        if transfer.has_origin(FileOrigin::Alternate) {
+        let is_empty = !has_io_error && valid_chunks.as_ref().is_none_or(ChunkSet::is_empty);
+        if is_empty && (valid_chunks.is_none() || transfer.has_origin(FileOrigin::Restored)) {
+            context.confirmed_files.remove_empty_file(file);
+            transfer.attach_file(file.file_id, FileOrigin::Allocated, transfer.phase);
+        } else if transfer.has_origin(FileOrigin::Alternate)
+            || transfer.has_origin(FileOrigin::Restored) && has_io_error
+        {
+            // A read error may be transient, so the search must repeat the scan.
             transfer.attach_file(file.file_id, FileOrigin::Held, transfer.phase);
         }
         // The scan may have seen a repaired chunk whose `ChunkStored` is still to come.

@@ -14,7 +14,11 @@ use super::{
     state::{FileOrigin, Phase, Priority, Transfer},
     tuning::{FORM_TIMEOUT, STALL_TIMEOUT},
 };
-use crate::{Effect, blobs::Blobs, context::Context};
+use crate::{
+    Effect,
+    blobs::{Blobs, VerificationTimes},
+    context::Context,
+};
 
 impl Transfers {
     /// Returns whether the transfer has neither progress nor a holder since `timeout`.
@@ -37,15 +41,28 @@ impl Transfers {
         }
     }
 
-    /// Returns whether a dependency of `blob` is missing and withheld, or is fetched in a form that needs
-    /// the payload of `blob`.
-    fn is_unobtainable(&self, blobs: &Blobs, blob: &StoredBlob) -> bool {
-        let payload_id = blob.get_payload_id();
+    /// Returns whether `blob` needs a payload that `is_match`, and that this node lacks or is fetching.
+    fn lacks_dependency(
+        &self,
+        blobs: &Blobs,
+        blob: &StoredBlob,
+        is_match: impl Fn(&PayloadId) -> bool,
+    ) -> bool {
         blob.iter_dependency_ids().filter(|id| !blobs.is_held(id)).any(|id| {
             let links = self.table.iter_chain(&id).flat_map(|it| it.blob.iter_dependency_ids());
-            (links.chain([id]))
-                .any(|id| id == payload_id || blobs.is_withheld(&id) && !blobs.is_held(&id))
+            links.chain([id]).any(|id| !blobs.is_held(&id) && is_match(&id))
         })
+    }
+
+    /// Returns whether a dependency of `blob` is fetched in a form that needs the payload of `blob`.
+    fn is_cyclic(&self, blobs: &Blobs, blob: &StoredBlob) -> bool {
+        self.lacks_dependency(blobs, blob, |id| *id == blob.get_payload_id())
+    }
+
+    /// Returns whether `blob` is cyclic, or lacks a removed link, which its holders are about to delete.
+    fn is_unobtainable(&self, blobs: &Blobs, blob: &StoredBlob) -> bool {
+        self.is_cyclic(blobs, blob)
+            || self.lacks_dependency(blobs, blob, |id| blobs.is_removed_link(id))
     }
 
     /// Lists the dependencies of the payload's form, and those of the oldest link that it is known to lack.
@@ -61,11 +78,12 @@ impl Transfers {
         self.table.iter_link_ids().chain(copies.filter_map(|file| file.blob.get_reference_id()))
     }
 
-    /// Gives up the stalled forms that would otherwise keep a withheld link, or each other, forever.
+    /// Gives up the stalled forms that would otherwise keep a removed link, or each other, forever.
     pub fn abandon_unobtainable_forms(&mut self, context: &mut Context, blobs: &Blobs) {
         let abandoned = self.table.iter().filter(|transfer| {
             transfer.blob.get_reference_id().is_some_and(|reference_id| {
-                (blobs.is_withheld(&reference_id) || self.is_unobtainable(blobs, &transfer.blob))
+                (blobs.is_removed_link(&reference_id)
+                    || self.is_unobtainable(blobs, &transfer.blob))
                     && !transfer.may_be_replica()
                     && self.is_stalled(transfer, context.now, STALL_TIMEOUT)
             })
@@ -103,13 +121,15 @@ impl Transfers {
             return true;
         }
         let is_preferred = self.is_unobtainable(view.blobs, &transfer.blob)
+            && !self.is_unobtainable(view.blobs, &blob)
             && !matches!(transfer.phase, Phase::Uploading | Phase::Verifying);
         // Fetching the same partial copy again would count as progress, and so prevent the alarm.
         let is_due = transfer.is_sealed()
             && (is_complete || !transfer.abandoned_hashes.contains(&blob.hash))
             && blob.size <= MAX_BLOB_SIZE
             && !blob.is_growing()
-            && !self.is_unobtainable(view.blobs, &blob)
+            && !transfer.malformed_forms.contains_form(&blob)
+            && !self.is_cyclic(view.blobs, &blob)
             && (transfer.is_unstarted() && (is_complete || !transfer.has_origin(FileOrigin::Held))
                 || is_complete
                     && (is_preferred || self.is_stalled(transfer, context.now, FORM_TIMEOUT)));
@@ -139,6 +159,7 @@ impl Transfers {
         // A change is no progress, or two holders that supply nothing would prevent the alarm.
         transfer.supply = previous.supply;
         transfer.abandoned_hashes.clone_from(&previous.abandoned_hashes);
+        transfer.malformed_forms.clone_from(&previous.malformed_forms);
         transfer.supply.failed_since.take_if(|_| !previous.has_holder());
         transfer.supply.reset_retries(context.now);
         let copy = self.alternate_copies.take_file(blob);
@@ -149,7 +170,7 @@ impl Transfers {
         // The return to an alternate copy needs no space, so the received chunks stay. If both forms
         // are damaged everywhere, fetching them again at each change would prevent the alarm.
         match previous.get_file().filter(|_| copy.is_some() && !previous.present.is_empty()) {
-            Some(file) => self.alternate_copies.add_file(file),
+            Some(file) => self.alternate_copies.add_file(context.now, file),
             None => self.alternate_copies.retire_file(context, &previous),
         }
         self.queue.insert(&transfer);
@@ -160,35 +181,41 @@ impl Transfers {
         self.alternate_copies.iter_files().map(|file| file.blob).collect()
     }
 
-    pub fn add_alternate_copy(&mut self, file: BlobFile) {
-        self.alternate_copies.add_file(file);
+    pub fn add_alternate_copy(&mut self, now: Duration, file: BlobFile) {
+        self.alternate_copies.add_file(now, file);
     }
 
+    /// Deletes the alternate copies of a payload that has no hold.
     pub fn delete_alternate_copies(&mut self, context: &mut Context, payload_id: &PayloadId) {
-        self.alternate_copies.delete_files(context, payload_id);
+        self.alternate_copies.delete_unneeded_files(context, payload_id);
     }
 
-    /// Deletes the alternate copies of durable payloads, and returns each stalled transfer to one.
-    /// Returns the held blobs whose scan would let a copy be deleted.
+    /// Deletes the alternate copies that a held file has superseded, and returns each stalled transfer to
+    /// one. Returns the held blobs that must be decoded, fsynced or verified before that deletion.
     pub fn maintain_alternate_copies(
         &mut self,
         context: &mut Context,
         view: TransferView,
-    ) -> Vec<PayloadId> {
-        let mut unverified_ids = Vec::new();
-        for file in self.alternate_copies.list_first_files() {
-            let payload_id = file.get_payload_id();
-            if view.blobs.is_verified_and_durable(&payload_id, Duration::ZERO) {
-                self.delete_alternate_copies(context, &payload_id);
-            } else if view.blobs.is_held(&payload_id) {
-                let payload_ids = view.blobs.list_needed_ids(&payload_id).into_iter();
-                unverified_ids.extend(payload_ids.filter(|id| view.blobs.is_unverified(id)));
-            } else if (self.table.get(&payload_id))
-                .is_some_and(|transfer| self.is_stalled(transfer, context.now, STALL_TIMEOUT))
-            {
-                self.select_form(context, file.blob, None);
+    ) -> Vec<(PayloadId, VerificationTimes)> {
+        let mut unverified = Vec::new();
+        for payload_id in self.alternate_copies.list_payload_ids() {
+            if view.blobs.is_held(&payload_id) {
+                self.alternate_copies.delete_superseded_files(context, view.blobs, &payload_id);
+                let time = self.alternate_copies.get_read_back_time(&payload_id);
+                unverified
+                    .extend(time.map(|it| (payload_id, VerificationTimes::for_all_files(it))));
+            } else if let Some(blob) = self.find_next_copy(&payload_id, context.now) {
+                self.select_form(context, blob, None);
             }
         }
-        unverified_ids
+        unverified
+    }
+
+    /// Returns the form of the alternate copy to which the payload's transfer should return now.
+    fn find_next_copy(&self, payload_id: &PayloadId, now: Duration) -> Option<StoredBlob> {
+        let transfer =
+            self.table.get(payload_id).filter(|it| self.is_stalled(it, now, STALL_TIMEOUT))?;
+        let mut blobs = self.alternate_copies.iter_payload_files(payload_id).map(|file| file.blob);
+        blobs.find(|blob| !transfer.malformed_forms.contains_form(blob))
     }
 }

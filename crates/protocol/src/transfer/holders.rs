@@ -261,7 +261,10 @@ impl Transfers {
         let (mut dialed_ids, mut absent_ids) = (BTreeSet::new(), Vec::new());
         for (index, payload_id) in (0..).zip(search.payload_ids) {
             let holders = answers.iter().filter(|(_, answer)| answer.held_indexes.contains(index));
-            let holder_ids: BTreeSet<_> = holders.map(|(node_id, _)| *node_id).collect();
+            let mut holder_ids: BTreeSet<_> = holders.map(|(node_id, _)| *node_id).collect();
+            if let Some(transfer) = self.table.get(&payload_id) {
+                holder_ids.retain(|node_id| !transfer.malformed_forms.has_holder(node_id));
+            }
             if holder_ids.is_empty() && is_complete {
                 self.record_absence(&payload_id, search.start_time);
                 absent_ids.push(payload_id);

@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     ChunkSet, Effect,
+    blobs::DeletionEvidence,
     context::Context,
     wire::{Availability, Offer, OfferState},
 };
@@ -127,15 +128,15 @@ impl Transfers {
                         && (other.blob == blob || !other.is_unstarted())
             });
         if is_redundant {
-            let file =
-                self.remove_transfer(&provisional_id).and_then(|transfer| transfer.get_file());
-            return context
-                .emit_effects(file.filter(|_| phase != Phase::Uploading).map(Effect::DeleteFile));
+            let file = self.remove_transfer(&provisional_id).and_then(|it| it.get_file());
+            // No record names a provisional id. The driver still owns the file of its own upload.
+            if let Some(file) = file.filter(|_| phase != Phase::Uploading) {
+                context.delete_file(file, DeletionEvidence::Unneeded);
+            }
+            return;
         }
-        match self.remove_transfer(&payload_id) {
-            Some(other) if other.blob != blob => self.alternate_copies.retire_file(context, &other),
-            other => context
-                .emit_effects(other.and_then(|other| other.get_file()).map(Effect::DeleteFile)),
+        if let Some(other) = self.remove_transfer(&payload_id) {
+            self.alternate_copies.retire_file(context, &other);
         }
         let Some(mut transfer) = self.table.remove(&provisional_id) else { return };
         self.queue.remove(&transfer);
@@ -169,7 +170,11 @@ impl Transfers {
 
     /// Ends the transfer of a blob that is now held in `file`, and passes the blob on.
     pub fn finish_transfer(&mut self, context: &mut Context, view: TransferView, file: BlobFile) {
+        self.alternate_copies.require_read_back(context.now, &file.get_payload_id());
         let Some(transfer) = self.remove_transfer(&file.get_payload_id()) else { return };
+        if transfer.get_file() != Some(file) {
+            self.alternate_copies.retire_file(context, &transfer);
+        }
         let deadline = transfer.get_export_deadline(context.now);
         let is_sendable =
             transfer.blob == file.blob && !view.blobs.is_withheld(&file.get_payload_id());

@@ -22,7 +22,8 @@
 //! | `search`, `alarm` | The repeated questions to neighbors about a blob, and the time until it times out |
 //! | `holders`, `absence` | The fleet-wide searches for holders, and what they show about each blob |
 //! | `slot_shortage` | How long the disk has had no room for each slot |
-//! | `copies` | Files of other stored forms than a payload's current one |
+//! | `copies` | A payload's files beside its current one |
+//! | `malformed` | The forms of a payload that do not decode, and their holders |
 //!
 //! The other modules route inputs to them: `demand` records, `uploads` offers, `exchange` messages,
 //! `files`, `space` and `decoding` the results of the disk, and `scheduling` ticks. `lifecycle` and
@@ -41,6 +42,7 @@ mod forms;
 mod holders;
 mod lifecycle;
 mod lookahead;
+mod malformed;
 mod offers;
 mod pace;
 mod relays;

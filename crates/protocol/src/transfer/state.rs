@@ -7,6 +7,7 @@ use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId, StoredBlob, count_chu
 use super::{
     decoding::Verification,
     lookahead::Claim,
+    malformed::MalformedForms,
     route::Route,
     supply::Supply,
     tuning::{
@@ -14,7 +15,9 @@ use super::{
         STALL_TIMEOUT, SUSPENSION, WAITING_EXPORT_DELAY,
     },
 };
-use crate::{ChunkSet, Effect, LinkId, context::Context, wire::Availability};
+use crate::{
+    ChunkSet, Effect, LinkId, blobs::DeletionEvidence, context::Context, wire::Availability,
+};
 
 pub(super) struct Transfer {
     /// The form that is fetched. Until a peer or an offer names one, it is the canonical form.
@@ -63,6 +66,7 @@ pub(super) struct Transfer {
     pub supply: Supply,
     /// The stored hashes of the forms that were given up as unobtainable.
     pub abandoned_hashes: Vec<Hash>,
+    pub malformed_forms: MalformedForms,
     pub suspension: Suspension,
 }
 
@@ -155,6 +159,7 @@ impl Transfer {
             blob,
             selected_at: now,
             abandoned_hashes: Vec::new(),
+            malformed_forms: MalformedForms::default(),
             is_decoded: false,
             verification: None,
             naming: Naming::Sealed,
@@ -273,7 +278,9 @@ impl Transfer {
     }
 
     pub fn delete_file(&mut self, context: &mut Context) {
-        context.emit_effects(self.get_file().map(Effect::DeleteFile));
+        if let Some(file) = self.get_file() {
+            context.delete_file(file, DeletionEvidence::Unconfirmed);
+        }
         (self.file, self.phase) = (None, Phase::Unallocated);
         self.route.reset_upstream_requests();
     }

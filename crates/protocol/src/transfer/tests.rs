@@ -154,7 +154,7 @@ fn a_repair_fetches_only_the_damaged_chunks() {
     let (view, mut transfers, file) =
         (create_view(&peers, &blobs), Transfers::default(), create_file(1, 3));
     transfers.start_repair(context.now, file);
-    assert_eq!(transfers.handle_file_scanned(context, file, Some([0, 2].into())), None);
+    assert_eq!(transfers.handle_file_scanned(context, file, Some([0, 2].into()), false), None);
     transfers.handle_have(context, view, LinkId(1), vec![(file.blob, Availability::Complete)]);
     assert_eq!(take_requests(&mut transfers, context, view), [(1, 1)]);
     assert_eq!(context.counters.corrupt_files, 1);
@@ -288,7 +288,7 @@ fn peers_learn_at_once_which_chunks_a_damaged_file_has_lost() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
     let (mut transfers, file) = (Transfers::default(), create_file(1, 1));
     transfers.start_repair(context.now, file);
-    assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new())), None);
+    assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new()), false), None);
     transfers.schedule_transfers(context, create_view(&peers, &blobs), |_| false);
     let entry = (file.blob, Availability::Partial(ChunkSet::new()));
     assert!(take_messages(context).contains(&(1, Message::Have(vec![entry]))));
@@ -547,7 +547,7 @@ fn a_growing_file_that_a_full_disk_cannot_seal_is_not_corrupt() {
     transfers.handle_offer(context, view, LinkId(1), offer);
     transfers.handle_file_unreadable(context, file);
     take_effects(context);
-    transfers.handle_file_scanned(context, file, None);
+    transfers.handle_file_scanned(context, file, None, false);
     assert_effects!(context, [Effect::DeleteFile(_)]);
     assert_eq!(context.counters.corrupt_files, 0);
 }
@@ -722,10 +722,11 @@ fn an_alternate_copy_makes_the_node_verify_the_held_form_and_is_then_deleted() {
     let (mut transfers, held) = (Transfers::default(), create_file(1, 1));
     let copy = BlobFile { file_id: 2, ..held };
     blobs.restore_file(held);
-    transfers.add_alternate_copy(copy);
-    let unverified_ids = transfers.maintain_alternate_copies(context, create_view(&peers, &blobs));
-    assert_eq!(unverified_ids, [held.get_payload_id()]);
-    let _ = blobs.handle_file_scanned(context, held, true, true);
+    transfers.add_alternate_copy(context.now, copy);
+    let unverified = transfers.maintain_alternate_copies(context, create_view(&peers, &blobs));
+    assert!(matches!(unverified[..], [(payload_id, _)] if payload_id == held.get_payload_id()));
+    advance_time(context, 1);
+    let _ = blobs.handle_file_scanned(context, held, true);
     assert_eq!(transfers.maintain_alternate_copies(context, create_view(&peers, &blobs)), []);
     assert_effects!(context, [Effect::DeleteFile(file)] if file == copy);
 }
@@ -739,7 +740,7 @@ fn an_alternate_copy_is_scanned_again_after_a_read_error() {
     transfers.select_form(context, StoredBlob { hash: Hash([9; 32]), size: 9, form }, None);
     transfers.select_form(context, file.blob, None);
     assert_effects!(context, [Effect::ScanFile(_)]);
-    assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new())), None);
+    assert_eq!(transfers.handle_file_scanned(context, file, Some(ChunkSet::new()), true), None);
     let (peers, blobs) = (create_peers(&[1]), create_blobs());
     transfers.schedule_transfers(context, create_view(&peers, &blobs), |_| false);
     take_effects(context);

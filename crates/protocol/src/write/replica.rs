@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use mergemesh_crdt::Record;
+use mergemesh_crdt::{BlobUse, Pools, Record};
 use mergemesh_types::PayloadId;
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     LinkId, Message, RequestId,
-    blobs::Blobs,
+    blobs::{Blobs, VerificationTimes},
     context::Context,
     peers::Links,
     records::Records,
@@ -36,6 +36,8 @@ struct Lease {
     /// The blobs that were not verified and durable at their last check.
     pending_payload_ids: BTreeSet<PayloadId>,
     verified_after: Duration,
+    /// The uploads that the records had before this write.
+    duplicate_ids: BTreeSet<PayloadId>,
     expiry: Duration,
     poll_ms: u64,
     is_prepared: bool,
@@ -49,15 +51,20 @@ impl Lease {
         self.blobs.contains_key(payload_id)
     }
 
-    /// Every blob is verified at least once since the start: a power loss can undo a repair.
-    fn get_verification_time(&self, payload_id: &PayloadId) -> Duration {
+    /// Every file is verified at least once since the start: a power loss can undo a repair. An upload is
+    /// read back with its links. A duplicate needs no decoding, so its base is read back too.
+    fn get_verification_times(&self, payload_id: &PayloadId) -> VerificationTimes {
         let must_reverify = self.blobs.get(payload_id).is_some_and(|leased| leased.must_reverify);
-        if must_reverify { self.verified_after } else { Duration::ZERO }
+        let select_time = |is_read| if is_read { self.verified_after } else { Duration::ZERO };
+        VerificationTimes {
+            chain: select_time(must_reverify),
+            base: select_time(self.duplicate_ids.contains(payload_id)),
+        }
     }
 
     fn update_status(&mut self, now: Duration, view: WriteView) -> ReplicaStatus {
         let is_pending = |payload_id: &PayloadId| {
-            !view.blobs.is_verified_and_durable(payload_id, self.get_verification_time(payload_id))
+            !view.blobs.is_verified_and_durable(payload_id, self.get_verification_times(payload_id))
                 || view.blobs.get_undecoded_file(payload_id).is_some()
         };
         self.pending_payload_ids = self.blobs.keys().copied().filter(is_pending).collect();
@@ -150,23 +157,27 @@ impl Leases {
         self.leases.values().filter_map(|lease| lease.records.as_deref())
     }
 
-    /// Iterates over the blobs that the lease needs durable, each with the time after which it must
+    /// Iterates over the blobs that the lease needs durable, each with the times after which it must
     /// have been verified.
     pub fn iter_required_blobs(
         &self,
         key: LeaseKey,
-    ) -> impl Iterator<Item = (&PayloadId, Duration)> {
+    ) -> impl Iterator<Item = (&PayloadId, VerificationTimes)> {
         let lease = self.leases.get(&key).into_iter();
         lease.flat_map(|lease| {
             lease
                 .blobs
                 .keys()
-                .map(|payload_id| (payload_id, lease.get_verification_time(payload_id)))
+                .map(|payload_id| (payload_id, lease.get_verification_times(payload_id)))
         })
     }
 
-    pub fn get_verification_time(&self, key: LeaseKey, payload_id: &PayloadId) -> Option<Duration> {
-        self.leases.get(&key).map(|lease| lease.get_verification_time(payload_id))
+    pub fn get_verification_times(
+        &self,
+        key: LeaseKey,
+        payload_id: &PayloadId,
+    ) -> Option<VerificationTimes> {
+        self.leases.get(&key).map(|lease| lease.get_verification_times(payload_id))
     }
 
     fn list_keys(&self, filter: impl Fn(&LeaseKey, &Lease) -> bool) -> Vec<LeaseKey> {
@@ -228,6 +239,7 @@ impl Leases {
     pub fn handle_prepare(
         &mut self,
         context: &mut Context,
+        pools: &Pools,
         key: LeaseKey,
         poll_ms: u64,
         blobs: &[LeasedBlob],
@@ -243,6 +255,10 @@ impl Leases {
             retained_ids: select_blobs(false).map(|leased| leased.blob.get_payload_id()).collect(),
             pending_payload_ids: BTreeSet::new(),
             verified_after: context.now.saturating_sub(VERIFICATION_VALIDITY),
+            duplicate_ids: (blobs.iter().filter(|leased| leased.must_reverify))
+                .map(|leased| leased.blob.get_payload_id())
+                .filter(|payload_id| pools.get_blob_use(payload_id) != BlobUse::Unused)
+                .collect(),
             expiry,
             poll_ms,
             is_prepared: false,
@@ -281,7 +297,7 @@ impl Leases {
     /// restore leases thousands of blobs, so only the last one checks all of them again.
     pub fn update_blob(&mut self, blobs: &Blobs, key: LeaseKey, payload_id: &PayloadId) -> bool {
         let Some(lease) = self.leases.get_mut(&key) else { return false };
-        if blobs.is_verified_and_durable(payload_id, lease.get_verification_time(payload_id)) {
+        if blobs.is_verified_and_durable(payload_id, lease.get_verification_times(payload_id)) {
             lease.pending_payload_ids.remove(payload_id);
         }
         lease.pending_payload_ids.is_empty() || lease.records.is_some()

@@ -181,7 +181,7 @@ fn a_replica_is_hedged_later_if_the_hedge_must_decode_the_upload() {
         (encoded, ReplicaStatus::Decoding, 2850),
     ] {
         let (context, mut node) = (&mut create_context(), Node::new(&[1, 2, 3]));
-        node.blobs.hold_file(context, BlobFile { blob, file_id: 1 }, true, None);
+        node.blobs.hold_file(context, BlobFile { blob, file_id: 1 }, true);
         let coordinator = &mut node.start_push_of(context, payload);
         let links = Vec::from_iter(take_prepared_links(context));
         while take_prepared_links(context).iter().all(|link| links.contains(link)) {
@@ -330,9 +330,10 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
         };
         (status, released.into_payload_ids().count())
     };
-    node.blobs.hold_file(context, file, false, None);
+    node.blobs.hold_file(context, file, false);
     leases.handle_prepare(
         context,
+        node.records.get_pools(),
         key,
         0,
         &[LeasedBlob { blob: file.blob.get_payload(), must_reverify: true, is_awaited: true }],
@@ -343,7 +344,7 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
     );
     assert_eq!(leases.handle_commit(context, key, 0, &records), CommitOutcome::NotPrepared);
 
-    node.blobs.verify_and_sync_blob(context, &file.get_payload_id(), Duration::ZERO);
+    node.blobs.verify_and_sync_blob(context, &file.get_payload_id(), Default::default());
     node.blobs.handle_file_synced(context, file, true);
     assert_eq!(poll_status(&mut leases, context, &node), (ReplicaStatus::Prepared, 0));
     assert_eq!(leases.list_preparing(LinkId(1)), [key]);

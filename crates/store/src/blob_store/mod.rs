@@ -26,7 +26,9 @@ use std::{
 
 use mergemesh_tensor::ChunkSink;
 use mergemesh_types::{BlobFile, Hash, StoredBlob};
+use parking_lot::Mutex;
 pub use prefault::PrefaultedPages;
+pub use scan::FileScan;
 pub(crate) use unsynced::UnsyncedFiles;
 pub use upload::Upload;
 
@@ -44,6 +46,8 @@ pub struct BlobStore {
     pack: Arc<Pack>,
     unsynced: Arc<UnsyncedFiles>,
     pub prefaulted: Arc<PrefaultedPages>,
+    /// The partial files whose trailers have given a read error at each attempt since the start.
+    unreadable_ids: Mutex<Vec<u64>>,
 }
 
 #[derive(Debug, Default)]
@@ -58,10 +62,18 @@ fn is_not_found<T>(result: &io::Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
+/// Returns whether `result` says nothing about a file's content, unlike a wrong hash or a short file.
+fn is_io_error<T>(result: &io::Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.raw_os_error().is_some())
+}
+
 /// Finds a truncated, zeroed or misplaced file without reading its chunks, which the scrub does.
 fn check_final_file(path: &Path, blob: StoredBlob) -> io::Result<()> {
     let file = File::open(path)?;
-    if read_trailer(&file).ok() != Some(blob) {
+    let trailer = read_trailer(&file);
+    if is_io_error(&trailer) {
+        return trailer.map(drop);
+    } else if trailer.ok() != Some(blob) {
         // A repair renames the file, and only its trailer then names it at the next start.
         let file = File::options().write(true).open(path)?;
         BlobWriter::for_file(file, blob.size).write_trailer_of(blob.form, &blob.hash)?;
@@ -74,6 +86,7 @@ impl BlobStore {
     pub fn open(directory: PathBuf, reserve: Arc<Reserve>) -> io::Result<(Self, StoredFiles)> {
         let (pack, durable) = Pack::open(directory.join("packed"))?;
         let mut files = StoredFiles { durable, ..StoredFiles::default() };
+        let mut partial_ids = Vec::new();
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -85,25 +98,53 @@ impl BlobStore {
             } else if let Some(Ok(file_id)) =
                 name.strip_suffix(".partial").map(|id| u64::from_str_radix(id, 16))
             {
-                let file = File::open(entry.path()).inspect(discard_cached_pages);
-                match file.and_then(|file| read_trailer(&file)) {
-                    Ok(blob) => files.partial.push(BlobFile { blob, file_id }),
-                    Err(_) => fs::remove_file(entry.path())?,
-                }
+                partial_ids.push(file_id);
             }
         }
         let (unsynced, prefaulted) =
             (Arc::default(), Arc::new(PrefaultedPages::new(directory.clone())));
-        let store = Self { directory, reserve, pack: Arc::new(pack), unsynced, prefaulted };
+        let (pack, unreadable_ids) = (Arc::new(pack), Mutex::default());
+        let store = Self { directory, reserve, pack, unsynced, prefaulted, unreadable_ids };
         // A backup that was copied twice has both names of a file. Each operation takes them for one
         // file, so deleting the earlier copy later would delete the complete one too.
         let durable_ids: HashSet<_> = files.durable.iter().map(|file| file.file_id).collect();
-        for file in files.partial.extract_if(.., |file| durable_ids.contains(&file.file_id)) {
-            fs::remove_file(store.get_partial_path(file.file_id))?;
+        for file_id in partial_ids {
+            if durable_ids.contains(&file_id) {
+                fs::remove_file(store.get_partial_path(file_id))?;
+            } else {
+                files.partial.extend(store.identify_partial_file(file_id));
+            }
         }
         // The previous process may have been killed between a rename and this fsync.
         sync_directory(&store.directory)?;
         Ok((store, files))
+    }
+
+    /// Reads the trailer of a partial file of an earlier process, and removes a file that has none. One with a
+    /// read error may be a replica's copy under repair, and waits for [`Self::retry_unreadable_files`].
+    fn identify_partial_file(&self, file_id: u64) -> Option<BlobFile> {
+        let path = self.get_partial_path(file_id);
+        let file = File::open(&path).inspect(discard_cached_pages);
+        let trailer = file.and_then(|file| read_trailer(&file));
+        let is_pending = match &trailer {
+            Ok(_) => false,
+            Err(_) if is_io_error(&trailer) => !is_not_found(&trailer),
+            Err(_) => fs::remove_file(path).is_err(),
+        };
+        self.unreadable_ids.lock().extend(is_pending.then_some(file_id));
+        trailer.ok().map(|blob| BlobFile { blob, file_id })
+    }
+
+    /// Returns whether a read error has kept a file out of the [`StoredFiles`] until now.
+    pub fn has_unreadable_files(&self) -> bool {
+        !self.unreadable_ids.lock().is_empty() || self.pack.has_unreadable_slots()
+    }
+
+    /// Returns those files that have become readable. Each needs a scan and an fsync.
+    pub fn retry_unreadable_files(&self) -> Vec<BlobFile> {
+        let file_ids = std::mem::take(&mut *self.unreadable_ids.lock());
+        let files = file_ids.into_iter().filter_map(|id| self.identify_partial_file(id));
+        files.chain(self.pack.retry_unreadable_slots()).collect()
     }
 
     fn get_partial_path(&self, file_id: u64) -> PathBuf {

@@ -51,7 +51,7 @@ impl BlobStore {
     }
 
     /// Erases deleted blobs, and makes those of the packed `files` durable that still exist, with
-    /// one fsync. After an error their content is unknown: delete them.
+    /// one fsync. After an error they stay in memory.
     pub fn commit_pack(&self, files: &[BlobFile]) -> io::Result<()> {
         self.pack.commit_blobs(&files.iter().map(|file| file.file_id).collect::<Vec<_>>())
     }

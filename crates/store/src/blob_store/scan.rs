@@ -5,12 +5,29 @@ use std::{io, os::unix::fs::FileExt};
 use mergemesh_tensor::chunk::{combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{BlobFile, Hash, StoredBlob, count_chunks, get_chunk_range};
 
-use super::{BlobStore, is_not_found};
+use super::{BlobStore, is_io_error, is_not_found};
 use crate::{
     blob_file::{append_chunk, read_chunk_hashes},
     direct::DirectReader,
     read_errors::open_with_retries,
 };
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct FileScan {
+    /// `None` if the file is missing. All chunks are listed only if the blob matches its hash.
+    pub valid_indexes: Option<Vec<u32>>,
+    /// Whether other chunks may be valid too.
+    pub has_io_error: bool,
+}
+
+impl FileScan {
+    const MISSING: Self = Self { valid_indexes: None, has_io_error: false };
+    const UNREADABLE: Self = Self { valid_indexes: Some(Vec::new()), has_io_error: true };
+
+    fn from_indexes(indexes: impl IntoIterator<Item = u32>) -> Self {
+        Self { valid_indexes: Some(Vec::from_iter(indexes)), has_io_error: false }
+    }
+}
 
 /// Returns whether the disk holds the blob's bytes and, after them, their chunk hashes.
 fn is_intact(
@@ -31,16 +48,16 @@ pub(super) fn encode_table(chunk_hashes: &[Hash]) -> Vec<u8> {
 
 impl BlobStore {
     /// Does what [`Self::scan_file`] does, but reads the disk instead of the page cache.
-    pub fn scrub_file(&self, file: BlobFile) -> Option<Vec<u32>> {
+    pub fn scrub_file(&self, file: BlobFile) -> FileScan {
         if self.is_packed(file) {
             if self.pack.evict_stale_slot(file.file_id).is_err() {
-                return Some(Vec::new());
+                return FileScan::UNREADABLE;
             }
         } else if let Ok(handle) = open_with_retries(|| self.open_file(file, false))
             && let Some(mut reader) = DirectReader::open(&handle)
         {
             if is_intact(&mut reader, file.blob).unwrap_or(false) {
-                return Some((0..count_chunks(file.blob.size)).collect());
+                return FileScan::from_indexes(0..count_chunks(file.blob.size));
             }
             // The scan and the repair must see the damage too.
             reader.evict_file();
@@ -48,30 +65,31 @@ impl BlobStore {
         self.scan_file(file)
     }
 
-    /// Returns the indexes of the valid chunks, or `None` if the file is missing. All chunks are
-    /// listed only if the blob matches its hash.
-    pub fn scan_file(&self, file: BlobFile) -> Option<Vec<u32>> {
+    pub fn scan_file(&self, file: BlobFile) -> FileScan {
         if self.is_packed(file) {
-            return Some(self.pack.read_blob(file).map(|_| vec![0]).unwrap_or_default());
+            let result = self.pack.read_blob(file);
+            let has_io_error = is_io_error(&result);
+            return FileScan { has_io_error, ..FileScan::from_indexes(result.ok().map(|_| 0)) };
         }
         // A file without a table of chunk hashes is replaced by one that is allocated whole.
         if file.blob.is_growing() || open_with_retries(|| self.seal_growing_file(file)).is_err() {
-            return None;
+            return FileScan::MISSING;
         }
         let StoredBlob { hash, size, .. } = file.blob;
         let handle = open_with_retries(|| self.open_file(file, false));
         if is_not_found(&handle) {
-            return None;
+            return FileScan::MISSING;
         }
-        let Ok(handle) = handle else { return Some(Vec::new()) };
-        let mut buffer = Vec::new();
+        let Ok(handle) = handle else { return FileScan::UNREADABLE };
+        let stored_hashes = read_chunk_hashes(&handle, size);
+        let (mut buffer, mut has_io_error) = (Vec::new(), is_io_error(&stored_hashes));
+        let stored_hashes = stored_hashes.unwrap_or_default();
         let mut compute_hash = |index| {
             buffer.clear();
-            append_chunk(&handle, size, index, &mut buffer)
-                .ok()
-                .map(|()| hash_chunk(size, index, &buffer))
+            let result = append_chunk(&handle, size, index, &mut buffer);
+            has_io_error |= is_io_error(&result);
+            result.ok().map(|()| hash_chunk(size, index, &buffer))
         };
-        let stored_hashes = read_chunk_hashes(&handle, size).unwrap_or_default();
         let actual_hashes: Vec<_> = (0..count_chunks(size)).map(&mut compute_hash).collect();
         let complete_hashes: Option<Vec<Hash>> = actual_hashes.iter().copied().collect();
         match complete_hashes {
@@ -81,18 +99,17 @@ impl BlobStore {
                     hashes == stored_hashes || self.write_chunk_hashes(file, &hashes).is_ok();
                 // The bytes stay usable until the next start even if the file is read-only.
                 let _ = self.label_file(file);
-                Some((0..hashes.len() as u32).filter(|_| is_usable).collect())
+                match is_usable {
+                    true => FileScan::from_indexes(0..hashes.len() as u32),
+                    false => FileScan::UNREADABLE,
+                }
             }
             // Consistent chunks of some other blob.
-            Some(hashes) if hashes == stored_hashes => Some(Vec::new()),
+            Some(hashes) if hashes == stored_hashes => FileScan::from_indexes([]),
             _ => {
                 let pairs = actual_hashes.into_iter().zip(stored_hashes).zip(0..);
-                Some(
-                    pairs
-                        .filter(|((actual, stored), _)| *actual == Some(*stored))
-                        .map(|pair| pair.1)
-                        .collect(),
-                )
+                let valid = pairs.filter(|((actual, stored), _)| *actual == Some(*stored));
+                FileScan { has_io_error, ..FileScan::from_indexes(valid.map(|pair| pair.1)) }
             }
         }
     }

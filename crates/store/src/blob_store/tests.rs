@@ -36,7 +36,7 @@ fn resumes_a_transfer_and_drops_an_interrupted_upload() {
     let (store, files) = open_store(directory.path());
     assert_eq!((files.durable, files.partial), (vec![], vec![file]));
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
-    assert_eq!(store.scan_file(file), Some(vec![0, 2]));
+    assert_eq!(store.scan_file(file).valid_indexes, Some(vec![0, 2]));
     assert!(store.open_reader(file).is_err());
 }
 
@@ -49,7 +49,7 @@ fn lists_a_synced_file_as_durable_until_it_is_deleted() {
     assert_eq!(open_store(directory.path()).1.durable, [file]);
     store.open_reader(file).unwrap().verify().unwrap();
     store.delete_file(file).unwrap();
-    assert_eq!(store.scan_file(file), None);
+    assert_eq!(store.scan_file(file).valid_indexes, None);
     assert!(store.sync_file(file).is_err());
 }
 
@@ -80,7 +80,7 @@ fn reports_a_corrupt_chunk_and_repairs_a_corrupt_table() {
     let handle = store.open_file(file, true).unwrap();
     handle.write_all_at(&[0; 4], file.blob.size).unwrap();
     assert!(store.open_reader(file).is_err());
-    assert_eq!(store.scan_file(file), Some(vec![0, 1, 2]));
+    assert_eq!(store.scan_file(file).valid_indexes, Some(vec![0, 1, 2]));
 
     handle.write_all_at(&[255], CHUNK_SIZE as u64).unwrap();
     let reader = store.open_reader(file).unwrap();
@@ -88,7 +88,7 @@ fn reports_a_corrupt_chunk_and_repairs_a_corrupt_table() {
         reader.read_chunk(1, &mut Vec::new()).unwrap_err().kind(),
         io::ErrorKind::InvalidData
     );
-    assert_eq!(store.scan_file(file), Some(vec![0, 2]));
+    assert_eq!(store.scan_file(file).valid_indexes, Some(vec![0, 2]));
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn a_finished_upload_is_partial_after_a_kill_before_its_fsync() {
     path.keep_file();
     let (store, files) = open_store(directory.path());
     assert_eq!((files.durable, files.partial), (vec![], vec![file]));
-    assert_eq!(store.scan_file(file), Some(vec![]));
+    assert_eq!(store.scan_file(file).valid_indexes, Some(vec![]));
 }
 
 #[test]
@@ -163,4 +163,26 @@ fn keeps_only_the_complete_copy_of_a_file_that_has_both_names() {
     let (store, files) = open_store(directory.path());
     assert_eq!((files.durable, files.partial), (vec![file], vec![]));
     store.open_reader(file).unwrap().verify().unwrap();
+}
+
+#[test]
+fn a_partial_file_with_a_read_error_at_the_start_is_kept_and_read_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_blob(&store, &[0, 1, 2]);
+    let [path, target] = [store.get_partial_path(file.file_id), directory.path().join("target")];
+    let saved_path = directory.path().join("saved");
+    fs::rename(&path, &saved_path).unwrap();
+    // Each read of a directory fails with EISDIR.
+    fs::create_dir(&target).unwrap();
+    std::os::unix::fs::symlink(&target, &path).unwrap();
+    let (store, files) = open_store(directory.path());
+    assert_eq!((files.partial, store.retry_unreadable_files()), (vec![], vec![]));
+    assert!(store.has_unreadable_files() && store.scan_file(file).has_io_error);
+
+    fs::remove_dir(&target).unwrap();
+    fs::rename(saved_path, target).unwrap();
+    assert_eq!((store.retry_unreadable_files(), store.has_unreadable_files()), (vec![file], false));
+    let expected = FileScan { valid_indexes: Some(vec![0, 1, 2]), has_io_error: false };
+    assert_eq!(store.scan_file(file), expected);
 }

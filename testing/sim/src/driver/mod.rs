@@ -290,7 +290,9 @@ impl World {
                 world.deliver_event(node, Event::FileSynced { file, is_durable });
             }),
             Effect::DeleteFile(file) => self.delete_file(node, file),
-            Effect::RebaseFile { file, cause } => self.rebase_file(node, file, cause),
+            Effect::RebaseFile { file, cause, max_loan_size } => {
+                self.rebase_file(node, file, cause, max_loan_size)
+            }
             Effect::Merge(mut job) => {
                 if self.scenario.defect == Some(Defect::OmitVersionSlots) {
                     job.slots = Default::default();

@@ -8,7 +8,13 @@ use super::encodings::describe_rebased_blob;
 use crate::{Defect, disk::Name, world::World};
 
 impl World {
-    pub(super) fn rebase_file(&mut self, node: usize, old_file: BlobFile, cause: RebaseCause) {
+    pub(super) fn rebase_file(
+        &mut self,
+        node: usize,
+        old_file: BlobFile,
+        cause: RebaseCause,
+        max_loan_size: u64,
+    ) {
         let (payload, payload_id) = (old_file.blob.get_payload(), old_file.get_payload_id());
         let blob = match old_file.blob.get_base().filter(|_| cause != RebaseCause::PurgedBase) {
             Some(base) => describe_rebased_blob(payload, base),
@@ -42,7 +48,7 @@ impl World {
             let defect = world.scenario.defect;
             match is_read
                 && defect != Some(Defect::FailRebases)
-                && world.write_rebased_file(node, file, cause)
+                && world.write_rebased_file(node, file, max_loan_size)
             {
                 true => world.verify_encoding(node, file, sync),
                 false => finish(world, false),
@@ -51,12 +57,12 @@ impl World {
     }
 
     /// Returns false if the disk is full. A rebase that frees space borrows that of the reserve.
-    fn write_rebased_file(&mut self, node: usize, file: BlobFile, cause: RebaseCause) -> bool {
-        let may_borrow = !matches!(cause, RebaseCause::LongChain | RebaseCause::PurgedBase)
-            && !self.faults.get_condition(node).lacks_model_space;
+    fn write_rebased_file(&mut self, node: usize, file: BlobFile, max_loan_size: u64) -> bool {
+        let loan_size =
+            max_loan_size * u64::from(!self.faults.get_condition(node).lacks_model_space);
         let disk = &mut self.hosts[node].disk;
         let capacity = disk.capacity;
-        disk.capacity = if may_borrow { u64::MAX } else { capacity };
+        disk.capacity = capacity.max(disk.get_used_size()).saturating_add(loan_size);
         let is_created = disk.create_file(file, Name::Upload);
         disk.capacity = capacity;
         is_created

@@ -280,7 +280,7 @@ impl World {
                 if has_failed { ChunkSet::new() } else { state.scan_chunks(file.blob.hash) }
             });
             world.label_file(node, file);
-            Event::FileScanned { file, valid_chunks }
+            Event::FileScanned { file, valid_chunks, has_io_error: has_failed }
         });
     }
 

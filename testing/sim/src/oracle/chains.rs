@@ -1,12 +1,17 @@
-//! Chains: a held payload has all its links, a retracted link is neither sent nor kept, and no chain
-//! stays long. `durability` checks that a replica's whole chain is durable at all times.
+//! Chains: a held payload has all its links, a retracted link is sent only for an unretracted dependent
+//! and is not kept, and no chain stays long. `durability` checks that a replica's whole chain is durable at all times.
 
 use std::{iter::successors, time::Duration};
 
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::{Ledger, ledger::Tag};
-use crate::{Check, disk::File, driver::Process, world::World};
+use crate::{
+    Check,
+    disk::File,
+    driver::Process,
+    world::{Host, World},
+};
 
 /// A node notices the end of a write that would have brought a link back within this time.
 const REVIEW_TIME: Duration = Duration::from_secs(1);
@@ -51,18 +56,21 @@ impl World {
         link_hashes.flat_map(|hash| disk.iter_copies(hash)).any(|file| file.was_damaged)
     }
 
-    pub(super) fn check_chains(&mut self, node: usize) {
+    pub fn check_chains(&mut self, node: usize) {
         let now = self.now;
-        let Some(Process { core, observation, .. }) = self.hosts[node].process.as_deref_mut()
-        else {
-            return;
-        };
+        let Host { process, disk, .. } = &mut self.hosts[node];
+        let Some(Process { core, observation, .. }) = process.as_deref_mut() else { return };
         let link_ids = core.iter_held_files().filter_map(|file| file.blob.get_reference_id());
         let link_hashes = Vec::from_iter(link_ids.map(|id| id.0));
         let is_writing = core.count_writes() + core.count_leases() > 0;
-        let retracted = link_hashes
-            .iter()
-            .filter(|hash| !is_writing && is_retracted_everywhere(&observation.ledger, **hash));
+        let is_retracted = |hash: Hash| is_retracted_everywhere(&observation.ledger, hash);
+        let has_unretracted_dependent = |hash: &Hash| {
+            let mut others = disk.files.values().filter_map(File::get_payload_hash);
+            others
+                .any(|other| !is_retracted(other) && disk.list_needed_hashes(other).contains(hash))
+        };
+        let retracted = (link_hashes.iter())
+            .filter(|hash| !is_writing && is_retracted(**hash) && !has_unretracted_dependent(hash));
         observation.retracted_links = retracted
             .map(|hash| (*hash, *observation.retracted_links.get(hash).unwrap_or(&now)))
             .collect();
@@ -84,7 +92,8 @@ impl World {
             && core.count_writes() + core.count_leases() == 0
             && !self.oracle.reuploaded_payloads.contains(&hash)
         {
-            let message = format!("node{node} sends the retracted link {hash:?}");
+            let message =
+                format!("node{node} sends the retracted link {hash:?}, which nothing needs");
             self.report_violation(Check::RetractedLinkWithheld, message);
         }
     }

@@ -297,7 +297,7 @@ impl World {
             Event::FileChecked { file, is_valid: true } => {
                 _ = observation.unverified_files.remove(&file.file_id)
             }
-            Event::FileScanned { file, valid_chunks: Some(chunks) }
+            Event::FileScanned { file, valid_chunks: Some(chunks), .. }
                 if chunks.len() == u64::from(count_chunks(file.blob.size)) =>
             {
                 observation.unverified_files.remove(&file.file_id);

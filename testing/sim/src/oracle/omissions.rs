@@ -134,7 +134,7 @@ impl World {
         }
         let Some(Process { core, .. }) = self.hosts[node].process.as_deref() else { return };
         let hash = match event {
-            Event::FileScanned { file, valid_chunks }
+            Event::FileScanned { file, valid_chunks, .. }
                 if valid_chunks.as_ref().map(ChunkSet::len)
                     == Some(count_chunks(file.blob.size).into()) =>
             {
@@ -161,7 +161,7 @@ impl World {
             self.record_loss(node, hash);
             self.get_process(node).map(|process| process.observation.unreadable_blobs.insert(hash));
         }
-        if let Event::FileScanned { file, valid_chunks: Some(chunks) } = event
+        if let Event::FileScanned { file, valid_chunks: Some(chunks), .. } = event
             && let Some(Process { observation, .. }) = self.get_process(node)
             && observation.unreadable_blobs.contains(&hash)
         {

@@ -289,15 +289,21 @@ impl World {
                 || disk.iter_dependents(hash).next().is_some()
                 || state.lost_blobs.contains(&hash)
                 || state.retained.kept.contains(&hash);
-            // Damaged copies in different forms stay, since a peer may complete any one of them.
-            let is_duplicate = |other: &&File| !is_lost(&hash) || other.content == file.content;
+            // The copies of a lost blob stay if a peer may complete any one of them, or if each may have been
+            // a replica's, and so may have the only valid copy of a chunk.
+            let may_be_replica = |file: &File| file.was_damaged || file.is_durable();
+            let is_duplicate = |other: &File| {
+                !is_lost(&hash)
+                    || other.content == file.content
+                        && !(may_be_replica(other) && may_be_replica(file))
+            };
             evictable_size += if is_kept { 0 } else { file.size };
             if evictable_size > self.scenario.retention.max_size {
                 return Err(format!(
                     "retains at least {evictable_size} bytes, which exceeds its limit"
                 ));
             } else if !is_kept && !state.retained.evictable.contains(&hash)
-                || disk.iter_copies(hash).filter(is_duplicate).count() > 1
+                || disk.iter_copies(hash).any(|it| !std::ptr::eq(it, file) && is_duplicate(it))
             {
                 return Err(format!("keeps the unneeded file {file_id} of blob {hash:?}"));
             } else if is_needed && (!file.is_durable() || is_scrubbed && !file.is_intact()) {
@@ -335,16 +341,9 @@ impl World {
         // A node also seeks the base and the reference of each encoded file that it keeps.
         let files = self.hosts[node].disk.files.values();
         let dependency_hashes: Vec<_> = files.flat_map(File::iter_dependency_hashes).collect();
-        // No peer sends a retracted or purged link, so only the node's own copy counts.
-        let is_withheld = |hash: Hash| {
-            dependency_hashes.contains(&hash)
-                && self.is_finally_removed(&process.observation.ledger, hash)
-                && !self.hosts[node].disk.has_intact_copy(hash)
-        };
         let damaged = retained.chain(&dependency_hashes).filter(|hash| {
             core.get_transfer_idle_time(&PayloadId(**hash)).is_some()
-                && (is_withheld(**hash)
-                    || !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash)))
+                && !self.hosts.iter().any(|host| host.disk.has_intact_copy(**hash))
         });
         let lost_count = damaged.chain(&state.lost_blobs).collect::<BTreeSet<_>>().len();
         let counts = [

@@ -286,8 +286,11 @@ fn a_restart_repeats_no_decoding_and_forgets_no_missing_one() {
         RestoredState { partial_files: vec![file], ..create_state(true, true) },
         &[1, 2, 3],
     );
-    let mut effects =
-        fixture.run_event(Event::FileScanned { file, valid_chunks: Some(ChunkSet::from([0])) });
+    let mut effects = fixture.run_event(Event::FileScanned {
+        file,
+        valid_chunks: Some(ChunkSet::from([0])),
+        has_io_error: false,
+    });
     assert!(effects.iter().any(|it| matches!(it, Effect::LoadBinding { requester: None, .. })));
     let stored = StoredBinding { binding: create_binding(&[1, 2], CORRECT), is_decoded: false };
     effects.extend(fixture.run_event(Event::BindingLoaded { stored, requester: None }));

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use mergemesh_types::{StoredBlob, StoredForm};
+
 use super::*;
 use crate::{
     GONE_TIMEOUT, LinkId, Member, UNAVAILABLE_TIMEOUT,
@@ -189,5 +191,21 @@ fn only_a_background_search_postpones_that_of_another_node() {
         node.transfers.answer_search(now, get_view!(node), &question).unwrap();
         let search = &node.transfers.table.get(&PAYLOAD_ID).unwrap().supply.search;
         assert_eq!(search.next_background_search > now, is_background);
+    }
+}
+
+#[test]
+fn a_holder_of_a_malformed_form_is_no_holder() {
+    let form = StoredForm::Encoded { payload: create_payload(1), base: None };
+    let blob = StoredBlob { hash: Hash([9; 32]), size: 9, form };
+    let mut rows = create_rows(3);
+    rows[1] = create_row(1, true);
+    for failure_count in [1, 2] {
+        let mut node = Node::new(3, 0);
+        let forms = &mut node.transfers.table.get_mut(&PAYLOAD_ID).unwrap().malformed_forms;
+        (0..failure_count).for_each(|_| forms.record_failed_decoding(&blob));
+        forms.record_holder(create_identity(1).node_id, &blob);
+        node.run_until(GONE_TIMEOUT, true, &rows);
+        assert_eq!(node.is_gone(), failure_count == 2);
     }
 }
