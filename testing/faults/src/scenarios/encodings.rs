@@ -31,7 +31,7 @@ pub fn configure_two_encodings(setup: &mut Setup) {
     setup.scrub_often();
 }
 
-async fn download_payload(context: &Context, node: usize, hash: &Hash) -> Result<bytes::Bytes> {
+pub async fn download_payload(context: &Context, node: usize, hash: &Hash) -> Result<bytes::Bytes> {
     let response = context.send_read(node, &format!("/v1/payloads/{hash}")).await?;
     let bytes = response.error_for_status()?.bytes().await?;
     ensure!(Hash::hash_bytes(&bytes) == *hash, "node {node} returned other bytes for {hash}");

@@ -3,6 +3,7 @@
 
 mod administration;
 mod admission;
+mod chains;
 mod channels;
 mod churn;
 mod clients;
@@ -235,6 +236,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("shared-mixed-cell", sharing::share_on_some_nodes, loads: &[Load::Normal], configure: sharing::configure_large_set),
     define_scenario!("shared-wrong-model-once", shared(divergence::compute_one_wrong_model), loads: &[Load::Normal], needs_defective_build: true, configure: sharing::configure_wrong_model),
     define_scenario!("two-encodings", encodings::push_two_encodings, loads: &[Load::Normal], quick_load: NORMAL, configure: encodings::configure_two_encodings),
+    define_scenario!("chain-bit-flips", chains::damage_base_and_link, loads: &[Load::Normal], quick_load: NORMAL, configure: chains::configure_setup),
     define_scenario!("default-mask-kills", processes::kill_at_random_instants, configure: Setup::use_default_mask),
     define_scenario!("slots-random-kills", processes::kill_at_random_instants, configure: slots::configure_mixed_load),
     define_scenario!("slots-power-loss", disks::cut_power_at_random_instants, quick_load: HEAVY, configure: slots::configure_mixed_load_on_simulated_disks),
