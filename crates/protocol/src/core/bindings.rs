@@ -115,7 +115,9 @@ impl Core {
         else {
             return;
         };
-        let is_decoded = self.blobs.get_undecoded_file(&payload_id).is_none();
+        // A second file of the blob, without a stored binding, may have marked it as undecoded at the start.
+        let is_decoded = self.blobs.get_undecoded_file(&payload_id).is_none()
+            || self.bindings.get_verdict(blob) == Verdict::Decoded;
         self.bindings.save_binding(&mut self.context, file, is_decoded);
         if self.bindings.get_verdict(blob) == Verdict::Contradicted {
             self.decode_next_held_file(&[payload_id]);

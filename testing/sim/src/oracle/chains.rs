@@ -99,7 +99,7 @@ impl World {
     }
 
     /// Fails if the idle node keeps a retracted or purged link, or a long chain. A payload without an intact copy
-    /// on the node cannot be rebased, so its links stay.
+    /// on the node cannot be rebased, so its links stay, also a removed one below another.
     pub(super) fn check_final_chains(&self, node: usize, process: &Process) -> Result<(), String> {
         let (disk, ledger) = (&self.hosts[node].disk, &process.observation.ledger);
         for file in process.core.iter_held_files() {
@@ -108,7 +108,13 @@ impl World {
             let links = Vec::from_iter(successors(file.blob.get_reference_id(), get_reference));
             let is_needed =
                 || ledger.iter_pools().any(|(id, _)| ledger.iter_blobs(id).any(|it| it == hash));
-            if links.is_empty() || !disk.has_intact_copy(hash) {
+            let is_link_of_damaged_file = || {
+                let damaged = disk.files.values().filter(|it| it.was_damaged && !it.is_intact());
+                let mut hashes = damaged.filter_map(File::get_payload_hash);
+                self.is_finally_removed(ledger, hash)
+                    && hashes.any(|it| disk.list_needed_hashes(it).contains(&hash))
+            };
+            if links.is_empty() || !disk.has_intact_copy(hash) || is_link_of_damaged_file() {
                 continue;
             } else if let Some(id) = links.iter().find(|id| self.is_finally_removed(ledger, id.0)) {
                 return Err(format!("keeps the removed link {id:?} of blob {hash:?}"));
