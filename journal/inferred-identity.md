@@ -21,6 +21,8 @@ A node that met a side while both were empty, and then adopted an existing fleet
 | A fact that the union is pending, and one that it has linked | It needs a second write, and a new way to give up |
 | A fact for each refused peer, which makes it a member (chosen) | Waits, `status --fleet` and `fleet remove` need no change. One such member is enough, since its answer counts only once the waiter knows all of its members |
 
+The command refuses a fleet whose reachable nodes are a stopped minority. It checks that once: if the fleet stops between the union and its first link, such a minority still follows the other side's catch-up.
+
 ## What a copied directory may join
 
 | Option | Result |
