@@ -82,7 +82,7 @@ fn convert_to_io_error(error: IngestError) -> io::Error {
 }
 
 impl Storage {
-    /// Opens a held payload, and follows a duplicate upload or a rebase that replaces its file meanwhile.
+    /// Opens a held payload, and follows a repair or a rebase that replaces its file meanwhile.
     pub fn open_held_payload(
         &self,
         payload_id: &PayloadId,

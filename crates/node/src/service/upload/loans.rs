@@ -25,7 +25,7 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.0.components.tasks.spawn_task(async move {
             let Ok(result) = result.await else { return };
-            // A duplicate returns the space of the file that it replaces.
+            // A duplicate returns the space of its own file, or of the damaged one that it replaces.
             if result.as_ref().is_ok_and(|ack| !ack.is_duplicate) {
                 run_and_wait(move || loan.repay_by_eviction()).await;
             }
