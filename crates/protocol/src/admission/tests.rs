@@ -104,6 +104,13 @@ impl Network {
         true
     }
 
+    /// Lets node 0 refuse node 1, and then resolve a union with `fleet_id`.
+    fn resolve_union(&mut self, fleet_id: Hash) -> Result<Hash, UnionError> {
+        assert!(!self.dial_node(0, 1));
+        let core = &self.cores[0];
+        core.resolve_united_fleet(&core.list_foreign_contacts(), &fleet_id.to_string())
+    }
+
     fn list_record_counts(&self) -> Vec<usize> {
         self.cores.iter().map(|core| core.get_records().get_count()).collect()
     }
@@ -285,10 +292,7 @@ fn a_union_refuses_a_minority_of_a_stopped_fleet_unless_its_start_is_declared() 
         if is_declared {
             network.cores[1].declare_whole_fleet_start();
         }
-        assert!(!network.dial_node(0, 1));
-        let core = &network.cores[0];
-        let result =
-            core.resolve_united_fleet(&core.list_foreign_contacts(), &fleet_id.to_string());
+        let result = network.resolve_union(fleet_id);
         assert_eq!(result, expected);
     }
 }
@@ -399,10 +403,7 @@ fn a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize
         network.add_node(&[], create_fleet_records(1));
         restore_unfinalized_node(&mut network, 2, members);
         network.cores[1].declare_whole_fleet_start();
-        assert!(!network.dial_node(0, 1));
-        let core = &network.cores[0];
-        let result =
-            core.resolve_united_fleet(&core.list_foreign_contacts(), &fleet_id.to_string());
+        let result = network.resolve_union(fleet_id);
         assert_eq!(result, expected);
         if result.is_ok() {
             let records = [create_fleet_records(1), vec![create_identity_record(fleet_id)]];
