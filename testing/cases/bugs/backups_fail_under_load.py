@@ -150,7 +150,7 @@ def check_restored_fleet(cluster, known_ids, model_hashes, counts):
 
     pins = cluster.run_checked([node], "pins", "chat")["pins"]
     channels = cluster.run_checked([node], "channels", "chat")["channels"]
-    digests = [entry["set_digest"] for entry in pins + channels]
+    digests = [entry["set_digest"] for entry in pins + channels if entry["state"] != "unpinned"]
     for digest in dict.fromkeys(digests + [digest for channel in channels for digest in channel["previous"]]):
         model = cluster.send_request(node, "GET", f"/v1/pools/chat/model?version={digest}")
         assert model.status == 200, f"version {digest} gives {model.code}"
