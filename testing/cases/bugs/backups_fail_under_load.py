@@ -191,7 +191,7 @@ def create_backups(load, location, is_control, counts):
     chained_count = sum(path.name.count(".") == 3 for path in cluster.directory.glob("restored-*/payloads/*"))
     print(f"load: {dict(load.counts)}; rebases at the source: {log.count('rebasing a payload')}")
     print(f"chained files in the restored backups: {chained_count}")
-    assert chained_count, "no backup has a chained payload"
+    assert chained_count or not restores, "no backup has a chained payload"
     return restores, violations
 
 

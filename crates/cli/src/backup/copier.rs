@@ -4,7 +4,7 @@
 //! the copy. The records are read again only for a payload that the node will never fetch.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     time::{Duration, Instant},
 };
 
@@ -275,12 +275,16 @@ impl<'a> Copier<'a> {
         }
     }
 
+    fn is_awaited(&self, hash: &Hash, need: Need) -> bool {
+        need > Need::History || !self.reader.previous.omitted_payloads.contains(hash)
+    }
+
     /// Fails if the plan lacks a payload that an operator can restore or release.
     fn check_missing_payloads(&self, pools: &Pools, plan: &Plan) -> Result<()> {
         let strongest = plan.missing.iter().max_by_key(|(_, (need, _))| *need);
         let Some((hash, (need, missing_hash))) = strongest else { return Ok(()) };
         let remedy = match need {
-            Need::EarlierVersion => return Ok(()),
+            Need::History => return Ok(()),
             Need::Rollback => "push its file again, or unpin or replace the version that has it",
             Need::Pool => "see the alarm in `status --fleet`",
         };
@@ -315,7 +319,9 @@ impl<'a> Copier<'a> {
                     continue;
                 }
                 // The copy reports any other error.
-                _ if plan.missing.is_empty() => return Ok(plan),
+                _ if !plan.missing.iter().any(|(hash, (need, _))| self.is_awaited(hash, *need)) => {
+                    return Ok(plan);
+                }
                 _ => should_retry = true,
             }
             let pause = POLL_INTERVAL.max(start_time.elapsed() * PAUSE_FACTOR);
@@ -362,8 +368,11 @@ impl<'a> Copier<'a> {
         }
     }
 
-    /// Stores every blob that the node never evicts.
-    pub async fn copy_permanent_blobs(&mut self, reading: &mut Reading) -> Result<Selection> {
+    /// Stores every blob that the node never evicts. Returns them, and the hashes of the omitted payloads.
+    pub async fn copy_permanent_blobs(
+        &mut self,
+        reading: &mut Reading,
+    ) -> Result<(Selection, BTreeSet<Hash>)> {
         let mut failed_tasks = Vec::new();
         loop {
             let plan = self.wait_for_plan(reading, std::mem::take(&mut failed_tasks)).await?;
@@ -374,18 +383,19 @@ impl<'a> Copier<'a> {
                 }
             }
             if failed_tasks.is_empty() {
-                for (hash, (_, missing_hash)) in &plan.missing {
-                    let cause = self.describe_missing_payload(&reading.pools, hash, missing_hash);
-                    self.warnings.push(format!(
-                        "{cause}, so a restored fleet cannot go back to the earlier version of a \
-                         channel that has it"
-                    ));
-                }
+                self.warnings.extend(plan.missing.first_key_value().map(|(hash, (_, missing_hash))| {
+                    format!(
+                        "the backup omits {} of the files that only a fold or an earlier version of a \
+                         channel needs: {}",
+                        plan.missing.len(),
+                        self.describe_missing_payload(&reading.pools, hash, missing_hash)
+                    )
+                }));
                 let failures = self.failures.values().map(|(hash, _, cause)| {
                     format!("the backup omits an unreadable file of the payload {hash}: {cause}")
                 });
                 self.warnings.extend(failures);
-                return Ok(plan.selection);
+                return Ok((plan.selection, plan.missing.into_keys().collect()));
             }
         }
     }

@@ -60,7 +60,7 @@ async fn update_backup(
     let mut copier =
         Copier::new(repository, snapshot, &reader, progress, arguments.verify_all).await?;
     let mut reading = reader.read_records()?;
-    let mut selection = copier.copy_permanent_blobs(&mut reading).await?;
+    let (mut selection, omitted_payloads) = copier.copy_permanent_blobs(&mut reading).await?;
     copier.copy_retained_blobs(&reading.pools, &mut selection).await?;
     let mut pruned_pools = previous.pruned_pools.clone();
     if arguments.prune_deleted_pools {
@@ -81,6 +81,7 @@ async fn update_backup(
             .write_records(&reading.records, &stored_records, create_name)
             .await?,
         objects,
+        omitted_payloads,
         pruned_pools,
         obsolete_names: previous.iter_names().chain(previous.obsolete_names.clone()).collect(),
     };

@@ -66,6 +66,8 @@ pub struct Manifest {
     pub record_segments: Vec<ObjectName>,
     /// One for each payload.
     pub objects: Vec<BlobObject>,
+    /// The files of folds and of channels' earlier versions that the node lacked. No later run waits for them.
+    pub omitted_payloads: BTreeSet<Hash>,
     /// The id and the revision of each purged pool that `--prune-deleted-pools` has removed.
     pub pruned_pools: BTreeSet<(Hash, u32)>,
     /// The objects of format 1 that await their deletion. Their names don't show who wrote them.

@@ -10,9 +10,9 @@ use mergemesh_types::{Contribution, Hash, PayloadId};
 /// The variants are in ascending strength.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
-    /// Only an earlier version of a channel has it. No command unpins that, so its loss must not
-    /// block every backup.
-    EarlierVersion,
+    /// Only a fold or an earlier version of a channel has it. No command unpins those, so its loss must
+    /// not block every backup.
+    History,
     /// Only a rollback to a pin or to a channel's current version needs it.
     Rollback,
     /// It is a base, a live or inactive payload, or a file of a pin or a channel's current version.
@@ -65,12 +65,10 @@ impl VersionManifests {
             let strongest = needs.entry(hash).or_insert(need);
             *strongest = need.max(*strongest);
         };
-        for (permanent, need) in [
-            (self.find_permanent_blobs(pools), Need::EarlierVersion),
-            (self.index_versions(pools, is_current), Need::Rollback),
-        ] {
-            permanent.list_pinned_payloads().into_iter().for_each(|id| add_need(id.0, need));
-        }
+        let pinned_ids = self.find_permanent_blobs(pools).list_pinned_payloads();
+        pinned_ids.into_iter().for_each(|id| add_need(id.0, Need::History));
+        let rollback_ids = self.index_versions(pools, is_current).list_rollback_payloads();
+        rollback_ids.into_iter().for_each(|id| add_need(id.0, Need::Rollback));
         for (.., pool) in pools.iter_existing() {
             let hashes = pool.iter_blobs().map(|blob| blob.hash);
             for hash in hashes.filter(|hash| pools.get_blob_use(hash) != BlobUse::Unused) {
@@ -78,7 +76,7 @@ impl VersionManifests {
                     && !pool.is_pinned_as_current(&hash)
                     && !pool.contributions.is_required(&hash)
                     && pool.get_definition().is_some_and(|it| it.base.hash != hash);
-                add_need(hash, if is_earlier { Need::EarlierVersion } else { Need::Pool });
+                add_need(hash, if is_earlier { Need::History } else { Need::Pool });
             }
         }
         needs

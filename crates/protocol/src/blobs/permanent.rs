@@ -28,10 +28,22 @@ impl<'a> PermanentBlobs<'a> {
             || self.pins.is_pinned(self.pools, payload_id)
     }
 
-    /// Lists the payloads that every node fetches for the pinned versions of existing pools.
+    /// Lists the payloads that every node fetches for the pinned and folded versions of existing pools.
     pub fn list_pinned_payloads(&self) -> Vec<PayloadId> {
         let mut payload_ids = self.pins.list_payload_ids(self.pools);
         payload_ids.retain(|payload_id| self.pins.is_pinned(self.pools, payload_id));
+        payload_ids
+    }
+
+    /// Lists those of them whose loss raises an alarm, which excludes the payloads of folds.
+    pub fn list_rollback_payloads(&self) -> Vec<PayloadId> {
+        let mut payload_ids = self.pins.list_payload_ids(self.pools);
+        payload_ids.retain(|id| {
+            let mut pools = self.pools.iter_existing();
+            pools.any(|(pool_id, _, pool)| {
+                self.pins.is_pinned_in_pool(pool_id, &pool.contributions, id)
+            })
+        });
         payload_ids
     }
 }

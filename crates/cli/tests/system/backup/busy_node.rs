@@ -110,3 +110,27 @@ fn a_run_stops_waiting_for_a_payload_that_is_replaced() {
     assert!(process.0.wait().unwrap().success());
     assert_eq!(backup.restore_payloads().0, list_payloads(&root.join("copy")));
 }
+
+#[test]
+fn the_replaced_payload_of_a_fold_is_kept_but_awaited_only_once() {
+    let mut cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    let folded = push_random_delta(&cluster, "chat", "--slot run");
+    cluster.run_json("pool fork chat round-2 --fold --wait fleet");
+    push_random_delta(&cluster, "chat", "--slot run");
+    backup.create_from(&cluster);
+    cluster.process.stop(Signal::TERM);
+    let expected = list_payloads(&root.join("data/node-0"));
+    folded.hide_file();
+    backup.run_json(root, CREATE_AT_ONCE);
+    assert_eq!(backup.restore_payloads().0, expected);
+
+    let new_backup = Backup::for_directory(&root.join("new"));
+    let (_, warnings) = new_backup.run_with_warnings(root, CREATE_AT_ONCE);
+    assert!(warnings.contains(&folded.blob.get_payload().hash.to_string()), "{warnings}");
+    let mut process = new_backup.spawn_command(root, &format!("{CREATE} --retry-timeout 1h"));
+    wait_until_equal(|| process.0.try_wait().unwrap().map(|status| status.success()), Some(true));
+    folded.reveal_file();
+    new_backup.run_json(root, CREATE);
+    assert_eq!(new_backup.restore_payloads().0, expected);
+}
