@@ -23,7 +23,9 @@ The first guess was to count elements that are exactly at their starting value. 
 step. The plain slope fails too. With many similar runs the merge is their common update, and any new run has a slope near 1; a run of
 28 steps on the same text reached 1.75.
 
-## Choice
+## First choice
+
+[Excluding a parent](#excluding-a-parent) has replaced this for checkpoints. A delta is still refused by the noise.
 
 Regress on the merged delta and on all its contributions together. What remains of the merge is the noise of its rounding, trimming or
 dropping, which no other run has. Where that slope's standard error is at most 0.15, it decides.
@@ -101,6 +103,41 @@ Only a suspect sample causes those hashes. Its slope must be 0.6 to 1.4 and its 
 
 A pulled directory that is the pool's base was refused as a parent, since the base's mark was ignored. Its payload hash now proves that it is the base. The mark alone
 does not, since a base that was trained from the directory has it too.
+
+## Excluding a parent
+
+The first choice refused only an evident continuation. A test pushed a continuation of an F32 average with three times a team's update, and a quarter of a retracted delta stayed. The noise also
+cleared a checkpoint wrongly: it belongs to one version, and in a busy fleet the parent is a similar one that another node has served.
+
+Now a checkpoint is refused unless its slope on the merged delta, given the team's own deltas, is three standard errors below 0.75. That must hold for the served version and every sampled download.
+A node cannot know what other nodes have served, so the served version counts as downloaded.
+
+`scripts/measure_parent_detection.py` trains the whole distilgpt2 with AdamW on batches of 2 × 64 tokens of six texts, at learning rates of 2e-5 and 2e-4, and saves steps 2, 8 and 32.
+The versions are one run of 8 steps, and the average and the sum of three, in F32 and in BF16 with stochastic rounding. The training has F32 master weights. It pushes the sampled parts to three nodes, as another team.
+Of the four texts that are trained from the base, one is in the version, and one is similar. The cases share their runs, so they are not independent.
+
+| Input, without `--parent` | Wrong result | 3e43869e | Now |
+|---|---|---|---|
+| Continued from the version, F32 | Accepted | 4 of 36 | 0 of 36 |
+| The same in BF16 | Accepted | 2 of 36 | 0 of 36 |
+| A run's first push from the base, F32 | Refused | 0 of 72 | 4 of 72 |
+| The same in BF16 | Refused | 0 of 72 | 0 of 72 |
+| A run's next push from the base, both types | Refused | 0 of 96 | 0 of 96 |
+
+In F32 the continuations had slopes of 0.99 to 1.83, first pushes 0.02 to 1.18, and next pushes 0.02 to 0.38. The four refusals are all runs of 32 steps at 2e-5 against the average.
+The threshold was chosen from these same runs. No pool had more than three contributions; the average of many similar runs is their common update, so a new run will be refused there more often.
+
+| Option | Verdict |
+|---|---|
+| Exclude by the tensors with the lowest slopes | The fourth lowest of 26 was at least 0.83 for continuations and at most 0.64 from the base, so it would accept those four. Not chosen by reasoning: a continuation that resets some layers would pass |
+| Ask the fleet who has downloaded what | Rejected by reasoning. Followers download every version, and a node forgets its downloads at a restart |
+| Require `--parent` once the pool has published any contribution | Refuses the second push of the README |
+| Sample each contribution before its deletion | Rejected by reasoning. It delays a retraction, and a node that joins later has no sample |
+| **Refuse an unmarked checkpoint after another team's retraction** | Chosen, unless the pool has had it, or it continues its slot's checkpoint from the base. Otherwise each retraction would stop every running job |
+
+The last rule refuses the first push of every unmarked run from the base in such a pool, which the table's pools do not show. It is not applied after a deactivation or a replacement, since most pushes follow one.
+So a parent that only another node has served is missed if the served version is unlike it; `test_refuses_a_continuation_of_a_deactivated_download_from_another_node` is expected to fail.
+The same holds for a retracted contribution under `task_arithmetic`, if the parent has the slot's own previous checkpoint too.
 
 ## Open: a saved LoRA adapter of a Hub-loaded run
 

@@ -393,7 +393,7 @@ def test_a_stale_mark_does_not_skip_the_sample(admin, client, pool):
     model = load_model("empty")
     model.load_state_dict(load_file(client.pull(pool, "merged").path))
     model.save_pretrained("step")
-    with pytest.raises(mergemesh.InvalidInputError, match="seems to be trained from version"):
+    with pytest.raises(mergemesh.InvalidInputError, match="may have been trained from version"):
         client.push(pool, "step", checkpoint=True)
 
 
@@ -480,6 +480,65 @@ def test_a_node_refuses_a_delta_that_contains_a_downloaded_version(admin, client
     client.push("trimmed-parent", {"weight": merged + updates[2]}, force=True)
 
 
+def create_flat_pool(admin, pool, strategy, dtype=torch.float32):
+    """Return the base, and the ids of two contributions with a deviation of 0.01."""
+    torch.manual_seed(0)
+    base = torch.randn(256, 256).to(dtype)
+    admin.create_pool(pool, {"weight": base}, strategy=strategy)
+    deltas = [{"weight": torch.randn(256, 256) * 0.01} for _ in range(2)]
+    return base, [admin.push(pool, it, wait="fleet").contribution_id for it in deltas]
+
+
+def push_trained(client, pool, start, deviation=0.03, **options):
+    weight = (start + torch.randn(256, 256) * deviation).to(start.dtype)
+    client.push(pool, {"weight": weight}, checkpoint=True, wait="fleet", **options)
+    return weight
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_refuses_a_long_continuation_of_a_download_from_any_node(dtype, admin, client, tmp_path):
+    pool = f"long-run-{dtype.itemsize}"
+    base, _ = create_flat_pool(admin, pool, "average", dtype)
+    merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
+    for _ in range(2):
+        for deviation in 0.03, 0.3:
+            with pytest.raises(mergemesh.InvalidInputError, match="may have been trained from"):
+                push_trained(client, pool, merged, deviation)
+        # The node of `client` now serves another version, and has not sampled the downloaded one.
+        admin.push(pool, {"weight": torch.randn(256, 256) * 0.01}, wait="fleet")
+    push_trained(client, pool, base)
+
+
+def test_a_new_run_needs_a_parent_after_a_retraction(admin, client, tmp_path):
+    pool = "unsampled-retraction"
+    base, ids = create_flat_pool(admin, pool, "average")
+    checkpoint = push_trained(client, pool, base, slot="run")
+    single = push_trained(client, pool, base)
+    merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
+    for contribution_id in ids:
+        admin.retract(pool, contribution_id, wait="fleet")
+    for options in {}, {"slot": "new"}, {"slot": "run"}:
+        with pytest.raises(mergemesh.InvalidInputError, match="with a retracted contribution"):
+            push_trained(client, pool, merged, **options)
+    assert client.push(pool, {"weight": single}, checkpoint=True).duplicate
+    push_trained(client, pool, checkpoint, slot="run")
+    checkpoint = push_trained(client, pool, base, slot="new", parent="base")
+    push_trained(client, pool, checkpoint, slot="new")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the node has no sample")
+def test_refuses_a_continuation_of_a_deactivated_download_from_another_node(
+    admin, client, tmp_path
+):
+    pool = "unsampled-deactivation"
+    _, ids = create_flat_pool(admin, pool, "average")
+    merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
+    for contribution_id in ids:
+        admin.deactivate(pool, contribution_id, wait="fleet")
+    with pytest.raises(mergemesh.InvalidInputError):
+        push_trained(client, pool, merged)
+
+
 def test_accepts_the_next_checkpoint_after_a_retraction(
     cluster, admin, client, tmp_path, monkeypatch
 ):
@@ -526,6 +585,6 @@ def test_accepts_the_next_checkpoint_after_a_retraction(
         lambda: node.http.head(f"/v1/payloads/{retracted.payload_hash}"),
         lambda response: response.status_code == 404,
     )
-    with pytest.raises(mergemesh.InvalidInputError, match="seems to be trained from version"):
+    with pytest.raises(mergemesh.InvalidInputError, match="may have been trained from version"):
         client.push(pool, continued, checkpoint=True, slot="run")
     push_checkpoint(23)

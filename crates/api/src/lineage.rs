@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::TensorSample;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ParentQuery {
     /// The `set_digest` in the checkpoint's metadata, which an unmodified pulled model has.
     #[schema(value_type = Option<String>)]
@@ -14,14 +14,23 @@ pub struct ParentQuery {
     /// Values of the checkpoint minus the base. In a tensor of n elements, they start at index
     /// (n - min(n, 16384)) / 2.
     pub tensors: Vec<TensorSample>,
+    /// As in the push.
+    pub slot: Option<String>,
+    /// As in the push.
+    #[schema(value_type = Option<String>)]
+    pub replaces: Option<Hash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ParentResponse {
-    /// A version with other teams' contributions that the checkpoint evidently contains. The true
-    /// parent may be a similar version.
+    /// A version with other teams' contributions that the sample does not exclude as the checkpoint's
+    /// start. The true parent may be a similar version.
     #[schema(value_type = Option<String>)]
     pub parent: Option<Hash>,
+    /// Whether another team has a retracted contribution, whose versions no sample can exclude, and
+    /// the checkpoint does not continue a run of its slot that has started from the base.
+    #[serde(default)]
+    pub may_have_retracted: bool,
     /// The versions that the team has last downloaded from this node, the latest first.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

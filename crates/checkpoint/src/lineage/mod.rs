@@ -197,9 +197,7 @@ mod tests {
         let is_parent = |checkpoint: &[f32]| {
             let checkpoint =
                 SampledCheckpoint::new(create_sample(&base), &subtract_base(checkpoint));
-            checkpoint
-                .compare_with(&create_sample(&merged))
-                .is_parent(&runs.each_ref().map(|run| subtract_base(run)), true)
+            checkpoint.compare_with(&create_sample(&merged)).may_be_parent()
         };
         assert!(!is_parent(&train_model(&base, 3)));
         assert!(is_parent(&train_model(&merged, 3)));

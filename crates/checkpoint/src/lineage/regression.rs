@@ -12,11 +12,11 @@ const MAX_NOISE_ERROR: f64 = 0.15;
 const SLOPE_MARGIN: f64 = 0.6;
 /// A run keeps the noise of its parent, but does not amplify it.
 const MAX_NOISE_SLOPE: f64 = 1.4;
-/// Without the merge's noise, only a slope of about 1 with a strong correlation is evident.
-const MIN_EVIDENT_SLOPE: f64 = 0.97;
 const MIN_EVIDENT_CORRELATION: f64 = 0.45;
-/// Above this correlation, the checkpoint is the version with hardly any training.
-const COPY_CORRELATION: f64 = 0.98;
+/// A model is no start of a checkpoint whose slope is `EXCLUSION_ERROR_COUNT` standard errors
+/// below this one. Real continuations had at least 0.99; see `journal/lineage.md`.
+const MAX_EXCLUDED_SLOPE: f64 = 0.75;
+const EXCLUSION_ERROR_COUNT: f64 = 3.0;
 
 /// A delta and a merged delta at the positions that both samples have.
 pub struct Comparison {
@@ -28,11 +28,16 @@ pub struct Comparison {
     basis: Vec<Vec<f64>>,
 }
 
-#[derive(Default)]
 pub(super) struct Fit {
     pub slope: f64,
     pub standard_error: f64,
     correlation: f64,
+}
+
+impl Fit {
+    fn may_be_one(&self) -> bool {
+        self.slope + EXCLUSION_ERROR_COUNT * self.standard_error >= MAX_EXCLUDED_SLOPE
+    }
 }
 
 fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
@@ -57,7 +62,7 @@ fn find_residual(vector: &[f64], basis: &[Vec<f64>]) -> Option<Vec<f64>> {
 }
 
 impl Comparison {
-    pub(super) fn new(delta: &Sample, merged: &Sample) -> Self {
+    pub fn new(delta: &Sample, merged: &Sample) -> Self {
         let runs = delta.0.values().filter_map(|run| {
             let other = merged.0.get(&run.name).filter(|other| other.start == run.start)?;
             let length = run.values.len().min(other.values.len());
@@ -117,26 +122,7 @@ impl Comparison {
             .then_some(correlation)
     }
 
-    /// Returns the slope that another run like `others` would have, if it began at the base.
-    fn estimate_shared_slope(&self, others: &[Sample]) -> f64 {
-        let basis = &self.basis;
-        let residuals: Vec<_> =
-            others.iter().map(|it| remove_projection(self.select_values(it), basis)).collect();
-        let sum: Vec<f64> = (0..self.merged.len())
-            .map(|index| residuals.iter().map(|it| it[index]).sum())
-            .collect();
-        let square_sum = compute_dot_product(&sum, &sum);
-        let own_products: f64 = residuals.iter().map(|it| compute_dot_product(it, it)).sum();
-        let merged = remove_projection(self.merged.clone(), basis);
-        // The share of a run in the sum of the others, times the share of that sum in the merge.
-        let shared_fraction =
-            (square_sum - own_products) / square_sum / (residuals.len() as f64 - 1.0);
-        let slope = shared_fraction * compute_dot_product(&sum, &merged)
-            / compute_dot_product(&merged, &merged);
-        if slope.is_finite() { slope } else { 0.0 }
-    }
-
-    /// Returns whether the delta has the noise of the version's merge once. Unlike [`Self::is_parent`],
+    /// Returns whether the delta has the noise of the version's merge once. Unlike [`Self::may_be_parent`],
     /// it never suspects a delta for its similarity. `others` are the version's remaining deltas.
     pub fn has_merge_noise(mut self, others: &[Sample]) -> bool {
         self.exclude_deltas(others);
@@ -154,31 +140,20 @@ impl Comparison {
                 .is_some_and(|fit| (SLOPE_MARGIN..=MAX_NOISE_SLOPE).contains(&fit.slope))
     }
 
-    /// Returns whether the checkpoint was evidently trained from the version. `others` are deltas of
-    /// other teams, and `is_complete` if they and the excluded ones include all of the version's.
-    pub fn is_parent(mut self, others: &[Sample], is_complete: bool) -> bool {
-        // The same tensors are the same contribution, which a pool counts once.
-        if self.find_correlation().is_none()
-            || others.iter().any(|it| self.select_values(it) == self.delta)
-        {
-            return false;
-        }
-        let (fit, shared_slope) =
-            (self.fit_residuals().unwrap_or_default(), self.estimate_shared_slope(others));
-        // What the contributions do not explain is the noise of the merge's rounding, trimming and
-        // dropping. No run from the base has any of it, however similar its data.
-        self.exclude_deltas(others);
-        match self
-            .fit_residuals()
-            .filter(|noise| is_complete && noise.standard_error <= MAX_NOISE_ERROR)
-        {
-            Some(noise) => noise.slope >= SLOPE_MARGIN,
-            None if fit.correlation >= COPY_CORRELATION => true,
-            None => {
-                fit.slope >= MIN_EVIDENT_SLOPE.max(shared_slope + SLOPE_MARGIN)
-                    && fit.correlation >= MIN_EVIDENT_CORRELATION
-            }
-        }
+    /// Returns whether the samples fail to exclude that the checkpoint was trained from the model.
+    /// The absence of a merge's noise excludes nothing, since a similar version has other noise.
+    pub fn may_be_parent(&self) -> bool {
+        self.fit_residuals().is_some_and(|fit| fit.may_be_one())
+    }
+
+    /// Returns whether the samples exclude that the checkpoint contains the model's whole delta.
+    pub fn lacks_model(&self) -> bool {
+        self.fit_residuals().is_some_and(|fit| !fit.may_be_one())
+    }
+
+    /// Returns whether the delta is one of `others`, and so the same contribution.
+    pub fn is_duplicate(&self, others: &[Sample]) -> bool {
+        others.iter().any(|it| self.select_values(it) == self.delta)
     }
 }
 
@@ -221,43 +196,58 @@ pub(super) mod tests {
         Sample::from_iter([TensorSample { name: "w".into(), start: 0, values: values.to_vec() }])
     }
 
-    fn is_parent(delta: &[f32], runs: &[Vec<f32>], own_count: usize, step: f32) -> bool {
+    fn may_be_parent(delta: &[f32], runs: &[Vec<f32>], own_count: usize, step: f32) -> bool {
         let samples: Vec<_> = runs.iter().map(|run| create_sample(run)).collect();
         let mut comparison =
             Comparison::new(&create_sample(delta), &create_sample(&merge_runs(runs, step)));
         comparison.exclude_deltas(&samples[..own_count]);
-        comparison.is_parent(&samples[own_count..], true)
+        comparison.may_be_parent() && !comparison.is_duplicate(&samples[own_count..])
+    }
+
+    fn train_runs(run_count: u32, shared: f32) -> Vec<Vec<f32>> {
+        (1..=run_count).map(|seed| train_run(&vec![0.0; LENGTH], shared, seed)).collect()
     }
 
     #[test]
-    fn tells_the_parent_however_similar_the_runs_are() {
-        let zeros = vec![0.0; LENGTH];
+    fn excludes_no_parent_however_similar_the_runs_and_long_the_training() {
         for (run_count, shared, step) in
             [(2, 0.0, 1.0), (3, 1.0, 1.0), (40, 2.0, 1.0), (3, 0.0, 0.0), (40, 1.0, 0.0)]
         {
-            let runs: Vec<_> =
-                (1..=run_count).map(|seed| train_run(&zeros, shared, seed)).collect();
-            let (merged, case) = (
-                merge_runs(&runs, step),
-                format!("{run_count} runs, {shared} shared, step {step}"),
-            );
-            assert!(is_parent(&merged, &runs, 0, step), "unmodified; {case}");
-            assert!(
-                is_parent(&train_run(&merged, shared, 100), &runs, 0, step),
-                "continued; {case}"
-            );
-            assert!(!is_parent(&train_run(&zeros, shared, 100), &runs, 0, step), "first; {case}");
-            assert!(!is_parent(&train_run(&runs[0], shared, 100), &runs, 1, step), "next; {case}");
-            assert!(!is_parent(&runs[1], &runs, 0, step), "duplicate; {case}");
+            let runs = train_runs(run_count, shared);
+            let (merged, update) =
+                (merge_runs(&runs, step), train_run(&[0.0; LENGTH], shared, 100));
+            let case = format!("{run_count} runs, {shared} shared, step {step}");
+            for scale in [0.0, 1.0, 3.0, 30.0, 1000.0] {
+                let delta = add_scaled(&merged, scale, &update);
+                assert!(may_be_parent(&delta, &runs, 0, step), "scale {scale}; {case}");
+            }
+            assert!(!may_be_parent(&runs[1], &runs, 0, step), "duplicate; {case}");
         }
     }
 
     #[test]
-    fn the_noise_of_a_merge_clears_a_longer_run_on_the_same_data() {
+    fn excludes_a_version_that_the_checkpoint_has_little_of() {
         let zeros = vec![0.0; LENGTH];
-        let runs: Vec<_> = (1..=3).map(|seed| train_run(&zeros, 1.0, seed)).collect();
-        assert!(!is_parent(&train_run(&zeros, 4.0, 100), &runs, 0, 1.0));
-        assert!(!is_parent(&train_run(&runs[0], 4.0, 100), &runs, 1, 1.0));
-        assert!(is_parent(&train_run(&merge_runs(&runs, 1.0), 4.0, 100), &runs, 1, 1.0));
+        for (run_count, shared, step) in
+            [(2, 0.0, 1.0), (3, 0.5, 1.0), (3, 0.0, 0.0), (40, 0.1, 0.0)]
+        {
+            let runs = train_runs(run_count, shared);
+            let case = format!("{run_count} runs, {shared} shared, step {step}");
+            assert!(
+                !may_be_parent(&train_run(&zeros, shared, 100), &runs, 0, step),
+                "first; {case}"
+            );
+            assert!(
+                !may_be_parent(&train_run(&runs[0], shared, 100), &runs, 1, step),
+                "next; {case}"
+            );
+        }
+    }
+
+    #[test]
+    fn does_not_exclude_an_earlier_version_with_other_noise() {
+        let runs = train_runs(4, 0.0);
+        let earlier = add_scaled(&merge_runs(&runs[..3], 0.0), 0.4, &generate_noise(998));
+        assert!(may_be_parent(&train_run(&earlier, 0.0, 100), &runs, 0, 1.0));
     }
 }

@@ -50,7 +50,7 @@ pub async fn fetch_start(client: &Client, arguments: StartArguments, output: Out
         });
         return output.print_result(&value, format_fields!("base" => bases.base_hash));
     } else if arguments.list_downloads {
-        let query = ParentQuery { set_digest: None, tensors: Vec::new() };
+        let query = ParentQuery::default();
         let versions = json!(client.find_parent(&pool, &query).await?.downloaded_versions);
         return output
             .print_result(&json!({"versions": versions}), format_fields!("versions" => versions));

@@ -301,14 +301,21 @@ impl Pusher<'_> {
         // The result of a conversion is a delta, whatever its values are.
         parameters.force = self.input.arguments.force || report.is_some();
         let (response, uploaded_size) = match lineage {
-            Lineage::Undeclared { marked_version, base_mark } => {
+            Lineage::Undeclared { marked_version, is_marked, base_mark } => {
                 let base = self.base.as_ref().map(|copy| PoolBase {
                     hash: self.reference.hash,
                     reader: copy.reader.clone(),
                     mark: base_mark,
                 });
-                push_unless_inherited(client, pool, parameters, upload, marked_version, base)
-                    .await?
+                push_unless_inherited(
+                    client,
+                    pool,
+                    parameters,
+                    upload,
+                    (marked_version, is_marked),
+                    base,
+                )
+                .await?
             }
             _ => client.push_upload(pool, parameters, &upload).await?,
         };

@@ -164,7 +164,7 @@ pub async fn retract_contribution(
 #[utoipa::path(
     post, path = "/v1/pools/{pool}/parent", params(PoolPath),
     request_body(content = ParentQuery, content_type = "application/json"),
-    responses((status = 200, description = "The version, if one is evident", body = ParentResponse)),
+    responses((status = 200, description = "The version, unless the sample excludes all", body = ParentResponse)),
 )]
 pub async fn find_parent(
     state: RequestState,

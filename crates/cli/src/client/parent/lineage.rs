@@ -4,14 +4,17 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Result, bail};
 use mergemesh_api::{ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse};
 use mergemesh_checkpoint::{CheckpointError, Sample, Source, find_named_base_path};
 use mergemesh_client::{Client, Upload};
+use mergemesh_codec::{PayloadSource, compute_payload_hash};
 use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
+use tokio::task::spawn_blocking;
 
 use super::{
     Parent, PoolBase, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
@@ -29,7 +32,10 @@ pub enum Lineage {
     Base,
     /// The pool's base, unless [`push_unless_inherited`] finds other teams' contributions in the input.
     Undeclared {
+        /// The input's mark, unless it names the base.
         marked_version: Option<Hash>,
+        /// Whether the input names any version, including the base.
+        is_marked: bool,
         base_mark: Option<Hash>,
     },
     Version(Parent),
@@ -303,7 +309,8 @@ impl<'a> Evidence<'a> {
         {
             bail!(describe_inheritance(&format!("was trained from version {set_digest} ({code})")));
         }
-        Ok(Lineage::Undeclared { marked_version, base_mark: self.base_mark })
+        let is_marked = mark.or(self.header_version).is_some();
+        Ok(Lineage::Undeclared { marked_version, is_marked, base_mark: self.base_mark })
     }
 }
 
@@ -328,6 +335,16 @@ pub async fn find_delta_lineage(
     Ok(Lineage::AdaptedVersion(set_digest))
 }
 
+/// Returns whether the pool has had `delta`. The upload's own hash would wait for its approval.
+async fn is_repetition(
+    client: &Client,
+    pool: &PoolAddress,
+    delta: Arc<dyn PayloadSource>,
+) -> Result<bool> {
+    let hash = spawn_blocking(move || compute_payload_hash(&*delta, 0)).await?;
+    Ok(client.find_revision_state(pool, &hash.map_err(CheckpointError::from)?, 0).await?.is_some())
+}
+
 /// Pushes an `upload` that is relative to the base, unless it repeats or cancels other teams' contributions.
 /// `set_digest` is the input's mark. The node searches for its parent during the upload.
 pub async fn push_unless_inherited(
@@ -335,21 +352,28 @@ pub async fn push_unless_inherited(
     pool: &PoolAddress,
     parameters: &PushParameters,
     upload: Upload,
-    set_digest: Option<Hash>,
+    (set_digest, is_marked): (Option<Hash>, bool),
     base: Option<PoolBase>,
 ) -> Result<(PushResponse, u64)> {
     let delta = upload.get_source().clone();
     let sample = Sample::read(&*delta, delta.get_layout()).map_err(CheckpointError::from)?;
-    let query = ParentQuery { set_digest, tensors: sample.clone().into_tensors() };
+    let (slot, replaces) = (parameters.slot.clone(), parameters.replaces);
+    let query = ParentQuery { set_digest, tensors: sample.clone().into_tensors(), slot, replaces };
     let (upload, sender) = upload.require_approval();
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
     let mut sender = Some(sender);
     let check_lineage = async {
-        if let Some(parent) = client.find_parent(pool, &query).await?.parent {
+        let response = client.find_parent(pool, &query).await?;
+        if let Some(parent) = response.parent {
             bail!(describe_inheritance(&match set_digest == Some(parent) {
                 true => format!("was trained from version {parent}"),
-                false => format!("seems to be trained from version {parent} or a similar one"),
+                false => format!("may have been trained from version {parent} or a similar one"),
             }));
+        }
+        if response.may_have_retracted && !is_marked && !is_repetition(client, pool, delta).await? {
+            bail!(describe_inheritance(
+                "has no record of its start, which may be a version with a retracted contribution"
+            ));
         }
         if let Some(base) = &base {
             base.check_previous_base(client, &sample).await?;

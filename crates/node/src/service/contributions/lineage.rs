@@ -1,11 +1,15 @@
 //! Finds the merged version from which a checkpoint was trained.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use mergemesh_api::{
-    ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, VersionParameters,
+    ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters,
+    VersionParameters,
 };
-use mergemesh_checkpoint::{Sample, SampledCheckpoint};
+use mergemesh_checkpoint::{Comparison, Sample, SampledCheckpoint};
 use mergemesh_crdt::OrSet;
 use mergemesh_protocol::Core;
 use mergemesh_tensor::Layout;
@@ -16,9 +20,12 @@ use super::{
     downloaded_versions::{SampledVersion, sample_model},
     plausibility::{FORCE_HINT, UploadedDelta},
 };
-use crate::{Node, ResolvedVersion, VersionDescription, threads::run_and_wait};
+use crate::{
+    Node, ResolvedVersion, VersionDescription, service::pools::policy::find_target_slot,
+    threads::run_and_wait,
+};
 
-/// The most similar versions, which are compared with their contributions.
+/// For a delta, the most similar versions, which are compared with their contributions.
 const CANDIDATE_COUNT: usize = 2;
 /// The team's latest pushes, one of which a checkpoint may continue.
 const RECENT_PUSH_COUNT: usize = 8;
@@ -29,10 +36,23 @@ const CONCURRENT_READ_COUNT: usize = 8;
 /// What a search for the parent is given.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum InputKind {
+    /// Its sample must exclude the served version and every download.
     Checkpoint,
     /// Any push, so the search must be cheap. It covers only downloads, and needs the merge's noise.
     Delta,
 }
+
+impl InputKind {
+    fn is_candidate(self, comparison: &Comparison) -> bool {
+        match self {
+            Self::Checkpoint => comparison.may_be_parent(),
+            Self::Delta => comparison.find_correlation().is_some(),
+        }
+    }
+}
+
+/// The samples that one search has read, by payload hash.
+type SampleCache = HashMap<Hash, Option<Sample>>;
 
 fn is_owner(set: &OrSet, team: &str, id: &Hash) -> bool {
     set.get_tag(id).is_some_and(|tag| tag.decode_adds().any(|(_, add)| add.team == team))
@@ -74,6 +94,7 @@ impl Node {
         pool_id: Hash,
         (checkpoint, model): (&Arc<SampledCheckpoint>, &Arc<Sample>),
         payload_hashes: &[Hash],
+        cache: &mut SampleCache,
     ) -> Vec<Sample> {
         let sample_payload = async |payload_hash| match self
             .0
@@ -83,14 +104,14 @@ impl Node {
             Some(payload) => self.load_payload_sample(&payload, model).await.cloned(),
             None => self.sample_payload(payload_hash, checkpoint.get_delta()).await,
         };
-        let mut samples = Vec::new();
         let payload_hashes = &payload_hashes[..payload_hashes.len().min(MAX_PAYLOAD_COUNT)];
-        for payload_hashes in payload_hashes.chunks(CONCURRENT_READ_COUNT) {
-            let batch =
-                futures::future::join_all(payload_hashes.iter().copied().map(&sample_payload));
-            samples.extend(batch.await.into_iter().flatten());
+        let mut unread_hashes = payload_hashes.to_vec();
+        unread_hashes.retain(|hash| !cache.contains_key(hash));
+        for hashes in unread_hashes.chunks(CONCURRENT_READ_COUNT) {
+            let batch = futures::future::join_all(hashes.iter().copied().map(&sample_payload));
+            cache.extend(hashes.iter().copied().zip(batch.await));
         }
-        samples
+        payload_hashes.iter().filter_map(|hash| cache[hash].clone()).collect()
     }
 
     /// Returns `None` if no node knows the version any longer.
@@ -132,11 +153,9 @@ impl Node {
         let rank_versions = move || {
             let mut candidates = Vec::from_iter(versions.iter().filter_map(|version| {
                 let model = version.sample.get()?;
-                Some((
-                    checkpoint.compare_with(model).find_correlation()?,
-                    &version.description,
-                    model,
-                ))
+                let comparison = checkpoint.compare_with(model);
+                let correlation = comparison.find_correlation().unwrap_or_default();
+                kind.is_candidate(&comparison).then_some((correlation, &version.description, model))
             }));
             candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
             Vec::from_iter(candidates.into_iter().map(|(_, it, model)| (it.clone(), model.clone())))
@@ -151,24 +170,24 @@ impl Node {
         pool_id: Hash,
         checkpoint: &Arc<SampledCheckpoint>,
         model: Arc<Sample>,
-        own: &[Hash],
-        others: &[Hash],
+        (own, others): (&[Hash], &[Hash]),
         kind: InputKind,
+        cache: &mut SampleCache,
     ) -> bool {
-        let own_samples = self.sample_payloads(pool_id, (checkpoint, &model), own).await;
+        let own_samples = self.sample_payloads(pool_id, (checkpoint, &model), own, cache).await;
         let is_own_complete = own_samples.len() == own.len();
         let (shared, shared_model) = (checkpoint.clone(), model.clone());
         let compare_model = move || {
             let mut comparison = shared.compare_with(&shared_model);
             comparison.exclude_deltas(&own_samples);
-            comparison.find_correlation().map(|_| comparison)
+            kind.is_candidate(&comparison).then_some(comparison)
         };
         // For a run's next checkpoint this usually decides, and no other payload is read.
         let Some(comparison) = run_and_wait(compare_model).await else { return false };
-        let samples = self.sample_payloads(pool_id, (checkpoint, &model), others).await;
+        let samples = self.sample_payloads(pool_id, (checkpoint, &model), others, cache).await;
         let is_complete = samples.len() == others.len();
         run_and_wait(move || match kind {
-            InputKind::Checkpoint => comparison.is_parent(&samples, is_complete),
+            InputKind::Checkpoint => !comparison.is_duplicate(&samples),
             InputKind::Delta => {
                 is_complete && is_own_complete && comparison.has_merge_noise(&samples)
             }
@@ -176,7 +195,42 @@ impl Node {
         .await
     }
 
-    /// Finds a version with other teams' contributions from which `team` trained the checkpoint.
+    /// Returns whether `delta` may have a retracted contribution of another team. Any node may have
+    /// served that, and this one has deleted its payload. `target` has the slot of the push.
+    async fn may_have_retracted(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        team: &str,
+        target: &PushParameters,
+        delta: Arc<Sample>,
+    ) -> Result<bool, ApiError> {
+        let has_retraction = self.read_set(address, &pool_id, |set| {
+            set.iter_teams().any(|(name, it)| name != team && it.counts.retracted > 0)
+        })?;
+        if !has_retraction {
+            return Ok(false);
+        }
+        let find_previous = |set: &OrSet| {
+            let (id, _) = set.get_head_contribution(&find_target_slot(set, team, target)?)?;
+            let tag = set.get_tag(&id)?;
+            tag.decode_details().parent.is_none().then_some(tag.payload_hash)
+        };
+        // The slot's previous checkpoint may have gone to another node.
+        let has_slot = target.slot.is_some() || target.replaces.is_some();
+        if has_slot && self.read_set(address, &pool_id, find_previous)?.is_none() {
+            self.refresh_heads().await?;
+        }
+        let Some(previous_hash) = self.read_set(address, &pool_id, find_previous)? else {
+            return Ok(true);
+        };
+        let Some(previous) = self.sample_payload(previous_hash, &delta).await else {
+            return Ok(false);
+        };
+        Ok(run_and_wait(move || Comparison::new(&delta, &previous).lacks_model()).await)
+    }
+
+    /// Finds a version with other teams' contributions from which `team` may have trained the checkpoint.
     pub async fn find_parent(
         &self,
         address: &PoolAddress,
@@ -191,13 +245,22 @@ impl Node {
             let [_, others] = self.partition_payloads(team, &version).await;
             // Otherwise the sample decides, since `load_state_dict` leaves a stale `set_digest`.
             if !others.is_empty() {
-                return Ok(ParentResponse { parent: Some(set_digest), downloaded_versions });
+                let parent = Some(set_digest);
+                return Ok(ParentResponse {
+                    parent,
+                    may_have_retracted: false,
+                    downloaded_versions,
+                });
             }
         }
-        let delta = Sample::from_iter(query.tensors);
+        let delta = Arc::new(Sample::from_iter(query.tensors));
         let parent =
             self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
-        Ok(ParentResponse { parent, downloaded_versions })
+        let target =
+            PushParameters { slot: query.slot, replaces: query.replaces, ..Default::default() };
+        let may_have_retracted =
+            self.may_have_retracted(address, pool_id, team, &target, delta).await?;
+        Ok(ParentResponse { parent, may_have_retracted, downloaded_versions })
     }
 
     /// Fails if the uploaded delta evidently contains a version that was downloaded.
@@ -240,7 +303,7 @@ impl Node {
         let layout = self.load_base_layout(address, pool_id).await?;
         let base = sample_model(self.open_base(address).await?, layout.clone()).await;
         let checkpoint = Arc::new(SampledCheckpoint::new(base, delta));
-        let mut compared_count = 0;
+        let (mut compared_count, mut cache) = (0, SampleCache::new());
         for (version, model) in
             self.list_candidates(pool_id, layout, checkpoint.clone(), kind).await
         {
@@ -252,9 +315,10 @@ impl Node {
             recent.retain(|hash| !own.contains(hash));
             own.splice(0..0, recent);
             compared_count += 1;
-            if self.is_parent(pool_id, &checkpoint, model, &own, &others, kind).await {
+            if self.is_parent(pool_id, &checkpoint, model, (&own, &others), kind, &mut cache).await
+            {
                 return Ok(Some(version.set_digest));
-            } else if compared_count == CANDIDATE_COUNT {
+            } else if kind == InputKind::Delta && compared_count == CANDIDATE_COUNT {
                 break;
             }
         }
