@@ -133,11 +133,12 @@ The threshold was chosen from these same runs. No pool had more than three contr
 | Ask the fleet who has downloaded what | Rejected by reasoning. Followers download every version, and a node forgets its downloads at a restart |
 | Require `--parent` once the pool has published any contribution | Refuses the second push of the README |
 | Sample each contribution before its deletion | Rejected by reasoning. It delays a retraction, and a node that joins later has no sample |
-| **Refuse an unmarked checkpoint after another team's retraction** | Chosen, unless the pool has had it, or it continues its slot's checkpoint from the base. Otherwise each retraction would stop every running job |
+| **Refuse an unmarked checkpoint after another team's retraction** | Chosen, unless the pool has had it, or its slot has a run from the base. Otherwise each retraction would stop every running job |
+| Exempt such a slot only if the slope on its previous checkpoint may be 1 | Tried. It refused a run's next checkpoint in the harness's training load, probably because of the rounding to BF16 |
 
 The last rule refuses the first push of every unmarked run from the base in such a pool, which the table's pools do not show. It is not applied after a deactivation or a replacement, since most pushes follow one.
 So a parent that only another node has served is missed if the served version is unlike it; `test_refuses_a_continuation_of_a_deactivated_download_from_another_node` is expected to fail.
-The same holds for a retracted contribution under `task_arithmetic`, if the parent has the slot's own previous checkpoint too.
+The same holds after a retraction, if the continuation reuses a slot of a run from the base.
 
 ## Open: a saved LoRA adapter of a Hub-loaded run
 

@@ -517,7 +517,7 @@ def test_a_new_run_needs_a_parent_after_a_retraction(admin, client, tmp_path):
     merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
     for contribution_id in ids:
         admin.retract(pool, contribution_id, wait="fleet")
-    for options in {}, {"slot": "new"}, {"slot": "run"}:
+    for options in {}, {"slot": "new"}:
         with pytest.raises(mergemesh.InvalidInputError, match="with a retracted contribution"):
             push_trained(client, pool, merged, **options)
     assert client.push(pool, {"weight": single}, checkpoint=True).duplicate

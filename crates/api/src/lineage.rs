@@ -28,7 +28,7 @@ pub struct ParentResponse {
     #[schema(value_type = Option<String>)]
     pub parent: Option<Hash>,
     /// Whether another team has a retracted contribution, whose versions no sample can exclude, and
-    /// the checkpoint does not continue a run of its slot that has started from the base.
+    /// the slot has no run that has started from the base.
     #[serde(default)]
     pub may_have_retracted: bool,
     /// The versions that the team has last downloaded from this node, the latest first.

@@ -34,12 +34,6 @@ pub(super) struct Fit {
     correlation: f64,
 }
 
-impl Fit {
-    fn may_be_one(&self) -> bool {
-        self.slope + EXCLUSION_ERROR_COUNT * self.standard_error >= MAX_EXCLUDED_SLOPE
-    }
-}
-
 fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
     left.iter().zip(right).map(|(left, right)| left * right).sum()
 }
@@ -62,7 +56,7 @@ fn find_residual(vector: &[f64], basis: &[Vec<f64>]) -> Option<Vec<f64>> {
 }
 
 impl Comparison {
-    pub fn new(delta: &Sample, merged: &Sample) -> Self {
+    pub(super) fn new(delta: &Sample, merged: &Sample) -> Self {
         let runs = delta.0.values().filter_map(|run| {
             let other = merged.0.get(&run.name).filter(|other| other.start == run.start)?;
             let length = run.values.len().min(other.values.len());
@@ -143,12 +137,9 @@ impl Comparison {
     /// Returns whether the samples fail to exclude that the checkpoint was trained from the model.
     /// The absence of a merge's noise excludes nothing, since a similar version has other noise.
     pub fn may_be_parent(&self) -> bool {
-        self.fit_residuals().is_some_and(|fit| fit.may_be_one())
-    }
-
-    /// Returns whether the samples exclude that the checkpoint contains the model's whole delta.
-    pub fn lacks_model(&self) -> bool {
-        self.fit_residuals().is_some_and(|fit| !fit.may_be_one())
+        self.fit_residuals().is_some_and(|fit| {
+            fit.slope + EXCLUSION_ERROR_COUNT * fit.standard_error >= MAX_EXCLUDED_SLOPE
+        })
     }
 
     /// Returns whether the delta is one of `others`, and so the same contribution.

@@ -328,6 +328,11 @@ pub async fn find_delta_lineage(
         }
         return Ok(Lineage::Base);
     };
+    // Elsewhere the flag rather shows a checkpoint without --checkpoint.
+    if input.team_slot.is_none() || !bases.has_ancestors() {
+        let message = "--parent needs --checkpoint or an adapter, since nothing is subtracted from a delta. A delta takes it only in a slot of a pool with ancestors";
+        bail!(create_refusal(message.to_owned()));
+    }
     let Selection { kind, set_digest, .. } = Selection::resolve(client, pool, bases, text).await?;
     if kind == ParentKind::Movable {
         bail!(describe_movable_parent(text, set_digest, None));

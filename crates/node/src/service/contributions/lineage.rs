@@ -195,15 +195,14 @@ impl Node {
         .await
     }
 
-    /// Returns whether `delta` may have a retracted contribution of another team. Any node may have
-    /// served that, and this one has deleted its payload. `target` has the slot of the push.
+    /// Returns whether a push to the slot of `target` may have a retracted contribution of another
+    /// team. Any node may have served that, and this one has deleted its payload.
     async fn may_have_retracted(
         &self,
         address: &PoolAddress,
         pool_id: Hash,
         team: &str,
         target: &PushParameters,
-        delta: Arc<Sample>,
     ) -> Result<bool, ApiError> {
         let has_retraction = self.read_set(address, &pool_id, |set| {
             set.iter_teams().any(|(name, it)| name != team && it.counts.retracted > 0)
@@ -211,23 +210,18 @@ impl Node {
         if !has_retraction {
             return Ok(false);
         }
-        let find_previous = |set: &OrSet| {
-            let (id, _) = set.get_head_contribution(&find_target_slot(set, team, target)?)?;
-            let tag = set.get_tag(&id)?;
-            tag.decode_details().parent.is_none().then_some(tag.payload_hash)
+        let continues_run = |set: &OrSet| {
+            let head =
+                find_target_slot(set, team, target).and_then(|it| set.get_head_contribution(&it));
+            let tag = head.and_then(|(id, _)| set.get_tag(&id));
+            tag.is_some_and(|it| it.decode_details().parent.is_none())
         };
         // The slot's previous checkpoint may have gone to another node.
         let has_slot = target.slot.is_some() || target.replaces.is_some();
-        if has_slot && self.read_set(address, &pool_id, find_previous)?.is_none() {
+        if has_slot && !self.read_set(address, &pool_id, continues_run)? {
             self.refresh_heads().await?;
         }
-        let Some(previous_hash) = self.read_set(address, &pool_id, find_previous)? else {
-            return Ok(true);
-        };
-        let Some(previous) = self.sample_payload(previous_hash, &delta).await else {
-            return Ok(false);
-        };
-        Ok(run_and_wait(move || Comparison::new(&delta, &previous).lacks_model()).await)
+        Ok(!self.read_set(address, &pool_id, continues_run)?)
     }
 
     /// Finds a version with other teams' contributions from which `team` may have trained the checkpoint.
@@ -253,13 +247,12 @@ impl Node {
                 });
             }
         }
-        let delta = Arc::new(Sample::from_iter(query.tensors));
+        let delta = Sample::from_iter(query.tensors);
         let parent =
             self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
         let target =
             PushParameters { slot: query.slot, replaces: query.replaces, ..Default::default() };
-        let may_have_retracted =
-            self.may_have_retracted(address, pool_id, team, &target, delta).await?;
+        let may_have_retracted = self.may_have_retracted(address, pool_id, team, &target).await?;
         Ok(ParentResponse { parent, may_have_retracted, downloaded_versions })
     }
 
