@@ -2,6 +2,7 @@ mod assignment;
 mod cancellation;
 mod deactivations;
 mod defects;
+mod descent;
 mod differences;
 mod index;
 mod listing;

@@ -20,6 +20,7 @@
 //! | `write` | Two-phase writes to three nodes | `peers`, `records`, `blobs`, `transfer` |
 //! | `replication` | Which peers hold what durably: for a stopping node, and for the metrics | `peers`, `records`, `blobs`, `transfer`, `write` |
 //! | `publish` | Which set to merge and serve | `peers`, `records`, `blobs`, `transfer` |
+//! | `outcome` | Whether a write is pending, served, superseded or lost | `records`, `blobs`, `publish` |
 //! | `share` | Dividing one merge among nodes. The driver's merge job runs it | |
 //!
 //! A component reads only those above it, through shared references. It emits effects into the
@@ -41,6 +42,7 @@ mod core;
 mod counters;
 mod effect;
 mod event;
+mod outcome;
 mod peers;
 mod publish;
 mod query;
@@ -68,6 +70,7 @@ pub use self::{
     counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
     effect::{Effect, MergeJob},
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},
+    outcome::{Condition, Lag, Loss, Outcome, PlainPush, ServedPool, UnservedWrites, WaitTarget},
     peers::{MemberSelection, RemovalError, SilentMember},
     query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},

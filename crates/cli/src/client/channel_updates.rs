@@ -9,7 +9,10 @@ use mergemesh_types::Hash;
 use serde::Serialize;
 use serde_json::json;
 
-use super::{variant::derive_without, wait::WaitArguments};
+use super::{
+    variant::derive_without,
+    wait::{WaitArguments, format_wait},
+};
 use crate::output::{Output, SavedWrite, format_fields, join_values};
 
 /// An acknowledged retraction.
@@ -147,10 +150,19 @@ pub async fn finish_retraction(
         let result = wait.finish_write(client, pool, parameters, (value, rows), output).await;
         return result.with_context(|| SavedWrite(lines.join("\n")));
     }
+    lines.extend(failures);
+    // A channel that has not moved would fail a wait with `channels` at once.
+    match wait.wait_for_saved_write(client, pool, parameters).await {
+        Ok(None) => {}
+        Ok(Some(result)) => {
+            rows.extend(format_wait(&result));
+            lines.push("the wait has covered the retraction, and no channel".to_owned());
+        }
+        Err(error) => lines.push(format!("{error:#}")),
+    }
     if !output.is_json {
         output.print_result(&value, rows)?;
     }
-    lines.extend(failures);
     if !client.get_pool(pool).await.is_ok_and(|summary| !summary.base_retracted.is_empty()) {
         lines.push("repeat the command to update the remaining channels".to_owned());
     }

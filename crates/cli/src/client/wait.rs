@@ -125,32 +125,49 @@ impl WaitArguments {
         causes.join("; ")
     }
 
-    /// Prints an acknowledged write, after the wait that `--wait` asks for.
-    pub async fn finish_write(
+    /// Returns `None` without `--wait`.
+    pub async fn wait_for_saved_write(
         &self,
         client: &Client,
         pool: &PoolAddress,
         mut parameters: WaitParameters,
-        (response, mut rows): (impl Serialize, Vec<Vec<String>>),
-        output: Output,
-    ) -> Result<()> {
+    ) -> Result<Option<WaitResult>> {
         let contribution_id = parameters.includes.or(parameters.excludes).or(parameters.holds);
         let subject = (contribution_id.map(|id| format!("the write of contribution {id}")))
             .or(parameters.write.map(|id| format!("write {id}")));
-        let Some(scope) = self.wait else { return output.print_result(&response, rows) };
+        let Some(scope) = self.wait else { return Ok(None) };
         let subject = subject.with_context(|| {
             SavedWrite("the write is saved, but the response has no write_id to wait for; upgrade the node".to_owned())
         })?;
         parameters.allow_unreachable = self.allow_unreachable;
         parameters.scope = (scope == Scope::Fleet).then_some(WaitScope::Fleet);
-        let result = (self.wait_for_write(client, pool, parameters).await)
-            .with_context(|| SavedWrite(format!("{subject} is saved, but the wait failed")))?;
-        rows.extend(format_fields!("serving nodes" => result.serving_count));
-        if !result.unreachable.is_empty() {
-            rows.extend(format_fields!("unreachable" => format_nodes(&result.unreachable)));
-        }
+        (self.wait_for_write(client, pool, parameters).await.map(Some))
+            .with_context(|| SavedWrite(format!("{subject} is saved, but the wait failed")))
+    }
+
+    /// Prints an acknowledged write, after the wait that `--wait` asks for.
+    pub async fn finish_write(
+        &self,
+        client: &Client,
+        pool: &PoolAddress,
+        parameters: WaitParameters,
+        (response, mut rows): (impl Serialize, Vec<Vec<String>>),
+        output: Output,
+    ) -> Result<()> {
+        let Some(result) = self.wait_for_saved_write(client, pool, parameters).await? else {
+            return output.print_result(&response, rows);
+        };
+        rows.extend(format_wait(&result));
         let mut value = json!(response);
         value["wait"] = json!(result);
         output.print_result(&value, rows)
     }
+}
+
+pub fn format_wait(result: &WaitResult) -> Vec<Vec<String>> {
+    let mut rows = format_fields!("serving nodes" => result.serving_count);
+    if !result.unreachable.is_empty() {
+        rows.extend(format_fields!("unreachable" => format_nodes(&result.unreachable)));
+    }
+    rows
 }

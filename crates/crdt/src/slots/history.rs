@@ -18,6 +18,8 @@ const RECENT_KEEP_COUNT: usize = 64;
 pub(crate) struct History {
     /// Each slot with a write that names the contribution, and its last write to the contribution.
     pub slots: Box<[(Arc<SlotKey>, Option<LastWrite>)]>,
+    /// Every write to the contribution, by slot and order.
+    pub writes: Box<[Arc<AppliedWrite>]>,
     /// The heads that another contribution has replaced, each with the time of that write.
     replaced_heads: Box<[(Hash, u64)]>,
     /// Few histories have any, so the others store only a null pointer.
@@ -102,7 +104,7 @@ impl DerivedValue for History {
             if let Some(history) = group.get_or_insert(write.contribution_id, Self::default) {
                 let (slot, order) =
                     (Arc::new(write.slot.clone()), write.compute_order(&batch.write_id));
-                history.apply_write(&slot, &AppliedWrite { order, batch, write }, record);
+                history.apply_write(&slot, &Arc::new(AppliedWrite { order, batch, write }), record);
             }
         }
     }
@@ -117,9 +119,12 @@ impl History {
     pub(super) fn apply_write(
         &mut self,
         slot: &Arc<SlotKey>,
-        applied: &AppliedWrite,
+        applied: &Arc<AppliedWrite>,
         record: &Record,
     ) {
+        let key = (&**slot, applied.order, applied.batch);
+        let compare = |it: &Arc<AppliedWrite>| (&it.write.slot, it.order, it.batch).cmp(&key);
+        get_or_insert(&mut self.writes, compare, || applied.clone());
         let (action, weight) = (applied.write.action, applied.write.weight);
         let write = LastWrite { order: applied.order, action, weight, record: record.clone() };
         let is_unleased = action == SlotAction::Deselect && record.is_unleased();

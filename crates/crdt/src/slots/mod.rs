@@ -18,11 +18,12 @@ use self::{batches::Batches, history::History, older::OlderSelections};
 use crate::{
     Record, SlotAction, SlotKey, SlotOrder, SlotWrite,
     lazy_map::{Cache, LazyMap},
+    sorted_set::ShortId,
 };
 
 /// How many of a slot's highest-ordered writes are indexed. A node that lacks the head's payload
 /// looks among them first for one that it holds.
-const RECENT_WRITE_COUNT: usize = 64;
+pub(crate) const RECENT_WRITE_COUNT: usize = 64;
 
 /// A write whose batch is complete.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +126,10 @@ impl Slots {
 
     pub fn iter_heads(&self) -> impl Iterator<Item = &Arc<AppliedWrite>> {
         self.recent_writes.values().filter_map(|writes| writes.first())
+    }
+
+    pub fn iter_history_ids(&self, short_id: ShortId) -> impl Iterator<Item = &Hash> {
+        self.histories.iter_group(short_id).map(|(id, _)| id)
     }
 
     pub fn get_history(&self, contribution_id: &Hash) -> Option<&History> {

@@ -3,12 +3,10 @@
 use std::{pin::pin, time::Duration};
 
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
-use mergemesh_protocol::{REPLICA_COUNT, RefreshOutcome, WriteError};
+use mergemesh_protocol::{REPLICA_COUNT, RefreshOutcome, UnservedWrites, WriteError};
 use tokio::time::{Instant, timeout};
 
-use super::{
-    check_caught_up, convert_write_error, describe_missing_pool, unserved_writes::UnservedWrites,
-};
+use super::{check_caught_up, convert_write_error, describe_missing_pool};
 use crate::Node;
 
 /// Slow peers get as long as for a write, and the refusal still comes within 5 s.
@@ -75,13 +73,13 @@ impl Node {
             let cause = {
                 let state = self.read_state();
                 let core = &state.core;
-                let pool = core.get_pools().get_pool(&pool_id);
                 let versions = state.pools.get(&pool_id);
                 let served = versions.and_then(|it| Some(it.get_served()?.contributions.clone()));
-                let set = &pool.ok_or_else(|| describe_missing_pool(address))?.contributions;
                 let served = &served.unwrap_or_default();
-                let writes = writes.get_or_insert_with(|| UnservedWrites::new(set, served));
-                if writes.are_served(set, served, &core.list_pool_problems(&pool_id)) {
+                let pool = core.get_served_pool(pool_id, served);
+                let pool = &pool.ok_or_else(|| describe_missing_pool(address))?;
+                let writes = writes.get_or_insert_with(|| UnservedWrites::new(pool));
+                if writes.are_served(pool, &core.list_pool_problems(&pool_id)) {
                     return Ok(());
                 }
                 core.get_stop_cause(&pool_id).map(|cause| format!(" ({cause})"))

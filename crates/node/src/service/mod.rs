@@ -14,7 +14,6 @@ mod pools;
 mod revocations;
 mod shutdown;
 mod status;
-mod unserved_writes;
 mod upload;
 mod versions;
 mod writes;

@@ -253,6 +253,10 @@ impl Collector {
         self.pins.match_manifests(pool_id, ids)
     }
 
+    pub fn list_pinned_contribution_ids(&self, pool_id: &Hash) -> Vec<Hash> {
+        self.pins.iter_contribution_ids(pool_id).copied().collect()
+    }
+
     pub fn list_rollback_gaps(
         &self,
         view: &CollectorView<impl BlobUsers>,

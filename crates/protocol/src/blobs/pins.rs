@@ -252,6 +252,11 @@ impl PinIndex {
         versions.map(|(id, version)| (*id, count_gaps(version))).collect()
     }
 
+    /// Iterates over the contributions of the pool's read manifests.
+    pub fn iter_contribution_ids(&self, pool_id: &Hash) -> impl Iterator<Item = &Hash> + use<'_> {
+        self.pools.get(pool_id).into_iter().flat_map(|pins| pins.indexes.keys())
+    }
+
     pub fn match_manifests(&self, pool_id: &Hash, ids: &[Hash]) -> BTreeMap<PayloadId, bool> {
         let Some(pins) = self.pools.get(pool_id) else { return BTreeMap::new() };
         let indexes = RoaringBitmap::from_iter(ids.iter().filter_map(|id| pins.indexes.get(id)));

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use mergemesh_crdt::{
-    AppliedWrite, ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations,
-};
+use mergemesh_crdt::{ChannelVersion, PinnedVersion, Pools, Record, RecordSet, Revocations};
 use mergemesh_types::{BlobFile, BlobName, Hash, PayloadId};
 
 use super::Core;
@@ -184,11 +182,6 @@ impl Core {
     /// Returns the number of the pool's live contributions that no version has had since their write.
     pub fn count_unpublished_contributions(&self, pool_id: &Hash) -> usize {
         self.publishers.count_unpublished_contributions(pool_id)
-    }
-
-    /// Returns whether the published version reflects a stored `write`, or a later one of its slot.
-    pub fn is_slot_write_published(&self, pool_id: &Hash, write: &AppliedWrite) -> bool {
-        self.publishers.is_slot_write_published(self.get_pools(), pool_id, write)
     }
 
     /// Returns why the node cannot publish the pool, if waiting is unlikely to change that.

@@ -34,7 +34,7 @@ mod write_groups;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools};
+use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, SlotKey};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 
 pub(crate) use self::channels::ServedChannels;
@@ -119,6 +119,23 @@ impl Publishers {
         (self.publishers.get(pool_id).zip(pools.get_pool(pool_id))).is_some_and(
             |(publisher, pool)| publisher.is_slot_write_published(&pool.contributions, write),
         )
+    }
+
+    pub fn get_published_write<'a>(
+        &self,
+        pools: &'a Pools,
+        pool_id: &Hash,
+        slot: &SlotKey,
+    ) -> Option<&'a AppliedWrite> {
+        let set = &pools.get_pool(pool_id)?.contributions;
+        self.publishers.get(pool_id)?.get_slots().get_published_write(set, slot)
+    }
+
+    pub fn list_unsettled_slots(&self, pool_id: &Hash) -> Vec<SlotKey> {
+        self.publishers
+            .get(pool_id)
+            .map(|it| it.get_slots().list_unsettled_keys())
+            .unwrap_or_default()
     }
 
     pub fn get_published_slots(&self, pool_id: &Hash) -> Option<VersionSlots> {

@@ -214,6 +214,10 @@ impl Publisher {
                 && self.unpublished.has_write_until(self.rollback_time))
     }
 
+    pub fn get_slots(&self) -> &Slots {
+        &self.slots
+    }
+
     pub fn get_published_slots(&self) -> Option<VersionSlots> {
         self.assignments.get_published()
     }

@@ -40,6 +40,8 @@ pub struct SlotAck {
     pub write_id: Option<Hash>,
     /// Whether another request has written that batch, which has the head of `membership`'s slot.
     pub is_foreign_batch: bool,
+    /// The id of the record by which a push without a slot selects its contribution.
+    pub add_record_id: Option<Hash>,
     /// The slot that decides the contribution's status. `None` for a rollback.
     pub membership: Option<Membership>,
     pub replaced_id: Option<Hash>,

@@ -1,9 +1,5 @@
 //! The questions that a node asks the fleet, and its answers to them.
 
-mod condition;
-#[cfg(test)]
-mod condition_tests;
-mod cutoff;
 mod digest_search;
 mod finalization;
 mod history_copy;
@@ -22,16 +18,15 @@ mod wait_target;
 
 use std::{ops::RangeInclusive, time::Duration};
 
-pub(crate) use condition::Condition;
 pub(crate) use history_copy::HistoryCopyState;
+pub(crate) use mergemesh_protocol::Condition;
 use mergemesh_protocol::{
-    Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope,
+    Event, MAX_QUERY_TIMEOUT, PlainPush, QueryId, QueryRequest, QueryResult, QueryScope,
 };
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use union::convert_foreign_fleets;
-pub(crate) use wait_target::WaitTarget;
 
 use crate::{Node, events::EventSink};
 
@@ -80,6 +75,21 @@ enum Question {
         timeout: Duration,
     },
     ForeignContacts,
+    /// `Serves` with the fields that the encoding of `condition` omits.
+    ServesPush {
+        pool_id: Hash,
+        condition: Condition,
+        push: PlainPush,
+        channels: bool,
+        state_hash: Hash,
+        timeout: Duration,
+    },
+    /// `MayServe` with the push of `condition`.
+    MayServePush {
+        pool_id: Hash,
+        condition: Condition,
+        push: PlainPush,
+    },
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -126,6 +136,21 @@ impl Node {
                 encode_value(&self.answer_serves(pool_id, condition, state_hash, timeout).await)
             }
             Question::MayServe { pool_id, condition } => {
+                encode_value(&self.answer_may_serve(pool_id, condition))
+            }
+            Question::ServesPush {
+                pool_id,
+                mut condition,
+                push,
+                channels,
+                state_hash,
+                timeout,
+            } => {
+                (condition.write.push, condition.channels) = (Some(push), channels);
+                encode_value(&self.answer_serves(pool_id, condition, state_hash, timeout).await)
+            }
+            Question::MayServePush { pool_id, mut condition, push } => {
+                condition.write.push = Some(push);
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
             Question::Release => encode_value(&self.read_state().core.create_release_report()),

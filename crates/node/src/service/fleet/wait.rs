@@ -4,16 +4,16 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use mergemesh_api::{
     ApiError, ErrorCode, MAX_WAIT_SECONDS, NodeIdentity, PoolAddress, WaitParameters, WaitResult,
-    WaitScope,
+    WaitScope, get_unix_time_ms,
 };
-use mergemesh_protocol::{Identity, QueryResult, QueryScope, SilentMember};
-use mergemesh_types::Hash;
+use mergemesh_protocol::{
+    Identity, Lag, Loss, Outcome, QueryResult, QueryScope, SilentMember, WaitTarget,
+};
+use mergemesh_types::{ContributionSet, Hash};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
-    Condition, Question, WaitTarget,
-    condition::{ServedPool, describe_lag, describe_unknown_write},
-    decode_rows, encode_value,
+    Condition, Question, decode_rows,
     members::{ProcessKey, get_process_key},
 };
 use crate::{Node, PublishedVersion};
@@ -51,6 +51,26 @@ fn decode_answers(result: &QueryResult, member_hashes: Option<[u64; 2]>) -> Answ
     answers
 }
 
+fn convert_lag(lag: Lag) -> ApiError {
+    let is_unknown = matches!(lag, Lag::UnknownWrite(_) | Lag::UnknownContribution(_));
+    ApiError::new(if is_unknown { ErrorCode::NotObserved } else { ErrorCode::CatchingUp }, lag)
+}
+
+fn create_question(
+    pool_id: Hash,
+    condition: Condition,
+    state_hash: Hash,
+    timeout: Duration,
+) -> Question {
+    match (condition.write.push, condition.channels) {
+        (Some(push), channels) => {
+            Question::ServesPush { pool_id, condition, push, channels, state_hash, timeout }
+        }
+        (None, true) => Question::ServesWithChannels { pool_id, condition, state_hash, timeout },
+        (None, false) => Question::Serves { pool_id, condition, state_hash, timeout },
+    }
+}
+
 impl Node {
     /// Fails with `catching_up` or `not_observed` if the condition may hold later.
     fn check_condition(
@@ -62,20 +82,19 @@ impl Node {
         let served = state.pools.get(&pool_id).and_then(|versions| versions.get_served());
         let served = served.filter(|version| !version.model.is_corrupt());
         let (version, pool) = served
-            .zip(state.core.get_pools().get_pool(&pool_id))
-            .ok_or_else(|| describe_lag("the pool"))?;
-        condition.check_version(&ServedPool {
-            set: &pool.contributions,
-            served: &version.contributions,
-            is_write_published: &|write| state.core.is_slot_write_published(&pool_id, write),
-            is_held: &|payload_id| state.core.get_file(payload_id).is_some(),
-        })?;
-        for (name, channel) in pool.channels.iter_channels().filter(|_| condition.channels) {
-            if state.core.get_served_channel(&pool_id, name) != Some(channel.get_head().1.current) {
-                return Err(describe_lag(&format!("the current version of channel {name}")));
+            .and_then(|it| Some((it, state.core.get_served_pool(pool_id, &it.contributions)?)))
+            .ok_or_else(|| {
+                ApiError::new(ErrorCode::CatchingUp, "this node does not serve the pool yet")
+            })?;
+        match condition.get_outcome(&pool) {
+            Outcome::Served | Outcome::Superseded => Ok(version.clone()),
+            Outcome::Pending(lag) => Err(convert_lag(lag)),
+            Outcome::Lost(loss @ Loss::Retracted(_)) => {
+                Err(ApiError::new(ErrorCode::Retracted, loss))
             }
+            // Only `check_contradiction` has the evidence that no peer's records change this.
+            Outcome::Lost(loss) => Err(ApiError::new(ErrorCode::CatchingUp, loss)),
         }
-        Ok(version.clone())
     }
 
     /// Returns the served version as soon as it satisfies `condition`.
@@ -111,14 +130,24 @@ impl Node {
         }
     }
 
-    fn find_contradiction(&self, pool_id: Hash, condition: Condition) -> Option<String> {
-        condition.find_contradiction(
-            &self.read_state().core.get_pools().get_pool(&pool_id)?.contributions,
-        )
+    /// With `may_precede_removal`, the client may have yet to remove the contribution of `excludes`.
+    fn find_loss(
+        &self,
+        pool_id: Hash,
+        condition: Condition,
+        may_precede_removal: bool,
+    ) -> Option<Loss> {
+        let (state, served) = (self.read_state(), ContributionSet::default());
+        let pool = state.core.get_served_pool(pool_id, &served)?;
+        condition.iter_losses(&pool).find(|loss| match loss {
+            Loss::Retracted(_) => false,
+            Loss::Live(_) => !may_precede_removal,
+            _ => true,
+        })
     }
 
     pub(super) fn answer_may_serve(&self, pool_id: Hash, condition: Condition) -> bool {
-        self.find_contradiction(pool_id, condition).is_none()
+        self.find_loss(pool_id, condition, false).is_none()
     }
 
     /// Returns `conflict` if no acknowledged write can satisfy `condition`: no node that answers has
@@ -127,15 +156,25 @@ impl Node {
         &self,
         pool_id: Hash,
         condition: Condition,
+        may_precede_removal: bool,
     ) -> Result<(), ApiError> {
-        let Some(reason) = self.find_contradiction(pool_id, condition) else { return Ok(()) };
-        let question = Question::MayServe { pool_id, condition };
-        let result = self.query_fleet(QueryScope::EveryNode, &question, ANSWER_TIMEOUT).await;
-        let (answered_ids, answers): (_, Vec<bool>) = decode_rows::<bool>(&result).unzip();
-        if !answers.contains(&true) && self.read_state().core.covers_every_write(&answered_ids) {
-            return Err(ApiError::new(ErrorCode::Conflict, reason));
-        }
-        Ok(())
+        let find_loss = || self.find_loss(pool_id, condition, may_precede_removal);
+        let Some(loss) = find_loss() else { return Ok(()) };
+        let is_confirmed = if matches!(loss, Loss::Channel(_)) {
+            // The promotion that removes the contribution may be on its way.
+            self.synchronize_records().await.is_ok() && find_loss().as_ref() == Some(&loss)
+        } else {
+            let excludes = condition.excludes.filter(|_| !may_precede_removal);
+            let condition = Condition { excludes, ..condition };
+            let question = match condition.write.push {
+                Some(push) => Question::MayServePush { pool_id, condition, push },
+                None => Question::MayServe { pool_id, condition },
+            };
+            let result = self.query_fleet(QueryScope::EveryNode, &question, ANSWER_TIMEOUT).await;
+            let (answered_ids, answers): (_, Vec<bool>) = decode_rows::<bool>(&result).unzip();
+            !answers.contains(&true) && self.read_state().core.covers_every_write(&answered_ids)
+        };
+        if is_confirmed { Err(ApiError::new(ErrorCode::Conflict, loss)) } else { Ok(()) }
     }
 
     /// Like [`Self::wait_for_condition`], but fails early if the client has made no such write.
@@ -143,11 +182,12 @@ impl Node {
         &self,
         pool_id: Hash,
         condition: Condition,
+        may_precede_removal: bool,
         deadline: Instant,
     ) -> Result<Arc<PublishedVersion>, ApiError> {
         let check_later = async {
             sleep(GOSSIP_DELAY).await;
-            self.check_contradiction(pool_id, condition).await
+            self.check_contradiction(pool_id, condition, may_precede_removal).await
         };
         tokio::select! {
             result = self.wait_with_evidence(pool_id, condition, deadline) => result,
@@ -168,19 +208,8 @@ impl Node {
         let compute_entry = || {
             let is_finalized = state.core.is_finalized(6);
             let hash = pool.map(|it| {
-                let hash = condition.compute_state_hash(
-                    records,
-                    &pool_id,
-                    &it.contributions,
-                    is_finalized,
-                );
-                if !condition.channels {
-                    return hash;
-                }
-                // A node that lacks a promotion takes the channel's old version for the current one.
-                let head_ids =
-                    it.channels.iter_channels().map(|(_, channel)| channel.get_head_id());
-                Hash::hash_bytes(&encode_value(&(hash, Vec::from_iter(head_ids))))
+                let registers = (&it.contributions, &it.channels);
+                condition.compute_state_hash(records, &pool_id, registers, is_finalized)
             });
             (records.get_count(), hash.unwrap_or_default())
         };
@@ -217,13 +246,17 @@ impl Node {
         write_id: Hash,
         deadline: Instant,
     ) -> Result<WaitTarget, ApiError> {
-        let resolve_id = || WaitTarget::resolve_id(&self.read_state().core, &pool_id, write_id);
+        let resolve_id = || {
+            let core = &self.read_state().core;
+            let set = &core.get_pools().get_pool(&pool_id)?.contributions;
+            WaitTarget::resolve_id(core.get_records(), &pool_id, set, write_id)
+        };
         loop {
             if let Some(target) = resolve_id() {
                 return Ok(target);
             } else if Instant::now() >= deadline {
                 self.synchronize_records().await?;
-                return resolve_id().ok_or_else(|| describe_unknown_write(write_id));
+                return resolve_id().ok_or_else(|| convert_lag(Lag::UnknownWrite(write_id)));
             }
             sleep(RECHECK_INTERVAL).await;
         }
@@ -294,12 +327,7 @@ impl Node {
         condition: Condition,
         deadline: Instant,
     ) -> Result<bool, ApiError> {
-        // A client may wait for a removal that it has yet to make.
-        let result = match condition.excludes {
-            Some(_) => self.wait_with_evidence(pool_id, condition, deadline).await,
-            None => self.wait_unless_contradicted(pool_id, condition, deadline).await,
-        };
-        match result {
+        match self.wait_unless_contradicted(pool_id, condition, true, deadline).await {
             Err(error) if error.code != ErrorCode::CatchingUp => Err(error),
             result => Ok(result.is_ok()),
         }
@@ -344,6 +372,8 @@ impl Node {
         }
     }
 
+    /// A node's answer relies on its own records. Where those may mislead it, all nodes must also have
+    /// this node's records, which then decide.
     async fn wait_for_fleet(
         &self,
         pool_id: Hash,
@@ -351,34 +381,67 @@ impl Node {
         allow_unreachable: bool,
         deadline: Instant,
     ) -> Result<WaitResult, ApiError> {
+        let wait_for_answers =
+            |asked| self.wait_for_answers(pool_id, asked, condition, allow_unreachable, deadline);
+        let wait_for_records = || {
+            let asked = Condition::for_records(
+                self.read_state().core.get_records(),
+                &pool_id,
+                get_unix_time_ms(),
+            );
+            wait_for_answers(asked)
+        };
+        // Without the staging's records, a node takes an earlier replacement for a later one.
+        if condition.holds.is_some()
+            && let result @ WaitResult { complete: false, .. } = wait_for_records().await?
+        {
+            return Ok(result);
+        }
+        let result = wait_for_answers(condition).await?;
+        // The previous release confirms some writes that have lost against records which this node lacks.
+        if result.complete && condition.has_batch() && !self.read_state().core.is_finalized(7) {
+            return wait_for_records().await;
+        }
+        Ok(result)
+    }
+
+    /// Asks the fleet for `asked`. This node counts only if it also satisfies `condition` after the answers.
+    async fn wait_for_answers(
+        &self,
+        pool_id: Hash,
+        asked: Condition,
+        condition: Condition,
+        allow_unreachable: bool,
+        deadline: Instant,
+    ) -> Result<WaitResult, ApiError> {
         let (mut answers, mut cache) = (Answers::new(), None);
         let mut previous_hash = None;
         loop {
-            let state_hash = self.compute_state_hash(pool_id, condition, &mut cache);
+            let state_hash = self.compute_state_hash(pool_id, asked, &mut cache);
             // A node that has served the write need not answer again, unless the records have changed.
             let is_unchanged = previous_hash.replace(state_hash) == Some(state_hash);
             answers.retain(|_, (_, is_served)| *is_served && is_unchanged);
             let timeout = ROUND_DURATION.min(deadline - Instant::now());
-            let question = match condition.channels {
-                true => Question::ServesWithChannels { pool_id, condition, state_hash, timeout },
-                false => Question::Serves { pool_id, condition, state_hash, timeout },
-            };
+            let question = create_question(pool_id, asked, state_hash, timeout);
             let hash_members = || self.read_state().core.hash_awaited_members();
             let is_finalized = self.read_state().core.is_finalized(6);
             let first_hash = is_finalized.then(hash_members);
             let rows =
                 self.query_fleet(QueryScope::EveryNode, &question, timeout + ANSWER_TIMEOUT).await;
             answers.extend(decode_answers(&rows, first_hash.map(|hash| [hash, hash_members()])));
+            let own_error = self.check_condition(pool_id, condition).err();
+            if own_error.is_some() {
+                let identity = &self.0.identity;
+                answers.insert(get_process_key(identity), (identity.clone(), false));
+            }
             let result = self.summarize_answers(&answers, allow_unreachable);
             if result.complete || Instant::now() >= deadline {
                 return Ok(result);
             }
-            if let Err(error) = self.check_condition(pool_id, condition)
-                && error.code == ErrorCode::Retracted
-            {
+            if let Some(error) = own_error.filter(|it| it.code == ErrorCode::Retracted) {
                 return Err(error);
             }
-            self.check_contradiction(pool_id, Condition { excludes: None, ..condition }).await?;
+            self.check_contradiction(pool_id, condition, true).await?;
             // A failed machine must not use up the account's rate of queries.
             let interval = if result.lagging.is_empty() { ROUND_DURATION } else { ROUND_INTERVAL };
             sleep_until(deadline.min(Instant::now() + interval)).await;
@@ -390,7 +453,7 @@ impl Node {
 mod tests {
     use mergemesh_protocol::QueryRow;
 
-    use super::*;
+    use super::{super::encode_value, *};
 
     #[test]
     fn an_answer_counts_only_if_its_node_awaits_the_same_members() {

@@ -1,120 +1,13 @@
-//! What the `write_id` of a response stands for.
-//!
-//! Usually it is the id of one batch of slot writes. A rollback, a team's removal and a repeated
-//! request also rely on records of other requests, or on only a part of a batch. Their ids encode
-//! that, so that every node can check them without a stored record of the request.
+//! The `write_id` of a response.
 
-use std::num::NonZeroU64;
+use mergemesh_api::get_unix_time_ms;
+use mergemesh_protocol::{WaitTarget, WriteAck};
+use mergemesh_types::{ContributionSet, Hash};
 
-use mergemesh_crdt::{OrSet, Record, SlotKey};
-use mergemesh_protocol::{Core, SlotAck, WriteAck, compute_team_id};
-use mergemesh_types::Hash;
-use serde::{Deserialize, Serialize};
-
-use super::{Condition, cutoff::Cutoff};
 use crate::Node;
 
-// The last 8 bytes of an id that is not that of a batch.
-const CONTRIBUTION_TAG: u64 = u64::from_be_bytes(*b"wait-one");
-const POOL_TAG: u64 = u64::from_be_bytes(*b"wait-all");
-const TEAM_TAG: u64 = u64::from_be_bytes(*b"waitteam");
-/// Without a batch, its prefix is replaced by that of a record's id, or by this in a pool without one.
-const NO_BATCH: u64 = 0;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct WaitTarget {
-    /// The write id of the batch.
-    pub(super) batch_id: Option<Hash>,
-    /// Restricts the batch to the writes of the contribution whose id has this prefix.
-    pub(super) contribution_prefix: Option<u64>,
-    /// Restricts those further, to the slot with this result of [`compute_slot_prefix`].
-    pub(super) slot_prefix: Option<NonZeroU64>,
-    pub(super) cutoff: Option<Cutoff>,
-    /// Whether the batch has left its deselected contributions live in no other slot. An id with a
-    /// team implies it. A rollback may keep them in slots that it does not write.
-    pub(super) is_removal: bool,
-}
-
-/// Returns 63 bits, so that one word of an id has them and [`WaitTarget::is_removal`].
-pub(super) fn compute_slot_prefix(slot: &SlotKey) -> NonZeroU64 {
-    NonZeroU64::MIN | (u64::from_le_bytes(slot.compute_prefix()) >> 1)
-}
-
-impl WaitTarget {
-    /// Returns the writes that the acknowledged request to `contribution_id` relies on.
-    pub(super) fn from_ack(set: &OrSet, contribution_id: Hash, ack: &SlotAck) -> Option<Self> {
-        let (batch_id, membership) = (ack.write_id?, ack.membership.as_ref());
-        let is_removal = membership.is_some_and(|own| !own.is_live());
-        let write = Self {
-            batch_id: Some(batch_id),
-            contribution_prefix: Some(contribution_id.get_prefix()),
-            is_removal,
-            ..Self::default()
-        };
-        // Another request's write may have lost in a slot that does not decide this request's result.
-        let has_lost_write = ack.is_foreign_batch
-            && Condition { write, ..Condition::default() }.find_contradiction(set).is_some();
-        let slot_prefix =
-            membership.filter(|_| has_lost_write).map(|own| compute_slot_prefix(&own.slot));
-        let is_partial =
-            is_removal || has_lost_write || has_other_contribution(set, batch_id, contribution_id);
-        let contribution_prefix = write.contribution_prefix.filter(|_| is_partial);
-        Some(Self { contribution_prefix, slot_prefix, ..write })
-    }
-
-    /// Without a batch, `record_id` names a record that a node must have to answer.
-    fn encode_id(&self, record_id: Option<Hash>) -> Hash {
-        let batch_prefix = self.batch_id.or(record_id).map_or(NO_BATCH, |id| id.get_prefix());
-        let words = match (self.contribution_prefix, self.cutoff) {
-            (Some(prefix), _) => {
-                let detail =
-                    (self.slot_prefix.map_or(0, NonZeroU64::get) << 1) | u64::from(self.is_removal);
-                [batch_prefix, prefix, detail, CONTRIBUTION_TAG]
-            }
-            (_, Some(Cutoff { time_ms, team_id: None })) => [batch_prefix, time_ms, 0, POOL_TAG],
-            (_, Some(Cutoff { time_ms, team_id: Some(id) })) => {
-                [batch_prefix, time_ms, id, TEAM_TAG]
-            }
-            (None, None) => return self.batch_id.unwrap_or_default(),
-        };
-        Hash(std::array::from_fn(|index| words[index / 8].to_be_bytes()[index % 8]))
-    }
-
-    /// Returns `None` if `find_batch_id` knows neither a batch nor a record with the prefix.
-    fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Option<Hash>>) -> Option<Self> {
-        let [batch_prefix, value, detail, tag] =
-            std::array::from_fn(|index| u64::from_be_bytes(id.0.as_chunks().0[index]));
-        let (contribution_prefix, cutoff) = match tag {
-            CONTRIBUTION_TAG => (Some(value), None),
-            POOL_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
-            TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(detail) })),
-            _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
-        };
-        let batch_id = if batch_prefix == NO_BATCH { None } else { find_batch_id(batch_prefix)? };
-        let is_removal = tag == TEAM_TAG || detail & 1 == 1;
-        let slot_prefix = contribution_prefix.and(NonZeroU64::new(detail >> 1));
-        Some(Self { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal })
-    }
-
-    /// Returns `None` until the batch of an encoded `write_id` is stored.
-    pub(super) fn resolve_id(core: &Core, pool_id: &Hash, write_id: Hash) -> Option<Self> {
-        Self::decode_id(write_id, |prefix| {
-            let set = &core.get_pools().get_pool(pool_id)?.contributions;
-            let batch_id = set.find_batch_by_prefix(prefix).map(|batch| batch.write_id);
-            (batch_id.is_some() || core.get_records().has_id_prefix(prefix)).then_some(batch_id)
-        })
-    }
-}
-
-fn has_other_contribution(set: &OrSet, batch_id: Hash, contribution_id: Hash) -> bool {
-    let mut writes = set.find_batch(batch_id).into_iter().flat_map(|it| set.iter_batch_writes(it));
-    writes.any(|applied| applied.write.contribution_id != contribution_id)
-}
-
 impl Node {
-    /// Returns the `write_id` that covers the batch `batch_id` and the pool's writes so far. With
-    /// `team`, it covers only the removals of that team's contributions among those. Without a batch,
-    /// a node must have the retraction of one of `retracted_ids`, or else the pool's latest record.
+    /// See [`WaitTarget::encode_pool_write`]. `retracted_ids` are the contributions that the request has retracted.
     pub(crate) fn create_wait_id(
         &self,
         pool_id: &Hash,
@@ -122,65 +15,24 @@ impl Node {
         team: Option<&str>,
         retracted_ids: &[Hash],
     ) -> Hash {
-        let state = self.read_state();
-        // Another node's clock may be ahead, and this node may not have stored its own write yet.
-        let latest = state.core.get_records().get_max_pool_sort_key(pool_id);
-        let time_ms =
-            latest.map_or(0, |(time_ms, _)| time_ms).max(mergemesh_api::get_unix_time_ms());
+        let core = &self.read_state().core;
         let retractions = retracted_ids.iter().filter_map(|id| {
-            let set = &state.core.get_pools().get_pool(pool_id)?.contributions;
+            let set = &core.get_pools().get_pool(pool_id)?.contributions;
             set.get_tag(id).and_then(|tag| set.get_retraction(&tag.payload_hash, tag.revision))
         });
-        let sort_key = retractions.map(Record::get_sort_key).max().or(latest);
-        let cutoff = Some(Cutoff { time_ms, team_id: team.map(compute_team_id) });
-        WaitTarget { batch_id, cutoff, is_removal: team.is_some(), ..WaitTarget::default() }
-            .encode_id(sort_key.map(|(_, record_id)| record_id))
+        let (records, unix_ms) = (core.get_records(), get_unix_time_ms());
+        WaitTarget::encode_pool_write(records, pool_id, unix_ms, batch_id, team, retractions)
     }
 
-    /// A request that changes nothing confirms the batch of its contribution's last write. If that has
-    /// other contributions too, the request's `write_id` must not depend on them. The id also says
-    /// whether the request has left its contribution out of the live set.
+    /// Gives `ack` the result of [`WaitTarget::encode_contribution_write`].
     pub(crate) fn narrow_write_id(&self, pool_id: &Hash, mut ack: WriteAck) -> WriteAck {
-        if let Some(pool) = self.read_state().core.get_pools().get_pool(pool_id)
-            && let Some(target) =
-                WaitTarget::from_ack(&pool.contributions, ack.subject_id, &ack.slots)
-        {
-            ack.slots.write_id = Some(target.encode_id(None));
+        let (core, served) = (&self.read_state().core, ContributionSet::default());
+        // The previous release cannot wait for the id of a push without a slot.
+        ack.slots.add_record_id.take_if(|_| !core.is_finalized(7));
+        if let Some(pool) = core.get_served_pool(*pool_id, &served) {
+            ack.slots.write_id =
+                WaitTarget::encode_contribution_write(&pool, ack.subject_id, &ack.slots);
         }
         ack
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn decodes_each_kind_of_id_once_its_batch_is_known() {
-        let id = Hash::hash_bytes(b"batch");
-        let create_cutoff = |team_id| Some(Cutoff { time_ms: 5, team_id });
-        let last_prefix = NonZeroU64::new(u64::MAX >> 1);
-        for (batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, needs_batch) in [
-            (Some(id), None, None, None, false, false),
-            (Some(id), Some(7), None, None, false, true),
-            (Some(id), Some(7), None, None, true, true),
-            (Some(id), Some(7), last_prefix, None, false, true),
-            (Some(id), Some(7), last_prefix, None, true, true),
-            (Some(id), None, None, create_cutoff(None), false, true),
-            (None, None, None, create_cutoff(Some(9)), true, false),
-        ] {
-            let target =
-                WaitTarget { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal };
-            let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(Some(id));
-            assert_eq!(WaitTarget::decode_id(target.encode_id(None), find_batch_id), Some(target));
-            assert_eq!(
-                WaitTarget::decode_id(target.encode_id(None), |_| None).is_none(),
-                needs_batch
-            );
-            assert_eq!(
-                WaitTarget::decode_id(target.encode_id(Some(id)), |_| None).is_none(),
-                needs_batch || cutoff.is_some()
-            );
-        }
     }
 }

@@ -92,7 +92,7 @@ impl Node {
         let version = match selector {
             VersionSelector::Latest if has_condition => {
                 let deadline = Instant::now() + CONDITION_TIMEOUT;
-                self.wait_unless_contradicted(pool_id, condition, deadline).await?
+                self.wait_unless_contradicted(pool_id, condition, false, deadline).await?
             }
             VersionSelector::Latest => self.get_version(address).await?,
             VersionSelector::Digest(set_digest) => {

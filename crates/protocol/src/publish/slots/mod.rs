@@ -693,6 +693,24 @@ impl Slots {
         !self.changed.is_empty() || !self.job_values.is_empty()
     }
 
+    /// Returns the write up to which the published version has the slot.
+    pub fn get_published_write<'a>(
+        &self,
+        set: &'a OrSet,
+        key: &SlotKey,
+    ) -> Option<&'a AppliedWrite> {
+        let write = match self.unsettled.get(key).map(|slot| slot.published) {
+            Some(value) => set.find_slot_write(key, value.order, value.get_id()),
+            None => set.get_head_write(key),
+        };
+        write.map(|write| &**write).filter(|_| self.is_serving)
+    }
+
+    /// Lists the slots whose heads the published version may lack.
+    pub fn list_unsettled_keys(&self) -> Vec<SlotKey> {
+        self.unsettled.keys().cloned().collect()
+    }
+
     /// Returns whether the published version reflects `write`, which must have been applied, or a
     /// later write of its slot.
     pub fn is_write_published(&self, write: &AppliedWrite) -> bool {

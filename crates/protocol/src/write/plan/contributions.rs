@@ -127,7 +127,9 @@ impl SlotPlanner<'_> {
         let create_record = || {
             Record::with_details(timestamp_ms, &Operation::Add(add), (details, observed_sequence))
         };
-        self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
+        let record = own_add.map_or_else(create_record, |own| own.0.clone());
+        self.plan.slots.add_record_id = Some(*record.get_id());
+        self.plan.records.push(record);
         self.plan.is_duplicate = live.is_some();
         let own =
             Membership { slot, status: Status::Live, weight, order: Some(SlotOrder::default()) };

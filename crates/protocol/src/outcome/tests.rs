@@ -1,18 +1,25 @@
-use mergemesh_api::ErrorCode;
+use std::{cell::Cell, collections::BTreeMap};
+
 use mergemesh_crdt::{
-    Add, AppliedWrite, Keep, Operation, OrSet, Pools, Record, RecordSet, SlotAction, SlotKey,
-    SlotName, SlotWrite, Stage, split_batch,
+    Add, AppliedWrite, ChannelVersion, Keep, Operation, OrSet, PinnedVersion, Pools, Record,
+    RecordSet, SlotAction, SlotKey, SlotName, SlotWrite, Stage, split_batch,
 };
-use mergemesh_protocol::{PoolProblem, SlotAck, compute_team_id};
 use mergemesh_types::{
     BlobRef, Contribution, ContributionSet, Hash, PayloadId, Weight, derive_contribution_id,
 };
 
-use super::{Condition, WaitTarget, condition::ServedPool, cutoff::Cutoff};
-use crate::service::unserved_writes::UnservedWrites;
+use super::{
+    Condition, Loss, Outcome, PlainPush, ServedPool, ServedState, UnservedWrites, WaitTarget,
+    cutoff::Cutoff,
+};
+use crate::{PoolProblem, SlotAck, compute_team_id};
 
 const POOL_ID: Hash = Hash([9; 32]);
-const LAG: Result<(), ErrorCode> = Err(ErrorCode::CatchingUp);
+const LAG: Result<(), ()> = Err(());
+
+thread_local! {
+    static NEXT_REQUEST_NUMBER: Cell<u32> = const { Cell::new(0) };
+}
 
 fn get_id(payload: u8) -> Hash {
     derive_contribution_id(&Hash([payload; 32]), 0)
@@ -51,6 +58,42 @@ struct Replica {
     unpublished_ids: Vec<Hash>,
 }
 
+/// It holds no payload. The manifest of a channel's version has the hash of its only payload.
+impl ServedState for &Replica {
+    fn get_published_write(&self, slot: &SlotKey) -> Option<&AppliedWrite> {
+        let mut writes = self.get_set().list_recent_writes(slot).iter();
+        writes.find(|write| self.is_write_published(write)).map(|write| &**write)
+    }
+
+    fn is_write_published(&self, write: &AppliedWrite) -> bool {
+        !self.unpublished_ids.contains(&write.batch.write_id)
+    }
+
+    fn list_unsettled_slots(&self) -> Vec<SlotKey> {
+        let batches = self.unpublished_ids.iter().filter_map(|id| self.get_set().find_batch(*id));
+        let writes = batches.flat_map(|batch| self.get_set().iter_batch_writes(batch));
+        writes.map(|applied| applied.write.slot.clone()).collect()
+    }
+
+    fn is_held(&self, _: &PayloadId) -> bool {
+        false
+    }
+
+    fn get_served_channel(&self, name: &str) -> Option<ChannelVersion> {
+        Some(self.pools.get_pool(&POOL_ID)?.channels.get_channel(name)?.get_head().1.current)
+    }
+
+    fn list_pinned_ids(&self) -> Vec<Hash> {
+        (1..9).map(get_id).collect()
+    }
+
+    fn match_manifests(&self, ids: &[Hash]) -> BTreeMap<PayloadId, bool> {
+        (1..9)
+            .map(|payload| (PayloadId(Hash([payload; 32])), ids.contains(&get_id(payload))))
+            .collect()
+    }
+}
+
 impl Replica {
     fn get_set(&self) -> &OrSet {
         &self.pools.get_pool(&POOL_ID).unwrap().contributions
@@ -77,7 +120,9 @@ impl Replica {
     }
 
     fn store_batch(&mut self, writes: Vec<SlotWrite>) -> Condition {
-        let write_id = Hash(rand::random());
+        let write_id = Hash::hash_bytes(
+            &NEXT_REQUEST_NUMBER.replace(NEXT_REQUEST_NUMBER.get() + 1).to_le_bytes(),
+        );
         for part in split_batch(POOL_ID, write_id, writes) {
             self.store_operation(Operation::WriteSlots(part));
         }
@@ -108,20 +153,37 @@ impl Replica {
         condition
     }
 
-    fn check_version(&self, condition: Condition, entries: &[(u8, u32)]) -> Result<(), ErrorCode> {
-        let is_write_published =
-            &|write: &AppliedWrite| !self.unpublished_ids.contains(&write.batch.write_id);
-        let (set, served) = (self.get_set(), &create_version(entries));
-        let pool = ServedPool { set, served, is_write_published, is_held: &|_| true };
-        condition.check_version(&pool).map_err(|error| error.code)
+    fn promote_payload(&mut self, payload: u8) {
+        let blob = BlobRef { hash: Hash([payload; 32]), size: 8 };
+        let version = PinnedVersion { set_digest: blob.hash, model: blob, manifest: blob };
+        let channels = &self.pools.get_pool(&POOL_ID).unwrap().channels;
+        let promotion = channels.create_promotion(POOL_ID, "production", "t", blob.hash, version);
+        self.store_operation(Operation::Promote(promotion));
+    }
+
+    fn read_pool<T>(&self, entries: &[(u8, u32)], read: impl FnOnce(&ServedPool) -> T) -> T {
+        let (set, channels) = (self.get_set(), &self.pools.get_pool(&POOL_ID).unwrap().channels);
+        read(&ServedPool { set, channels, served: &create_version(entries), node: Box::new(self) })
+    }
+
+    fn get_outcome(&self, condition: Condition, entries: &[(u8, u32)]) -> Outcome {
+        self.read_pool(entries, |pool| condition.get_outcome(pool))
+    }
+
+    fn check_version(&self, condition: Condition, entries: &[(u8, u32)]) -> Result<(), ()> {
+        match self.get_outcome(condition, entries) {
+            Outcome::Lost(loss @ Loss::Retracted(_)) => panic!("{loss}"),
+            outcome => outcome.is_complete().then_some(()).ok_or(()),
+        }
     }
 
     fn is_contradicted(&self, condition: Condition) -> bool {
-        condition.find_contradiction(self.get_set()).is_some()
+        self.read_pool(&[], |pool| condition.iter_losses(pool).next().is_some())
     }
 
     fn compute_state_hash(&self, condition: Condition) -> Hash {
-        condition.compute_state_hash(&self.records, &POOL_ID, self.get_set(), true)
+        let registers = (self.get_set(), &self.pools.get_pool(&POOL_ID).unwrap().channels);
+        condition.compute_state_hash(&self.records, &POOL_ID, registers, true)
     }
 }
 
@@ -180,7 +242,8 @@ fn a_request_that_changes_nothing_awaits_no_write_that_has_lost_in_another_slot(
             membership: membership.clone(),
             ..SlotAck::default()
         };
-        let write = WaitTarget::from_ack(near.get_set(), get_id(1), &ack).unwrap();
+        let write =
+            near.read_pool(&[], |pool| WaitTarget::from_ack(pool, get_id(1), &ack)).unwrap();
         Condition { write, ..Condition::default() }
     });
     assert_eq!([retry, repetition].map(|it| near.is_contradicted(it)), [true, false]);
@@ -332,8 +395,7 @@ fn an_unavailable_payload_excuses_only_itself_and_its_predecessor() {
     replica.write_minor("news", SlotAction::Deselect, 4);
     let problems = [PoolProblem::PayloadUnavailable(PayloadId(Hash([2; 32])))];
     let are_served = |entries: &[(u8, u32)]| {
-        let (set, served) = (replica.get_set(), create_version(entries));
-        UnservedWrites::new(set, &served).are_served(set, &served, &problems)
+        replica.read_pool(entries, |pool| UnservedWrites::new(pool).are_served(pool, &problems))
     };
     assert!(are_served(&[(1, 1), (3, 2)]) && are_served(&[(3, 2)]));
     assert!(!are_served(&[(1, 1)]), "a push is missing");
@@ -370,4 +432,156 @@ fn a_node_with_a_retraction_and_without_its_push_confirms_no_wait() {
     assert_eq!([&near, &far].map(|it| retraction.needs_evidence(it.get_set())), [false, true]);
     far.receive_records(&near);
     assert_eq!(near.compute_state_hash(retraction), far.compute_state_hash(retraction));
+}
+
+#[test]
+fn a_write_is_lost_although_a_later_one_of_its_side_has_observed_it() {
+    // With the larger count, the write and its successors have left the slot's recent writes.
+    for push_count in [3, 200] {
+        let mut near = Replica::default();
+        let shared = near.push_to_slot("math", 1, 1);
+        let mut far = near.copy_replica();
+        let push = near.push_to_slot("math", 2, 1);
+        let deactivation = near.write_minor("math", SlotAction::Deselect, 2);
+        near.push_to_slot("math", 3, 1);
+        assert_eq!(near.get_outcome(push, &[(3, 1)]), Outcome::Served);
+        let winner = far.push_to_slot("math", 4, 1);
+        (2..=push_count).for_each(|weight| _ = far.push_to_slot("math", 5, weight));
+        near.receive_records(&far);
+        let lost = Outcome::Lost(Loss::ConcurrentWrite(get_id(2)));
+        assert_eq!(
+            [shared, winner, push, deactivation].map(|it| near.get_outcome(it, &[(5, push_count)])),
+            [Outcome::Served, Outcome::Served, lost.clone(), lost]
+        );
+    }
+}
+
+#[test]
+fn a_removal_is_lost_if_a_concurrent_push_fills_its_slot() {
+    let mut near = Replica::default();
+    near.push_to_slot("math", 1, 1);
+    let mut far = near.copy_replica();
+    let removal = near.write_minor("math", SlotAction::Deselect, 1);
+    far.push_to_slot("math", 2, 1);
+    near.receive_records(&far);
+    for condition in [near.add_cutoff(removal, None), near.add_cutoff(removal, Some("t"))] {
+        assert!(near.check_version(condition, &[(2, 1)]) == LAG && near.is_contradicted(condition));
+    }
+}
+
+#[test]
+fn a_write_is_pending_while_the_version_has_a_concurrent_one_with_a_higher_order() {
+    let mut near = Replica::default();
+    near.push_to_slot("math", 1, 1);
+    let mut far = near.copy_replica();
+    let removal = near.write_minor("math", SlotAction::Deselect, 1);
+    far.push_to_slot("math", 2, 1);
+    let successors = [3, 4].map(|payload| near.push_to_slot("math", payload, 1).write.batch_id);
+    near.receive_records(&far);
+    near.unpublished_ids.extend(successors.into_iter().flatten());
+    assert!(matches!(near.get_outcome(removal, &[(2, 1)]), Outcome::Pending(_)));
+    near.unpublished_ids.clear();
+    assert_eq!(near.check_version(removal, &[(4, 1)]), Ok(()));
+}
+
+#[test]
+fn a_push_without_a_slot_is_superseded_by_its_replacement() {
+    let slot = SlotKey::for_implicit("t".into(), get_id(1));
+    let push = Some(PlainPush::new(&slot, get_id(1), Weight::ONE));
+    let push =
+        Condition { write: WaitTarget { push, ..WaitTarget::default() }, ..Condition::default() };
+    for slot in [slot, create_slot("math")] {
+        let mut replica = Replica::default();
+        replica.store_operation(Operation::Add(create_add(1, 1, "t")));
+        if slot.get_name().is_some() {
+            let write_id = replica.push_to_slot("math", 1, 1).write.batch_id;
+            replica.unpublished_ids.extend(write_id);
+        }
+        let write = replica.get_set().create_major_write(slot, get_id(2), Weight::ONE);
+        let write_id = replica.store_batch(vec![write]).write.batch_id;
+        replica.unpublished_ids.extend(write_id);
+        assert_eq!(replica.check_version(push, &[]), LAG);
+        assert_eq!(replica.check_version(push, &[(1, 1)]), Ok(()));
+        replica.unpublished_ids.clear();
+        assert_eq!(replica.check_version(push, &[(2, 1)]), Ok(()));
+        assert!(!replica.is_contradicted(push));
+    }
+}
+
+#[test]
+fn a_retraction_that_updates_channels_is_lost_if_one_keeps_the_contribution() {
+    let mut near = Replica::default();
+    near.push_to_slot("math", 1, 1);
+    near.promote_payload(1);
+    let mut far = near.copy_replica();
+    near.retract_payload(1);
+    near.promote_payload(2);
+    let condition = Condition { channels: true, ..Condition::default() };
+    let conditions = [
+        Condition { excludes: Some(get_id(1)), ..condition },
+        near.add_cutoff(condition, Some("t")),
+    ];
+    assert_eq!(conditions.map(|it| near.check_version(it, &[])), [Ok(()); 2]);
+    [3, 1].into_iter().for_each(|payload| far.promote_payload(payload));
+    near.receive_records(&far);
+    for condition in conditions {
+        assert_eq!(
+            near.get_outcome(condition, &[]),
+            Outcome::Lost(Loss::Channel("production".into()))
+        );
+    }
+    assert_eq!(near.check_version(near.add_cutoff(condition, Some("other")), &[]), Ok(()));
+}
+
+#[test]
+fn the_staging_of_a_replaced_contribution_needs_its_records_and_its_payload() {
+    let mut replica = Replica::default();
+    replica.push_to_slot("math", 1, 1);
+    let heads = vec![replica.get_set().get_slot_head(&create_slot("math"))];
+    replica.push_to_slot("math", 2, 1);
+    let (stale, staging) =
+        (replica.copy_replica(), Condition { holds: Some(get_id(1)), ..Condition::default() });
+    replica.store_operation(Operation::Keep(Keep {
+        pool_id: POOL_ID,
+        contribution_id: get_id(1),
+        heads,
+    }));
+    assert_eq!(replica.check_version(staging, &[(2, 1)]), LAG);
+    assert!(staging.needs_evidence(stale.get_set()));
+    let condition = Condition::for_records(&replica.records, &POOL_ID, 0);
+    assert_ne!(stale.compute_state_hash(condition), replica.compute_state_hash(condition));
+    assert_eq!(replica.check_version(condition, &[]), Ok(()));
+}
+
+#[test]
+fn latest_lacks_a_stored_push_until_it_has_that_or_the_write_that_prevails() {
+    for is_concurrent in [false, true] {
+        let mut near = Replica::default();
+        near.push_to_slot("code", 9, 1);
+        let mut far = near.copy_replica();
+        let first = near.push_to_slot("math", 1, 1);
+        near.unpublished_ids.extend(first.write.batch_id);
+        let mut writes = near.read_pool(&[(9, 1)], UnservedWrites::new);
+        if !is_concurrent {
+            far.receive_records(&near);
+        }
+        near.unpublished_ids
+            .extend([2, 3].map(|it| far.push_to_slot("math", it, 1).write.batch_id.unwrap()));
+        near.receive_records(&far);
+        assert!(!near.read_pool(&[(9, 1)], |pool| writes.are_served(pool, &[])));
+        near.unpublished_ids.clear();
+        assert!(near.read_pool(&[(3, 1), (9, 1)], |pool| writes.are_served(pool, &[])));
+    }
+}
+
+#[test]
+fn latest_lacks_a_move_to_a_slot_until_that_is_published() {
+    let mut replica = Replica::default();
+    replica.store_operation(Operation::Add(create_add(1, 1, "t")));
+    let write_id = replica.push_to_slot("math", 1, 1).write.batch_id;
+    replica.unpublished_ids.extend(write_id);
+    let mut writes = replica.read_pool(&[(1, 1)], UnservedWrites::new);
+    assert!(!replica.read_pool(&[(1, 1)], |pool| writes.are_served(pool, &[])));
+    replica.unpublished_ids.clear();
+    assert!(replica.read_pool(&[(1, 1)], |pool| writes.are_served(pool, &[])));
 }

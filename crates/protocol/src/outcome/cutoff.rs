@@ -3,12 +3,12 @@
 //! The timestamp is at least that of each record which the request has observed. So a wrong clock
 //! can add later writes to a wait, and never removes one.
 
-use mergemesh_crdt::{AppliedWrite, Record, RecordSet, SlotKey};
-use mergemesh_protocol::compute_team_id;
+use mergemesh_crdt::{AppliedWrite, OrSet, Record, RecordSet, SlotKey};
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::condition::ServedPool;
+use super::ServedPool;
+use crate::compute_team_id;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Cutoff {
@@ -18,9 +18,21 @@ pub(super) struct Cutoff {
 }
 
 impl Cutoff {
+    /// Covers the pool's stored records, and those up to `unix_ms`. Another node's clock may be ahead,
+    /// and this node may not have stored its own write yet.
+    pub fn new(records: &RecordSet, pool_id: &Hash, unix_ms: u64, team_id: Option<u64>) -> Self {
+        let latest_ms = records.get_max_pool_sort_key(pool_id).map_or(0, |(time_ms, _)| time_ms);
+        Self { time_ms: latest_ms.max(unix_ms), team_id }
+    }
+
     /// Returns a value that is equal on two nodes if they have the same records up to the cutoff.
     pub fn compute_record_root(&self, records: &RecordSet, pool_id: &Hash) -> Hash {
         records.compute_pool_root_before(pool_id, self.time_ms.saturating_add(1))
+    }
+
+    pub fn is_team_contribution(&self, set: &OrSet, id: &Hash) -> bool {
+        let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
+        adds.any(|(_, add)| Some(compute_team_id(&add.team)) == self.team_id)
     }
 
     fn covers_record(&self, record: &Record) -> bool {
@@ -35,11 +47,11 @@ impl Cutoff {
     fn is_slot_served(&self, pool: &ServedPool, slot: &SlotKey) -> bool {
         let writes = pool.set.list_recent_writes(slot);
         if let Some(last) = writes.iter().find(|applied| self.covers_write(pool, applied)) {
-            return (pool.is_write_published)(last);
+            return pool.node.is_write_published(last);
         }
         let initial = pool.set.get_initial_selection(slot);
         initial.is_none_or(|selection| pool.served.contains_id(&selection.contribution_id))
-            || writes.last().is_some_and(|first| (pool.is_write_published)(first))
+            || writes.last().is_some_and(|first| pool.node.is_write_published(first))
     }
 
     /// Returns whether only a write after the cutoff makes the contribution differ from the live set.
@@ -58,13 +70,9 @@ impl Cutoff {
     /// Returns a contribution whose state at the cutoff the served version does not reflect.
     pub fn find_unserved_id(&self, pool: &ServedPool) -> Option<Hash> {
         let set = pool.set;
-        let is_team_removal = |id: &Hash, team_id| {
-            let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
-            set.get_live_weight(id).is_none()
-                && adds.any(|(_, add)| compute_team_id(&add.team) == team_id)
-        };
         set.list_differing_ids(pool.served).into_iter().find(|id| {
-            self.team_id.is_none_or(|team_id| is_team_removal(id, team_id))
+            (self.team_id.is_none()
+                || set.get_live_weight(id).is_none() && self.is_team_contribution(set, id))
                 && !self.is_difference_later(pool, id)
         })
     }

@@ -1,0 +1,235 @@
+//! What the `write_id` of a response stands for.
+//!
+//! Usually it is the id of one batch of slot writes. A rollback, a team's removal and a repeated
+//! request also rely on records of other requests, or on only a part of a batch. Their ids encode
+//! that, so that every node can check them without a stored record of the request. The id of a push
+//! without a slot names its add.
+
+use std::num::NonZeroU64;
+
+use mergemesh_crdt::{Operation, OrSet, Record, RecordSet, SlotKey};
+use mergemesh_types::{Hash, Weight, derive_contribution_id};
+use serde::{Deserialize, Serialize};
+
+use super::{Condition, ServedPool, cutoff::Cutoff};
+use crate::{SlotAck, compute_team_id};
+
+// The last 8 bytes of an id that is not that of a batch.
+const CONTRIBUTION_TAG: u64 = u64::from_be_bytes(*b"wait-one");
+const POOL_TAG: u64 = u64::from_be_bytes(*b"wait-all");
+const TEAM_TAG: u64 = u64::from_be_bytes(*b"waitteam");
+const PUSH_TAG: u64 = u64::from_be_bytes(*b"waitpush");
+/// Without a batch, its prefix is replaced by that of a record's id, or by this in a pool without one.
+const NO_BATCH: u64 = 0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitTarget {
+    /// The write id of the batch.
+    pub(super) batch_id: Option<Hash>,
+    /// Restricts the batch to the writes of the contribution whose id has this prefix.
+    pub(super) contribution_prefix: Option<u64>,
+    /// Restricts those further, to the slot with this result of [`compute_slot_prefix`].
+    pub(super) slot_prefix: Option<NonZeroU64>,
+    pub(super) cutoff: Option<Cutoff>,
+    /// Whether the batch has left its deselected contributions live in no other slot. An id with a
+    /// team implies it. A rollback may keep them in slots that it does not write.
+    pub(super) is_removal: bool,
+    /// Wire 6 lacks this field, so a fleet question has it beside the condition.
+    #[serde(skip)]
+    pub push: Option<PlainPush>,
+}
+
+/// A push without a slot, which is the first write of its implicit slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlainPush {
+    pub(super) contribution_id: Hash,
+    /// The result of [`compute_slot_prefix`].
+    pub(super) slot_prefix: NonZeroU64,
+    pub(super) weight: Weight,
+}
+
+impl PlainPush {
+    pub(super) fn new(slot: &SlotKey, contribution_id: Hash, weight: Weight) -> Self {
+        Self { contribution_id, slot_prefix: compute_slot_prefix(slot), weight }
+    }
+
+    fn from_record(record: &Record, pool_id: &Hash, weight_bits: u64) -> Option<Self> {
+        let Operation::Add(add) = record.decode_operation()? else { return None };
+        let id = derive_contribution_id(&add.payload.hash, add.revision);
+        let weight = f32::from_bits(weight_bits.try_into().ok()?).try_into().ok()?;
+        (add.pool_id == *pool_id)
+            .then(|| Self::new(&SlotKey::for_implicit(add.team, id), id, weight))
+    }
+}
+
+fn join_words(words: [u64; 4]) -> Hash {
+    Hash(std::array::from_fn(|index| words[index / 8].to_be_bytes()[index % 8]))
+}
+
+fn split_words(id: Hash) -> [u64; 4] {
+    std::array::from_fn(|index| u64::from_be_bytes(id.0.as_chunks().0[index]))
+}
+
+/// Returns 63 bits, so that one word of an id has them and [`WaitTarget::is_removal`].
+pub(super) fn compute_slot_prefix(slot: &SlotKey) -> NonZeroU64 {
+    NonZeroU64::MIN | (u64::from_le_bytes(slot.compute_prefix()) >> 1)
+}
+
+impl WaitTarget {
+    /// Returns the writes that the acknowledged request to `contribution_id` relies on.
+    pub(super) fn from_ack(
+        pool: &ServedPool,
+        contribution_id: Hash,
+        ack: &SlotAck,
+    ) -> Option<Self> {
+        let (batch_id, membership) = (ack.write_id?, ack.membership.as_ref());
+        let is_removal = membership.is_some_and(|own| !own.is_live());
+        let write = Self {
+            batch_id: Some(batch_id),
+            contribution_prefix: Some(contribution_id.get_prefix()),
+            is_removal,
+            ..Self::default()
+        };
+        // Another request's write may have lost in a slot that does not decide this request's result.
+        let has_lost_write = ack.is_foreign_batch
+            && Condition { write, ..Condition::default() }.iter_losses(pool).next().is_some();
+        let slot_prefix =
+            membership.filter(|_| has_lost_write).map(|own| compute_slot_prefix(&own.slot));
+        let is_partial = is_removal
+            || has_lost_write
+            || has_other_contribution(pool.set, batch_id, contribution_id);
+        let contribution_prefix = write.contribution_prefix.filter(|_| is_partial);
+        Some(Self { contribution_prefix, slot_prefix, ..write })
+    }
+
+    /// Without a batch, `record_id` names a record that a node must have to answer.
+    fn encode_id(&self, record_id: Option<Hash>) -> Hash {
+        let batch_prefix = self.batch_id.or(record_id).map_or(NO_BATCH, |id| id.get_prefix());
+        let words = match (self.contribution_prefix, self.cutoff) {
+            (Some(prefix), _) => {
+                let detail =
+                    (self.slot_prefix.map_or(0, NonZeroU64::get) << 1) | u64::from(self.is_removal);
+                [batch_prefix, prefix, detail, CONTRIBUTION_TAG]
+            }
+            (_, Some(Cutoff { time_ms, team_id: None })) => [batch_prefix, time_ms, 0, POOL_TAG],
+            (_, Some(Cutoff { time_ms, team_id: Some(id) })) => {
+                [batch_prefix, time_ms, id, TEAM_TAG]
+            }
+            (None, None) => return self.batch_id.unwrap_or_default(),
+        };
+        join_words(words)
+    }
+
+    /// Returns `None` if `find_batch_id` knows neither a batch nor a record with the prefix.
+    fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Option<Hash>>) -> Option<Self> {
+        let [batch_prefix, value, detail, tag] = split_words(id);
+        let (contribution_prefix, cutoff) = match tag {
+            CONTRIBUTION_TAG => (Some(value), None),
+            POOL_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
+            TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(detail) })),
+            _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
+        };
+        let batch_id = if batch_prefix == NO_BATCH { None } else { find_batch_id(batch_prefix)? };
+        let is_removal = tag == TEAM_TAG || detail & 1 == 1;
+        let slot_prefix = contribution_prefix.and(NonZeroU64::new(detail >> 1));
+        Some(Self { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, push: None })
+    }
+
+    /// Returns `None` until the batch or the record of an encoded `write_id` is stored.
+    pub fn resolve_id(
+        records: &RecordSet,
+        pool_id: &Hash,
+        set: &OrSet,
+        write_id: Hash,
+    ) -> Option<Self> {
+        if let [record_prefix, weight_bits, _, PUSH_TAG] = split_words(write_id) {
+            let record = records.find_by_prefix(record_prefix)?;
+            let push = PlainPush::from_record(&record, pool_id, weight_bits)?;
+            return Some(Self { push: Some(push), ..Self::default() });
+        }
+        Self::decode_id(write_id, |prefix| {
+            let batch_id = set.find_batch_by_prefix(prefix).map(|batch| batch.write_id);
+            (batch_id.is_some() || records.find_by_prefix(prefix).is_some()).then_some(batch_id)
+        })
+    }
+
+    /// Returns the `write_id` of an acknowledged request to `contribution_id`.
+    ///
+    /// A request that stores no batch confirms that of its contribution's last write. If that has other
+    /// contributions too, the id must not depend on them. The id also says whether the request has
+    /// left its contribution out of the live set.
+    pub fn encode_contribution_write(
+        pool: &ServedPool,
+        contribution_id: Hash,
+        ack: &SlotAck,
+    ) -> Option<Hash> {
+        if let Some((record_id, membership)) = ack.add_record_id.zip(ack.membership.as_ref()) {
+            let weight_bits = membership.weight.to_f32().to_bits().into();
+            return Some(join_words([record_id.get_prefix(), weight_bits, 0, PUSH_TAG]));
+        }
+        Self::from_ack(pool, contribution_id, ack).map(|target| target.encode_id(None))
+    }
+
+    /// Returns the `write_id` that covers the batch `batch_id` and the pool's writes so far. With
+    /// `team`, it covers only the removals of that team's contributions among those. Without a batch,
+    /// a node must have one of the `retractions`, or else the pool's latest record.
+    pub fn encode_pool_write<'a>(
+        records: &RecordSet,
+        pool_id: &Hash,
+        unix_ms: u64,
+        batch_id: Option<Hash>,
+        team: Option<&str>,
+        retractions: impl Iterator<Item = &'a Record>,
+    ) -> Hash {
+        let sort_key = retractions.map(Record::get_sort_key).max();
+        let sort_key = sort_key.or(records.get_max_pool_sort_key(pool_id));
+        let cutoff = Some(Cutoff::new(records, pool_id, unix_ms, team.map(compute_team_id)));
+        Self { batch_id, cutoff, is_removal: team.is_some(), ..Self::default() }
+            .encode_id(sort_key.map(|(_, record_id)| record_id))
+    }
+}
+
+fn has_other_contribution(set: &OrSet, batch_id: Hash, contribution_id: Hash) -> bool {
+    let mut writes = set.find_batch(batch_id).into_iter().flat_map(|it| set.iter_batch_writes(it));
+    writes.any(|applied| applied.write.contribution_id != contribution_id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_each_kind_of_id_once_its_batch_is_known() {
+        let id = Hash::hash_bytes(b"batch");
+        let create_cutoff = |team_id| Some(Cutoff { time_ms: 5, team_id });
+        let last_prefix = NonZeroU64::new(u64::MAX >> 1);
+        for (batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, needs_batch) in [
+            (Some(id), None, None, None, false, false),
+            (Some(id), Some(7), None, None, false, true),
+            (Some(id), Some(7), None, None, true, true),
+            (Some(id), Some(7), last_prefix, None, false, true),
+            (Some(id), Some(7), last_prefix, None, true, true),
+            (Some(id), None, None, create_cutoff(None), false, true),
+            (None, None, None, create_cutoff(Some(9)), true, false),
+        ] {
+            let target = WaitTarget {
+                batch_id,
+                contribution_prefix,
+                slot_prefix,
+                cutoff,
+                is_removal,
+                push: None,
+            };
+            let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(Some(id));
+            assert_eq!(WaitTarget::decode_id(target.encode_id(None), find_batch_id), Some(target));
+            assert_eq!(
+                WaitTarget::decode_id(target.encode_id(None), |_| None).is_none(),
+                needs_batch
+            );
+            assert_eq!(
+                WaitTarget::decode_id(target.encode_id(Some(id)), |_| None).is_none(),
+                needs_batch || cutoff.is_some()
+            );
+        }
+    }
+}
