@@ -70,6 +70,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Slots on top of the observed-remove set](slots.md)
 - [Selecting the set that a node publishes](selecting-sets.md)
 - [Publishing under a stream of retractions](publishing.md)
+- [The outcome of a write, and writes that change nothing](write-outcomes.md)
 - [The slots of a version](version-slots.md)
 - [Pins and old versions](pins-and-old-versions.md)
 - [Channels, and versions on request](channels.md)

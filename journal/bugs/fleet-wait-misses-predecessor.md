@@ -5,5 +5,5 @@
 - **Cause:** The wait checked only the slots of the write.
 - **Fix:** The served set must lack a contribution that the write removes and that is not live. See [the
   design](fleet-wait-succeeds-in-partition.md).
-- **Test:** `a_predecessor_in_another_slot_delays_a_deactivation_and_a_new_weight` in `crates/node/src/service/fleet/condition_tests.rs`.
+- **Test:** `a_predecessor_in_another_slot_delays_a_deactivation_and_a_new_weight` in `crates/protocol/src/outcome/tests.rs`.
 - **Cost:** The wait includes the transfer of the other slot's new payload.

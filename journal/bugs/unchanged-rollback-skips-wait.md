@@ -5,5 +5,5 @@
 - **Cause:** It had no `write_id`, or that of an unrelated write.
 - **Fix:** A rollback's `write_id` covers all earlier writes of the pool. See [the design](fleet-wait-succeeds-in-partition.md).
 - **Test:** `a_request_that_changes_nothing_still_waits` in `crates/cli/tests/system/waits.rs`, and
-  `a_cutoff_covers_earlier_pushes_and_weights_and_no_later_ones` in `crates/node/src/service/fleet/condition_tests.rs`.
+  `a_cutoff_covers_earlier_pushes_and_weights_and_no_later_ones` in `crates/protocol/src/outcome/tests.rs`.
 - **Cost:** Such a wait reads all record headers about once a round on each node, and fails for a node that cannot store the pool's records.

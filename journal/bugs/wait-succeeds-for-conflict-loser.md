@@ -5,7 +5,7 @@
 - **Cause:** Any write with a higher order counted as a later one.
 - **Fix:** Only a write that has observed this one supersedes it. Otherwise the wait gives `conflict`, also for a plain push whose weight has lost.
   See [the design](fleet-wait-succeeds-in-partition.md).
-- **Test:** `a_write_that_loses_against_a_concurrent_one_is_never_served` in `crates/node/src/service/fleet/condition_tests.rs`, and the waits of
+- **Test:** `a_write_that_loses_against_a_concurrent_one_is_never_served` in `crates/protocol/src/outcome/tests.rs`, and the waits of
   `change_weight_on_both_sides` in the fault scenarios.
 - **Cost:** The wait for a removal also gives `conflict` if a later write selects the contribution in another slot, since that looks like a concurrent one.
   While 3 or more members are silent, such a wait fails only at its timeout.

@@ -67,7 +67,7 @@ pub struct SlotOutcome {
     /// The contribution that the slot had before the write.
     #[schema(value_type = Option<String>)]
     pub replaced: Option<Hash>,
-    /// The `write` parameter of a wait. Null if no slot has a write of this request.
+    /// The `write` parameter of a wait. Null if the request selects and removes nothing, and for a push without a slot until the fleet is finalized.
     #[schema(value_type = Option<String>)]
     pub write_id: Option<Hash>,
 }

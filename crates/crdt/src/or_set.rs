@@ -10,6 +10,7 @@ mod planning;
 mod replay;
 mod restrictions;
 mod rollback_prerequisites;
+mod rollback_slot;
 mod selection;
 mod spared;
 mod staging;
@@ -359,6 +360,16 @@ impl OrSet {
 
     pub fn get_tag(&self, contribution_id: &Hash) -> Option<&Tag> {
         self.tags.get(contribution_id)
+    }
+
+    /// Returns a known contribution whose id has this [`Hash::get_prefix`].
+    pub fn find_id_by_prefix(&self, prefix: u64) -> Option<Hash> {
+        let mut start = Hash::default();
+        start.0[..size_of::<u64>()].copy_from_slice(&prefix.to_le_bytes());
+        self.tags
+            .iter_group(get_short_id(&start))
+            .map(|(id, _)| *id)
+            .find(|id| id.get_prefix() == prefix)
     }
 
     pub fn is_removed(&self, payload_hash: &Hash, revision: u32) -> bool {

@@ -113,11 +113,11 @@ impl RecordSet {
         self.get_record(id).is_some()
     }
 
-    /// Returns a record whose id has this [`Hash::get_prefix`].
-    pub fn find_by_prefix(&self, prefix: u64) -> Option<Record> {
+    /// Returns whether an id has this [`Hash::get_prefix`].
+    pub fn has_id_prefix(&self, prefix: u64) -> bool {
         let mut id = Hash::default();
         id.0[..size_of::<u64>()].copy_from_slice(&prefix.to_le_bytes());
-        self.iter_candidates(&id).find(|record| record.get_id().get_prefix() == prefix)
+        self.iter_candidates(&id).any(|record| record.get_id().get_prefix() == prefix)
     }
 
     pub fn get_id_by_index(&self, index: u32) -> Option<Hash> {
@@ -277,8 +277,8 @@ mod tests {
         for (position, record) in records.iter().enumerate() {
             root = toggle_id(root, *record.get_id());
             assert_eq!(set.find_position(&record.get_sort_key()), position);
-            assert!(set.find_by_prefix(record.get_id().get_prefix()).is_some());
-            assert!(set.find_by_prefix(record.get_id().get_prefix() ^ 1 << 63).is_none());
+            assert!(set.has_id_prefix(record.get_id().get_prefix()));
+            assert!(!set.has_id_prefix(record.get_id().get_prefix() ^ 1 << 63));
             let mut tail = set.iter_tail(Some(record.get_sort_key()), root).unwrap();
             assert_eq!(tail.next().as_ref(), records.get(position + 1));
         }

@@ -216,3 +216,44 @@ fn a_removed_member_is_not_awaited_until_it_starts_again() {
     let _process = start_fourth_node(&cluster);
     assert_eq!(count_serving_nodes(), 4);
 }
+
+#[test]
+fn a_retraction_that_cannot_move_a_channel_still_waits() {
+    let cluster = TestCluster::start_with_pool();
+    let (mut process, address) = start_fourth_node(&cluster);
+    let id = cluster.push_as_team("a", 2.0, "");
+    cluster.run_json("promote chat production");
+    process.stop(Signal::KILL);
+    let arguments = format!("retract chat {id} --update-channels --wait fleet --wait-timeout 1s");
+    for expected_text in ["cannot update channel production", &address] {
+        assert_command_fails(&mut cluster.build_team_command("a", &arguments), expected_text);
+    }
+    let path = format!("GET /v1/pools/chat/wait?excludes={id}&channels=true");
+    assert_eq!(send_request(cluster.build_request(0, &path)).1["error"]["code"], "conflict");
+}
+
+#[test]
+fn the_wait_of_a_push_without_a_slot_succeeds_after_its_replacement() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.write_checkpoint("delta.safetensors", 2.0);
+    let pushed = cluster.run_json("push chat delta.safetensors");
+    let [id, write_id] = ["contribution_id", "write_id"].map(|name| get_text(&pushed[name]));
+    cluster.write_checkpoint("delta.safetensors", 3.0);
+    cluster.run_json(&format!("push chat delta.safetensors --replaces {id} --wait fleet"));
+    let result = cluster.get_json(1, &format!("/v1/pools/chat/wait?scope=fleet&write={write_id}"));
+    assert_eq!(result["complete"], true, "{result}");
+}
+
+#[test]
+fn a_team_deactivation_is_refused_after_a_rollback_that_it_has_not_observed() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("a", 2.0, "--slot math");
+    cluster.run_json("pin chat good");
+    let path = "/v1/pools/chat/teams/a/deactivate";
+    let plan = cluster.get_json(0, path).to_string();
+    let rollback = cluster.run_json("rollback chat good --wait fleet");
+    assert_eq!([&rollback["duplicate"], &rollback["changed_count"]], [&json!(true), &json!(0)]);
+    let (_, result) = send_request(cluster.build_request(1, &format!("POST {path}")).body(plan));
+    assert_eq!(result["error"]["code"], "conflict", "{result}");
+    assert_eq!(cluster.run_json("deactivate chat --team a --wait fleet")["live_count"], 0);
+}

@@ -37,19 +37,19 @@ pub fn clear_deactivation_digest(mut head: Hash) -> Hash {
     head
 }
 
-/// Returns whether two heads differ at most in the pool's deactivations.
+/// Returns whether two heads differ at most in the pool's deactivations and rollbacks.
 pub fn is_same_head(left: &Hash, right: &Hash) -> bool {
     clear_deactivation_digest(*left) == clear_deactivation_digest(*right)
 }
 
 impl OrSet {
     /// Returns `head` as a client gets it. A push reads that before its tensors are known, so it
-    /// covers every deactivation of the pool.
+    /// covers every deactivation of the pool. It also covers the last rollback.
     pub fn create_client_head(&self, mut head: Hash) -> Hash {
         if self.deactivations.digest != 0 {
             head.0[DIGEST_OFFSET..].copy_from_slice(&self.deactivations.digest.to_le_bytes());
         }
-        head
+        self.add_rollback_head(head)
     }
 
     /// Returns a hash of the contribution's deactivations that write to no slot, if it has any.
@@ -110,15 +110,16 @@ impl OrSet {
         is_deactivated.then_some(SlotAction::Deselect)
     }
 
-    /// Lists what a rollback's client names: the heads that `writes` follow, and the deactivations
-    /// that they undo.
+    /// Lists what a rollback's client names: the heads that `writes` follow, the deactivations
+    /// that they undo, and the last rollback.
     pub fn list_rollback_heads(&self, writes: &[SlotWrite]) -> Vec<Hash> {
         let selections = writes.iter().filter(|write| write.action == SlotAction::Select);
         let marker = selections.clone().next().map(|_| DEACTIVATION_LIST_MARKER);
         let deactivations = selections
             .flat_map(|it| self.list_removals(&it.contribution_id))
             .map(|(hash, _)| hash)
-            .chain(marker);
+            .chain(marker)
+            .chain([self.get_rollback_head()]);
         writes.iter().map(|write| write.observed_head).chain(deactivations).collect()
     }
 }

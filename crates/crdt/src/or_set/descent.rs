@@ -93,6 +93,8 @@ impl OrSet {
         while current.get_level() > ancestor.get_level() {
             if current.write.observed_head == ancestor.order.id {
                 return Some(true);
+            } else if current.write.observed_head == current.write.slot.compute_initial_head() {
+                return Some(false);
             }
             current = self.find_observed_write(current).filter(|it| it.order < current.order)?;
         }

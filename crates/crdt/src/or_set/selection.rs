@@ -459,9 +459,14 @@ impl OrSet {
         }
     }
 
-    /// Returns the complete batch of the request `write_id`.
+    /// Returns the first of [`Self::iter_batches`].
     pub fn find_batch(&self, write_id: Hash) -> Option<BatchKey> {
-        self.slots.batches.find_batch(write_id)
+        self.iter_batches(write_id).next()
+    }
+
+    /// Iterates over the complete batches of the attempts of the request `write_id`.
+    pub fn iter_batches(&self, write_id: Hash) -> impl Iterator<Item = BatchKey> {
+        self.slots.batches.iter_batches(write_id)
     }
 
     /// Returns a complete batch whose write id has this [`Hash::get_prefix`].

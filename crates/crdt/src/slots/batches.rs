@@ -177,14 +177,14 @@ impl Batches {
         self.get_attempts(key).chunk_by(is_same_part).map(|attempts| &attempts[0])
     }
 
-    /// Returns the first complete batch of a request. Only the attempts of a rollback or of a
+    /// Iterates over the complete batches of a request. Only the attempts of a rollback or of a
     /// team-wide write may differ.
-    pub fn find_batch(&self, write_id: Hash) -> Option<BatchKey> {
-        let mut keys = self
-            .get_request_records(write_id.get_prefix())
-            .iter()
-            .map(|record| decode_position(record).0);
-        keys.find(|key| key.write_id == write_id && self.is_complete(*key))
+    pub fn iter_batches(&self, write_id: Hash) -> impl Iterator<Item = BatchKey> {
+        let is_same_batch =
+            |left: &_, right: &_| decode_position(left).0 == decode_position(right).0;
+        let batches = self.get_request_records(write_id.get_prefix()).chunk_by(is_same_batch);
+        let keys = batches.map(|records| decode_position(&records[0]).0);
+        keys.filter(move |key| key.write_id == write_id && self.is_complete(*key))
     }
 
     pub fn iter_writes(&self, key: BatchKey) -> impl Iterator<Item = Arc<AppliedWrite>> {

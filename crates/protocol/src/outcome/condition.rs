@@ -65,11 +65,11 @@ impl Condition {
         self.write.batch_id.is_some()
     }
 
-    /// Iterates over the slot writes of `write`, if its batch is stored.
+    /// Iterates over the slot writes of `write`, in the stored batch of each of its attempts.
     fn iter_slot_writes(&self, set: &OrSet) -> impl Iterator<Item = Arc<AppliedWrite>> {
         let WaitTarget { batch_id, contribution_prefix, slot_prefix, .. } = self.write;
-        let batch = batch_id.and_then(|id| set.find_batch(id));
-        batch.into_iter().flat_map(|batch| set.iter_batch_writes(batch)).filter(move |applied| {
+        let batches = batch_id.into_iter().flat_map(|id| set.iter_batches(id));
+        batches.flat_map(|batch| set.iter_batch_writes(batch)).filter(move |applied| {
             contribution_prefix.is_none_or(|it| it == applied.write.contribution_id.get_prefix())
                 && slot_prefix.is_none_or(|it| it == compute_slot_prefix(&applied.write.slot))
         })
@@ -203,7 +203,9 @@ impl Condition {
         is_finalized: bool,
     ) -> Hash {
         // A slot that is written continuously would never have the same state on all nodes.
-        let writes = self.iter_slot_writes(set).filter(|it| is_superseded(set, it) != Some(true));
+        let batch = self.write.batch_id.and_then(|id| set.find_batch(id));
+        let writes = self.iter_slot_writes(set).take_while(|it| Some(it.batch) == batch);
+        let writes = writes.filter(|it| is_superseded(set, it) != Some(true));
         let written_ids =
             writes.flat_map(|it| [Some(it.write.contribution_id), it.write.previous_id]);
         let ids = [self.includes, self.excludes].into_iter().chain(written_ids).flatten();

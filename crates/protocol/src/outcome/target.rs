@@ -3,12 +3,12 @@
 //! Usually it is the id of one batch of slot writes. A rollback, a team's removal and a repeated
 //! request also rely on records of other requests, or on only a part of a batch. Their ids encode
 //! that, so that every node can check them without a stored record of the request. The id of a push
-//! without a slot names its add.
+//! without a slot names its contribution, implicit slot and weight.
 
 use std::num::NonZeroU64;
 
-use mergemesh_crdt::{Operation, OrSet, Record, RecordSet, SlotKey};
-use mergemesh_types::{Hash, Weight, derive_contribution_id};
+use mergemesh_crdt::{OrSet, Record, RecordSet, SlotKey};
+use mergemesh_types::{Hash, SlotPrefix, Weight};
 use serde::{Deserialize, Serialize};
 
 use super::{Condition, ServedPool, cutoff::Cutoff};
@@ -43,22 +43,13 @@ pub struct WaitTarget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlainPush {
     pub(super) contribution_id: Hash,
-    /// The result of [`compute_slot_prefix`].
-    pub(super) slot_prefix: NonZeroU64,
+    pub(super) slot_prefix: SlotPrefix,
     pub(super) weight: Weight,
 }
 
 impl PlainPush {
     pub(super) fn new(slot: &SlotKey, contribution_id: Hash, weight: Weight) -> Self {
-        Self { contribution_id, slot_prefix: compute_slot_prefix(slot), weight }
-    }
-
-    fn from_record(record: &Record, pool_id: &Hash, weight_bits: u64) -> Option<Self> {
-        let Operation::Add(add) = record.decode_operation()? else { return None };
-        let id = derive_contribution_id(&add.payload.hash, add.revision);
-        let weight = f32::from_bits(weight_bits.try_into().ok()?).try_into().ok()?;
-        (add.pool_id == *pool_id)
-            .then(|| Self::new(&SlotKey::for_implicit(add.team, id), id, weight))
+        Self { contribution_id, slot_prefix: slot.compute_prefix(), weight }
     }
 }
 
@@ -136,20 +127,18 @@ impl WaitTarget {
     }
 
     /// Returns `None` until the batch or the record of an encoded `write_id` is stored.
-    pub fn resolve_id(
-        records: &RecordSet,
-        pool_id: &Hash,
-        set: &OrSet,
-        write_id: Hash,
-    ) -> Option<Self> {
-        if let [record_prefix, weight_bits, _, PUSH_TAG] = split_words(write_id) {
-            let record = records.find_by_prefix(record_prefix)?;
-            let push = PlainPush::from_record(&record, pool_id, weight_bits)?;
+    pub fn resolve_id(records: &RecordSet, set: &OrSet, write_id: Hash) -> Option<Self> {
+        if let [id_prefix, slot_prefix, weight_bits, PUSH_TAG] = split_words(write_id) {
+            let push = PlainPush {
+                contribution_id: set.find_id_by_prefix(id_prefix)?,
+                slot_prefix: slot_prefix.to_le_bytes(),
+                weight: f32::from_bits(weight_bits.try_into().ok()?).try_into().ok()?,
+            };
             return Some(Self { push: Some(push), ..Self::default() });
         }
         Self::decode_id(write_id, |prefix| {
             let batch_id = set.find_batch_by_prefix(prefix).map(|batch| batch.write_id);
-            (batch_id.is_some() || records.find_by_prefix(prefix).is_some()).then_some(batch_id)
+            (batch_id.is_some() || records.has_id_prefix(prefix)).then_some(batch_id)
         })
     }
 
@@ -163,9 +152,15 @@ impl WaitTarget {
         contribution_id: Hash,
         ack: &SlotAck,
     ) -> Option<Hash> {
-        if let Some((record_id, membership)) = ack.add_record_id.zip(ack.membership.as_ref()) {
-            let weight_bits = membership.weight.to_f32().to_bits().into();
-            return Some(join_words([record_id.get_prefix(), weight_bits, 0, PUSH_TAG]));
+        if let Some((slot_prefix, own)) = ack.implicit_slot_prefix.zip(ack.membership.as_ref()) {
+            let (id_prefix, weight_bits) =
+                (contribution_id.get_prefix(), own.weight.to_f32().to_bits().into());
+            return Some(join_words([
+                id_prefix,
+                u64::from_le_bytes(slot_prefix),
+                weight_bits,
+                PUSH_TAG,
+            ]));
         }
         Self::from_ack(pool, contribution_id, ack).map(|target| target.encode_id(None))
     }

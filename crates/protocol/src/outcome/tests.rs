@@ -585,3 +585,20 @@ fn latest_lacks_a_move_to_a_slot_until_that_is_published() {
     replica.unpublished_ids.clear();
     assert!(replica.read_pool(&[(1, 1)], |pool| writes.are_served(pool, &[])));
 }
+
+#[test]
+fn the_state_hash_is_that_of_the_previous_release() {
+    let mut replica = Replica::default();
+    replica.push_to_slot("math", 1, 1);
+    let push = replica.push_to_slot("math", 2, 1);
+    replica.promote_payload(1);
+    // Two states, each a status, a conflict flag and a weight: live with weight 1, and replaced. No root.
+    let hash = Hash::hash_bytes(&[2, 1, 1, 0, 1, 0, 0, 0x80, 0x3f, 1, 3, 0, 0, 0]);
+    assert_eq!(replica.compute_state_hash(push), hash);
+    let channel = replica.pools.get_pool(&POOL_ID).unwrap().channels.get_channel("production");
+    let bytes = postcard::to_stdvec(&(hash, vec![channel.unwrap().get_head_id()])).unwrap();
+    assert_eq!(
+        replica.compute_state_hash(Condition { channels: true, ..push }),
+        Hash::hash_bytes(&bytes)
+    );
+}

@@ -6,7 +6,11 @@ use mergemesh_types::{Hash, PayloadId};
 use super::{Lag, Outcome, PlainPush, ServedPool, Write};
 use crate::PoolProblem;
 
-pub struct UnservedWrites(Vec<Write>);
+pub struct UnservedWrites {
+    writes: Vec<Write>,
+    /// Whether a write was lost, so that the writes which prevail must be listed too.
+    has_loss: bool,
+}
 
 /// The payloads that no reachable node holds, for which a version need not wait.
 struct UnavailablePayloads<'a> {
@@ -42,8 +46,7 @@ impl UnavailablePayloads<'_> {
                 let write = &applied.write;
                 let mut ids = write.previous_id.iter().chain([&write.contribution_id]);
                 self.contains_winner(&write.slot)
-                    || self.pool.node.is_write_published(applied)
-                        && ids.any(|id| self.is_predecessor(id))
+                    || self.pool.has_reached_order(applied) && ids.any(|id| self.is_predecessor(id))
             }
             Write::Push(PlainPush { contribution_id: id, .. }) => {
                 self.contains_id(id)
@@ -51,6 +54,19 @@ impl UnavailablePayloads<'_> {
             }
             Write::Removal(id) | Write::Staging(id) => self.is_predecessor(id),
         }
+    }
+}
+
+/// A slot's head may have lost its weight or its contribution, and still decides the version's slots.
+fn get_outcome(pool: &ServedPool, write: &Write) -> Outcome {
+    match (pool.get_outcome(write), write) {
+        (Outcome::Lost(_), Write::Slot(applied))
+            if pool.set.get_slot_head(&applied.write.slot) == applied.order.id =>
+        {
+            let lag = Lag::Selection(applied.write.contribution_id);
+            Outcome::from_version(pool.has_reached_order(applied), lag)
+        }
+        (outcome, _) => outcome,
     }
 }
 
@@ -75,22 +91,33 @@ impl UnservedWrites {
         );
         // A selection without its add is not stored yet.
         writes.retain(|write| {
-            matches!(pool.get_outcome(write), Outcome::Pending(lag) if !matches!(lag, Lag::UnknownContribution(_)))
+            matches!(get_outcome(pool, write), Outcome::Pending(lag) if !matches!(lag, Lag::UnknownContribution(_)))
         });
-        Self(writes)
+        Self { writes, has_loss: false }
     }
 
     /// Returns whether a version has had each write or one that descends from it, apart from those whose
     /// payloads `problems` reports as unavailable. Once a write is lost, it awaits those that prevail.
     pub fn are_served(&mut self, pool: &ServedPool, problems: &[PoolProblem]) -> bool {
         let (unavailable, mut index) = (UnavailablePayloads { pool, problems }, 0);
-        while let Some(write) = self.0.get(index) {
-            match pool.get_outcome(write) {
-                Outcome::Served | Outcome::Superseded => _ = self.0.swap_remove(index),
-                Outcome::Lost(_) => (*self, index) = (Self::new(pool), 0),
+        while let Some(write) = self.writes.get(index) {
+            match get_outcome(pool, write) {
+                Outcome::Served | Outcome::Superseded => _ = self.writes.swap_remove(index),
+                Outcome::Lost(_) => {
+                    // `Self::new` would omit a head whose add has not arrived.
+                    if let Write::Slot(applied) = self.writes.swap_remove(index) {
+                        let head = pool.set.get_head_write(&applied.write.slot);
+                        self.writes.extend(head.cloned().map(Write::Slot));
+                    }
+                    self.has_loss = true;
+                }
                 Outcome::Pending(_) if unavailable.explains_delay(write) => index += 1,
                 Outcome::Pending(_) => return false,
             }
+        }
+        if self.has_loss {
+            *self = Self::new(pool);
+            return self.are_served(pool, problems);
         }
         true
     }

@@ -3,7 +3,7 @@
 use mergemesh_crdt::{AppliedWrite, OrSet, SlotAction, SlotKey, SlotName, SlotWrite, Status};
 use mergemesh_types::{Hash, PayloadId, Weight};
 
-use super::{Lag, Loss, Outcome, PlainPush, ServedPool, Write, target::compute_slot_prefix};
+use super::{Lag, Loss, Outcome, PlainPush, ServedPool, Write};
 
 /// Returns whether the slot's head is a later write that descends from `applied`, or `None` while a
 /// record between them is missing.
@@ -59,6 +59,12 @@ impl ServedPool<'_> {
         self.served.contains_id(id) && self.set.get_live_weight(id).is_none()
     }
 
+    pub(super) fn has_reached_order(&self, applied: &AppliedWrite) -> bool {
+        self.node
+            .get_published_write(&applied.write.slot)
+            .is_some_and(|it| it.order >= applied.order)
+    }
+
     /// Returns the write whose value the version has in `slot`.
     fn get_served_write(&self, slot: &SlotKey) -> Option<&AppliedWrite> {
         self.node.get_published_write(slot).filter(|published| {
@@ -74,9 +80,9 @@ impl ServedPool<'_> {
         let (set, write, id) = (self.set, &applied.write, applied.write.contribution_id);
         let is_selection = write.action == SlotAction::Select;
         let lag = if is_selection { Lag::Selection(id) } else { Lag::Removal(id) };
-        // It only accompanies a selection in another slot, and asserts nothing about its own.
+        // It only accompanies a move or a rollback, and asserts nothing about its own slot.
         if write.action == SlotAction::Vacate {
-            return Outcome::from_version(self.node.is_write_published(applied), lag);
+            return Outcome::from_version(self.has_reached_order(applied), lag);
         }
         let descent = is_superseded(set, applied);
         let is_superseded = descent == Some(true);
@@ -96,8 +102,12 @@ impl ServedPool<'_> {
             let has_descendant = set.is_descendant(served, applied) == Some(true);
             return if has_descendant { Outcome::Superseded } else { Outcome::Pending(lag) };
         }
-        // A concurrent head has the same value.
-        let has_value = is_own || served.order.id == set.get_slot_head(&write.slot);
+        // A concurrent head has the same value. It empties the slot also by its retraction.
+        let has_value = is_own
+            || served.order.id == set.get_slot_head(&write.slot)
+                && served
+                    .get_selection()
+                    .is_none_or(|it| !self.is_removal_pending(&it.contribution_id));
         let has_weight = self.get_served_weight(&id) == Some(write.weight) && !is_previous_served;
         Outcome::from_version(has_value && (!is_selection || has_weight), lag)
     }
@@ -107,9 +117,8 @@ impl ServedPool<'_> {
         PlainPush { contribution_id: id, slot_prefix, weight }: PlainPush,
     ) -> Outcome {
         let (set, slots) = (self.set, self.set.list_slots(&id));
-        let is_own = |it: &&SlotKey| {
-            it.name == SlotName::Implicit(id) && compute_slot_prefix(it) == slot_prefix
-        };
+        let is_own =
+            |it: &&SlotKey| it.name == SlotName::Implicit(id) && it.compute_prefix() == slot_prefix;
         let Some(slot) = slots.iter().find(is_own).filter(|_| set.get_tag(&id).is_some()) else {
             return Outcome::Pending(Lag::UnknownContribution(id));
         };

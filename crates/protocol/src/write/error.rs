@@ -155,6 +155,7 @@ impl WriteError {
                 | Self::Slot(
                     SlotError::HeadMismatch { .. }
                         | SlotError::UnobservedDeactivation { .. }
+                        | SlotError::UnobservedRollback
                         | SlotError::Replaced { .. }
                         | SlotError::AmbiguousReplacement { .. }
                         | SlotError::SlotNotObserved { .. }
@@ -292,6 +293,10 @@ pub enum SlotError {
         "contribution {contribution_id} has a deactivation that may have followed this request's read of its head; nothing was changed, so repeat the command to make it live"
     )]
     UnobservedDeactivation { contribution_id: Hash },
+    #[error(
+        "the pool's last rollback is not the one that this request has observed; nothing was changed, so repeat the command if it still applies"
+    )]
+    UnobservedRollback,
     #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
         .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
     Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },

@@ -6,7 +6,9 @@ use mergemesh_crdt::{
     AddDetails, Author, BaseOrigin, Membership, Origin, Pin, PinnedVersion, PoolDefinition,
     PoolFiles,
 };
-use mergemesh_types::{BlobRef, ContributionSet, Hash, Policy, Requirement, VersionSlots, Weight};
+use mergemesh_types::{
+    BlobRef, ContributionSet, Hash, Policy, Requirement, SlotPrefix, VersionSlots, Weight,
+};
 use serde::Serialize;
 
 use crate::REPLICA_COUNT;
@@ -40,8 +42,8 @@ pub struct SlotAck {
     pub write_id: Option<Hash>,
     /// Whether another request has written that batch, which has the head of `membership`'s slot.
     pub is_foreign_batch: bool,
-    /// The id of the record by which a push without a slot selects its contribution.
-    pub add_record_id: Option<Hash>,
+    /// The [`SlotKey::compute_prefix`](mergemesh_crdt::SlotKey::compute_prefix) of the implicit slot that a push without a slot fills.
+    pub implicit_slot_prefix: Option<SlotPrefix>,
     /// The slot that decides the contribution's status. `None` for a rollback.
     pub membership: Option<Membership>,
     pub replaced_id: Option<Hash>,

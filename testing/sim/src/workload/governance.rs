@@ -83,6 +83,7 @@ impl World {
         let heads = memberships
             .filter(Membership::is_live)
             .map(|own| set.get_slot_head(&own.slot))
+            .chain([set.get_rollback_head()])
             .collect();
         let request = TeamRequest { pool_id, team, contribution_ids, heads, requester };
         let is_retraction = self.draw_bool(0.4);

@@ -68,6 +68,7 @@ fn describe_push(add: Add, slot: Option<SlotName>) -> AuditTarget {
 }
 
 fn describe_slot_writes(SlotBatchPart { mut writes, .. }: SlotBatchPart) -> AuditTarget {
+    writes.retain(|write| !write.slot.is_rollback_slot());
     // Such a write only accompanies the contribution's move to another slot.
     if writes.iter().any(|write| write.action != SlotAction::Vacate) {
         writes.retain(|write| write.action != SlotAction::Vacate);

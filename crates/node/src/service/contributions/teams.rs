@@ -76,6 +76,7 @@ impl Node {
         validate_team_name(team)?;
         let pool_id = self.resolve_pool(address).await?;
         self.refresh_heads().await?;
+        let rollback_head = self.read_set(address, &pool_id, OrSet::get_rollback_head)?;
         let is_admin = create_requester(principal).is_admin;
         let mut ids = Vec::new();
         if action == TeamAction::Deactivate && !is_admin {
@@ -109,10 +110,11 @@ impl Node {
             let end_index = owned.len().min(start_index + MAX_TEAM_PLAN_LENGTH);
             let (removed, inactive): (Vec<_>, Vec<_>) =
                 owned[start_index..end_index].iter().partition(|it| is_removable(it));
+            let heads = removed.iter().flat_map(|it| it.heads.iter().copied());
             TeamPlan {
                 inactive_ids: inactive.iter().map(|contribution| contribution.id).collect(),
                 contribution_ids: removed.iter().map(|contribution| contribution.id).collect(),
-                heads: removed.iter().flat_map(|it| it.heads.iter().copied()).collect(),
+                heads: heads.clone().chain(heads.take(1).map(|_| rollback_head)).collect(),
                 omitted_count: (owned.len() - end_index) as u64,
                 request_id: (action == TeamAction::Deactivate).then(|| Hash(rand::random())),
                 ..TeamPlan::default()

@@ -249,7 +249,7 @@ impl Node {
         let resolve_id = || {
             let core = &self.read_state().core;
             let set = &core.get_pools().get_pool(&pool_id)?.contributions;
-            WaitTarget::resolve_id(core.get_records(), &pool_id, set, write_id)
+            WaitTarget::resolve_id(core.get_records(), set, write_id)
         };
         loop {
             if let Some(target) = resolve_id() {

@@ -28,7 +28,7 @@ impl Node {
     pub(crate) fn narrow_write_id(&self, pool_id: &Hash, mut ack: WriteAck) -> WriteAck {
         let (core, served) = (&self.read_state().core, ContributionSet::default());
         // The previous release cannot wait for the id of a push without a slot.
-        ack.slots.add_record_id.take_if(|_| !core.is_finalized(7));
+        ack.slots.implicit_slot_prefix.take_if(|_| !core.is_finalized(7));
         if let Some(pool) = core.get_served_pool(*pool_id, &served) {
             ack.slots.write_id =
                 WaitTarget::encode_contribution_write(&pool, ack.subject_id, &ack.slots);

@@ -127,9 +127,8 @@ impl SlotPlanner<'_> {
         let create_record = || {
             Record::with_details(timestamp_ms, &Operation::Add(add), (details, observed_sequence))
         };
-        let record = own_add.map_or_else(create_record, |own| own.0.clone());
-        self.plan.slots.add_record_id = Some(*record.get_id());
-        self.plan.records.push(record);
+        self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
+        self.plan.slots.implicit_slot_prefix = Some(slot.compute_prefix());
         self.plan.is_duplicate = live.is_some();
         let own =
             Membership { slot, status: Status::Live, weight, order: Some(SlotOrder::default()) };

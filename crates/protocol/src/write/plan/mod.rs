@@ -206,7 +206,9 @@ impl<'a> Planner<'a> {
         let (plan, set) = self.plan_pool_copy(&pool_id)?;
         let plan = Plan { lost_ids: self.lost_ids.clone(), ..plan };
         let is_finalized = self.records.get_fleet_facts().is_finalized(6);
-        plan_write(SlotPlanner { pool_id, set, plan, unix_ms: self.unix_ms, is_finalized })
+        let (unix_ms, has_rollback_slot) =
+            (self.unix_ms, self.records.get_fleet_facts().is_finalized(7));
+        plan_write(SlotPlanner { pool_id, set, plan, unix_ms, is_finalized, has_rollback_slot })
     }
 
     fn create_record(&self, operation: &Operation) -> Record {

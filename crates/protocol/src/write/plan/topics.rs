@@ -123,6 +123,16 @@ impl Planner<'_> {
         let is_gated = self.records.get_fleet_facts().is_finalized(6);
         let mut topics =
             BTreeSet::from_iter(list_request_topics(set, request, &plan.subject_id, is_gated));
+        if matches!(
+            request,
+            WriteRequest::SlotPush(_)
+                | WriteRequest::Activate { .. }
+                | WriteRequest::Deactivate { .. }
+                | WriteRequest::DeactivateTeam(_)
+                | WriteRequest::Rollback { .. }
+        ) {
+            topics.insert(Topic::Slot(SlotKey::for_rollbacks()));
+        }
         topics.extend(self.list_written_topics(&pool_id, set, plan));
         let creation = pool.and_then(|pool| pool.get_any_creation());
         topics.extend(creation.map(|(_, definition)| Topic::PoolName(definition.name.clone())));

@@ -36,6 +36,7 @@ impl SlotPlanner<'_> {
             return Ok(self.confirm_contribution(id, Some(batch)));
         }
         guard.check_head(head)?;
+        self.check_rollback(&guard)?;
         let observed_sequence =
             self.authorize_selection(saved.contribution.payload_hash, requester)?;
         self.recall_payloads(&[saved])?;
@@ -50,7 +51,9 @@ impl SlotPlanner<'_> {
         let is_weight_changed = live_weight != Some(weight)
             || self.has_authority(&id, requester) && live.iter().any(|it| it.weight != weight);
         // A plain push is no slot write that a `Keep` could name, so a new write ends its conflict.
-        if own.is_live() && !is_weight_changed && !self.set.has_concurrent_plain_push(&id, &live) {
+        let is_unchanged =
+            own.is_live() && !is_weight_changed && !self.set.has_concurrent_plain_push(&id, &live);
+        if is_unchanged && guard == SlotGuard::default() {
             let is_duplicate = !self.resolve_weight_conflicts(id);
             return Ok(Plan { is_duplicate, ..self.confirm_contribution(id, None) });
         }
@@ -60,6 +63,7 @@ impl SlotPlanner<'_> {
         let others = live.into_iter().map(|other| other.slot);
         slots.extend(others.filter(|other| is_weight_changed && !own_slots.contains(other)));
         self.plan.subject_id = id;
+        self.plan.is_duplicate = is_unchanged && self.set.list_overridden_writes(&id).is_empty();
         self.plan.records.extend(self.list_add_records(&id));
         Ok(self.select_contribution(write_id, id, weight, slots, observed_sequence))
     }
@@ -87,6 +91,7 @@ impl SlotPlanner<'_> {
             return Ok(self.confirm_contribution(id, batch));
         }
         guard.check_head_prefix(head)?;
+        self.check_rollback(&guard)?;
         // The restriction is first, so that no node applies the deactivation without it.
         if requester.is_admin {
             self.add_restriction(saved.contribution.payload_hash, write_id, None);

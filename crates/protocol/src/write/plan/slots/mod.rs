@@ -2,7 +2,8 @@
 //!
 //! A request's **write id** is the same in all its attempts. If the pool has a batch with that id,
 //! the request is a duplicate, and only confirms 3 copies again. Otherwise it must name the current
-//! head, or none.
+//! head, or none. A request with a guard writes even if the value stays, so that no delayed request
+//! undoes it. One without a guard cannot be told from a retry, and then only confirms the slot's head.
 
 mod activation;
 mod confirmation;
@@ -16,8 +17,8 @@ mod tests;
 use std::collections::HashSet;
 
 use mergemesh_crdt::{
-    BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Record, SlotAction, SlotKey,
-    SlotOrder, SlotWrite, Staging, Status, is_same_head, split_batch,
+    AppliedWrite, BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Record,
+    SlotAction, SlotKey, SlotOrder, SlotWrite, Staging, Status, is_same_head, split_batch,
 };
 use mergemesh_types::{Hash, Weight};
 use serde::Serialize;
@@ -40,6 +41,8 @@ pub(super) struct SlotPlanner<'a> {
     pub unix_ms: u64,
     /// Whether the fleet permits [`Operation::WriteUnleasedSlots`].
     pub is_finalized: bool,
+    /// Whether every node puts [`SlotKey::for_rollbacks`] into its clients' heads, so that a rollback may write to it.
+    pub has_rollback_slot: bool,
 }
 
 pub(super) fn compute_write_id(request: &impl Serialize) -> Hash {
@@ -61,6 +64,37 @@ impl SlotGuard {
 }
 
 impl SlotPlanner<'_> {
+    /// Fails if a rollback has followed the read of the guard's head.
+    fn check_rollback(&self, guard: &SlotGuard) -> Result<(), SlotError> {
+        let is_observed = guard.head.is_none_or(|head| self.set.is_rollback_in_head(head));
+        is_observed.then_some(()).ok_or(SlotError::UnobservedRollback)
+    }
+
+    /// Iterates from `last` down to the write that has given the slot its value. The others have left that unchanged.
+    fn iter_equal_writes(&self, last: &AppliedWrite) -> impl Iterator<Item = &SlotWrite> {
+        let get_value = |it: &SlotWrite| (it.action, it.contribution_id, it.weight);
+        let (order, value) = (last.order, get_value(&last.write));
+        let writes = self.set.list_recent_writes(&last.write.slot).iter();
+        (writes.skip_while(move |it| it.order > order).map(|it| &it.write))
+            .take_while(move |it| get_value(it) == value)
+    }
+
+    /// Returns whether a request that named the guard's head has given `slot` its current value.
+    fn has_equal_write(&self, slot: &SlotKey, guard: &SlotGuard) -> bool {
+        let mut writes =
+            self.set.get_head_write(slot).into_iter().flat_map(|it| self.iter_equal_writes(it));
+        writes.any(|it| {
+            Some(it.observed_head.get_prefix()) == guard.head.map(|head| head.get_prefix())
+        })
+    }
+
+    /// A duplicate reports the contribution that the original write has replaced.
+    fn find_replaced_id(&self, last: &AppliedWrite) -> Option<Hash> {
+        last.write
+            .previous_id
+            .or_else(|| self.iter_equal_writes(last).find_map(|it| it.previous_id))
+    }
+
     /// Fails if the contribution is unknown or retracted.
     fn check_saved(&self, contribution_id: Hash) -> Result<(), WriteError> {
         let tag = self
@@ -231,7 +265,10 @@ impl SlotPlanner<'_> {
                 set.create_minor_write(slot, SlotAction::Vacate, contribution_id, weight)
             }))
             .collect();
-        self.plan.slots.replaced_id = writes.first().and_then(|write| write.previous_id);
+        self.plan.slots.replaced_id = match self.plan.is_duplicate {
+            true => set.get_head_write(&slots[0]).and_then(|head| self.find_replaced_id(head)),
+            false => writes.first().and_then(|write| write.previous_id),
+        };
         self.plan.filled_slots = Action::list_filled_slots(set, &slots, &contribution_id);
         self.add_batch(write_id, writes, Status::Live, observed_sequence);
         self.resolve_weight_conflicts(contribution_id);
@@ -288,7 +325,7 @@ impl SlotPlanner<'_> {
         let slots = SlotAck {
             write_id: awaited.map(|write| write.batch.write_id),
             is_foreign_batch: batch.is_none(),
-            replaced_id: write.and_then(|write| write.write.previous_id),
+            replaced_id: write.and_then(|write| self.find_replaced_id(&write)),
             membership,
             ..SlotAck::default()
         };

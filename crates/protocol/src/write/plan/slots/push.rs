@@ -13,7 +13,7 @@ use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
     error::{SlotError, WriteError},
     plan::{Plan, contributions::check_weight},
-    request::{SlotPush, SlotTarget},
+    request::{SlotGuard, SlotPush, SlotTarget},
 };
 
 impl SlotPlanner<'_> {
@@ -48,8 +48,14 @@ impl SlotPlanner<'_> {
 
         let mut slots = self.list_target_slots(push, id, &add.team)?;
         let batch = self.set.find_batch(write_id).filter(|_| !push.is_staged);
+        let has_value = |slot: &SlotKey| {
+            (self.set.get_selection(slot)).is_some_and(|it| {
+                it.contribution_id == id && push.weight.is_none_or(|own| own == it.weight)
+            })
+        };
         let is_known = !push.is_staged
             && guard.head.is_none()
+            && (guard.request_id.is_none() || !slots.iter().all(has_value))
             && slots.iter().any(|slot| self.set.has_slot_write(&id, slot));
         if (batch.is_some() || is_known) && !Defect::RepeatSlotPush.is_active() {
             let weight = self.set.select_weight(id, |_| None).or(push.weight);
@@ -98,18 +104,17 @@ impl SlotPlanner<'_> {
         };
         let is_redundant = slots.iter().all(is_selected);
         // An equal push that named the same head has already made this push's change.
-        let has_equal_push = is_redundant
-            && (self.set.get_head_write(&slots[0])).is_some_and(|head| {
-                Some(head.write.observed_head.get_prefix()) == guard.head.map(|it| it.get_prefix())
-            });
+        let has_equal_push = is_redundant && self.has_equal_write(&slots[0], guard);
         if !has_equal_push && !Defect::RepeatSlotPush.is_active() {
             guard.check_head_prefix(current_head)?;
+            self.check_rollback(guard)?;
         }
         self.check_shared_weight(id, weight, requester)?;
         self.check_other_slots(id, weight, &slots)?;
-        if is_redundant {
+        if has_equal_push || is_redundant && *guard == SlotGuard::default() {
             return Ok(self.confirm_push(add, push.details, slots.swap_remove(0), None));
         }
+        self.plan.is_duplicate = is_redundant;
         let observed_sequence = self.authorize_selection(payload.hash, requester)?;
         if guard.head.is_some_and(|head| self.set.may_undo_deactivation(&id, &slots, head)) {
             return Err(SlotError::UnobservedDeactivation { contribution_id: id }.into());

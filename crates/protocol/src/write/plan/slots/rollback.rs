@@ -36,6 +36,12 @@ impl SlotPlanner<'_> {
         };
         let difference_count = writes.len();
         writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
+        if batch.is_none()
+            && self.has_rollback_slot
+            && !heads.contains(&self.set.get_rollback_head())
+        {
+            return Err(SlotError::UnobservedRollback.into());
+        }
         let deselected_count = self.keep_unobserved_deactivations(&mut writes, heads)?;
         self.plan.subject_id = self.pool_id;
         self.plan.slots.concurrent_count = difference_count - writes.len() + deselected_count;
@@ -45,14 +51,13 @@ impl SlotPlanner<'_> {
             writes.truncate(1);
         }
         if writes.is_empty() {
+            if batch.is_none() {
+                self.plan.records.extend(self.create_rollback_records(write_id, Vec::new()));
+            }
             return self.confirm_rollback(batch);
         }
         let (change_count, limit) = (writes.len(), MAX_BULK_RECORD_SIZE);
-        // A lease of what it removes would refuse the rollback whenever a later push is unreachable.
-        let kind =
-            if self.is_finalized { Operation::WriteUnleasedSlots } else { Operation::WriteSlots };
-        let Self { set, unix_ms, pool_id, .. } = self;
-        let records = set.create_rollback_records(unix_ms, pool_id, write_id, writes.clone(), kind);
+        let records = self.create_rollback_records(write_id, writes.clone());
         if records.iter().map(|record| record.as_bytes().len()).sum::<usize>() > limit {
             return Err(SlotError::TooManyChanges { change_count, limit }.into());
         }
@@ -64,6 +69,14 @@ impl SlotPlanner<'_> {
         }
         self.add_rollback_records(records, writes.iter())?;
         Ok(self.plan)
+    }
+
+    fn create_rollback_records(&self, write_id: Hash, mut writes: Vec<SlotWrite>) -> Vec<Record> {
+        writes.extend(self.has_rollback_slot.then(|| self.set.create_rollback_write(write_id)));
+        // A lease of what it removes would refuse the rollback whenever a later push is unreachable.
+        let kind =
+            if self.is_finalized { Operation::WriteUnleasedSlots } else { Operation::WriteSlots };
+        self.set.create_rollback_records(self.unix_ms, self.pool_id, write_id, writes, kind)
     }
 
     /// Orders each deactivation that `heads` lacks after the rollback: the slot's contribution is
@@ -93,13 +106,17 @@ impl SlotPlanner<'_> {
         let set = self.set;
         let get_time_ms =
             |key: &BatchKey| set.iter_batch_records(*key).next().map(Record::get_timestamp_ms);
+        let iter_changes =
+            |key| set.iter_batch_writes(key).filter(|it| !it.write.slot.is_rollback_slot());
         (self.plan.is_duplicate, self.plan.has_earlier_attempt) = (true, batch.is_some());
         let Some(confirmed) = batch.or_else(|| {
-            set.list_head_batches().into_iter().min_by_key(|key| Reverse(get_time_ms(key)))
+            let mut batches = set.list_head_batches();
+            batches.retain(|key| iter_changes(*key).next().is_some());
+            batches.into_iter().min_by_key(|key| Reverse(get_time_ms(key)))
         }) else {
             return Ok(self.plan);
         };
-        let writes: Vec<_> = set.iter_batch_writes(confirmed).collect();
+        let writes: Vec<_> = iter_changes(confirmed).collect();
         // A wait for another request's write would fail if its contribution has been retracted.
         let is_awaitable = batch.is_some()
             || (writes.iter().filter_map(|applied| applied.get_selection()))

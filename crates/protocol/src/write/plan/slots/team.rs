@@ -8,7 +8,7 @@ use mergemesh_types::Hash;
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
-    error::{PoolError, WriteError},
+    error::{PoolError, SlotError, WriteError},
     plan::{Plan, pools::limit_record_size},
     request::TeamRequest,
     tuning::MAX_BULK_RECORD_SIZE,
@@ -112,6 +112,9 @@ impl SlotPlanner<'_> {
         let write_id = compute_write_id(&(kind, team, contribution_ids, heads));
         self.add_deselections(write_id, &ids, |head| heads.contains(head), requester.is_admin);
         let is_duplicate = self.plan.slots.changed_count == 0;
+        if !is_duplicate && !self.set.is_rollback_in_plan(|head| heads.contains(head)) {
+            return Err(SlotError::UnobservedRollback.into());
+        }
         let has_new_restriction = self.plan.records.iter().any(|record| {
             matches!(record.decode_operation(), Some(Operation::RestrictActivation { payload_hash, .. })
                 if self.set.iter_restriction_records(&payload_hash).all(|other| other != record))

@@ -1,4 +1,5 @@
 mod outcomes;
+mod waits;
 
 use std::collections::BTreeSet;
 
@@ -83,7 +84,14 @@ impl Node {
     ) -> Result<Plan, WriteError> {
         let (pool_id, set) = (create_definition().compute_pool_id(), self.get_set());
         let (plan, is_finalized) = (Plan::default(), true);
-        let plan = plan_write(SlotPlanner { pool_id, set, plan, unix_ms: 0, is_finalized })?;
+        let plan = plan_write(SlotPlanner {
+            pool_id,
+            set,
+            plan,
+            unix_ms: 0,
+            is_finalized,
+            has_rollback_slot: true,
+        })?;
         self.store_records(&plan.records);
         Ok(plan)
     }
@@ -316,7 +324,8 @@ fn a_rollback_skips_the_slots_whose_heads_have_changed_and_applies_once() {
     node.push(create_push(4, "a", SlotTarget::Replaces(get_id(2)))).unwrap();
     let (set, slots) = (node.get_set(), Default::default());
     let writes = set.plan_rollback(&version, &set.assign_slots(&version, &slots).unwrap());
-    let heads: BTreeSet<_> = writes.iter().map(|write| write.observed_head).collect();
+    let heads = writes.iter().map(|write| write.observed_head);
+    let heads: BTreeSet<_> = heads.chain([set.get_rollback_head()]).collect();
     let roll_back = |node: &mut Node| {
         node.write(|planner| planner.plan_rollback(&version, &slots, &heads, Hash::default()))
     };
@@ -429,9 +438,8 @@ fn a_rollback_without_changes_awaits_no_retracted_contribution() {
     let version = node.get_live_set();
     node.push(create_run_push(1)).unwrap();
     node.store_retraction(1);
-    let plan = node.write(|planner| {
-        planner.plan_rollback(&version, &Default::default(), &BTreeSet::new(), Hash::default())
-    });
+    let heads = list_rollback_heads(&node, &version);
+    let plan = write_rollback(&mut node, &version, &heads);
     assert_eq!(plan.unwrap().slots.write_id, None);
 }
 
@@ -1046,10 +1054,15 @@ fn a_rollback_plan_of_an_earlier_release_fails_only_for_a_deactivated_contributi
     node.push(create_run_push(2)).unwrap();
     let slots = node.get_set().list_slots(&get_id(1));
     let heads = slots.iter().map(|slot| node.get_set().get_slot_head(slot)).collect();
-    assert_eq!(write_rollback(&mut node.clone(), &version, &heads).unwrap().slots.changed_count, 1);
+    // An earlier release runs only in a fleet without the rollback slot.
+    let roll_back = |planner: SlotPlanner| {
+        let planner = SlotPlanner { has_rollback_slot: false, ..planner };
+        planner.plan_rollback(&version, &Default::default(), &heads, Hash::default())
+    };
+    assert_eq!(node.clone().write(roll_back).unwrap().slots.changed_count, 1);
     node.deactivate(1, "admin").unwrap();
     let error = SlotError::UnobservedDeactivation { contribution_id: get_id(1) };
-    assert_eq!(write_rollback(&mut node, &version, &heads).err(), Some(error.into()));
+    assert_eq!(node.write(roll_back).err(), Some(error.into()));
 }
 
 #[test]
@@ -1091,4 +1104,91 @@ fn an_activation_ends_the_weight_conflict_of_two_plain_pushes() {
         assert!(!node.get_set().has_weight_conflict(&get_id(1)));
         assert_eq!(node.get_weight(1), Some(Weight::ONE));
     }
+}
+
+#[test]
+fn a_delayed_request_undoes_no_write_that_has_left_the_value_unchanged() {
+    type Request = Box<dyn Fn(&mut Node) -> Result<Plan, WriteError>>;
+    /// Each function reads the heads of a request, and returns that.
+    type Client = fn(&Node, u8) -> Request;
+    fn read_guard(node: &Node, payload: u8, number: u8) -> SlotGuard {
+        let head = node.get_set().get_contribution_head(&get_id(payload));
+        SlotGuard {
+            head: Some(node.get_set().create_client_head(head)),
+            request_id: Some(Hash([number; 32])),
+        }
+    }
+    let push: Client = |node, payload| {
+        let push = node.guard_push(create_run_push(payload), 10 + payload);
+        Box::new(move |node| node.push(push.clone()))
+    };
+    let activate: Client = |node, payload| {
+        let (guard, team) = (read_guard(node, payload, 20), create_requester("a"));
+        Box::new(move |node| {
+            node.write(|it| it.plan_activation(get_id(payload), None, &team, guard))
+        })
+    };
+    let deactivate: Client = |node, payload| {
+        let (guard, team) = (read_guard(node, payload, 30), create_requester("a"));
+        Box::new(move |node| node.write(|it| it.plan_deactivation(get_id(payload), &team, guard)))
+    };
+    let deactivate_team: Client = |node, payload| {
+        let (set, id) = (node.get_set(), get_id(payload));
+        let request = crate::TeamRequest {
+            pool_id: create_definition().compute_pool_id(),
+            team: "a".into(),
+            contribution_ids: [id].into(),
+            heads: [set.get_contribution_head(&id), set.get_rollback_head()].into(),
+            requester: create_requester("a"),
+        };
+        Box::new(move |node| node.write(|it| it.plan_team_deactivation(&request)))
+    };
+    let roll_back: Client = |node, payload| {
+        let saved = node.get_set().get_saved_by_id(&get_id(payload)).unwrap();
+        let version = ContributionSet::from_iter([saved.contribution]);
+        let heads = list_rollback_heads(node, &version);
+        let id = super::compute_write_id(&heads);
+        Box::new(move |node| {
+            node.write(|it| it.plan_rollback(&version, &Default::default(), &heads, id))
+        })
+    };
+    let delayed_requests =
+        [(push, 3), (activate, 1), (deactivate, 2), (deactivate_team, 2), (roll_back, 1)];
+    for (index, (read_delayed, payload)) in delayed_requests.into_iter().enumerate() {
+        for read_unchanged in [push, activate, roll_back] {
+            let mut node = Node::new();
+            [1, 2].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+            let (version, delayed) = (node.get_live_set(), read_delayed(&node, payload));
+            let unchanged = read_unchanged(&node, 2);
+            assert!(unchanged(&mut node).unwrap().is_duplicate);
+            let _result = delayed(&mut node);
+            assert_eq!(node.get_live_set(), version, "delayed request {index}");
+
+            // Neither the retry nor the repeated command is affected.
+            let repeated = read_delayed(&node, payload);
+            unchanged(&mut node).unwrap();
+            repeated(&mut node).unwrap();
+            assert_ne!(node.get_live_set(), version, "repeated request {index}");
+        }
+    }
+}
+
+#[test]
+fn a_push_that_leaves_the_value_unchanged_beats_a_concurrent_deactivation() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let deactivation = node.clone().deactivate(1, "a").unwrap();
+    node.push(node.guard_push(create_run_push(1), 1)).unwrap();
+    node.store_records(&deactivation.records);
+    assert_eq!(node.list_statuses([1]), [Status::Live]);
+    assert!(node.get_set().has_weight_conflict(&get_id(1)));
+}
+
+#[test]
+fn an_equal_push_succeeds_after_one_that_has_left_the_value_unchanged() {
+    let mut node = Node::new();
+    let [first, slow] = [1, 2].map(|number| node.guard_push(create_run_push(1), number));
+    node.push(first).unwrap();
+    node.push(node.guard_push(create_run_push(1), 3)).unwrap();
+    assert!(node.push(slow).unwrap().is_duplicate);
 }

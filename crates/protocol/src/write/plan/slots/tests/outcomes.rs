@@ -114,7 +114,13 @@ fn a_delayed_rollback_is_refused_or_gives_each_slot_the_result_of_a_serial_order
         }
         rollback_first.run_request(&removal, &versions).unwrap();
 
-        let mut delayed = removed.clone();
+        let (mut delayed, mut heads) = (removed.clone(), heads);
+        // A later rollback refuses it. Without the rollback slot, as during an upgrade, the rest applies.
+        if matches!(removal, Request::RollBack { .. }) {
+            let error = roll_back(&mut removed.clone(), &heads).err();
+            assert_eq!(error, Some(SlotError::UnobservedRollback.into()), "seed {seed}");
+            heads.insert(removed.get_set().get_rollback_head());
+        }
         if let Err(error) = roll_back(&mut delayed, &heads) {
             assert!(matches!(error, WriteError::Slot(SlotError::UnobservedDeactivation { .. })));
             refusal_count += 1;
