@@ -146,6 +146,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Read errors are not damage](read-errors.md)
 - [Retention: typed holds, ages and the eviction order](retention.md)
 - [Eviction and holds](eviction-and-holds.md)
+- [Deferred copies of retained files](deferred-copies.md)
 - [Full disks](full-disks.md)
 - [Free space beside retained payloads](disk-headroom.md)
 - [The rate of retained copies, and the threads of file work](retained-copy-rate-and-threads.md)

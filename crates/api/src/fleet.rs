@@ -71,7 +71,7 @@ pub struct FleetNode {
     pub record_count: Option<u64>,
     /// Since the node's start.
     pub divergence_alarm_count: u64,
-    /// The files of deleted pools that the node is fetching.
+    /// The retained files that the node has yet to copy: those of deleted pools, and replaced payloads.
     #[serde(default)]
     pub deleted_pending_count: u64,
     /// One entry for each of the status's `pools`. Null if the node did not report that pool.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mergemesh_types::{Hash, create_ephemeral_node_id};
 
-use crate::{Check, disk::Disk, lag_tests::Fleet};
+use crate::{Check, disk::Disk, lag_tests::Fleet, world::World};
 
 const PAYLOAD_COUNT: usize = 200;
 const PAYLOAD_SIZE: u64 = 16 << 20;
@@ -65,5 +65,58 @@ fn nodes_copy_the_retained_payloads_of_a_united_fleet() {
     assert_eq!(world.check_readiness(), Ok(()));
     for host in &world.hosts {
         assert!(fleet.payload_hashes.iter().all(|hash| host.disk.has_intact_copy(*hash)));
+    }
+}
+
+/// Returns a fleet of 6 nodes and 3 payloads, whose nodes from 3 on are empty and copy slowly. It has
+/// run until those serve the pool.
+fn start_slow_copies() -> Fleet {
+    let mut fleet = Fleet::start(6, 1);
+    (0..3).for_each(|_| fleet.push_payload(PAYLOAD_SIZE));
+    let world = &mut fleet.world;
+    world.set_download_rates(3..6, 2e6);
+    (3..6).for_each(|node| world.wipe_disk(node, Duration::ZERO));
+    let is_serving = |world: &World| {
+        let serving =
+            world.iter_processes().filter(|(_, it)| it.core.has_published_initial_pools());
+        (serving.count() == 6).then_some(()).ok_or("a new node does not serve".to_owned())
+    };
+    world.wait_until(Check::NoStall, Duration::from_secs(60), is_serving).unwrap();
+    fleet
+}
+
+fn list_pending_counts(world: &World) -> Vec<usize> {
+    world.iter_processes().map(|(_, it)| it.core.count_missing_deleted_files()).collect()
+}
+
+#[test]
+fn new_nodes_resume_their_copies_after_a_partition() {
+    let Fleet { mut world, payload_hashes, .. } = start_slow_copies();
+    let duration = Duration::from_secs(90);
+    world.run_for(Duration::from_secs(6)).unwrap();
+    world.partition_nodes(world.list_nodes().map(|node| Some(node / 3)).collect(), false, duration);
+    world.run_for(duration - Duration::from_secs(1)).unwrap();
+    assert!(world.iter_processes().all(|(_, process)| process.core.is_ready()));
+    let pending_counts = list_pending_counts(&world);
+    world.run_for(duration).unwrap();
+    for host in &world.hosts {
+        assert!(payload_hashes.iter().all(|hash| host.disk.has_intact_copy(*hash)));
+    }
+    assert_eq!(pending_counts, [0, 0, 0, 2, 2, 2]);
+    assert_eq!(list_pending_counts(&world), [0; 6]);
+}
+
+#[test]
+fn new_nodes_copy_the_payloads_of_members_that_were_down_at_the_listing() {
+    let Fleet { mut world, payload_hashes, .. } = start_slow_copies();
+    let duration = Duration::from_secs(90);
+    (0..3).for_each(|node| world.stop_process(node, false));
+    world.run_for(duration).unwrap();
+    assert!(world.iter_processes().all(|(_, process)| process.core.is_ready()));
+    assert!(!world.hosts[3].disk.has_intact_copy(payload_hashes[0]));
+    (0..3).for_each(|node| world.start_process(node));
+    world.run_for(duration).unwrap();
+    for host in &world.hosts {
+        assert!(payload_hashes.iter().all(|hash| host.disk.has_intact_copy(*hash)));
     }
 }

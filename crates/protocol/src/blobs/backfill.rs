@@ -2,17 +2,15 @@
 //! replacing every node would lose all deleted pools and earlier versions.
 //!
 //! The records name every blob that was ever removed, so only the peers know which still exist. A
-//! copy continues the peer's period. The node is not ready until each copy is durable.
+//! copy continues the peer's period. The node is not ready until each copy is durable or deferred.
 //! An ephemeral node copies nothing, so its list says nothing about the fleet.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use mergemesh_crdt::BlobUse;
-use mergemesh_types::{PayloadId, StoredBlob};
+use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use roaring::RoaringBitmap;
 
 use super::{
@@ -34,12 +32,7 @@ pub(super) enum Backfill {
         requests: BTreeMap<LinkId, Option<PageRequest>>,
         entries: BTreeMap<PayloadId, Entry>,
     },
-    Fetching {
-        /// They all keep their hold until the end, since a deleted pool's manifest may arrive after
-        /// the payloads whose period it prolongs.
-        selected_ids: BTreeSet<PayloadId>,
-        pending_ids: BTreeSet<PayloadId>,
-    },
+    Fetching,
     Complete,
 }
 
@@ -56,17 +49,14 @@ impl Default for Backfill {
     }
 }
 
-impl Backfill {
-    pub fn contains_blob(&self, payload_id: &PayloadId) -> bool {
-        matches!(self, Self::Fetching { selected_ids, .. } if selected_ids.contains(payload_id))
-    }
+/// The other persistent members that a listing may have missed.
+#[derive(Default)]
+pub(crate) struct UnlinkedMembers {
+    pub has_live_members: bool,
+    pub down_ids: BTreeSet<Hash>,
 }
 
-fn is_restorable(view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
-    matches!(view.pools.get_blob_use(payload_id), BlobUse::Retained { .. })
-}
-
-fn is_durable(view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
+pub(super) fn is_durable(view: &CollectorView<impl BlobUsers>, payload_id: &PayloadId) -> bool {
     view.blobs.is_held(payload_id) && !view.blobs.is_unsynced(payload_id)
 }
 
@@ -91,6 +81,7 @@ impl Collector {
 
     fn reset_backfill(&mut self) {
         (self.backfill, self.backfill_search, self.may_save_ages) = Default::default();
+        self.copies.is_search_due = true;
     }
 
     /// For an empty node that adopts a fleet, and so catches up again.
@@ -152,17 +143,18 @@ impl Collector {
 
     /// Asks the peers what they retain, and selects what to fetch once they have all answered. The
     /// node must hold the blobs that its records need, including the manifests. Returns a search for
-    /// holders that must start, if some member has listed nothing.
+    /// holders that must start, because some member has listed nothing or a copy is deferred.
     pub fn advance_listing(
         &mut self,
         context: &mut Context,
         view: &CollectorView<impl BlobUsers>,
         links: &Links,
-        has_unlinked_members: bool,
+        unlinked: &UnlinkedMembers,
     ) -> Option<(QueryId, Vec<PayloadId>)> {
         let Backfill::Listing { start_time, had_peer, requests, entries } = &mut self.backfill
         else {
-            return None;
+            self.restart_search(context.now, &unlinked.down_ids);
+            return self.backfill_search.poll_query(context);
         };
         let now = context.now;
         let awaits_catch_ups = now < *start_time.get_or_insert(now) + PEER_CATCH_UP_TIMEOUT;
@@ -185,20 +177,26 @@ impl Collector {
             return None;
         } else if matches!(self.backfill_search, BackfillSearch::NotStarted) {
             // A peer that is silent or still catching up may be the only survivor of its fleet.
-            let has_unasked_members = has_unlinked_members
+            let has_unasked_members = unlinked.has_live_members
                 || links
                     .iter_persistent()
                     .any(|(link, _)| !matches!(requests.get(link), Some(None)));
             let is_unlisted = |id: &PayloadId| {
-                has_unasked_members && !entries.contains_key(id) && !view.blobs.is_held(id)
+                (has_unasked_members || !unlinked.down_ids.is_empty())
+                    && !entries.contains_key(id)
+                    && !view.blobs.is_held(id)
             };
-            let candidates = list_candidates(
+            let mut candidates = list_candidates(
                 view.pools,
                 view.records,
                 &self.config,
                 context.unix_ms,
                 is_unlisted,
             );
+            if !has_unasked_members {
+                self.copies.defer_unlisted(now, std::mem::take(&mut candidates));
+                self.copies.unanswered_ids.extend(&unlinked.down_ids);
+            }
             self.backfill_search =
                 BackfillSearch::Running { candidates, query_id: None, retry_time: now };
         }
@@ -214,81 +212,32 @@ impl Collector {
         self.backfill_search.is_running_query(query_id)
     }
 
-    /// Lists the blobs for which the backfill's query has found a holder.
+    /// Lists or copies the blobs for which the backfill's query has found a holder. The others stay
+    /// deferred while a member is down. `is_complete` is whether all but `down_ids` have answered.
     pub fn finish_backfill_query(
         &mut self,
-        now: Duration,
+        view: &CollectorView<impl BlobUsers>,
         held_indexes: &RoaringBitmap,
         is_complete: bool,
+        down_ids: &BTreeSet<Hash>,
     ) {
-        let Backfill::Listing { entries, .. } = &mut self.backfill else { return };
-        for entry in self.backfill_search.finish_query(now, held_indexes, is_complete) {
-            entries.entry(entry.1.payload_id).or_insert(entry);
+        let (held, absent) = self.backfill_search.finish_query(view.now, held_indexes, is_complete);
+        if down_ids.is_empty() {
+            absent.iter().for_each(|(_, age)| self.copies.remove_deferred(&age.payload_id));
+        } else if !absent.is_empty() {
+            self.copies.defer_unlisted(view.now, absent);
+            self.copies.unanswered_ids.extend(down_ids);
+        }
+        if let Backfill::Listing { entries, .. } = &mut self.backfill {
+            held.into_iter().for_each(|it| _ = entries.entry(it.1.payload_id).or_insert(it));
+        } else {
+            self.start_copies(view, held);
         }
     }
 
-    /// Selects the entries that would be evicted last, as far as they fit within the size limit and
-    /// beside the headroom.
-    fn start_fetching(&mut self, view: &CollectorView<impl BlobUsers>, mut entries: Vec<Entry>) {
-        entries.sort_by_cached_key(|(_, age)| match view.pools.get_blob_use(&age.payload_id) {
-            BlobUse::Retained { is_pinned, is_base, .. } => {
-                (Reverse((is_pinned, is_base)), age.age)
-            }
-            _ => Default::default(),
-        });
-        let pinned_size = (entries.iter())
-            .filter(|(_, age)| self.is_pinned(view.pools, &age.payload_id))
-            .map(|(blob, _)| blob.size)
-            .sum();
-        let mut free_size = (self.config.max_size)
-            .saturating_sub(self.retention.get_unpinned_size())
-            .min(self.compute_spare_size(view).saturating_sub(pinned_size));
-        let mut selected_ids = BTreeSet::new();
-        for (blob, age) in entries {
-            let id = age.payload_id;
-            let is_counted = !self.is_pinned(view.pools, &id) && !view.blobs.is_held(&id);
-            let size = if is_counted { blob.size } else { 0 };
-            if is_restorable(view, &id) && size <= free_size {
-                free_size -= size;
-                selected_ids.insert(id);
-                self.prefetch.add_payload(blob.get_payload());
-                if self.retention.get_blob(&id).is_none() {
-                    self.retention.restore_age(view.now, age);
-                }
-            }
-        }
-        self.backfill = Backfill::Fetching { pending_ids: selected_ids.clone(), selected_ids };
-        self.prune_backfill(view, |_| false);
-    }
-
-    /// Stops waiting for the blobs that are durable, expired or no longer retained, or whose transfer `has_failed`.
-    pub fn prune_backfill(
-        &mut self,
-        view: &CollectorView<impl BlobUsers>,
-        has_failed: impl Fn(&PayloadId) -> bool,
-    ) {
-        let Backfill::Fetching { pending_ids, .. } = &self.backfill else { return };
-        // The peers delete such a blob, so its transfer would only end in a timeout.
-        let expired_ids = BTreeSet::from_iter(pending_ids.iter().copied().filter(|id| {
-            self.describe_removal(view, id)
-                .is_some_and(|blob| self.retention.has_restored_age_expired(view.now, id, blob))
-        }));
-        let Backfill::Fetching { selected_ids, pending_ids } = &mut self.backfill else { return };
-        pending_ids.retain(|id| {
-            let is_transferred = view.users.get_transferred_blob(id).is_some();
-            if is_transferred && has_failed(id) || expired_ids.contains(id) {
-                selected_ids.remove(id);
-                return false;
-            }
-            self.prefetch.is_queued(id) && !view.blobs.is_held(id)
-                || (is_transferred || view.blobs.is_unsynced(id))
-                    && view.pools.get_blob_use(id) != BlobUse::Unused
-        });
-        if pending_ids.is_empty() {
-            let selected_ids = std::mem::take(selected_ids);
-            selected_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));
-            self.retention.clear_restored_ages();
-            (self.backfill, self.may_save_ages) = (Backfill::Complete, true);
-        }
+    fn start_fetching(&mut self, view: &CollectorView<impl BlobUsers>, entries: Vec<Entry>) {
+        self.start_copies(view, entries);
+        self.backfill = Backfill::Fetching;
+        self.prune_backfill(view, |_| None);
     }
 }

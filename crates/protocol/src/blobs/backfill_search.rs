@@ -120,23 +120,27 @@ impl BackfillSearch {
         matches!(self, Self::Running { query_id, .. } if *query_id == Some(id))
     }
 
-    /// Ends the running query, and returns its blobs that have a holder. Unless it `is_complete`, the
-    /// others are searched again, since a silent member may hold them.
+    /// Ends the running query, and returns its blobs that have a holder, and those that have none.
+    /// Unless it `is_complete`, the latter are searched again instead, since a silent member may hold them.
     pub fn finish_query(
         &mut self,
         now: Duration,
         held_indexes: &RoaringBitmap,
         is_complete: bool,
-    ) -> Vec<Entry> {
-        let Self::Running { candidates, query_id, retry_time } = self else { return Vec::new() };
+    ) -> (Vec<Entry>, Vec<Entry>) {
+        let Self::Running { candidates, query_id, retry_time } = self else {
+            return Default::default();
+        };
         *query_id = None;
-        let batch = (0..).zip(candidates.drain(..candidates.len().min(BACKFILL_SEARCH_LENGTH)));
-        let (held, others): (Vec<_>, Vec<_>) =
-            batch.partition(|(index, _)| held_indexes.contains(*index));
+        let (mut held, mut absent) = (Vec::new(), Vec::new());
+        let batch = candidates.drain(..candidates.len().min(BACKFILL_SEARCH_LENGTH));
+        for (index, entry) in (0..).zip(batch) {
+            if held_indexes.contains(index) { &mut held } else { &mut absent }.push(entry);
+        }
         if !is_complete {
-            candidates.extend(others.into_iter().map(|(_, entry)| entry));
+            candidates.append(&mut absent);
             *retry_time = now + RETENTION_REQUEST_TIMEOUT;
         }
-        held.into_iter().map(|(_, entry)| entry).collect()
+        (held, absent)
     }
 }

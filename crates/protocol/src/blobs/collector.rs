@@ -12,6 +12,7 @@ use mergemesh_types::{BlobRef, Hash, PayloadId, defects::Defect};
 use super::{
     Blobs,
     backfill::Backfill,
+    backfill_copies::BackfillCopies,
     backfill_search::BackfillSearch,
     headroom::Headroom,
     hold::{BlobUsers, CollectorView, Hold},
@@ -42,7 +43,7 @@ pub(crate) struct Collector {
     /// Blobs whose size in `retention` may be outdated.
     pub(super) resized_ids: BTreeSet<PayloadId>,
     last_age_save: Duration,
-    /// Whether a backfill has ended on this disk, of which saved ages are the only evidence.
+    /// Whether a backfill and its deferred copies have ended on this disk, of which saved ages are the only evidence.
     pub(super) may_save_ages: bool,
     /// Retained blobs that are fetched for a read, with the time until which they are protected.
     requests: BTreeMap<PayloadId, Duration>,
@@ -57,6 +58,7 @@ pub(crate) struct Collector {
     pub(super) shortages: Shortages,
     pub(super) backfill: Backfill,
     pub(super) backfill_search: BackfillSearch,
+    pub(super) copies: BackfillCopies,
 }
 
 /// Returns whether the blob is the base or a payload of some pool, which may have removed it.
@@ -97,6 +99,7 @@ impl Collector {
             shortages: Shortages::default(),
             backfill: Backfill::default(),
             backfill_search,
+            copies: BackfillCopies::default(),
         }
     }
 
@@ -305,7 +308,7 @@ impl Collector {
     ) {
         let is_read = |id: &PayloadId| self.is_requested(id) || view.users.has_hold(Hold::Read, id);
         if self.retention.get_blob(&payload_id).is_none()
-            && !self.backfill.contains_blob(&payload_id)
+            && !self.copies.is_active(&payload_id)
             && let BlobUse::Retained { removal_id, .. } = view.pools.get_blob_use(&payload_id)
             && list_dependents().iter().any(is_read)
         {
@@ -355,10 +358,10 @@ impl Collector {
 
     /// Returns the retained blobs whose transfers should start now.
     pub fn poll_prefetches(&mut self, view: &CollectorView<impl BlobUsers>) -> Vec<BlobRef> {
-        let (pins, backfill) = (&self.pins, &self.backfill);
+        let (pins, copies) = (&self.pins, &self.copies);
         let is_needed = |id: &PayloadId| {
             pins.is_pinned(view.pools, id)
-                || backfill.contains_blob(id) && view.pools.get_blob_use(id) != BlobUse::Unused
+                || copies.is_active(id) && view.pools.get_blob_use(id) != BlobUse::Unused
         };
         let payloads = self.prefetch.poll_payloads(view, is_needed);
         for payload in &payloads {
@@ -374,6 +377,25 @@ impl Collector {
     /// Returns whether a pin or a channel of an existing pool has the payload.
     pub fn is_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
         self.pins.is_pinned(pools, payload_id)
+    }
+
+    /// Like [`Self::is_pinned`], but also true if an existing pool's unread manifest may have the payload.
+    pub fn may_be_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.pins.find_rank(pools, payload_id).max(self.pins.find_unread_rank(pools, payload_id))
+            == Some(Rank::Pin)
+    }
+
+    /// Returns the period that the payload gets if an unread manifest has it, or zero if none may.
+    pub(super) fn get_unclassified_period(
+        &self,
+        pools: &Pools,
+        payload_id: &PayloadId,
+    ) -> Duration {
+        match self.pins.find_unread_rank(pools, payload_id) {
+            Some(Rank::Pin) => Duration::MAX,
+            Some(_) => self.config.deleted_pool_period,
+            None => Duration::ZERO,
+        }
     }
 
     /// Lists the replaced payloads of the pool's pinned versions that this node lacks.

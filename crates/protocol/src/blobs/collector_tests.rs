@@ -1,11 +1,14 @@
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_crdt::{Operation, Pin, PinnedVersion, PoolDefinition, Record};
 use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash, PayloadId, StoredBlob, derive_contribution_id};
 
 use super::{
     BlobUsers, Blobs, Collector, CollectorView, DiskUsage, EvictionScope, Hold, RetentionAge,
-    RetentionConfig, RollbackGaps, tuning::RECHECK_INTERVAL,
+    RetentionConfig, RollbackGaps, UnlinkedMembers, tuning::RECHECK_INTERVAL,
 };
 use crate::{
     Effect, LinkId,
@@ -21,6 +24,8 @@ use crate::{
 const PERIOD: Duration = Duration::from_secs(1000);
 const BLOB_SIZE: u64 = CHUNK_SIZE as u64;
 const BASE: u8 = 100;
+const LIVE_MEMBERS: UnlinkedMembers =
+    UnlinkedMembers { has_live_members: true, down_ids: BTreeSet::new() };
 const NOTHING: [u8; 0] = [];
 
 /// The hold that another component has on each blob number.
@@ -83,6 +88,8 @@ macro_rules! create_view {
         }
     };
 }
+
+mod replacement;
 
 impl Fixture {
     fn new(max_size: u64) -> Self {
@@ -280,7 +287,12 @@ impl Fixture {
     /// Runs the backfill of a node without peers.
     fn finish_backfill(&mut self) {
         let (view, peers) = (create_view!(self), create_peers(&[]));
-        self.collector.advance_listing(&mut self.context, view, peers.get_links(), false);
+        self.collector.advance_listing(
+            &mut self.context,
+            view,
+            peers.get_links(),
+            &Default::default(),
+        );
         assert!(self.collector.is_backfill_complete());
     }
 
@@ -493,17 +505,17 @@ fn a_backfill_waits_for_a_listed_blob_only_until_its_period_ends() {
         };
         let age =
             RetentionAge { payload_id: get_id(1), removal_id, age: PERIOD - remaining_period };
-        fixture.collector.advance_listing(context, view, peers.get_links(), false);
+        fixture.collector.advance_listing(context, view, peers.get_links(), &Default::default());
         fixture.collector.handle_retention_page(
             view,
             crate::LinkId(1),
             None,
             vec![(create_file(1, 1).blob, age)],
         );
-        fixture.collector.advance_listing(context, view, peers.get_links(), false);
+        fixture.collector.advance_listing(context, view, peers.get_links(), &Default::default());
         assert_eq!(fixture.collector.is_backfill_complete(), remaining_period.is_zero());
         fixture.context.now += remaining_period;
-        fixture.collector.prune_backfill(create_view!(fixture), |_| false);
+        fixture.collector.prune_backfill(create_view!(fixture), |_| None);
         assert!(fixture.collector.is_backfill_complete());
     }
 }
@@ -685,7 +697,12 @@ fn a_backfill_that_has_lost_its_peers_waits_for_another() {
     fixture.collector.observe_links(create_peers(&[1]).get_links());
     let advance_listing = |fixture: &mut Fixture, peer_indexes: &[u64]| {
         let (view, peers) = (create_view!(fixture), create_peers(peer_indexes));
-        fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+        fixture.collector.advance_listing(
+            &mut fixture.context,
+            view,
+            peers.get_links(),
+            &Default::default(),
+        );
         fixture.collector.is_backfill_complete()
     };
     assert!(!advance_listing(&mut fixture, &[]));
@@ -703,13 +720,13 @@ fn a_new_node_copies_the_retained_payloads_that_only_unlinked_nodes_hold() {
     let (view, peers) = (create_view!(fixture), create_peers(&[]));
     fixture.collector.handle_catch_up(&mut fixture.context, view);
     let mut advance_listing = |collector: &mut Collector| {
-        collector.advance_listing(&mut fixture.context, view, peers.get_links(), true)
+        collector.advance_listing(&mut fixture.context, view, peers.get_links(), &LIVE_MEMBERS)
     };
     let (query_id, payload_ids) = advance_listing(&mut fixture.collector).unwrap();
     assert_eq!(payload_ids, [1, 2].map(get_id));
     assert!(advance_listing(&mut fixture.collector).is_none());
     assert!(fixture.collector.is_backfill_query(query_id));
-    fixture.collector.finish_backfill_query(Duration::ZERO, &[1].into(), true);
+    fixture.collector.finish_backfill_query(view, &[1].into(), true, &BTreeSet::new());
     assert!(advance_listing(&mut fixture.collector).is_none());
     assert!(!fixture.collector.is_backfill_complete());
     assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
@@ -725,15 +742,16 @@ fn the_search_for_retained_payloads_is_repeated_after_a_restart_and_for_a_silent
     let peers = create_peers(&[]);
     for held_indexes in [[].into(), [0].into()] {
         let (view, collector) = (create_view!(fixture), &mut fixture.collector);
-        let query = collector.advance_listing(&mut fixture.context, view, peers.get_links(), true);
+        let query =
+            collector.advance_listing(&mut fixture.context, view, peers.get_links(), &LIVE_MEMBERS);
         assert_eq!(query.unwrap().1, [get_id(2)]);
-        collector.finish_backfill_query(view.now, &held_indexes, false);
+        collector.finish_backfill_query(view, &held_indexes, false, &BTreeSet::new());
         assert_eq!(fixture.collect_after(PERIOD / 10), NOTHING);
         let effects = take_effects(&mut fixture.context);
         assert!(!effects.iter().any(|effect| matches!(effect, Effect::SaveRetentionAges(_))));
     }
     let view = create_view!(fixture);
-    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), true);
+    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), &LIVE_MEMBERS);
     assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
 }
 
@@ -745,8 +763,12 @@ fn a_new_node_searches_for_the_retained_payloads_of_a_peer_that_has_listed_nothi
     let (view, peers) = (create_view!(fixture), create_peers(&[1]));
     fixture.collector.handle_catch_up(&mut fixture.context, view);
     fixture.context.now += Duration::from_secs(10);
-    let query =
-        fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+    let query = fixture.collector.advance_listing(
+        &mut fixture.context,
+        view,
+        peers.get_links(),
+        &Default::default(),
+    );
     assert_eq!(query.map(|(_, payload_ids)| payload_ids), Some(vec![get_id(1)]));
 }
 
@@ -812,10 +834,20 @@ fn a_backfill_copies_only_what_fits_beside_the_headroom() {
         let age = RetentionAge { payload_id: get_id(number), removal_id: 0, age };
         (create_file(number, 1).blob, age)
     };
-    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+    fixture.collector.advance_listing(
+        &mut fixture.context,
+        view,
+        peers.get_links(),
+        &Default::default(),
+    );
     let page = [1, 2, 3].map(create_entry).into();
     fixture.collector.handle_retention_page(view, LinkId(1), None, page);
-    fixture.collector.advance_listing(&mut fixture.context, view, peers.get_links(), false);
+    fixture.collector.advance_listing(
+        &mut fixture.context,
+        view,
+        peers.get_links(),
+        &Default::default(),
+    );
     let mut payloads = fixture.collector.poll_prefetches(view);
     payloads.sort_by_key(|payload| payload.get_payload_id());
     assert_eq!(payloads, [2, 3].map(create_payload));

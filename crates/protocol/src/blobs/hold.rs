@@ -186,8 +186,11 @@ impl Collector {
                 Hold::PinnedVersion => self.pins.is_pinned(view.pools, id),
                 Hold::Merge => is_saved && is_used(),
                 Hold::Predecessor => is_retained && !view.list_waiting_slots(id).is_empty(),
-                Hold::Backfill => is_restorable && self.backfill.contains_blob(id),
-                Hold::Retention => is_retained && !self.retention.has_expired(view.now, id),
+                Hold::Backfill => is_restorable && self.copies.is_active(id),
+                Hold::Retention => {
+                    let get_min_period = || self.get_unclassified_period(view.pools, id);
+                    is_retained && !self.retention.has_expired(view.now, id, get_min_period())
+                }
             }
         })
     }

@@ -5,6 +5,7 @@
 //! can repair each other. [`Blobs`] tracks the files, and [`Collector`] deletes each that has no [`Hold`].
 
 mod backfill;
+mod backfill_copies;
 mod backfill_search;
 mod collector;
 #[cfg(test)]
@@ -34,6 +35,8 @@ use mergemesh_types::{BlobFile, PayloadId};
 
 pub use self::permanent::PermanentBlobs;
 pub(crate) use self::{
+    backfill::UnlinkedMembers,
+    backfill_copies::Deferral,
     collector::Collector,
     deletion::{ConfirmedFiles, DeletionEvidence},
     dependencies::{DependencyIndex, RemovedLinks, collect_reachable_ids},

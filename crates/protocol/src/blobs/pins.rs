@@ -97,7 +97,11 @@ impl PoolPins {
         (is_folded || self.indexes.contains_key(&contribution_id)).then_some(())?;
         // Without its add, the node knows neither the payload's size nor that it is still saved.
         set.get_saved(payload_id)?;
-        Some(if self.is_deleted { Rank::DeletedPin } else { Rank::Pin })
+        Some(self.get_rank())
+    }
+
+    fn get_rank(&self) -> Rank {
+        if self.is_deleted { Rank::DeletedPin } else { Rank::Pin }
     }
 }
 
@@ -207,22 +211,37 @@ impl PinIndex {
             == Some(Rank::Pin)
     }
 
+    /// Iterates over the payload's pools that have a manifest that is missing or has not been read.
+    fn iter_unread_pools(
+        &self,
+        pools: &Pools,
+        payload_id: &PayloadId,
+    ) -> impl Iterator<Item = &PoolPins> {
+        let unread = self.pools.iter().filter(|(_, pins)| !pins.unread_manifests.is_empty());
+        let has_payload = |pool: &Pool| pool.contributions.get_saved(payload_id).is_some();
+        unread
+            .filter(move |(id, _)| pools.get_pool(id).is_some_and(has_payload))
+            .map(|(_, pins)| pins)
+    }
+
+    /// Returns the highest rank that a missing or unread manifest may give the payload.
+    pub fn find_unread_rank(&self, pools: &Pools, payload_id: &PayloadId) -> Option<Rank> {
+        self.iter_unread_pools(pools, payload_id).map(PoolPins::get_rank).max()
+    }
+
     /// Returns a hold if one of the payload's pools has a manifest that has not been read. The
-    /// manifests of a deleted pool expire, so a missing one gives no hold there.
+    /// manifests of a deleted pool expire, so a missing one only prolongs the period there.
     pub fn find_unread_hold(
         &self,
         view: &CollectorView<impl BlobUsers>,
         payload_id: &PayloadId,
     ) -> Option<Hold> {
-        let pools = self.iter_with_sets(view.pools).filter(|(pins, set)| {
-            !pins.unread_manifests.is_empty() && set.get_saved(payload_id).is_some()
-        });
-        let find_hold = |(pins, _): (&PoolPins, _)| {
+        let find_hold = |pins: &PoolPins| {
             let is_held = pins.unread_manifests.iter().any(|id| view.blobs.is_held(id));
             let missing = (!pins.is_deleted).then_some(Hold::MissingManifest);
             is_held.then_some(Hold::UnreadManifest).or(missing)
         };
-        pools.filter_map(find_hold).max()
+        self.iter_unread_pools(view.pools, payload_id).filter_map(find_hold).max()
     }
 
     /// Returns the gaps of each version of the pool whose manifest is held and has been read, by manifest.

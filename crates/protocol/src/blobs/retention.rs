@@ -145,24 +145,11 @@ impl Retention {
         self.unpinned_size
     }
 
-    /// Returns false for a blob that has not been inserted, since its period has not begun.
-    pub fn has_expired(&self, now: Duration, payload_id: &PayloadId) -> bool {
+    /// Returns whether the blob's period has ended, and also `min_period`. Returns false for a blob that
+    /// has not been inserted, since its period has not begun.
+    pub fn has_expired(&self, now: Duration, payload_id: &PayloadId, min_period: Duration) -> bool {
         self.entries.get(payload_id).is_some_and(|(blob, time)| {
-            time + convert_duration(blob.period) <= convert_duration(now)
-        })
-    }
-
-    /// Returns whether `blob` would have expired already, if it were inserted with its restored age.
-    pub fn has_restored_age_expired(
-        &self,
-        now: Duration,
-        payload_id: &PayloadId,
-        blob: RetainedBlob,
-    ) -> bool {
-        self.restored_ages.get(payload_id).is_some_and(|(removal_id, time)| {
-            blob.rank < Rank::Pin
-                && *removal_id == blob.removal_id
-                && time + convert_duration(blob.period) <= convert_duration(now)
+            time + convert_duration(blob.period.max(min_period)) <= convert_duration(now)
         })
     }
 

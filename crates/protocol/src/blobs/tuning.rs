@@ -48,6 +48,8 @@ pub const RETENTION_PAGE_LENGTH: usize = 2048;
 pub const BACKFILL_SEARCH_LENGTH: usize = 1024;
 /// A `RetentionRequest` without an answer is repeated after this time.
 pub const RETENTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Deferred copies are checked at this period, and a failed one is attempted again no sooner.
+pub const DEFERRED_COPY_INTERVAL: Duration = Duration::from_secs(5);
 /// A backfill waits this long for peers that are catching up. In a cold start, the only survivor may
 /// do so a moment after the empty nodes.
 pub const PEER_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);

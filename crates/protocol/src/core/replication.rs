@@ -45,6 +45,11 @@ impl Core {
     }
 
     pub(super) fn tick_replication(&mut self) {
+        // A node that stops before its catch-up must know its pins too.
+        if self.is_stopping() {
+            let view = collector_view!(self);
+            self.collector.update_pins(&mut self.context, view);
+        }
         if let Some(filter) =
             self.replication.handle_tick(&mut self.context, replication_view!(self))
         {

@@ -1,12 +1,16 @@
 //! Routes the fetches of retained blobs, and tells a driver what a file may evict.
 
+use std::collections::BTreeSet;
+
 use mergemesh_crdt::{BlobUse, PinnedVersion};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
 use crate::{
-    DiskUsage, EvictionScope, LinkId, WriteError, WriteRequest, blobs::collect_reachable_ids,
-    transfer::SearchAction, write::check_write,
+    DiskUsage, EvictionScope, LinkId, WriteError, WriteRequest,
+    blobs::{Deferral, UnlinkedMembers, collect_reachable_ids},
+    transfer::SearchAction,
+    write::check_write,
 };
 
 impl Core {
@@ -28,26 +32,35 @@ impl Core {
         }
     }
 
+    pub(super) fn find_unlinked_members(&self) -> UnlinkedMembers {
+        let members = self.peers.get_membership();
+        // The members include this node.
+        let live_count = (members.iter_members())
+            .filter(|(_, it, is_live)| *is_live && !it.is_ephemeral())
+            .count();
+        let node_ids = members.iter_persistent_entries().map(|it| it.identity.node_id);
+        let live_ids = members.iter_live_entries().map(|(_, it)| it.identity.node_id);
+        UnlinkedMembers {
+            has_live_members: live_count > self.peers.get_links().iter_persistent().count() + 1,
+            down_ids: &BTreeSet::from_iter(node_ids) - &BTreeSet::from_iter(live_ids),
+        }
+    }
+
     pub(super) fn advance_backfill(&mut self) {
         self.collector.observe_links(self.peers.get_links());
-        if !self.collector.is_backfill_complete() && self.may_prefetch() {
+        if !self.collector.is_backfill_complete() {
+            self.advance_listing();
+        }
+    }
+
+    fn advance_listing(&mut self) {
+        if self.may_prefetch() {
             let view = collector_view!(self);
             if self.peers.get_identity().is_ephemeral() {
                 return self.collector.skip_backfill(view);
             }
-            let (links, members) = (self.peers.get_links(), self.peers.get_membership());
-            // The members include this node.
-            let has_unlinked_members = members
-                .iter_members()
-                .filter(|(_, it, is_live)| *is_live && !it.is_ephemeral())
-                .count()
-                > links.iter_persistent().count() + 1;
-            let query = self.collector.advance_listing(
-                &mut self.context,
-                view,
-                links,
-                has_unlinked_members,
-            );
+            let (links, unlinked) = (self.peers.get_links(), self.find_unlinked_members());
+            let query = self.collector.advance_listing(&mut self.context, view, links, &unlinked);
             let actions = query.map(|(query_id, ids)| SearchAction::for_backfill(query_id, ids));
             self.route_search_actions(Vec::from_iter(actions));
         }
@@ -67,8 +80,14 @@ impl Core {
             return;
         }
         self.start_prefetches();
-        let has_failed = |id: &PayloadId| self.transfers.has_fetch_failed(id);
-        self.collector.prune_backfill(collector_view!(self), has_failed);
+        let find_failure = |id: &PayloadId| {
+            let refusal = self.transfers.is_disk_the_cause(id).then_some(Deferral::DiskRefusal);
+            refusal.or(self.transfers.is_absent(id).then_some(Deferral::NoHolder))
+        };
+        self.collector.prune_backfill(collector_view!(self), find_failure);
+        if self.collector.has_deferred_copies() {
+            self.advance_listing();
+        }
     }
 
     /// Adds the files of offered uploads, whose writes may still be refused.
@@ -148,7 +167,8 @@ impl Core {
         versions.filter(is_missing).collect()
     }
 
-    /// Returns how many files of deleted pools this node is fetching.
+    /// Returns how many files of deleted pools this node is fetching, or retained files it has yet to
+    /// copy. The payloads of pinned versions count for their pools instead.
     pub fn count_missing_deleted_files(&self) -> usize {
         let is_deleted = |id: &PayloadId| {
             matches!(
@@ -156,9 +176,10 @@ impl Core {
                 BlobUse::Kept | BlobUse::Retained { is_deleted: true, .. }
             )
         };
-        self.transfers
-            .iter_payload_ids()
-            .filter(|id| is_deleted(id) && !self.transfers.is_absent(id))
-            .count()
+        let fetched_ids = (self.transfers.iter_payload_ids())
+            .filter(|id| is_deleted(id) && !self.transfers.is_absent(id));
+        let copied_ids = (self.collector.iter_pending_copies())
+            .filter(|id| !self.collector.is_pinned(self.get_pools(), id));
+        BTreeSet::from_iter(fetched_ids.chain(copied_ids)).len()
     }
 }

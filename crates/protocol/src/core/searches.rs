@@ -35,7 +35,14 @@ impl Core {
                 {
                     let (held_indexes, is_complete) =
                         self.transfers.finish_backfill_search(context.now, view, &rows);
-                    self.collector.finish_backfill_query(context.now, &held_indexes, is_complete);
+                    let (view, down_ids) =
+                        (collector_view!(self), self.find_unlinked_members().down_ids);
+                    self.collector.finish_backfill_query(
+                        view,
+                        &held_indexes,
+                        is_complete,
+                        &down_ids,
+                    );
                 }
                 SearchOutput::Finished { query_id, rows } => {
                     let actions = self.transfers.finish_search(context, view, query_id, &rows);

@@ -14,7 +14,7 @@ use crate::{
 
 impl Core {
     /// Opens a link from a peer of this node's fleet.
-    pub(super) fn accept_member_link(&mut self, now: Now, link: LinkId, peer: Identity) {
+    pub(crate) fn accept_member_link(&mut self, now: Now, link: LinkId, peer: Identity) {
         let (release, identity) =
             (Release::get_current(), self.records.get_fleet_identity().clone());
         self.handle_event(now, Event::LinkOpened { link, peer, release, dialed_address: None });

@@ -59,11 +59,11 @@ impl<'a> ReplicationView<'a> {
         TransferView { peers, links: peers.get_links(), blobs, is_caught_up }
     }
 
-    /// Returns whether every node must keep the blob.
+    /// Returns whether every node must keep the blob, or an unread manifest may show that.
     fn is_needed(&self, payload_id: &PayloadId) -> bool {
         let pools = self.records.get_pools();
         pools.get_blob_use(payload_id) >= BlobUse::Kept
-            || self.collector.is_pinned(pools, payload_id)
+            || self.collector.may_be_pinned(pools, payload_id)
     }
 
     fn count_records(&self) -> u32 {

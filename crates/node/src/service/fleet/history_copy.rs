@@ -57,6 +57,8 @@ pub(super) enum HistoryQuestion {
     /// Asks the receiver to copy from this peer. It answers whether it has everything now, and does
     /// not answer if it is stopping too.
     CopyFrom { node_id: Hash },
+    /// Answered with whether the receiver has completed its own copy.
+    IsCopyComplete,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,7 +84,7 @@ struct SilentPeer;
 #[derive(Default)]
 struct InitialCopy {
     answered_ids: HashSet<Hash>,
-    /// A peer without a history may be as new as this node, and does not count.
+    /// A peer that has no history, or is still copying, may be as new as this node, and does not count.
     source_count: usize,
     has_silent_peer: bool,
     /// After a union, a single peer may have the other fleet's history.
@@ -125,32 +127,30 @@ impl Node {
         node_ids
     }
 
-    /// Returns the ids of the pools whose history is kept, in ascending order.
-    fn list_unpurged_pool_ids(&self) -> Vec<Hash> {
-        let state = self.read_state();
-        let pools = state.core.get_pools();
+    /// Returns the ids of the pools whose history is kept, in ascending order. A purge keeps it too.
+    fn list_history_pool_ids(&self) -> Vec<Hash> {
         let mut pool_ids =
-            Vec::from_iter(pools.iter_all().map(|(id, _)| *id).filter(|id| !pools.is_purged(id)));
+            Vec::from_iter(self.read_state().core.get_pools().iter_all().map(|(id, _)| *id));
         pool_ids.sort_unstable();
         pool_ids
     }
 
-    /// Returns `None` if the peer is silent or gives no answer.
+    /// Returns `None` if the peer gives no answer.
     async fn ask_peer<T: DeserializeOwned>(
         &self,
         node_id: Hash,
         question: HistoryQuestion,
-    ) -> Option<T> {
+    ) -> Result<Option<T>, SilentPeer> {
         let question = Question::History(question);
         for _ in 0..MAX_ATTEMPT_COUNT {
             let scope = QueryScope::Route(vec![node_id]);
             let result = self.query_fleet(scope, &question, MAX_QUERY_TIMEOUT).await;
             if !result.rows.is_empty() || !result.is_partial {
-                return decode_rows(&result).next().map(|(_, value)| value);
+                return Ok(decode_rows(&result).next().map(|(_, value)| value));
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        None
+        Err(SilentPeer)
     }
 
     pub(super) async fn answer_history_question(
@@ -181,13 +181,17 @@ impl Node {
                 let copy = tokio::time::timeout(MAX_QUERY_TIMEOUT / 2, node.copy_history(node_id));
                 encode_value(&copy.await.map_or(Ok(false), |result| result.map(|_| true)).ok()?)
             }
+            HistoryQuestion::IsCopyComplete => {
+                let core = &node.read_state().core;
+                encode_value(&(core.is_caught_up() && node.0.history_copy.is_complete(core)))
+            }
         })
     }
 
     async fn read_segment_page(&self, after: Option<SegmentKey>) -> Result<SegmentPage> {
         let (archive, account) = (&self.0.components.archive, self.get_account());
         let (mut page, mut prefix_count) = (SegmentPage::default(), 0);
-        let pool_ids = self.list_unpurged_pool_ids().into_iter();
+        let pool_ids = self.list_history_pool_ids().into_iter();
         for pool_id in pool_ids.filter(|id| after.is_none_or(|key| *id >= key.pool_id)) {
             let rebuild_time_ms = archive.read_rebuild_time_ms(pool_id).await;
             for key in archive.list_segments(account, pool_id).await? {
@@ -212,10 +216,10 @@ impl Node {
     /// Stores the manifests that only the peer has, and returns whether it has any history.
     async fn copy_history(&self, node_id: Hash) -> Result<bool> {
         let _guard = self.0.history_copy.lock.lock().await;
-        let (pool_ids, mut after) = (self.list_unpurged_pool_ids(), None);
+        let (pool_ids, mut after) = (self.list_history_pool_ids(), None);
         let mut pending = Vec::new();
         loop {
-            let page = self.ask_peer(node_id, HistoryQuestion::ListSegments { after }).await;
+            let page = self.ask_peer(node_id, HistoryQuestion::ListSegments { after }).await?;
             let SegmentPage { segments, has_more } = page.ok_or(SilentPeer)?;
             after = segments.last().map(|segment| segment.key).or(after);
             pending.extend(segments);
@@ -274,7 +278,7 @@ impl Node {
         loop {
             let (selection, offset) = (selection.clone(), bytes.len());
             let question = HistoryQuestion::ExportSegment { key, selection, offset };
-            let page = self.ask_peer::<Vec<u8>>(node_id, question).await.ok_or(SilentPeer)?;
+            let page = self.ask_peer::<Vec<u8>>(node_id, question).await?.ok_or(SilentPeer)?;
             bytes.extend(&page);
             if page.len() < MAX_PAGE_SIZE {
                 return Ok(bytes);
@@ -282,12 +286,19 @@ impl Node {
         }
     }
 
+    /// Copies the peer's history, and returns whether it counts as a source.
+    async fn copy_from_source(&self, node_id: Hash) -> Result<bool> {
+        // A node with wire version 6 gives no answer.
+        let is_complete = self.ask_peer(node_id, HistoryQuestion::IsCopyComplete).await?;
+        Ok(self.copy_history(node_id).await? && is_complete.unwrap_or(true))
+    }
+
     async fn copy_from_peers(&self, copy: &mut InitialCopy) {
         for node_id in self.list_peer_ids() {
             if copy.has_enough_sources() || copy.answered_ids.contains(&node_id) {
                 continue;
             }
-            let result = self.copy_history(node_id).await.inspect_err(|error| {
+            let result = self.copy_from_source(node_id).await.inspect_err(|error| {
                 tracing::warn!(%error, %node_id, "cannot copy a peer's version history");
             });
             // An error of this node, such as a full disk, must not keep it from serving.
@@ -302,7 +313,7 @@ impl Node {
 
     async fn complete_copy(&self, mut copy: InitialCopy) {
         let start_time = Instant::now();
-        while !self.list_unpurged_pool_ids().is_empty()
+        while !self.list_history_pool_ids().is_empty()
             && !copy.is_complete(&self.list_peer_ids(), start_time.elapsed())
         {
             if copy.has_silent_peer {
@@ -329,7 +340,7 @@ impl Node {
             for peer_id in node.list_peer_ids().into_iter().take(MAX_ATTEMPT_COUNT) {
                 let create_question =
                     || HistoryQuestion::CopyFrom { node_id: node.0.identity.node_id };
-                while let Some(is_complete) = node.ask_peer(peer_id, create_question()).await {
+                while let Ok(Some(is_complete)) = node.ask_peer(peer_id, create_question()).await {
                     if is_complete {
                         return true;
                     }
@@ -337,7 +348,7 @@ impl Node {
             }
             false
         };
-        if !node.list_unpurged_pool_ids().is_empty()
+        if !node.list_history_pool_ids().is_empty()
             && tokio::time::timeout(HANDOVER_TIMEOUT, ask_peers).await != Ok(true)
         {
             tracing::warn!(

@@ -37,7 +37,7 @@ pub struct NodeReport {
     pub record_count: u64,
     pub record_root: Hash,
     pub divergence_alarm_count: u64,
-    /// The files of deleted pools that the node is fetching.
+    /// The retained files that the node has yet to copy.
     pub deleted_pending_count: u64,
     pub pools: Vec<PoolReport>,
 }
