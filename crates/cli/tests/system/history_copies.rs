@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use crate::{
     node::{NODE_COMMAND, start_node},
     support::*,
+    versions::push_version,
 };
 
 #[test]
@@ -43,4 +44,47 @@ fn a_stopping_node_hands_over_the_versions_that_only_it_has() {
     wait_until_equal(|| fs::exists(format!("/proc/{pid}")).unwrap(), false);
     let path = format!("/v1/pools/chat/manifest?version={}", get_text(&expected["set_digest"]));
     assert_eq!(cluster.get_json(1, &path), expected);
+}
+
+/// Reads the node's files, since a request would also search the other nodes.
+fn has_in_history(cluster: &TestCluster, node_index: usize, set_digest: &str) -> bool {
+    let digest: mergemesh_types::Hash = set_digest.parse().unwrap();
+    let mut paths = vec![cluster.get_path(&format!("data/node-{node_index}/history"))];
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else if fs::read(path).is_ok_and(|bytes| bytes.windows(32).any(|it| it == digest.0)) {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_node_copies_the_history_of_a_purged_pool() {
+    let mut cluster = TestCluster::start_with_pool();
+    let version = push_version(&cluster, 2.0);
+    cluster.run_json("pool delete chat --purge");
+    cluster.process.stop(Signal::TERM);
+    fs::remove_dir_all(cluster.get_path("data/node-0/history")).unwrap();
+    assert!(has_in_history(&TestCluster::start_in(cluster.directory), 0, &version.set_digest));
+}
+
+#[test]
+fn peers_that_are_still_copying_do_not_end_the_copy_of_the_only_history() {
+    let (mut cluster, node_count) = (TestCluster::start_with_pool(), 7);
+    let [version, _] = [2.0, 4.0].map(|value| push_version(&cluster, value));
+    cluster.process.stop(Signal::TERM);
+    for index in 0..NODE_COUNT {
+        let history_path = cluster.get_path(&format!("data/node-{index}/history"));
+        fs::rename(history_path, cluster.get_path(&format!("history-{index}"))).unwrap();
+    }
+    // Every node gets a history with only the latest version.
+    let mut cluster = TestCluster::start_nodes(cluster.directory, node_count, &[]);
+    cluster.process.stop(Signal::TERM);
+    fs::remove_dir_all(cluster.get_path("data/node-0/history")).unwrap();
+    fs::rename(cluster.get_path("history-0"), cluster.get_path("data/node-0/history")).unwrap();
+    let cluster = TestCluster::start_nodes(cluster.directory, node_count, &[]);
+    let is_lacking = |index: &usize| !has_in_history(&cluster, *index, &version.set_digest);
+    assert_eq!(Vec::from_iter((0..node_count).filter(is_lacking)), [0; 0]);
 }

@@ -82,17 +82,6 @@ fn serves_a_digest_that_only_another_node_has_in_its_history() {
 }
 
 #[test]
-fn a_node_copies_the_history_of_a_purged_pool() {
-    let cluster = TestCluster::start_with_pool();
-    push_version(&cluster, 2.0);
-    cluster.run_json("pool delete chat --purge");
-    let cluster = restart_without(cluster, &["node-0/history"]);
-    let pool_directories = fs::read_dir(cluster.get_path("data/node-0/history")).unwrap();
-    let segments = pool_directories.flat_map(|pool| fs::read_dir(pool.unwrap().path()).unwrap());
-    assert!(segments.count() > 0);
-}
-
-#[test]
 fn bounds_the_cache_of_model_files() {
     let cluster = TestCluster::start_with_pool();
     (1..=12).for_each(|index| drop(push_version(&cluster, index as f32)));
