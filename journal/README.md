@@ -54,6 +54,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 
 ## Writes
 
+- [Conditional writes on a connected fleet](conditional-writes.md)
 - [The record log and small payloads](small-writes.md)
 - [Acknowledging a large push](large-writes.md)
 - [The time from a write to its publication](write-latency.md)

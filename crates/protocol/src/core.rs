@@ -45,7 +45,7 @@ use crate::{
     replication::Replication,
     transfer::Transfers,
     upgrade::RefusedPeers,
-    write::{Coordinator, Leases, select_intended_replicas},
+    write::{Arbiter, Coordinator, Leases, select_intended_replicas},
 };
 
 /// The timer period while work is in progress. The shortest timeouts are a few of these.
@@ -75,6 +75,7 @@ pub struct Core {
     transfers: Transfers,
     coordinator: Coordinator,
     leases: Leases,
+    arbiter: Arbiter,
     replication: Replication,
     publishers: Publishers,
     channels: ServedChannels,
@@ -111,6 +112,7 @@ impl Core {
             transfers: Transfers::default(),
             coordinator: Coordinator::default(),
             leases: Leases::default(),
+            arbiter: Arbiter::default(),
             replication: Replication::default(),
             publishers: Publishers::new(restored.last_versions),
             channels: ServedChannels::default(),
@@ -449,6 +451,7 @@ impl Core {
             Message::Commit { write_id, poll_ms, records } => {
                 self.handle_commit((link, write_id), poll_ms, records)
             }
+            Message::Reservation(message) => self.handle_reservation_message(link, *message),
             Message::Release { write_id } => self.remove_lease((link, write_id)),
             Message::ReplicaStatus { write_id, poll_ms, status, unobserved_records } => {
                 self.receive_unobserved_records(link, write_id, unobserved_records);

@@ -49,6 +49,8 @@ mod oracle;
 mod replacement;
 #[cfg(test)]
 mod replication_tests;
+#[cfg(test)]
+mod reservation_tests;
 mod run;
 mod scenario;
 mod seed_recovery;

@@ -10,7 +10,7 @@ use crate::{
     Effect, LinkId, RequestId,
     context::Context,
     records::RefreshPurpose,
-    wire::{Guard, LeasedBlob, ReplicaStatus},
+    wire::{Guard, LeasedBlob, ReplicaStatus, ReservationMessage},
     write::{CommitOutcome, FinishedWrite, LeaseKey, WriteOutput, select_intended_replicas},
 };
 
@@ -75,6 +75,30 @@ impl Core {
     ) {
         if self.coordinator.record_status(self.context.now, link, write_id, poll_ms, status) {
             self.advance_write(write_id);
+        }
+    }
+
+    pub(super) fn handle_reservation_message(&mut self, link: LinkId, message: ReservationMessage) {
+        match message {
+            ReservationMessage::Request { write_id, key, poll_ms, guard } => {
+                let (view, request) = (write_view!(self), (key, poll_ms, guard));
+                self.arbiter.handle_request(&mut self.context, view, (link, write_id), request);
+            }
+            ReservationMessage::Status { write_id, poll_ms, is_granted, unobserved_records } => {
+                self.receive_unobserved_records(link, write_id, unobserved_records);
+                self.coordinator.record_reservation_status(link, write_id, poll_ms, is_granted);
+                self.advance_write(write_id);
+            }
+            ReservationMessage::Release { write_id, records } => {
+                if !records.is_empty() {
+                    self.receive_broadcast(link, records);
+                }
+                self.arbiter.release_request(
+                    &mut self.context,
+                    write_view!(self),
+                    (link, write_id),
+                );
+            }
         }
     }
 
@@ -219,6 +243,7 @@ impl Core {
     }
 
     pub(super) fn tick_writes(&mut self) {
+        self.arbiter.remove_expired_requests(self.context.now);
         for write_id in self.coordinator.list_write_ids() {
             self.advance_write(write_id);
         }

@@ -16,6 +16,7 @@ use super::{
     lag::LagReport,
     member::Member,
     query::{QueryId, QueryRequest, QueryResult},
+    reservation::ReservationMessage,
 };
 use crate::{RequestId, RetentionAge};
 
@@ -246,6 +247,8 @@ pub enum Message {
 
     /// Precedes the reply to a hello of another fleet, if the sender's cold start lacks its majority.
     MajorityMissing,
+
+    Reservation(Box<ReservationMessage>),
 }
 
 impl Message {

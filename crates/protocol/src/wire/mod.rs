@@ -13,6 +13,7 @@ mod message;
 mod previous;
 mod query;
 mod release;
+mod reservation;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ pub use self::{
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
     release::Release,
+    reservation::ReservationMessage,
 };
 pub(crate) use self::{
     fleet_identity::{FleetIdentity, OLDEST_RECORD_COUNT, create_identity_record},

@@ -7,8 +7,9 @@
 //!    on other nodes, and otherwise leaves the outcome unknown.
 //!
 //! The node that the client called coordinates, and is also the first replica.
-//! [`Coordinator`] and [`Leases`] are those two roles, and share no state.
+//! [`Coordinator`] and [`Leases`] are those two roles, and share no state. A conditional write also needs the grant of an [`Arbiter`].
 
+mod arbiter;
 mod attribution;
 mod coordinator;
 mod error;
@@ -22,6 +23,7 @@ mod tests;
 mod tuning;
 
 pub(crate) use self::{
+    arbiter::Arbiter,
     coordinator::{
         Coordinator, FinishedWrite, WriteOutput, check_upload, check_write,
         select_intended_replicas,

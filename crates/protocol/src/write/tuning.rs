@@ -78,6 +78,16 @@ pub const MAX_LEASES: usize = 8192;
 /// just been hashed is thus not read twice.
 pub const VERIFICATION_VALIDITY: Duration = Duration::from_millis(100);
 
+// Reservations
+
+/// An arbiter forgets a request this long after its last poll. The records of a write that has crashed in
+/// phase two have reached it by gossip until then.
+pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(4);
+/// A write relies on a grant for this long after its poll, so that its release arrives before that timeout.
+pub const GRANT_VALIDITY: Duration = Duration::from_secs(2);
+/// An arbiter is unreachable after 2 s of polls, which covers a dial between regions.
+pub const MAX_UNANSWERED_POLL_COUNT: u32 = 8;
+
 // Plans
 
 /// Each write carries this many of the latest deletions of its pool's name, about 45 bytes each. A

@@ -52,6 +52,20 @@ fn open_previous_wire_link(core: &mut Core, index: u64) {
 }
 
 #[test]
+fn sends_no_appended_message_kind_to_the_previous_release() {
+    let mut core = create_core(Vec::new(), Vec::new());
+    open_previous_wire_link(&mut core, 1);
+    core.accept_member_link(Now::default(), LinkId(2), create_identity(2));
+    take_messages(&mut core.context);
+    let release = crate::wire::ReservationMessage::Release { write_id: 1, records: Vec::new() };
+    let (appended, probe) = (Message::Reservation(release.into()), Message::Probe { number: 1 });
+    for message in [&appended, &probe] {
+        core.peers.get_links().broadcast_message(&mut core.context, LinkId::LOCAL, message);
+    }
+    assert_eq!(take_messages(&mut core.context), [(2, appended), (1, probe.clone()), (2, probe)]);
+}
+
+#[test]
 fn only_a_fleet_without_records_and_without_the_previous_release_starts_finalized() {
     let is_founding = |core: &Core| {
         !upgrade::list_founding_facts(&core.context, &core.peers, &core.records).is_empty()

@@ -6,6 +6,7 @@ mod exemptions;
 mod lost_blobs;
 mod phases;
 mod progress;
+mod reservation;
 mod selection;
 mod validation;
 
@@ -22,6 +23,7 @@ pub(crate) use self::selection::select_intended_replicas;
 use self::{
     deadline::Deadline,
     progress::ProgressHistory,
+    reservation::Reservation,
     validation::{PendingCommits, RefreshState, Validation},
 };
 use super::{
@@ -84,6 +86,8 @@ struct Write {
     /// By node id, since a node becomes a replica again over each new link.
     progress_histories: BTreeMap<Hash, ProgressHistory>,
     validation: Validation,
+    /// Until phase two, if the write has a condition.
+    reservation: Option<Reservation>,
     deadline: Deadline,
     /// When three nodes had committed, in whichever regions.
     quorum_time: Option<Duration>,
@@ -145,6 +149,7 @@ impl Write {
             full_node_ids: BTreeSet::new(),
             progress_histories: BTreeMap::new(),
             validation: Validation::default(),
+            reservation: None,
             deadline: Deadline::new(now, last_quorum_time),
             quorum_time: None,
             next_dial: now,
@@ -183,11 +188,12 @@ impl Write {
     }
 
     fn finish_write(
-        self,
+        mut self,
         context: &mut Context,
         links: &Links,
         result: Result<WriteAck, WriteError>,
     ) -> WriteOutput {
+        self.release_reservation(context, links);
         for replica in &self.replicas {
             if !replica.has_commit && replica.status != ReplicaStatus::Failed {
                 links.send_message(context, replica.link, Message::Release { write_id: self.id });
@@ -306,7 +312,11 @@ impl Coordinator {
             Ok(plan) => {
                 let (uploads, team_id) =
                     (write.request.list_uploaded_blobs(), write.request.compute_pusher_id());
-                self.writes.insert(write.id, Write { phase: Phase::Preparing, plan, ..write });
+                let reservation = Reservation::for_request(&write.request, view);
+                self.writes.insert(
+                    write.id,
+                    Write { phase: Phase::Preparing, plan, reservation, ..write },
+                );
                 WriteOutput::Planned { uploads, team_id }
             }
             Err(error) => write.finish_write(context, view.links, Err(error)),
@@ -324,6 +334,20 @@ impl Coordinator {
     ) -> bool {
         let write = self.writes.get_mut(&write_id);
         write.is_some_and(|write| write.record_status(now, link, poll_ms, status))
+    }
+
+    pub fn record_reservation_status(
+        &mut self,
+        link: LinkId,
+        write_id: RequestId,
+        poll_ms: u64,
+        is_granted: bool,
+    ) {
+        if let Some(reservation) =
+            self.writes.get_mut(&write_id).and_then(|it| it.reservation.as_mut())
+        {
+            reservation.record_status(link, poll_ms, is_granted);
+        }
     }
 
     /// Notes the records that a replica of the write has returned.
@@ -362,13 +386,17 @@ impl Coordinator {
             write.validation.refresh = RefreshState::Running;
             return Some(WriteOutput::NeedsRefresh);
         }
-        (write.phase != Phase::Refreshing)
-            .then(|| WriteOutput::Running { dial: write.add_replicas(context, view) })
+        (write.phase != Phase::Refreshing).then(|| {
+            let dial = write.add_replicas(context, view);
+            let dial = dial.or_else(|| write.reservation.as_mut()?.poll_dial(context.now, view));
+            WriteOutput::Running { dial }
+        })
     }
 
     pub fn poll_replicas(&mut self, context: &mut Context, view: WriteView, write_id: RequestId) {
         if let Some(write) = self.writes.get_mut(&write_id) {
             write.poll_replicas(context, view);
+            write.poll_arbiter(context, view);
         }
     }
 }

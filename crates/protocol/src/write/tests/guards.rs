@@ -119,6 +119,28 @@ fn has_sent_commit(context: &mut Context) -> bool {
     take_messages(context).iter().any(|(_, message)| matches!(message, Message::Commit { .. }))
 }
 
+/// Answers for the replicas and the arbiter, and asserts that the write goes on.
+fn prepare_write(
+    node: &Node,
+    coordinator: &mut Coordinator,
+    context: &mut Context,
+    write_id: RequestId,
+) {
+    let view = node.get_view();
+    for &link in ALL_LINKS {
+        coordinator.record_status(context.now, LinkId(link), write_id, 0, ReplicaStatus::Prepared);
+    }
+    let output = coordinator.advance_write(context, view, write_id);
+    assert!(matches!(output, Some(WriteOutput::Running { .. })), "{output:?}");
+    coordinator.poll_replicas(context, view, write_id);
+    for &link in ALL_LINKS {
+        coordinator.record_reservation_status(LinkId(link), write_id, 0, true);
+    }
+    let output = coordinator.advance_write(context, view, write_id);
+    assert!(matches!(output, Some(WriteOutput::Running { .. })), "{output:?}");
+    coordinator.poll_replicas(context, view, write_id);
+}
+
 /// Asserts that the prepared write waits for `records`, and fails once they are stored.
 fn assert_write_fails(
     mut node: Node,
@@ -126,7 +148,7 @@ fn assert_write_fails(
     context: &mut Context,
     records: &[Record],
 ) {
-    assert!(node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared).is_none());
+    prepare_write(&node, coordinator, context, WRITE_ID);
     assert!(!has_sent_commit(context), "{records:?}");
     records.iter().for_each(|record| _ = node.records.apply_record(record));
     let output = match coordinator.advance_write(context, node.get_view(), WRITE_ID) {
@@ -233,10 +255,8 @@ fn a_write_waits_for_a_conflicting_one_in_phase_two() {
     let records = Planner::new(&node.records, context.unix_ms).plan_write(&first).unwrap().records;
     start_write(&node, coordinator, context, first_id, first);
     start_write(&node, coordinator, context, WRITE_ID, create_promotion(node.pool_id, 20));
-    for &link in ALL_LINKS {
-        coordinator.record_status(context.now, LinkId(link), first_id, 0, ReplicaStatus::Prepared);
-    }
-    coordinator.advance_write(context, node.get_view(), first_id);
+    prepare_write(&node, coordinator, context, first_id);
+    assert!(has_sent_commit(context));
     assert_write_fails(node, coordinator, context, &records);
 }
 

@@ -1,0 +1,134 @@
+//! Conditional writes that start at one instant, through nodes that share no replica.
+
+use std::time::Duration;
+
+use mergemesh_protocol::{AnnotateRequest, Requester, SlotPush, SlotTarget, WriteRequest};
+use mergemesh_types::{BlobRef, Hash, derive_contribution_id};
+
+use crate::{Scenario, world::World};
+
+const NODE_COUNT: usize = 60;
+const ENTRY_NODES: [usize; 5] = [0, 1, 22, 23, 59];
+const WRITE_TIME: Duration = Duration::from_secs(8);
+
+fn start_fleet(seed: u64) -> (World, Hash) {
+    let mut world = World::new(Scenario::create_scale_test(seed, NODE_COUNT), None);
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("first").unwrap();
+    (world, pool_id)
+}
+
+fn create_blob(number: usize) -> BlobRef {
+    BlobRef { hash: Hash([number as u8; 32]), size: 1000 }
+}
+
+fn create_requester() -> Requester {
+    Requester { team: "vision".to_owned(), is_admin: false }
+}
+
+fn create_annotation(pool_id: Hash, key: &str, value: usize) -> WriteRequest {
+    WriteRequest::Annotate(AnnotateRequest {
+        pool_id,
+        set_digest: Hash([1; 32]),
+        observed_sequence: Some(0),
+        values: [(key.to_owned(), value.to_string())].into(),
+        requester: create_requester(),
+    })
+}
+
+fn create_push(pool_id: Hash, number: usize, target: SlotTarget) -> WriteRequest {
+    let (revision, weight, label, details, guard) =
+        (Some(0), None, None, <_>::default(), <_>::default());
+    let (payload, requester, is_staged) = (create_blob(number), create_requester(), false);
+    WriteRequest::SlotPush(SlotPush {
+        pool_id,
+        payload,
+        revision,
+        weight,
+        label,
+        details,
+        requester,
+        target,
+        is_staged,
+        guard,
+    })
+}
+
+impl World {
+    /// Returns how many of the requests are acknowledged.
+    fn send_simultaneously(
+        &mut self,
+        nodes: &[usize],
+        create_request: impl Fn(usize) -> WriteRequest,
+    ) -> u64 {
+        let previous_count = self.report.ack_count;
+        nodes.iter().for_each(|&node| self.send_request(node, create_request(node), 0));
+        self.run_for(WRITE_TIME).unwrap();
+        self.report.ack_count - previous_count
+    }
+}
+
+#[test]
+fn one_of_several_simultaneous_conditional_writes_succeeds() {
+    for seed in 0..3 {
+        let (mut world, pool_id) = start_fleet(seed);
+        let create_pool = |node: usize| WriteRequest::CreatePool {
+            name: "second".to_owned(),
+            recipe: vec![node as u8],
+            base: create_blob(100 + node),
+            deletion_count: None,
+        };
+        assert_eq!(world.send_simultaneously(&ENTRY_NODES, create_pool), 1);
+        let annotate = |node| create_annotation(pool_id, "loss", node);
+        assert_eq!(world.send_simultaneously(&ENTRY_NODES, annotate), 1);
+        let push = |_| create_push(pool_id, 200, SlotTarget::Named("run".to_owned()));
+        assert_eq!(world.send_simultaneously(&[7], push), 1);
+        let replaced_id = derive_contribution_id(&create_blob(200).hash, 0);
+        let replace = |node| create_push(pool_id, node, SlotTarget::Replaces(replaced_id));
+        assert_eq!(world.send_simultaneously(&ENTRY_NODES, replace), 1);
+    }
+}
+
+#[test]
+fn simultaneous_annotations_of_different_keys_all_succeed() {
+    let (mut world, pool_id) = start_fleet(0);
+    let nodes = Vec::from_iter(0..20);
+    let annotate = |node: usize| create_annotation(pool_id, &format!("key{node}"), 1);
+    assert_eq!(world.send_simultaneously(&nodes, annotate), 20);
+}
+
+#[test]
+fn each_side_of_a_partition_still_accepts_a_conditional_write() {
+    let (mut world, pool_id) = start_fleet(0);
+    world.partition_nodes(
+        world.list_nodes().map(|node| Some(node / 30)).collect(),
+        false,
+        2 * WRITE_TIME,
+    );
+    let annotate = |node| create_annotation(pool_id, "loss", node);
+    assert_eq!(world.send_simultaneously(&[0, 59], annotate), 2);
+}
+
+/// An open bug: a push to a slot by its name takes no reservation.
+#[test]
+#[should_panic(expected = "several pushes with one head")]
+fn one_of_several_simultaneous_pushes_with_one_head_succeeds() {
+    let (mut world, pool_id) = start_fleet(0);
+    let slot = mergemesh_crdt::SlotKey {
+        team: create_requester().team,
+        name: mergemesh_crdt::SlotName::Named("run".to_owned()),
+    };
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let head = pool.contributions.get_slot_head(&slot);
+    let push = |node| {
+        let mut request = create_push(pool_id, node, SlotTarget::Named("run".to_owned()));
+        if let WriteRequest::SlotPush(push) = &mut request {
+            push.guard.head = Some(head);
+        }
+        request
+    };
+    assert!(
+        world.send_simultaneously(&ENTRY_NODES, push) <= 1,
+        "several pushes with one head succeed"
+    );
+}
