@@ -112,6 +112,9 @@ cleared a checkpoint wrongly: it belongs to one version, and in a busy fleet the
 Now a checkpoint is refused unless its slope on the merged delta, given the team's own deltas, is three standard errors below 0.75. That must hold for the served version and every sampled download.
 A node cannot know what other nodes have served, so the served version counts as downloaded.
 
+That slope alone missed a similar version: the merge's noise of rounding or dropping lowers it, in a unit test from 1 to about 0.6. So a checkpoint with any significant slope is also regressed on the part of the
+merged delta that up to 8 of its contributions explain, and refused if that slope is significant and at least 0.75. That reads up to 8 more samples of payloads, which was not timed.
+
 `scripts/measure_parent_detection.py` trains the whole distilgpt2 with AdamW on batches of 2 × 64 tokens of six texts, at learning rates of 2e-5 and 2e-4, and saves steps 2, 8 and 32.
 The versions are one run of 8 steps, and the average and the sum of three, in F32 and in BF16 with stochastic rounding. The training has F32 master weights. It pushes the sampled parts to three nodes, as another team.
 Of the four texts that are trained from the base, one is in the version, and one is similar. The cases share their runs, so they are not independent.
@@ -120,16 +123,17 @@ Of the four texts that are trained from the base, one is in the version, and one
 |---|---|---|---|
 | Continued from the version, F32 | Accepted | 4 of 36 | 0 of 36 |
 | The same in BF16 | Accepted | 2 of 36 | 0 of 36 |
+| Continued from the same average with another digest, both types | Accepted | 6 of 48 | 0 of 48 |
 | A run's first push from the base, F32 | Refused | 0 of 72 | 4 of 72 |
-| The same in BF16 | Refused | 0 of 72 | 0 of 72 |
+| The same in BF16 | Refused | 0 of 72 | 1 of 72 |
 | A run's next push from the base, both types | Refused | 0 of 96 | 0 of 96 |
 
-In F32 the continuations had slopes of 0.99 to 1.83, first pushes 0.02 to 1.18, and next pushes 0.02 to 0.38. The four refusals are all runs of 32 steps at 2e-5 against the average.
+In F32 the continuations had slopes of 0.99 to 1.83, first pushes 0.02 to 1.18, and next pushes 0.02 to 0.38. The five refusals are all runs of 32 steps at 2e-5 against the average.
 The threshold was chosen from these same runs. No pool had more than three contributions; the average of many similar runs is their common update, so a new run will be refused there more often.
 
 | Option | Verdict |
 |---|---|
-| Exclude by the tensors with the lowest slopes | The fourth lowest of 26 was at least 0.83 for continuations and at most 0.64 from the base, so it would accept those four. Not chosen by reasoning: a continuation that resets some layers would pass |
+| Exclude by the tensors with the lowest slopes | The fourth lowest of 26 was at least 0.83 for continuations and at most 0.64 from the base, so it would accept the four in F32. Not chosen by reasoning: a continuation that resets some layers would pass |
 | Ask the fleet who has downloaded what | Rejected by reasoning. Followers download every version, and a node forgets its downloads at a restart |
 | Require `--parent` once the pool has published any contribution | Refuses the second push of the README |
 | Sample each contribution before its deletion | Rejected by reasoning. It delays a retraction, and a node that joins later has no sample |

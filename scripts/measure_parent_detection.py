@@ -84,7 +84,9 @@ def train_model(model: Any, start: Tensors, text_name: str, rate: float, prefix:
     return result
 
 
-def create_version(directory: Path, rate: float, version: str, dtype_name: str) -> tuple[str, Path]:
+def create_version(
+    directory: Path, rate: float, version: str, dtype_name: str, weight: float = 1
+) -> tuple[str, Path]:
     """Return the name of a new pool with that version, and the path of its pulled windows."""
     admin, pool = mergemesh.Client(), f"detection-{os.urandom(4).hex()}"
     (strategy, count), dtype = VERSIONS[version], DTYPES[dtype_name]
@@ -93,7 +95,7 @@ def create_version(directory: Path, rate: float, version: str, dtype_name: str) 
     )
     for name in MERGED_TEXTS[:count]:
         tensors = convert_tensors(load_file(directory / f"{rate}-base-{name}-{MERGED_STEP}"), dtype)
-        admin.push(pool, tensors, checkpoint=True, parent="base", wait="fleet")
+        admin.push(pool, tensors, checkpoint=True, parent="base", weight=weight, wait="fleet")
     return pool, admin.pull(pool, directory / "merged.safetensors").path
 
 
@@ -132,7 +134,10 @@ def iterate_cases(rate: float, version: str, dtype_name: str) -> Iterator[tuple[
         yield from (("first", [file]) for file in files)
         yield from (("next", files[index : index + 2]) for index in range(len(files) - 1))
     for name, step in product(["journal", "rust"], SAVED_STEPS):
-        yield "continued", [f"{rate}-{version}-{dtype_name}-{name}-{step}"]
+        files = [f"{rate}-{version}-{dtype_name}-{name}-{step}"]
+        yield "continued", files
+        if VERSIONS[version][0] == "average":
+            yield "continued from a similar version", files
 
 
 def push_models(directory: Path) -> None:
@@ -140,7 +145,9 @@ def push_models(directory: Path) -> None:
     counts, error_counts = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for rate, version, dtype_name in product(LEARNING_RATES, VERSIONS, DTYPES):
         for kind, files in iterate_cases(rate, version, dtype_name):
-            pool, _ = create_version(directory, rate, version, dtype_name)
+            # With other weights, an average has another digest, and so other rounding.
+            weight = 2 if "similar" in kind else 1
+            pool, _ = create_version(directory, rate, version, dtype_name, weight)
             options: dict[str, Any] = {"checkpoint": True, "slot": "run", "wait": "node"}
             inputs = [
                 convert_tensors(load_file(directory / it), DTYPES[dtype_name]) for it in files
@@ -149,9 +156,9 @@ def push_models(directory: Path) -> None:
                 team.push(pool, tensors, parent="base", **options)
             try:
                 team.push(pool, inputs[-1], **options)
-                is_error = kind == "continued"
+                is_error = kind.startswith("continued")
             except mergemesh.InvalidInputError:
-                is_error = kind != "continued"
+                is_error = not kind.startswith("continued")
             if is_error:
                 print("wrong:", version, dtype_name, files[-1], kind)
             counts[kind, dtype_name] += 1

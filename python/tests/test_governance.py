@@ -153,12 +153,10 @@ def test_a_team_continues_from_a_merge_without_repeating_it(lab, recipe):
         lab.create_team_client(task).push(pool, checkpoint, checkpoint=True, slot="run")
     checkpoint = lab.train_model(load_model(lab.base_path), "news", step_count=18)
     late_client, options = lab.create_team_client("late"), {"checkpoint": True, "wait": "fleet"}
-    if recipe["strategy"] == "average":
-        # That run has as much of the average as a continuation of an earlier version would.
-        with pytest.raises(mergemesh.InvalidInputError, match="pass --parent base"):
-            late_client.push(pool, checkpoint, **options)
-        options["parent"] = "base"
-    late_client.push(pool, checkpoint, **options)
+    # That run has as much of the merge as a continuation of an earlier version would.
+    with pytest.raises(mergemesh.InvalidInputError, match="pass --parent base"):
+        late_client.push(pool, checkpoint, **options)
+    late_client.push(pool, checkpoint, parent="base", **options)
 
     continued = lab.train_model(load_model(parent_path), "math")
     with pytest.raises(mergemesh.InvalidInputError, match=rf"{parent.set_digest}.*--parent"):

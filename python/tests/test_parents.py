@@ -509,6 +509,23 @@ def test_refuses_a_long_continuation_of_a_download_from_any_node(dtype, admin, c
     push_trained(client, pool, base)
 
 
+@pytest.mark.parametrize(
+    "recipe", [{"strategy": "average"}, {"strategy": "dare_linear", "density": 0.2}]
+)
+def test_refuses_a_continuation_of_a_version_with_other_noise(recipe, admin, client, tmp_path):
+    pool = f"other-noise-{recipe['strategy']}"
+    torch.manual_seed(0)
+    base = torch.randn(256, 256).bfloat16()
+    admin.create_pool(pool, {"weight": base}, **recipe)
+    for index in range(4):
+        if index == 3:
+            merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
+        admin.push(pool, {"weight": torch.randn(256, 256) * 0.002}, wait="fleet")
+    with pytest.raises(mergemesh.InvalidInputError, match="may have been trained from"):
+        push_trained(client, pool, merged, 0.004)
+    push_trained(client, pool, base, 0.004)
+
+
 def test_a_new_run_needs_a_parent_after_a_retraction(admin, client, tmp_path):
     pool = "unsampled-retraction"
     base, ids = create_flat_pool(admin, pool, "average")

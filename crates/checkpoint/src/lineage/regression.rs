@@ -19,6 +19,7 @@ const MAX_EXCLUDED_SLOPE: f64 = 0.75;
 const EXCLUSION_ERROR_COUNT: f64 = 3.0;
 
 /// A delta and a merged delta at the positions that both samples have.
+#[derive(Clone)]
 pub struct Comparison {
     /// The name, the start, the length and the scale of each run.
     runs: Vec<(String, u64, usize, f64)>,
@@ -34,8 +35,29 @@ pub(super) struct Fit {
     correlation: f64,
 }
 
+impl Fit {
+    fn is_significant(&self) -> bool {
+        self.slope >= MIN_SIGNIFICANCE * self.standard_error
+    }
+}
+
 fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
     left.iter().zip(right).map(|(left, right)| left * right).sum()
+}
+
+/// Regresses `delta` on the part of `merged` that `instrument` explains.
+fn fit_slope(delta: &[f64], merged: &[f64], instrument: &[f64]) -> Fit {
+    let (square_sum, product) =
+        (compute_dot_product(instrument, merged), compute_dot_product(instrument, delta));
+    let slope = product / square_sum;
+    // The sandwich estimate, since the size of an update depends on that of its element.
+    let values = instrument.iter().zip(merged).zip(delta);
+    let scores = Vec::from_iter(values.map(|((z, x), y)| z * (y - slope * x)));
+    Fit {
+        slope,
+        standard_error: compute_dot_product(&scores, &scores).sqrt() / square_sum,
+        correlation: product / (square_sum * compute_dot_product(delta, delta)).sqrt(),
+    }
 }
 
 /// Removes from `vector` its projection on the orthonormal `basis`.
@@ -97,23 +119,31 @@ impl Comparison {
     pub(super) fn fit_residuals(&self) -> Option<Fit> {
         let (merged, delta) =
             (find_residual(&self.merged, &self.basis)?, find_residual(&self.delta, &self.basis)?);
-        let (square_sum, product) =
-            (compute_dot_product(&merged, &merged), compute_dot_product(&merged, &delta));
-        let slope = product / square_sum;
-        // The sandwich estimate, since the size of an update depends on that of its element.
-        let scores: Vec<_> = merged.iter().zip(&delta).map(|(x, y)| x * (y - slope * x)).collect();
-        Some(Fit {
-            slope,
-            standard_error: compute_dot_product(&scores, &scores).sqrt() / square_sum,
-            correlation: product / (square_sum * compute_dot_product(&delta, &delta)).sqrt(),
-        })
+        Some(fit_slope(&delta, &merged, &merged))
+    }
+
+    /// Returns whether the delta has any significant part of the merged one.
+    pub fn is_correlated(&self) -> bool {
+        self.fit_residuals().is_some_and(|fit| fit.is_significant())
+    }
+
+    /// Returns whether the delta has `contributions` about as much as the merge has. Unlike the plain
+    /// slope, this one does not fall with the merge's noise, which a similar version lacks.
+    pub fn has_contributions(&self, contributions: &[Sample]) -> bool {
+        let mut noise = self.clone();
+        noise.exclude_deltas(contributions);
+        let [merged, delta] =
+            [&self.merged, &self.delta].map(|it| remove_projection(it.clone(), &self.basis));
+        let residual = remove_projection(merged.clone(), &noise.basis[self.basis.len()..]);
+        let explained = Vec::from_iter(merged.iter().zip(residual).map(|(all, rest)| all - rest));
+        let fit = fit_slope(&delta, &merged, &explained);
+        fit.slope >= MAX_EXCLUDED_SLOPE && fit.is_significant()
     }
 
     /// Returns how closely the deltas correlate, if the version can be the parent at all.
     pub fn find_correlation(&self) -> Option<f64> {
-        let Fit { slope, standard_error, correlation } = self.fit_residuals()?;
-        (slope >= MIN_PLAUSIBLE_SLOPE && slope >= MIN_SIGNIFICANCE * standard_error)
-            .then_some(correlation)
+        let fit = self.fit_residuals()?;
+        (fit.slope >= MIN_PLAUSIBLE_SLOPE && fit.is_significant()).then_some(fit.correlation)
     }
 
     /// Returns whether the delta has the noise of the version's merge once. Unlike [`Self::may_be_parent`],
@@ -192,7 +222,9 @@ pub(super) mod tests {
         let mut comparison =
             Comparison::new(&create_sample(delta), &create_sample(&merge_runs(runs, step)));
         comparison.exclude_deltas(&samples[..own_count]);
-        comparison.may_be_parent() && !comparison.is_duplicate(&samples[own_count..])
+        let others = &samples[own_count..];
+        (comparison.may_be_parent() || comparison.has_contributions(others))
+            && !comparison.is_duplicate(others)
     }
 
     fn train_runs(run_count: u32, shared: f32) -> Vec<Vec<f32>> {

@@ -31,6 +31,8 @@ const CANDIDATE_COUNT: usize = 2;
 const RECENT_PUSH_COUNT: usize = 8;
 /// Of the team's payloads and of the others', this many each are sampled.
 const MAX_PAYLOAD_COUNT: usize = 64;
+/// Of the others' payloads, this many are compared with a checkpoint that lacks the version's noise.
+const INSTRUMENT_COUNT: usize = 8;
 const CONCURRENT_READ_COUNT: usize = 8;
 
 /// What a search for the parent is given.
@@ -45,7 +47,7 @@ enum InputKind {
 impl InputKind {
     fn is_candidate(self, comparison: &Comparison) -> bool {
         match self {
-            Self::Checkpoint => comparison.may_be_parent(),
+            Self::Checkpoint => comparison.may_be_parent() || comparison.is_correlated(),
             Self::Delta => comparison.find_correlation().is_some(),
         }
     }
@@ -180,10 +182,20 @@ impl Node {
         let compare_model = move || {
             let mut comparison = shared.compare_with(&shared_model);
             comparison.exclude_deltas(&own_samples);
-            kind.is_candidate(&comparison).then_some(comparison)
+            let may_be_parent = comparison.may_be_parent();
+            kind.is_candidate(&comparison).then_some((comparison, may_be_parent))
         };
-        // For a run's next checkpoint this usually decides, and no other payload is read.
-        let Some(comparison) = run_and_wait(compare_model).await else { return false };
+        // Unless the runs are similar, this decides, and no other payload is read.
+        let Some((mut comparison, may_be_parent)) = run_and_wait(compare_model).await else {
+            return false;
+        };
+        if kind == InputKind::Checkpoint && !may_be_parent {
+            let hashes = &others[..others.len().min(INSTRUMENT_COUNT)];
+            let samples = self.sample_payloads(pool_id, (checkpoint, &model), hashes, cache).await;
+            let compare = move || comparison.has_contributions(&samples).then_some(comparison);
+            let Some(similar) = run_and_wait(compare).await else { return false };
+            comparison = similar;
+        }
         let samples = self.sample_payloads(pool_id, (checkpoint, &model), others, cache).await;
         let is_complete = samples.len() == others.len();
         run_and_wait(move || match kind {
