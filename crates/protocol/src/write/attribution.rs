@@ -38,6 +38,21 @@ impl WriteRequest {
     }
 }
 
+/// Marks the new records of a duplicate as unlisted, if they only advance the heads of slots. Returns
+/// whether it has.
+pub(super) fn mark_duplicate_records(planned: &mut [Record], records: &Records) -> bool {
+    let new_records = planned.iter_mut().filter(|it| !records.get_stored().has_record(it.get_id()));
+    let new_records = Vec::from_iter(new_records);
+    let is_unlisted = records.get_fleet_facts().is_finalized(6)
+        && new_records
+            .iter()
+            .all(|it| matches!(it.decode_operation(), Some(Operation::WriteSlots(_))));
+    for record in new_records.into_iter().filter(|_| is_unlisted) {
+        *record = record.with_attribution(None);
+    }
+    is_unlisted
+}
+
 /// Attributes those of `planned` that are new. `founding` are the records that a new fleet adds to them.
 ///
 /// The records that describe the write best get `author`, and the others a mark, so that the write is

@@ -15,7 +15,7 @@ use crate::{
     wire::Guard,
     write::{
         WriteView,
-        attribution::attribute_records,
+        attribution::{attribute_records, mark_duplicate_records},
         error::{SlotError, WriteError},
         plan::{Plan, Planner},
         request::{WriteRequest, WriteToken},
@@ -122,7 +122,9 @@ impl Write {
         let facts = list_founding_facts(context, view.peers, view.records).into_iter();
         let facts =
             Vec::from_iter(facts.map(|it| Record::new(context.unix_ms, &it.into_operation())));
-        if let Some(WriteToken { author, .. }) = &self.token {
+        if let Some(WriteToken { author, .. }) = &self.token
+            && !(plan.is_duplicate && mark_duplicate_records(&mut plan.records, view.records))
+        {
             attribute_records(&mut plan.records, &facts, view.records, &self.request, author)?;
         }
         plan.records.splice(..0, facts);
