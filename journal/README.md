@@ -88,6 +88,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Detecting a checkpoint that was trained from a merge](lineage.md)
 - [Rounds: folding a version into a base](rounds.md)
 - [Refusing training that a base contains](folded-runs.md)
+- [What a base contains](base-contents.md)
 - [The start of a resumed run](run-starts.md)
 
 ## Readers

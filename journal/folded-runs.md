@@ -44,5 +44,4 @@ A team's own retraction does not count, since a push to a closed round is correc
 
 ## Limits
 
-Pushes without a slot are separate runs, in one pool too, and no record relates them. Nor does one relate a base that `pool create` has uploaded to the version that it was pulled from,
-so `--base-pool` with such a pool is not checked.
+Pushes without a slot are separate runs, in one pool too, and no record relates them. A base that was uploaded is [compared with the versions](base-contents.md).

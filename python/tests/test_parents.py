@@ -315,9 +315,14 @@ def test_refuses_weights_of_the_previous_base(has_mark, admin, client, pool):
     admin.push(first_pool, {"lm_head.weight": torch.randn(512, 16) * 1e-3}, wait="fleet")
     digest = admin.pull(first_pool, "merged").set_digest
     admin.push(first_pool, {"model.norm.weight": torch.randn(16) * 1e-3}, wait="fleet")
+    # The node finds no version for this base: it differs from the named one, or it names none.
+    merged = load_model("merged")
+    merged.model.norm.weight.data[0] += has_mark * 1e-3
+    merged.save_pretrained("saved")
     if not has_mark:
-        shutil.copy("large/config.json", "merged")
-    second_pool = admin.create_pool(f"{pool}-b", "merged", strategy="average").pool
+        shutil.copy("large/config.json", "saved")
+    second_pool = admin.create_pool(f"{pool}-b", "saved", strategy="average").pool
+    assert admin.get_pool(second_pool).ancestors == []
     tensors = train_state_dict("large/model.safetensors")
     with pytest.raises(mergemesh.InvalidInputError, match=f"{digest} of pool {first_pool}"):
         client.push(second_pool, tensors, checkpoint=True)

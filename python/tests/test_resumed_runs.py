@@ -124,9 +124,9 @@ def test_after_the_pool_is_created_again(is_lora, has_parent, client, pool):
     client.delete_pool(pool)
     client.create_pool(pool, "merged", strategy="task_arithmetic")
     job.assert_refused(pool, "has started in a pool with base")
-    job.assert_refused(
-        pool, "started in a pool|is folded", mergemesh.MergemeshError, parent=job.start_digest
-    )
+    # The deleted pool is an ancestor, of whose versions only the base can be downloaded.
+    text = "ancestor .* is deleted" if has_parent else "is folded"
+    job.assert_refused(pool, text, mergemesh.MergemeshError, parent=job.start_digest)
 
     client.delete_pool(pool)
     client.create_pool(pool, "base", strategy="average")
@@ -193,7 +193,9 @@ def test_a_running_job_pushes_nothing_to_a_pool_that_has_taken_the_name(is_lora,
     def create_pool_again():
         push_other_delta(client, pool)
         client.delete_pool(pool)
-        client.create_pool(pool, "start", strategy="task_arithmetic")
+        # A base that equals a version would take the push as a late one, as a fold does.
+        perturb_parameters(load_model("start")).save_pretrained("other")
+        client.create_pool(pool, "other", strategy="task_arithmetic")
 
     model = create_adapter() if is_lora else load_model()
     callbacks = PushCallback(pool, "run", client=client), StepCallback(1, create_pool_again)

@@ -1,6 +1,7 @@
 """`pool fork --fold`, `--base` and `--base-pool`, with real nodes."""
 
 import os
+import re
 import shutil
 import signal
 from contextlib import closing
@@ -43,6 +44,11 @@ def create_pool(admin, pool, value=0):
 def push_checkpoint(admin, pool, value, parent="base", **options):
     options = {"checkpoint": True, "parent": parent, "force": True, "wait": "node"} | options
     return admin.push(pool, create_tensors(value), **options).contribution_id
+
+
+def create_team_client(cluster):
+    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=math", "--role=write")
+    return mergemesh.Client(cluster.nodes[0].url, run_command("token", "create", *flags)["token"])
 
 
 def assert_model(node, pool, value):
@@ -238,8 +244,7 @@ def test_the_parent_can_be_a_pulled_intermediate_version_of_an_ancestor(cluster)
 
 def test_a_team_cannot_push_what_an_admin_retracted_in_an_earlier_round(cluster):
     admin = create_client(cluster.nodes[0])
-    flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=math", "--role=write")
-    team = mergemesh.Client(cluster.nodes[0].url, run_command("token", "create", *flags)["token"])
+    team = create_team_client(cluster)
     create_pool(admin, "undo-0", 6000)
     harmful_id, withdrawn_id = (push_checkpoint(team, "undo-0", it) for it in [6064, 6002])
     push_checkpoint(admin, "undo-0", 6001)
@@ -447,7 +452,6 @@ def test_a_fold_and_a_retraction_in_a_partition_meet_and_survive_a_restart(tmp_p
         check_nodes()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no record relates the pools")
 def test_refuses_a_fork_onto_a_pool_that_was_created_from_its_version(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "created-0", 7000)
@@ -458,7 +462,6 @@ def test_refuses_a_fork_onto_a_pool_that_was_created_from_its_version(cluster):
         admin.fork_pool("created-0", "created-2", base_pool="created-1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each push is retracted separately")
 def test_a_retraction_reaches_the_fold_of_a_later_round_with_the_same_payload(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "twice-0", 8000)
@@ -479,15 +482,143 @@ def fold_recipe_fork(admin, pool, value):
     return contribution_id
 
 
-@pytest.mark.xfail(strict=True, raises=mergemesh.NotFoundError, reason="the fork has no ancestry")
 def test_the_parent_can_be_the_source_of_a_folded_recipe_fork(cluster):
     admin = create_client(cluster.nodes[0])
     fold_recipe_fork(admin, "named", 9000)
     push_checkpoint(admin, "named-next", 9002, parent="named")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fork has no ancestry")
 def test_a_retraction_reaches_the_fold_of_a_recipe_fork(cluster):
     admin = create_client(cluster.nodes[0])
     harmful_id = fold_recipe_fork(admin, "source", 10000)
     assert admin.retract("source", harmful_id).folded_into == ["source-next"]
+
+
+def test_a_retraction_before_the_fold_of_a_later_round_moves_the_push(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "closed-0", 12000)
+    push_checkpoint(admin, "closed-0", 12001)
+    admin.fork_pool("closed-0", "closed-1", fold=True, wait="fleet")
+    moved_id = push_checkpoint(admin, "closed-0", 12064)
+    push_checkpoint(admin, "closed-1", 12064, parent="closed-0")
+    assert "closed-1" in admin.retract("closed-0", moved_id).live_in
+    admin.fork_pool("closed-1", "closed-2", fold=True, wait="fleet")
+    assert admin.get_pool("closed-2").base_retracted == []
+    assert admin.retract("closed-1", moved_id).folded_into == ["closed-2"]
+
+
+@pytest.mark.parametrize(
+    ("value", "state"), [(13000, "old"), (14000, "unnamed"), (15000, "deleted")]
+)
+def test_a_pool_that_is_created_from_a_version_has_its_contributions(cluster, value, state):
+    admin, other = (create_client(cluster.nodes[index]) for index in (0, 1))
+    source, pool = f"version-{state}", f"version-{state}-next"
+    create_pool(admin, source, value)
+    folded_id = admin.push(source, create_delta(3), slot="run", wait="fleet").contribution_id
+    admin.pull(source, "pulled.safetensors")
+    if state == "old":
+        admin.push(source, create_delta(5), wait="fleet")
+    elif state == "unnamed":
+        save_file(load_file("pulled.safetensors"), "pulled.safetensors")
+    else:
+        admin.delete_pool(source)
+    for is_duplicate in False, True:
+        created = other.create_pool(pool, "pulled.safetensors", strategy="task_arithmetic")
+        assert created.duplicate == is_duplicate
+    with pytest.raises(mergemesh.ConflictError, match=f"{folded_id} of pool {source}"):
+        other.push(pool, create_delta(3))
+    with pytest.raises(mergemesh.InvalidInputError, match="an ancestor of the pool has another"):
+        other.push(pool, create_tensors(value + 1), checkpoint=True)
+    if state == "deleted":
+        other.restore_pool(source)
+    assert other.retract(source, folded_id).folded_into == [pool]
+
+
+def test_a_base_that_only_names_a_version_is_no_fold(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_pool(admin, "edited", 16000)
+    push_checkpoint(admin, "edited", 16001)
+    digest = admin.pull("edited", "pulled.safetensors").set_digest
+    tensors = load_file("pulled.safetensors")
+    tensors["weight"][50_000] += 1
+    save_file(tensors, "edited.safetensors", {"set_digest": digest})
+    admin.create_pool("edited-next", "edited.safetensors", strategy="average")
+    assert admin.get_pool("edited-next").ancestors == []
+
+
+def test_a_round_that_is_repaired_by_an_upload_has_the_contributions_of_that_version(cluster):
+    admin, team = create_client(cluster.nodes[0]), create_team_client(cluster)
+    create_pool(admin, "upload-0", 17000)
+    ids = [team.push("upload-0", create_delta(it), wait="node").contribution_id for it in (1, 2, 4)]
+    digest = admin.fork_pool("upload-0", "upload-1", fold=True, wait="fleet").source_digest
+    team.push("upload-1", create_delta(8), wait="fleet")
+    admin.retract("upload-0", ids[0], wait="fleet")
+    admin.pull("upload-0", "repaired.safetensors", version=digest, without=ids[:1])
+    other = create_client(cluster.nodes[3])
+    other.fork_pool("upload-1", "upload-1b", base="repaired.safetensors", wait="fleet")
+    assert admin.get_pool("upload-1b").ancestors[0].pool == "upload-1"
+    with pytest.raises(mergemesh.RetractedError, match=ids[0]):
+        team.push("upload-1b", create_delta(1))
+    with pytest.raises(mergemesh.ConflictError, match=ids[1]):
+        team.push("upload-1b", create_delta(2))
+    assert_model(cluster.nodes[1], "upload-1b", 17000 + 2 + 4 + 8)
+    assert admin.retract("upload-0", ids[2]).folded_into == ["upload-1", "upload-1b"]
+    with pytest.raises(mergemesh.RetractedError, match="base contains"):
+        admin.promote("upload-1b", "production")
+
+
+def create_batch_norm(weight, variance):
+    values = {"conv.weight": weight, "bn.running_var": variance}
+    return {name: numpy.full(64, value, numpy.float32) for name, value in values.items()}
+
+
+def push_batch_norm(client, pool, weight, variance, parent="base"):
+    options = {"checkpoint": True, "parent": parent, "force": True, "wait": "fleet"}
+    return client.push(pool, create_batch_norm(weight, variance), **options).contribution_id
+
+
+def create_batch_norm_pool(admin, pool, weight):
+    save_file(create_batch_norm(weight, 1), "base.safetensors")
+    admin.create_pool(pool, "base.safetensors", strategy="task_arithmetic")
+
+
+def test_later_rounds_recognize_a_checkpoint_with_running_statistics(cluster):
+    admin, team = create_client(cluster.nodes[0]), create_team_client(cluster)
+    create_batch_norm_pool(admin, "norm-0", 100)
+    first_id, harmful_id = (push_batch_norm(team, "norm-0", 100 + it, it) for it in (2, 64))
+    admin.retract("norm-0", harmful_id, wait="fleet")
+    admin.fork_pool("norm-0", "norm-1", fold=True, wait="fleet")
+    late_id = push_batch_norm(team, "norm-1", 104, 4, parent="norm-0")
+    assert push_batch_norm(team, "norm-1", 104, 4, parent="norm-0") == late_id
+    admin.fork_pool("norm-1", "norm-2", fold=True, wait="fleet")
+    for value, contribution_id in (2, first_id), (4, late_id):
+        with pytest.raises(mergemesh.ConflictError, match=contribution_id):
+            push_batch_norm(team, "norm-2", 100 + value, value, parent="norm-0")
+    with pytest.raises(mergemesh.RetractedError, match=harmful_id):
+        push_batch_norm(team, "norm-2", 164, 64, parent="norm-0")
+    push_batch_norm(admin, "norm-2", 164, 64, parent="norm-0")
+
+
+def test_a_fork_carries_no_running_statistic_onto_another_value(cluster):
+    admin = create_client(cluster.nodes[0])
+    create_batch_norm_pool(admin, "variance-0", 1000)
+    harmful_id = push_batch_norm(admin, "variance-0", 1064, 50)
+    push_batch_norm(admin, "variance-0", 1001, 2)
+    admin.fork_pool("variance-0", "variance-1", fold=True, wait="fleet")
+    admin.retract("variance-0", harmful_id, wait="fleet")
+    admin.fork_pool("variance-0", "variance-base", fold=True, wait="fleet")
+    admin.pull("variance-0", "repaired.safetensors")
+    admin.push("variance-1", {"conv.weight": numpy.ones(64, numpy.float32)}, wait="fleet")
+    admin.fork_pool("variance-1", "variance-weights", base_pool="variance-base")
+    push_batch_norm(admin, "variance-1", 1067, 3)
+    for options in {"base_pool": "variance-base"}, {"base": "repaired.safetensors"}:
+        with pytest.raises(mergemesh.ConflictError, match="running_var") as error:
+            admin.fork_pool("variance-1", "variance-1b", **options)
+
+    # The error's advice repairs the round.
+    digest = re.search("--version ([0-9a-f]+)", str(error.value))[1]
+    options = {"version": digest, "base_pool": "variance-base", "wait": "fleet"}
+    admin.fork_pool("variance-1", "variance-1b", **options)
+    push_batch_norm(admin, "variance-1b", 1067, 3, parent="variance-1")
+    model = load(cluster.nodes[1].http.get("/v1/pools/variance-1b/model").content)
+    assert (model["conv.weight"][0], model["bn.running_var"][0]) == (1003, 3)

@@ -79,6 +79,10 @@ pub struct PushParameters {
     /// gets `conflict` if it would replace a run that this version contains.
     #[param(value_type = Option<String>)]
     pub parent: Option<Hash>,
+    /// Comma-separated hashes of the payloads that the same checkpoint has in the pool's ancestors,
+    /// since running statistics are relative to each pool's base. The push is refused as theirs would be.
+    #[param(value_type = Option<String>)]
+    pub earlier_payloads: Option<crate::IdList>,
     /// The delta's L2 norm, so that a policy can refuse it before the upload. The node computes
     /// the norm itself in any case.
     #[param(value_type = Option<f32>)]

@@ -23,8 +23,8 @@ pub struct ForkParameters {
     pub fold: Option<bool>,
     /// Carry the contributions onto the base of this pool.
     pub base_pool: Option<String>,
-    /// The source's version that an uploaded base is, or was trained from. The fork is refused if
-    /// that has the training of a contribution which it would carry.
+    /// The version that an uploaded base is, as in the creation of a pool, or the source's version that
+    /// it was trained from. The fork is refused if that has the training of a contribution which it would carry.
     #[param(value_type = Option<String>)]
     pub base_version: Option<Hash>,
     /// Leave the source's config and tokenizer files out, so that `PUT files` can store others.

@@ -13,6 +13,10 @@ pub struct CreationParameters {
     /// The name's entry in `deletion_counts` of `GET /v1/pools?deleted=true`, or 0 without one, so
     /// that a delayed request cannot create a deleted pool again.
     pub deletion_count: Option<u64>,
+    /// The digest of the version of any pool that the base was pulled from. If their tensors are
+    /// equal, the base has that version's contributions, as after a fold.
+    #[param(value_type = Option<String>)]
+    pub base_version: Option<Hash>,
     #[serde(flatten)]
     #[param(ignore, value_type = Object)]
     pub recipe: RecipeParameters,

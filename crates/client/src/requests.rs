@@ -80,10 +80,12 @@ impl Client {
         name: &str,
         recipe: &RecipeParameters,
         base_path: &Path,
+        base_version: Option<Hash>,
     ) -> Result<PoolCreated, ClientError> {
         validate_pool_name(name)?;
         let deletion_count = self.get_deletion_count(name).await?;
-        let parameters = CreationParameters { deletion_count, recipe: recipe.clone() };
+        let parameters =
+            CreationParameters { deletion_count, base_version, recipe: recipe.clone() };
         let (operation, segments) = (Operation::IdempotentWrite, ["pools", name]);
         self.call_json(operation, Method::PUT, &segments, &parameters, Some(base_path)).await
     }

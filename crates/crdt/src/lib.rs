@@ -34,7 +34,9 @@ pub use or_set::{
 };
 pub use pins::{PinElement, PinOwner, PinSet};
 pub use policy::PolicyRegister;
-pub use pools::{BaseRetraction, Change, Origin, Overlap, Pool, Pools, PoolsSnapshot, UnknownRun};
+pub use pools::{
+    BaseContents, BaseRetraction, Change, Origin, Overlap, Pool, Pools, PoolsSnapshot, UnknownRun,
+};
 pub use record::{
     ADMIN_SEQUENCE, Add, AddDetails, Ancestry, Annotation, Attribution, Author, BaseOrigin,
     BatchPrefix, BundledFile, ChannelVersion, Deletion, ExtendedRules, FleetFact,

@@ -10,7 +10,7 @@ use mergemesh_types::{BlobRef, Hash};
 pub(crate) use self::storage::Uncompared;
 use self::{ancestry::Ancestries, storage::Storage};
 pub use self::{
-    ancestry::{BaseRetraction, Origin, Overlap, UnknownRun},
+    ancestry::{BaseContents, BaseRetraction, Origin, Overlap, UnknownRun},
     storage::PoolsSnapshot,
 };
 use crate::{
@@ -166,7 +166,8 @@ impl Pool {
             Operation::Revoke(_)
             | Operation::Fleet { .. }
             | Operation::Attributed { .. }
-            | Operation::SetAncestry(_) => {}
+            | Operation::SetAncestry(_)
+            | Operation::SetTransitiveAncestry(_) => {}
             Operation::Annotate(annotation) => {
                 self.annotations.apply_annotation(record, annotation.set_digest)
             }
@@ -220,8 +221,9 @@ impl Pools {
         };
         let Some(pool_id) = operation.get_pool_id() else { return Vec::new() };
         let mut fold_change = None;
-        if let Operation::SetAncestry(ancestry) = &operation {
-            self.ancestries.apply_ancestry(record, ancestry, &self.pools);
+        if let Some(ancestry) = operation.get_ancestry() {
+            let is_transitive = matches!(operation, Operation::SetTransitiveAncestry(_));
+            self.ancestries.apply_ancestry(record, ancestry, is_transitive, &self.pools);
             fold_change = Some(Change::BlobUse(ancestry.source_id));
         }
         // A resubmission implies the retraction of the earlier revisions.

@@ -90,11 +90,11 @@ pub use self::{
         Summary, SummaryBytes, VersionReport, compute_team_id,
     },
     write::{
-        Action, ActionKind, AnnotateRequest, AnnotationError, BlobOwner, ChannelError,
+        Action, ActionKind, AnnotateRequest, AnnotationError, BaseVersion, BlobOwner, ChannelError,
         ForkAncestry, ForkRequest, GONE_TIMEOUT, GoneBlobs, PinError, PolicyError, PoolError,
         PromoteRequest, Requester, SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget,
-        TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken, check_folded_run,
-        check_requirements, compute_rollback_write_id,
+        TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken, check_equivalent_payload,
+        check_folded_run, check_requirements, compute_rollback_write_id,
     },
 };
 

@@ -195,7 +195,9 @@ impl World {
                     ChannelError::Forbidden { .. } | ChannelError::Retracted { .. },
                 )
                 | WriteError::Forbidden { .. }
-                | WriteError::ResubmissionForbidden { .. },
+                | WriteError::ResubmissionForbidden { .. }
+                | WriteError::RetractedInAncestor { .. }
+                | WriteError::DeactivatedInAncestor { .. },
             ) => {}
             Err(_) => self.retry_attempt(attempt),
         }

@@ -82,6 +82,7 @@ pub fn measure_survivor_recovery(node_count: usize, seed: u64) -> Result<Duratio
             recipe: base.hash.0.to_vec(),
             base,
             deletion_count: None,
+            base_versions: Vec::new(),
         };
         world.send_request(0, request, 0);
         world.wait_until(Check::NoStall, Duration::from_secs(5), |world| {

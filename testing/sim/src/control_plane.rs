@@ -212,7 +212,13 @@ mod tests {
             let (name, recipe) = (format!("pool{index}"), base.hash.0.to_vec());
             world.send_request(
                 node,
-                WriteRequest::CreatePool { name, recipe, base, deletion_count: None },
+                WriteRequest::CreatePool {
+                    name,
+                    recipe,
+                    base,
+                    deletion_count: None,
+                    base_versions: Vec::new(),
+                },
                 0,
             );
             world.run_for(Duration::from_millis(500)).unwrap();

@@ -36,7 +36,13 @@ impl World {
     pub(crate) fn create_pool_at(&mut self, node: usize) {
         let base = BlobRef { hash: Hash(self.rng.random()), size: 1000 };
         let (name, recipe) = (format!("pool{node}"), base.hash.0.to_vec());
-        let request = WriteRequest::CreatePool { name, recipe, base, deletion_count: None };
+        let request = WriteRequest::CreatePool {
+            name,
+            recipe,
+            base,
+            deletion_count: None,
+            base_versions: Vec::new(),
+        };
         self.send_request(node, request, 0);
     }
 

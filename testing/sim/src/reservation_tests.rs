@@ -77,6 +77,7 @@ fn one_of_several_simultaneous_conditional_writes_succeeds() {
             recipe: vec![node as u8],
             base: create_blob(100 + node),
             deletion_count: None,
+            base_versions: Vec::new(),
         };
         assert_eq!(world.send_simultaneously(&ENTRY_NODES, create_pool), 1);
         let annotate = |node| create_annotation(pool_id, "loss", node);

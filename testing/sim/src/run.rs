@@ -261,7 +261,13 @@ impl World {
 
         self.send_request(
             node,
-            WriteRequest::CreatePool { name, recipe, base, deletion_count: None },
+            WriteRequest::CreatePool {
+                name,
+                recipe,
+                base,
+                deletion_count: None,
+                base_versions: Vec::new(),
+            },
             u32::MAX,
         );
         self.wait_until(Check::NoStall, self.get_convergence_timeout(), |world| {

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Result, bail};
 use mergemesh_api::{
-    ApiError, ContributionState, ErrorCode, FileEntry, PoolAddress, PushParameters, PushResponse,
-    Revision,
+    ApiError, ContributionState, ErrorCode, FileEntry, IdList, PoolAddress, PushParameters,
+    PushResponse, Revision,
 };
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
@@ -24,7 +24,8 @@ use super::{
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
     parent::{
-        Evidence, Lineage, Parent, PoolBase, PoolBases, find_delta_lineage, push_unless_inherited,
+        Evidence, Lineage, Parent, PoolBase, PoolBases, find_delta_lineage, list_earlier_payloads,
+        push_unless_inherited,
     },
 };
 use crate::{
@@ -95,6 +96,8 @@ struct Pusher<'a> {
     base: Option<Arc<BaseCopy>>,
     /// Whether a cached copy is used before its hash is known.
     is_cache_trusted: bool,
+    /// See [`PushParameters::earlier_payloads`].
+    earlier_payloads: Option<IdList>,
 }
 
 impl Pusher<'_> {
@@ -229,6 +232,11 @@ impl Pusher<'_> {
         }
         if let Some(parent) = parent {
             let mut conversion = Conversion::new(&parent.model, base_files, &source)?;
+            if conversion.has_running_statistics() {
+                let pool = (self.pool, &self.state.bases);
+                self.earlier_payloads =
+                    list_earlier_payloads(client, pool, parent, &mut conversion).await?;
+            }
             // Only a chained encoding gains from the base, so a run's first push needs no copy.
             let is_chained = self.is_checkpoint()
                 && self.find_slot_directory().is_some_and(|it| SlotCache::has_payload(&it));
@@ -284,6 +292,7 @@ impl Pusher<'_> {
         let (client, pool) = (self.client, self.pool);
         let (upload, report, lineage) = self.prepare_upload().await?;
         parameters.parent = lineage.get_parent_digest();
+        parameters.earlier_payloads = self.earlier_payloads.take();
         if self.input.is_resubmission {
             // The number is fixed before the first attempt, so a retry cannot undo a later retraction.
             let revision = client.find_next_revision(pool, &upload.compute_hash().await?).await?;
@@ -334,8 +343,17 @@ pub async fn push_input(
     let source = Arc::new(Source::open(input.path)?);
     let open_base = |path| BaseCopy::open(path, reference.hash, false);
     let base = input.base_path.map(open_base).transpose()?;
-    let mut pusher =
-        Pusher { client, pool, state, input, source, reference, base, is_cache_trusted: true };
+    let mut pusher = Pusher {
+        client,
+        pool,
+        state,
+        input,
+        source,
+        reference,
+        base,
+        is_cache_trusted: true,
+        earlier_payloads: None,
+    };
     let result = pusher.push_input(&mut parameters).await;
     // A wrong base explains any failure, and no node has accepted an upload that depends on one.
     match pusher.base.take().filter(|_| result.is_err()).map(|copy| copy.wait_for_check()) {

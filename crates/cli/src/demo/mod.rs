@@ -108,7 +108,7 @@ impl Demo<'_> {
         let (strategy, density) = (Some("ties".to_owned()), Some("0.2".to_owned()));
         let parameters = RecipeParameters { strategy, density, ..Default::default() };
         let client = self.cluster.create_client(0, "admin", Role::Admin)?;
-        client.create_pool(POOL_NAME, &parameters, &base_path).await?;
+        client.create_pool(POOL_NAME, &parameters, &base_path, None).await?;
         for index in 0..self.cluster.nodes.len() {
             let client = self.cluster.create_client(index, "reader", Role::Read)?;
             self.wait_for_set(&client, &BTreeSet::new()).await?;

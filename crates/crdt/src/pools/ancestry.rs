@@ -9,7 +9,7 @@ use std::{
 
 use mergemesh_types::{Hash, derive_contribution_id};
 
-pub use self::overlap::{Overlap, UnknownRun};
+pub use self::overlap::{BaseContents, Overlap, UnknownRun};
 use crate::{Ancestry, BaseOrigin, FoldedContribution, Pool, Pools, Record};
 
 /// The fields that all ancestry records of one write share.
@@ -24,13 +24,18 @@ pub struct Origin {
 struct OriginState {
     records: BTreeMap<Hash, Record>,
     folded: BTreeSet<FoldedContribution>,
+    /// Those of `folded` that a `SetTransitiveAncestry` lists.
+    transitive: BTreeSet<FoldedContribution>,
     /// A fold's source, and the pools from which forks have copied contributions into that.
     source_ids: BTreeSet<Hash>,
+    /// A fold's source, and all pools that it descends from.
+    ancestor_ids: BTreeSet<Hash>,
     /// Those of `folded` that one of these pools has retracted, so that a query reads no old record.
     retracted: BTreeSet<BaseRetraction>,
 }
 
-/// The origins by pool id. Only concurrent forks with one name and recipe give a pool several.
+/// The origins by pool id. An upload that equals a version, and concurrent forks with one name and
+/// recipe, give a pool several.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Ancestries(BTreeMap<Hash, BTreeMap<Origin, OriginState>>);
 
@@ -49,6 +54,14 @@ impl BaseRetraction {
 }
 
 impl OriginState {
+    /// Returns the folded contributions whose retraction in the pool `pool_id` marks the base.
+    fn get_retractable(&self, pool_id: &Hash) -> Option<&BTreeSet<FoldedContribution>> {
+        match self.source_ids.contains(pool_id) {
+            true => Some(&self.folded),
+            false => self.ancestor_ids.contains(pool_id).then_some(&self.transitive),
+        }
+    }
+
     /// Notes those of `folded` with a payload in `range` that the pool `pool_id` has retracted.
     fn update_retractions(
         &mut self,
@@ -56,11 +69,41 @@ impl OriginState {
         pool: Option<&Pool>,
         range: impl RangeBounds<FoldedContribution>,
     ) {
-        let Some(pool) = pool else { return };
-        let folded = self.folded.range(range);
-        let retracted = folded.filter(|(hash, it)| pool.contributions.is_removed(hash, *it));
-        self.retracted
-            .extend(retracted.map(|&contribution| BaseRetraction { pool_id, contribution }));
+        let Some((pool, folded)) = pool.zip(self.get_retractable(&pool_id)) else { return };
+        let retracted =
+            folded.range(range).filter(|(hash, it)| pool.contributions.is_removed(hash, *it));
+        let retracted =
+            Vec::from_iter(retracted.map(|&contribution| BaseRetraction { pool_id, contribution }));
+        self.retracted.extend(retracted);
+    }
+
+    fn update_all_retractions(&mut self, pools: &BTreeMap<Hash, Pool>) {
+        for pool_id in self.ancestor_ids.clone() {
+            self.update_retractions(pool_id, pools.get(&pool_id), ..);
+        }
+    }
+}
+
+impl Origin {
+    /// Iterates over the pools that have given the new pool its contributions or its base.
+    pub fn iter_parent_ids(&self) -> impl Iterator<Item = Hash> + use<> {
+        [self.source_id].into_iter().chain(self.get_base_source_id())
+    }
+
+    /// Returns the pool whose base contains nothing that the new pool's base lacks.
+    fn get_base_source_id(&self) -> Option<Hash> {
+        match self.base_origin {
+            BaseOrigin::Fold => Some(self.source_id),
+            BaseOrigin::Pool(pool_id) => Some(pool_id),
+            BaseOrigin::Upload => None,
+        }
+    }
+}
+
+impl Ancestry {
+    pub fn get_origin(&self) -> Origin {
+        let Self { source_id, set_digest, base_origin, .. } = *self;
+        Origin { source_id, set_digest, base_origin }
     }
 }
 
@@ -69,32 +112,37 @@ impl Ancestries {
         &mut self,
         record: &Record,
         ancestry: &Ancestry,
+        is_transitive: bool,
         pools: &BTreeMap<Hash, Pool>,
     ) {
-        let Ancestry { pool_id, source_id, set_digest, base_origin, ref folded } = *ancestry;
-        let origin = Origin { source_id, set_digest, base_origin };
-        let state = self.0.entry(pool_id).or_default().entry(origin).or_default();
+        let pool_id = ancestry.pool_id;
+        let state = self.0.entry(pool_id).or_default().entry(ancestry.get_origin()).or_default();
         state.records.insert(*record.get_id(), record.clone());
-        state.folded.extend(folded);
-        // The record may be the missing step between any fold and a pool in which its contributions began.
-        let folds =
-            self.0.iter().flat_map(|(id, origins)| origins.keys().map(move |it| (*id, *it)));
-        for (pool_id, origin) in
-            Vec::from_iter(folds.filter(|(_, it)| it.base_origin == BaseOrigin::Fold))
-        {
+        state.folded.extend(&ancestry.folded);
+        state.transitive.extend(ancestry.folded.iter().filter(|_| is_transitive));
+        // The record may be the missing step between a later fold and one of its ancestors.
+        let states =
+            self.0.iter().flat_map(|(id, origins)| origins.iter().map(move |it| (*id, it.0, it.1)));
+        let folds = states.filter(|(id, origin, state)| {
+            origin.base_origin == BaseOrigin::Fold
+                && (*id == pool_id || state.ancestor_ids.contains(&pool_id))
+        });
+        for (pool_id, origin) in Vec::from_iter(folds.map(|(id, origin, _)| (id, *origin))) {
             let copies = self.list_copy_origins(&origin.source_id).into_iter();
             let source_ids =
                 copies.map(|(_, it, _)| it.source_id).chain([origin.source_id]).collect();
+            let ancestor_ids =
+                self.iter_ancestor_ids(&origin.source_id).chain([origin.source_id]).collect();
             let state = self.0.get_mut(&pool_id).and_then(|origins| origins.get_mut(&origin));
-            state.expect("the origin was just listed").source_ids = source_ids;
+            let state = state.expect("the origin was just listed");
+            (state.source_ids, state.ancestor_ids) = (source_ids, ancestor_ids);
+            state.update_all_retractions(pools);
         }
-        self.update_all_payloads(pools);
     }
 
     /// Must follow each record of the pool `source_id` that may remove a revision of the payload.
     pub fn update_payload(&mut self, source_id: Hash, source: Option<&Pool>, payload_hash: Hash) {
-        let states = self.0.values_mut().flat_map(BTreeMap::values_mut);
-        for state in states.filter(|state| state.source_ids.contains(&source_id)) {
+        for state in self.0.values_mut().flat_map(BTreeMap::values_mut) {
             state.update_retractions(
                 source_id,
                 source,
@@ -106,10 +154,13 @@ impl Ancestries {
     /// Must follow the restore of a snapshot, which adds retractions without their records.
     pub fn update_all_payloads(&mut self, pools: &BTreeMap<Hash, Pool>) {
         for state in self.0.values_mut().flat_map(BTreeMap::values_mut) {
-            for source_id in state.source_ids.clone() {
-                state.update_retractions(source_id, pools.get(&source_id), ..);
-            }
+            state.update_all_retractions(pools);
         }
+    }
+
+    fn iter_ancestor_ids(&self, pool_id: &Hash) -> impl Iterator<Item = Hash> {
+        let origins = self.list_reachable(pool_id, Origin::iter_parent_ids).into_iter();
+        origins.flat_map(|(_, origin, _)| origin.iter_parent_ids())
     }
 
     /// Lists the forks that have copied contributions into `pool_id`, directly or through other pools.
@@ -120,21 +171,27 @@ impl Ancestries {
         origins
     }
 
-    /// Lists the origins of `pool_id`, and of the pools that `get_parent_id` leads to, the nearest
-    /// first. It visits each pool once, since a restored pool can be its own ancestor.
-    fn list_reachable(
+    /// Lists the origins of `pool_id`, and of the pools that `get_parent_ids` leads to, the nearest
+    /// first, and a pool's copies before its folds. It visits each pool once, since a restored pool
+    /// can be its own ancestor.
+    fn list_reachable<I: IntoIterator<Item = Hash>>(
         &self,
         pool_id: &Hash,
-        get_parent_id: impl Fn(&Origin) -> Option<Hash>,
+        get_parent_ids: impl Fn(&Origin) -> I,
     ) -> Vec<(&Hash, &Origin, &OriginState)> {
         let list_origins = |pool_id: &Hash| {
             let entry = self.0.get_key_value(pool_id).into_iter();
-            entry.flat_map(|(id, origins)| origins.iter().map(move |it| (id, it.0, it.1)))
+            let mut origins = Vec::from_iter(
+                entry.flat_map(|(id, origins)| origins.iter().map(move |it| (id, it.0, it.1))),
+            );
+            origins.sort_by_key(|(_, origin, _)| origin.base_origin == BaseOrigin::Fold);
+            origins
         };
-        let (mut origins, mut index) = (Vec::from_iter(list_origins(pool_id)), 0);
+        let (mut origins, mut index) = (list_origins(pool_id), 0);
         let mut visited_ids = BTreeSet::from([*pool_id]);
         while let Some((_, origin, _)) = origins.get(index) {
-            if let Some(parent_id) = get_parent_id(origin).filter(|id| visited_ids.insert(*id)) {
+            for parent_id in get_parent_ids(origin).into_iter().filter(|id| visited_ids.insert(*id))
+            {
                 origins.extend(list_origins(&parent_id));
             }
             index += 1;
@@ -142,13 +199,10 @@ impl Ancestries {
         origins
     }
 
-    /// Lists the origins that have determined the bytes of the pool's base.
+    /// Lists the origins that have determined the bytes of the pool's base. Overlaps, retractions
+    /// and retention all take what a base contains from this list.
     fn list_base_origins(&self, pool_id: &Hash) -> Vec<(&Hash, &Origin, &OriginState)> {
-        self.list_reachable(pool_id, |origin| match origin.base_origin {
-            BaseOrigin::Fold => Some(origin.source_id),
-            BaseOrigin::Pool(pool_id) => Some(pool_id),
-            BaseOrigin::Upload => None,
-        })
+        self.list_reachable(pool_id, Origin::get_base_source_id)
     }
 }
 
@@ -161,6 +215,11 @@ impl Pools {
     pub fn list_ancestors(&self, pool_id: &Hash) -> Vec<(Hash, Origin)> {
         let origins = self.ancestries.list_reachable(pool_id, |origin| Some(origin.source_id));
         origins.into_iter().map(|(id, origin, _)| (*id, *origin)).collect()
+    }
+
+    /// Lists the pools that have given the pool contributions or a base, directly or through others.
+    pub fn list_ancestor_ids(&self, pool_id: &Hash) -> BTreeSet<Hash> {
+        self.ancestries.iter_ancestor_ids(pool_id).filter(|id| id != pool_id).collect()
     }
 
     /// Lists the folds that have led to the pool's base, like [`Self::list_ancestors`].
@@ -191,23 +250,19 @@ impl Pools {
         origins.flat_map(|(.., state)| &state.retracted).copied().collect()
     }
 
-    /// Returns whether the base of `pool_id` contains a contribution of `source_id`.
+    /// Returns whether the retraction of `folded` in `source_id` marks the base of `pool_id`.
     pub fn is_folded(&self, pool_id: &Hash, source_id: &Hash, folded: &FoldedContribution) -> bool {
         let mut origins = self.ancestries.list_base_origins(pool_id).into_iter();
         origins.any(|(.., state)| {
-            state.source_ids.contains(source_id) && state.folded.contains(folded)
+            state.get_retractable(source_id).is_some_and(|it| it.contains(folded))
         })
     }
 
     /// Lists the records that decide [`Self::list_base_retractions`], the pool's own first.
     pub fn list_ancestry_records(&self, pool_id: &Hash) -> Vec<&Record> {
         let mut records = Vec::new();
-        for (_, origin, state) in self.ancestries.list_base_origins(pool_id) {
+        for (.., state) in self.ancestries.list_reachable(pool_id, Origin::iter_parent_ids) {
             records.extend(state.records.values());
-            if origin.base_origin == BaseOrigin::Fold {
-                let copies = self.ancestries.list_copy_origins(&origin.source_id);
-                records.extend(copies.into_iter().flat_map(|(.., copy)| copy.records.values()));
-            }
             records.extend(state.retracted.iter().filter_map(|retraction| {
                 let (payload_hash, revision) = &retraction.contribution;
                 self.get_pool(&retraction.pool_id)?
@@ -289,6 +344,28 @@ mod tests {
             let pools = apply_permutation(&records, number);
             assert_eq!(pools.list_base_retractions(&create_hash(4)), [expected].into());
             assert_eq!(pools.list_base_retractions(&create_hash(3)), [].into());
+        }
+    }
+
+    #[test]
+    fn a_transitive_fold_has_the_retractions_of_every_ancestor_in_every_order_of_records() {
+        let fold = create_fork(4, 3, BaseOrigin::Fold, &[10, 12]).decode_operation().unwrap();
+        let fold = Operation::SetTransitiveAncestry(fold.get_ancestry().unwrap().clone());
+        let records = [
+            create_fork(2, 1, BaseOrigin::Fold, &[]),
+            create_fork(3, 2, BaseOrigin::Upload, &[]),
+            Record::new(1, &fold),
+            create_fork(4, 3, BaseOrigin::Fold, &[11]),
+            create_retraction(1, 10),
+            create_retraction(1, 11),
+        ];
+        let expected =
+            BaseRetraction { pool_id: create_hash(1), contribution: (create_hash(10), u32::MAX) };
+        for number in 0..720 {
+            let mut pools = apply_permutation(&records, number);
+            // Pool 9 is no ancestor.
+            pools.apply(&create_retraction(9, 12));
+            assert_eq!(pools.list_base_retractions(&create_hash(4)), [expected].into());
         }
     }
 

@@ -1,4 +1,4 @@
-//! The record of a fork.
+//! The record of a fork, and of a base that equals a version.
 
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -24,9 +24,10 @@ impl Ancestry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BaseOrigin {
-    /// The model of the source's version.
+    /// The model of the source's version, whether a node has folded it or a client has uploaded it.
     Fold,
     /// The base of the pool with this id.
     Pool(Hash),
+    /// An upload. If that equals a version, the pool has a second origin with `Fold`.
     Upload,
 }

@@ -30,7 +30,8 @@ pub fn rank_in_write(operation: &Operation) -> u8 {
         Operation::RestrictResubmission { .. }
         | Operation::RestrictActivation { .. }
         | Operation::Fleet { fact: super::FleetFact::MemberUnited { .. }, .. }
-        | Operation::SetAncestry(_) => 0,
+        | Operation::SetAncestry(_)
+        | Operation::SetTransitiveAncestry(_) => 0,
         // The first record of a deletion observes nothing.
         Operation::SoftDeletePool(deletion) | Operation::PurgeObserved(Purge { deletion, .. })
             if !deletion.observed_prefixes.is_empty() =>

@@ -135,6 +135,9 @@ pub enum Operation {
     /// A `PurgeObserved`, as which [`Record::decode_operation`] returns it, that also spares the base for
     /// each `CreatePool` whose id prefix it does not list. It needs wire version 7.
     PurgeObservedCreations(Purge, Vec<[u8; 8]>),
+    /// A `SetAncestry` whose folded contributions also count as retracted once any ancestor retracts
+    /// them. It needs wire version 7.
+    SetTransitiveAncestry(Ancestry),
 }
 
 impl Operation {
@@ -142,6 +145,13 @@ impl Operation {
     pub fn into_add(self) -> Option<Add> {
         match self {
             Self::Add(add) | Self::Stage(Stage { add, .. }) => Some(add),
+            _ => None,
+        }
+    }
+
+    pub fn get_ancestry(&self) -> Option<&Ancestry> {
+        match self {
+            Self::SetAncestry(ancestry) | Self::SetTransitiveAncestry(ancestry) => Some(ancestry),
             _ => None,
         }
     }
@@ -160,6 +170,7 @@ impl Operation {
             | Self::SetPolicy(PolicyWrite { pool_id, .. })
             | Self::SetExtendedPolicy(PolicyWrite { pool_id, .. }, _)
             | Self::SetAncestry(Ancestry { pool_id, .. })
+            | Self::SetTransitiveAncestry(Ancestry { pool_id, .. })
             | Self::Annotate(Annotation { pool_id, .. })
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })

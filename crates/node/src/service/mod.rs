@@ -49,7 +49,8 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::OutcomeUnknown { .. }
         | WriteError::UnconfirmedDuplicate(_)
         | WriteError::Slot(SlotError::RetractedSinceAttempt { .. }) => ErrorCode::OutcomeUnknown,
-        WriteError::Slot(SlotError::DeactivatedByAdmin { .. }) => ErrorCode::Forbidden,
+        WriteError::Slot(SlotError::DeactivatedByAdmin { .. })
+        | WriteError::DeactivatedInAncestor { .. } => ErrorCode::Forbidden,
         WriteError::Slot(SlotError::SlotNotObserved { .. }) => ErrorCode::NotObserved,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
         WriteError::Pool(PoolError::TooManyBlockedTeams { .. }) => ErrorCode::InvalidParameter,

@@ -69,9 +69,13 @@ pub enum WriteError {
     )]
     Retracted { contribution_id: Hash, open_revision: u32 },
     #[error(
-        "an admin retracted contribution {contribution_id} in pool {pool_name}, an ancestor of this pool; only an admin can push these bytes again"
+        "an admin retracted contribution {contribution_id} in pool {pool_name}, an ancestor of this pool; only an admin can push or activate these bytes again"
     )]
     RetractedInAncestor { contribution_id: Hash, pool_name: String },
+    #[error(
+        "an admin deactivated payload {payload_hash} in pool {pool_name}, an ancestor of this pool; only an admin can make it live"
+    )]
+    DeactivatedInAncestor { payload_hash: Hash, pool_name: String },
     #[error(
         "revision {revision} needs the retraction of the previous revision, which has not been observed; the current revision is {open_revision}"
     )]
@@ -141,6 +145,7 @@ impl WriteError {
                 )
                 | Self::ResubmissionForbidden { .. }
                 | Self::RetractedInAncestor { .. }
+                | Self::DeactivatedInAncestor { .. }
                 | Self::Pool(
                     PoolError::RevisionMismatch { .. }
                         | PoolError::PurgeCountMismatch { .. }

@@ -135,7 +135,9 @@ impl Guard {
             | Operation::PurgePool { .. } => {
                 pools.get_pool(&pool_id).and_then(Pool::get_any_creation).map(|(_, it)| it)
             }
-            Operation::SetAncestry(_) => return self.topics.contains(&Topic::Ancestry),
+            Operation::SetAncestry(_) | Operation::SetTransitiveAncestry(_) => {
+                return self.topics.contains(&Topic::Ancestry);
+            }
             Operation::Retract { payload_hash, revision, .. }
                 if self.topics.contains(&Topic::Ancestry)
                     && pools.is_folded(&self.pool_id, &pool_id, &(*payload_hash, *revision)) =>

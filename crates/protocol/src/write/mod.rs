@@ -35,11 +35,11 @@ pub use self::{
         AnnotationError, BlobOwner, ChannelError, GoneBlobs, PinError, PoolError, SlotError,
         WriteError,
     },
-    plan::{check_folded_run, compute_rollback_write_id},
+    plan::{check_equivalent_payload, check_folded_run, compute_rollback_write_id},
     policy::{Action, ActionKind, PolicyError, check_requirements},
     request::{
-        AnnotateRequest, ForkAncestry, ForkRequest, PromoteRequest, Requester, SlotAck, SlotGuard,
-        SlotPush, SlotTarget, TeamRequest, WriteAck, WriteRequest, WriteToken,
+        AnnotateRequest, BaseVersion, ForkAncestry, ForkRequest, PromoteRequest, Requester,
+        SlotAck, SlotGuard, SlotPush, SlotTarget, TeamRequest, WriteAck, WriteRequest, WriteToken,
     },
     tuning::GONE_TIMEOUT,
 };

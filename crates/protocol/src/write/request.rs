@@ -88,6 +88,7 @@ pub enum WriteRequest {
         base: BlobRef,
         /// The result of `Pools::count_deletions` that the client observed.
         deletion_count: Option<u64>,
+        base_versions: Vec<BaseVersion>,
     },
     SetFiles(PoolFiles),
     Revoke(mergemesh_crdt::Revocation),
@@ -224,6 +225,14 @@ pub struct ForkRequest {
     pub ancestry: Box<ForkAncestry>,
 }
 
+/// A version whose tensors equal those of a new pool's base.
+#[derive(Clone, Debug)]
+pub struct BaseVersion {
+    pub pool_id: Hash,
+    pub set_digest: Hash,
+    pub contributions: ContributionSet,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ForkAncestry {
     /// The digest of the source's version.
@@ -232,6 +241,8 @@ pub struct ForkAncestry {
     pub base_origin: Option<BaseOrigin>,
     /// The set of the version that a fold makes the base.
     pub folded: ContributionSet,
+    /// The versions that equal the base, if `base_origin` does not lead to them.
+    pub base_versions: Vec<BaseVersion>,
     /// Whether the request brings the base.
     pub is_uploaded: bool,
     /// Whether the client stores other config files than the source's.

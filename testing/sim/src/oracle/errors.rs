@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::SlotName;
-use mergemesh_protocol::{REPLICA_COUNT, SlotError, WriteRequest};
+use mergemesh_protocol::{REPLICA_COUNT, SlotError, WriteError, WriteRequest};
 use mergemesh_types::Hash;
 
 use super::{governance::get_limited_requester, versions::RECOVERY_TIME};
@@ -109,6 +109,31 @@ impl World {
                         || self.has_damaged_chain(node, *hash)
                 })
             })
+    }
+
+    /// Returns whether the request is a team's, and an ancestor has the restriction that `error` states.
+    pub(super) fn is_ancestor_error_true(
+        &self,
+        node: usize,
+        request: &WriteRequest,
+        error: &WriteError,
+    ) -> bool {
+        let (Some(process), Some(pool_id)) = (&self.hosts[node].process, request.get_pool_id())
+        else {
+            return false;
+        };
+        let ledger = &process.observation.ledger;
+        let has_restriction = |ancestor_id: Hash| match error {
+            WriteError::RetractedInAncestor { contribution_id, .. } => (self.oracle)
+                .get_tag(ancestor_id, contribution_id)
+                .is_some_and(|tag| ledger.is_retracted_by_admin(&tag)),
+            WriteError::DeactivatedInAncestor { payload_hash, .. } => {
+                ledger.is_deactivated_by_admin(&ancestor_id, payload_hash)
+            }
+            _ => false,
+        };
+        get_limited_requester(request).is_some()
+            && ledger.list_ancestor_ids(pool_id).into_iter().any(has_restriction)
     }
 
     /// Returns whether the records and the request show what `error` states.

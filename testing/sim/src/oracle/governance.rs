@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Operation, SlotAction, SlotKey, SlotWrite, Stage};
+use mergemesh_crdt::{BaseOrigin, Operation, SlotAction, SlotKey, SlotWrite, Stage};
 use mergemesh_protocol::{ForkRequest, Requester, SlotPush, TeamRequest, WriteAck, WriteRequest};
 use mergemesh_types::{ContributionSet, Hash, Policy, derive_contribution_id};
 
@@ -71,13 +71,17 @@ pub(super) fn is_governance_origin(request: &WriteRequest, operation: &Operation
                 && request.contribution_ids.contains(&keep.contribution_id)
                 && matches!(&keep.heads[..], [head] if request.heads.contains(head))
         }
-        (WriteRequest::Fork(ForkRequest { definition, contributions, .. }), _) => {
+        (WriteRequest::Fork(ForkRequest { source_id, definition, contributions, .. }), _) => {
             operation.get_pool_id() == Some(definition.compute_pool_id())
                 && match operation {
                     Operation::Stage(Stage { add, .. }) => contributions
                         .contains_id(&derive_contribution_id(&add.payload.hash, add.revision)),
                     Operation::WriteSlots(part) => {
                         part.writes.iter().all(|it| contributions.contains_id(&it.contribution_id))
+                    }
+                    Operation::SetAncestry(ancestry) => {
+                        (ancestry.source_id, ancestry.base_origin)
+                            == (*source_id, BaseOrigin::Pool(*source_id))
                     }
                     _ => matches!(operation, Operation::CreatePool(_) | Operation::SetFiles(_)),
                 }

@@ -709,6 +709,12 @@ impl World {
                 self.report.refusal_count += 1;
                 self.report.late_refusal_count += u64::from(duration > REFUSAL_TIMEOUT);
             }
+            (
+                WriteError::RetractedInAncestor { .. } | WriteError::DeactivatedInAncestor { .. },
+                _,
+            ) if !self.is_ancestor_error_true(node, request, error) => {
+                self.report_violation(Check::CorrectResponse, message);
+            }
             (WriteError::Policy(_), _) if get_limited_requester(request).is_none() => {
                 self.report_violation(Check::PolicyIsEnforced, message);
             }

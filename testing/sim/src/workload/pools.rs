@@ -40,7 +40,13 @@ impl World {
         let (node, is_guarded) = (self.draw_node(), self.draw_bool(0.7));
         let ledger = &self.hosts[node].disk.log.ledger;
         let deletion_count = is_guarded.then(|| ledger.count_deletions(&name));
-        self.send_with_duplicates(WriteRequest::CreatePool { name, recipe, base, deletion_count });
+        self.send_with_duplicates(WriteRequest::CreatePool {
+            name,
+            recipe,
+            base,
+            deletion_count,
+            base_versions: Vec::new(),
+        });
     }
 
     /// Deletes the pool at the revision that a random node reports. Later, the client may restore

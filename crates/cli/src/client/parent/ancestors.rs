@@ -1,5 +1,7 @@
 //! The bases and the versions of a pool's ancestors, from which a late checkpoint has started.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
 use mergemesh_api::{Ancestor, ApiError, ErrorCode, PoolAddress, PoolSummary};
 use mergemesh_client::{BaseReference, Client, ClientError};
@@ -100,6 +102,28 @@ impl PoolBases {
             }
         }
         Ok(Err(ErrorCode::VersionNotFound))
+    }
+
+    /// Lists the digests of the other bases whose pools may have received a push with the parent
+    /// `set_digest`, the latest first.
+    pub(super) async fn list_later_bases(
+        &self,
+        client: &Client,
+        pool: &PoolAddress,
+        set_digest: Hash,
+    ) -> Result<Vec<Hash>> {
+        let base_hash = self.find_base_hash(set_digest);
+        let count = match self.ancestors.iter().rposition(|it| Some(it.base_hash) == base_hash) {
+            Some(index) => index + 1,
+            None if !self.has_earlier_base() => 0,
+            None => match find_model_hash(client, pool, set_digest).await? {
+                Err(ErrorCode::VersionNotFound) => self.ancestors.len(),
+                _ => 0,
+            },
+        };
+        let mut base_hashes = BTreeSet::from([self.base_hash]);
+        let others = self.ancestors[..count].iter().filter(|it| base_hashes.insert(it.base_hash));
+        Ok(others.map(compute_base_digest).collect())
     }
 
     fn iter_existing(&self) -> impl Iterator<Item = PoolAddress> {

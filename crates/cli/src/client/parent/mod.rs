@@ -1,6 +1,7 @@
 //! `push --parent`, and local copies of the versions that an input may be trained from.
 
 mod ancestors;
+mod earlier_payloads;
 mod lineage;
 mod previous_base;
 mod selection;
@@ -22,6 +23,7 @@ use mergemesh_types::Hash;
 
 pub(super) use self::{
     ancestors::PoolBases,
+    earlier_payloads::list_earlier_payloads,
     lineage::{Evidence, Lineage, find_delta_lineage, has_absolute_values, push_unless_inherited},
     previous_base::PoolBase,
     selection::{ParentKind, Selection},

@@ -8,7 +8,7 @@ use mergemesh_api::{ForkParameters, ForkPlan, PoolAddress, WaitParameters};
 use mergemesh_checkpoint::Source;
 use mergemesh_client::Client;
 
-use super::store_pool_files;
+use super::{read_version_digest, store_pool_files};
 use crate::{
     client::{
         parent::find_origin_digest,
@@ -55,7 +55,8 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
     let base_version = match &base {
-        Some(base) => find_origin_digest(client, &source, &base.list_shard_paths()[0]).await?,
+        Some(base) => (find_origin_digest(client, &source, &base.list_shard_paths()[0]).await?)
+            .or_else(|| read_version_digest(base)),
         None => None,
     };
     let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;

@@ -13,10 +13,11 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use mergemesh_api::{ConflictingFiles, ErrorCode, PoolAddress, PoolSummary};
 use mergemesh_checkpoint::Source;
-use mergemesh_client::Client;
+use mergemesh_client::{Client, read_set_digest};
+use mergemesh_types::Hash;
 use serde_json::{Value, json};
 
-use super::{prefix::resolve_pool, versions::create_table};
+use super::{prefix::resolve_pool, version_mark::read_mark, versions::create_table};
 use crate::{
     output::{Output, SavedWrite, format_fields, join_values},
     prepare::PayloadFile,
@@ -103,6 +104,12 @@ pub async fn run_command(client: &Client, command: PoolCommand, output: Output) 
     }
 }
 
+/// Returns the digest in the header or the config of `base`.
+fn read_version_digest(base: &Source) -> Option<Hash> {
+    let path = &base.list_shard_paths()[0];
+    read_set_digest(path).or_else(|| read_mark(path.parent()?))
+}
+
 async fn create_pool(
     client: &Client,
     name: &str,
@@ -113,7 +120,8 @@ async fn create_pool(
     let source = Source::open_base(base_path)?;
     let file_paths = source.list_pool_files()?;
     let base = PayloadFile::join_shards(&source)?;
-    let created = client.create_pool(name, &recipe.into(), &base.path).await?;
+    let base_version = read_version_digest(&source);
+    let created = client.create_pool(name, &recipe.into(), &base.path, base_version).await?;
     let mut rows = format_fields!(
         "pool" => created.pool,
         "recipe hash" => created.recipe_hash,

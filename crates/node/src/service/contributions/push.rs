@@ -5,8 +5,8 @@ use std::{pin::pin, sync::Arc};
 use bytes::Bytes;
 use futures::Stream;
 use mergemesh_api::{
-    ApiError, ErrorCode, PoolAddress, Principal, PushParameters, PushResponse, RetractParameters,
-    RetractResponse, Revision,
+    ApiError, ErrorCode, IdList, PoolAddress, Principal, PushParameters, PushResponse,
+    RetractParameters, RetractResponse, Revision,
 };
 use mergemesh_crdt::{AddDetails, Pool};
 use mergemesh_merge::{Density, Recipe};
@@ -111,6 +111,8 @@ impl Node {
             Revision::Next => None,
         };
         let requester = create_requester(principal);
+        let equivalent_hashes = IdList::get_ids(&parameters.earlier_payloads);
+        self.check_equivalent_payloads(&pool_id, &payload.hash, equivalent_hashes, &requester)?;
         let request = match target.or(stage.then_some(SlotTarget::Implicit)) {
             None => {
                 WriteRequest::Push { pool_id, payload, revision, weight, label, details, requester }

@@ -20,7 +20,7 @@ impl Node {
 
     /// Returns whether the base of `pool_id` has a contribution of `slot`, or one whose slot is unknown.
     fn has_folded_slot(&self, pool_id: &Hash, slot: &SlotKey) -> bool {
-        self.read_state().core.get_pools().find_folded_slot(pool_id, slot) != Ok(None)
+        self.read_state().core.get_pools().get_base_contents(pool_id).find_slot(slot) != Ok(None)
     }
 
     /// Fails if a delta declares no parent, and so may be the next one of its slot's folded run.

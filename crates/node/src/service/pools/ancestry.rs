@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use mergemesh_api::{Ancestor, ApiError, ErrorCode, PoolAddress, VersionEvent};
 use mergemesh_crdt::{BaseOrigin, BaseRetraction, BlobUse, Pools};
-use mergemesh_protocol::{Event, GONE_TIMEOUT};
+use mergemesh_protocol::{Event, GONE_TIMEOUT, Requester, check_equivalent_payload};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, timeout};
 
@@ -12,7 +12,9 @@ use crate::{
     Node, OpenBlob, Subscription, VersionDescription,
     driver::StateCondition,
     events::EventSink,
-    service::{list_pool_addresses, versions::descriptions::GONE_TIMEOUT_MARGIN},
+    service::{
+        convert_write_error, list_pool_addresses, versions::descriptions::GONE_TIMEOUT_MARGIN,
+    },
 };
 
 /// A retraction in an ancestor publishes nothing in this pool, which would wake a subscriber.
@@ -107,6 +109,26 @@ impl Node {
         let mut addresses = list_pool_addresses(core);
         addresses.retain(|(_, id)| folded.iter().any(|it| pools.is_folded(id, source_id, it)));
         addresses.into_iter().map(|(address, _)| address).collect()
+    }
+
+    /// Fails if the pool refuses one of `equivalent_hashes`, which `payload_hash` has in its ancestors.
+    /// The retry of a saved push passes.
+    pub(crate) fn check_equivalent_payloads(
+        &self,
+        pool_id: &Hash,
+        payload_hash: &Hash,
+        equivalent_hashes: &[Hash],
+        requester: &Requester,
+    ) -> Result<(), ApiError> {
+        equivalent_hashes.iter().try_for_each(|hash| {
+            let state = self.read_state();
+            let pools = state.core.get_pools();
+            match pools.get_pool(pool_id).and_then(|it| it.contributions.get_live(payload_hash)) {
+                Some(_) => Ok(()),
+                None => check_equivalent_payload(pools, pool_id, *hash, requester)
+                    .map_err(convert_write_error),
+            }
+        })
     }
 
     /// Opens the base of an ancestor, which a deleted one has for as long as some node retains it.

@@ -18,7 +18,7 @@ impl Node {
     pub async fn create_pool(
         &self,
         name: &str,
-        CreationParameters { deletion_count, recipe }: CreationParameters,
+        CreationParameters { deletion_count, base_version, recipe }: CreationParameters,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<PoolCreated, ApiError> {
         let options = convert_recipe_parameters(recipe);
@@ -31,6 +31,7 @@ impl Node {
         let upload =
             self.receive_upload(Ingest::for_base(IngestLimits::default()), is_new, body).await?;
         let base = upload.file.blob.get_payload();
+        let mut base_versions = Vec::new();
         let recipe = match self.find_existing_recipe(name, base.hash, &options) {
             Some(recipe) => recipe,
             // This request only makes room, and the client's next one creates the pool.
@@ -38,9 +39,12 @@ impl Node {
                 Recipe::new(base.hash, &options, TieGroups::default()).map_err(convert_error)?
             }
             None => {
-                let (disk, file) = (self.0.components.disk.clone(), upload.file);
-                let find_groups =
-                    move || TieGroups::find_for_version(&disk.blobs.open_reader(file)?, None);
+                let uploaded = self.open_uploaded_base(&upload).await?;
+                if base_version.is_some() {
+                    self.refresh_heads().await?;
+                }
+                base_versions = self.list_base_versions(&uploaded, base_version, None).await?;
+                let find_groups = move || TieGroups::find_for_version(&*uploaded.reader, None);
                 let (tie_groups, version) =
                     run_and_wait(find_groups).await.map_err(convert_ingest_error)?;
                 let options = RecipeOptions { spec_version: Some(version), ..options };
@@ -52,6 +56,7 @@ impl Node {
             recipe: recipe.to_bytes(),
             base,
             deletion_count,
+            base_versions,
         };
         let ack = self.write_upload(upload, request).await?;
         self.wait_for_local_copy(&ack).await?;

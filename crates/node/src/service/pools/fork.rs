@@ -62,7 +62,9 @@ impl Node {
             (false, Some(pool), None) => {
                 Some(self.select_pool_base(address, &pool.parse()?, &version).await?)
             }
-            (false, None, Some(body)) => Some(self.receive_base(address, &version, body).await?),
+            (false, None, Some(body)) => {
+                Some(self.receive_base(address, &version, base_version, body).await?)
+            }
             _ => {
                 let message = "give only one of fold, base_pool and an uploaded base";
                 return Err(ApiError::new(ErrorCode::InvalidParameter, message));
@@ -96,12 +98,15 @@ impl Node {
             contribution_count: contributions.len() as u64,
             manifest_hash,
         };
-        let (base_origin, file) =
-            new_base.map_or((None, BaseFile::Existing), |it| (Some(it.origin), it.file));
+        let (base_origin, file, base_versions) = new_base
+            .map_or((None, BaseFile::Existing, Vec::new()), |it| {
+                (Some(it.origin), it.file, it.versions)
+            });
         let ancestry = Box::new(ForkAncestry {
             set_digest: version.set_digest,
             base_origin,
             folded,
+            base_versions,
             is_uploaded: !matches!(file, BaseFile::Existing),
             omits_files: omit_files == Some(true),
             deletion_count,

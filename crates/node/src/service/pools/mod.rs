@@ -2,6 +2,7 @@
 
 pub(super) mod ancestry;
 pub(super) mod base;
+mod base_versions;
 pub(super) mod bundle;
 pub(super) mod create;
 pub(super) mod fork;
@@ -12,3 +13,4 @@ mod pinned_contributions;
 pub(super) mod policy;
 pub(super) mod recipes;
 mod space;
+mod statistics;

@@ -5,6 +5,7 @@ use futures::Stream;
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters};
 use mergemesh_crdt::{BaseOrigin, Origin};
 use mergemesh_merge::{Recipe, TieGroups};
+use mergemesh_protocol::BaseVersion;
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{BlobRef, Hash};
 
@@ -26,6 +27,8 @@ pub(super) struct NewBase {
     /// The source's recipe for this base.
     pub recipe: Recipe,
     pub file: BaseFile,
+    /// The versions that equal it, if `origin` does not lead to them.
+    pub versions: Vec<BaseVersion>,
 }
 
 pub(super) enum BaseFile {
@@ -101,7 +104,7 @@ impl Node {
             }
         };
         let recipe = version.recipe.with_base(blob.hash);
-        Ok(NewBase { origin: BaseOrigin::Fold, blob, recipe, file })
+        Ok(NewBase { origin: BaseOrigin::Fold, blob, recipe, file, versions: Vec::new() })
     }
 
     /// The recipe has the tie groups and the spec version of the pool `pool_id`.
@@ -120,47 +123,56 @@ impl Node {
     ) -> Result<NewBase, ApiError> {
         let pool_id = self.resolve_pool(base_pool).await?;
         let source_layout = self.load_base_layout(address, version.pool_id).await?;
-        check_layout(&source_layout, &*self.load_base_layout(base_pool, pool_id).await?)?;
+        let base = self.open_pool_base(base_pool, pool_id).await?;
+        check_layout(&source_layout, &base.layout)?;
+        self.check_carried_statistics(address, version, &base).await?;
+        // A pool that an earlier release has created from a version has no record of that.
+        let has_record = !self.read_state().core.get_pools().get_base_contents(&pool_id).is_empty();
+        let versions = if has_record {
+            Vec::new()
+        } else {
+            self.list_base_versions(&base, None, None).await?
+        };
         let (blob, recipe) = self.copy_base(pool_id, version).ok_or_else(|| {
             describe_invalid_base(format!(
                 "the recipe of pool {address} is invalid in the spec version of pool {base_pool}"
             ))
         })?;
-        Ok(NewBase { origin: BaseOrigin::Pool(pool_id), blob, recipe, file: BaseFile::Existing })
+        Ok(NewBase {
+            origin: BaseOrigin::Pool(pool_id),
+            blob,
+            recipe,
+            file: BaseFile::Existing,
+            versions,
+        })
     }
 
     pub(super) async fn receive_base(
         &self,
         address: &PoolAddress,
         version: &VersionDescription,
+        named_digest: Option<Hash>,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<NewBase, ApiError> {
         let source_layout = self.load_base_layout(address, version.pool_id).await?;
         let _memory_permit = self.reserve_upload_memory(None).await?;
         let upload =
             self.receive_upload(Ingest::for_base(IngestLimits::default()), true, body).await?;
-        let (blob, file) = (upload.file.blob.get_payload(), upload.file);
+        let (blob, mut versions) = (upload.file.blob.get_payload(), Vec::new());
         // Without a file, this request only makes room, and the client's next one creates the pool.
         let (mut tie_groups, mut options) = (TieGroups::default(), version.recipe.to_options());
         if upload.path.is_some() {
-            let disk = self.0.components.disk.clone();
-            let read_base = move || {
-                let reader = disk.blobs.open_reader(file)?;
-                Ok((Layout::read(&reader)?, TieGroups::find_for_version(&reader, None)?))
-            };
-            let (layout, (groups, spec_version)) =
-                run_and_wait(read_base).await.map_err(convert_ingest_error)?;
-            check_layout(&source_layout, &layout)?;
+            let base = self.open_uploaded_base(&upload).await?;
+            check_layout(&source_layout, &base.layout)?;
+            self.check_carried_statistics(address, version, &base).await?;
+            versions = self.list_base_versions(&base, named_digest, Some(version.pool_id)).await?;
+            let find_groups = move || TieGroups::find_for_version(&*base.reader, None);
+            let (groups, spec_version) =
+                run_and_wait(find_groups).await.map_err(convert_ingest_error)?;
             (tie_groups, options.spec_version) = (groups, Some(spec_version));
         }
         let recipe = Recipe::new(blob.hash, &options, tie_groups).map_err(describe_invalid_base)?;
-        // Equal bytes prove that the upload contains what was folded into another pool's base.
-        let core = &self.read_state().core;
-        let pools = core.get_pools();
-        let is_fold =
-            |id: &Hash| pools.iter_origins(id).any(|it| it.base_origin == BaseOrigin::Fold);
-        let fold = pools.iter_created().find(|(id, it, _)| it.base == blob && is_fold(id));
-        let origin = fold.map_or(BaseOrigin::Upload, |(pool_id, ..)| BaseOrigin::Pool(*pool_id));
-        Ok(NewBase { origin, blob, recipe, file: BaseFile::Uploaded(Box::new(upload)) })
+        let file = BaseFile::Uploaded(Box::new(upload));
+        Ok(NewBase { origin: BaseOrigin::Upload, blob, recipe, file, versions })
     }
 }

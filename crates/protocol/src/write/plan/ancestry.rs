@@ -1,12 +1,16 @@
-//! What a fork records of its origin, and the policy that a fold keeps.
+//! What a new pool records of its origin, and the policy that a fold keeps.
 
-use mergemesh_crdt::{Ancestry, BaseOrigin, Operation, Origin, PolicyRegister, Pool, Record};
-use mergemesh_types::Hash;
+use std::collections::BTreeSet;
 
-use super::{Planner, pools::limit_record_size};
+use mergemesh_crdt::{
+    Ancestry, BaseOrigin, FoldedContribution, Operation, Origin, PolicyRegister, Pool, Record,
+};
+use mergemesh_types::{Contribution, Hash};
+
+use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
     error::{PoolError, WriteError},
-    request::ForkRequest,
+    request::{BaseVersion, ForkRequest},
 };
 
 impl Planner<'_> {
@@ -19,34 +23,75 @@ impl Planner<'_> {
         Some(Record::with_details(self.unix_ms, &register.create_operation(write, None), details))
     }
 
-    /// Returns the ancestry records of the new pool, and those of the pool that its base comes from.
+    fn check_ancestry_support(&self) -> Result<(), PoolError> {
+        let error = PoolError::RequiresFinalization { feature: "a pool's ancestry" };
+        self.records.get_fleet_facts().is_finalized(6).then_some(()).ok_or(error)
+    }
+
+    /// Returns the records which state that the base of `pool_id` is the model of `version`.
+    fn create_fold_records(
+        &self,
+        pool_id: Hash,
+        version: &BaseVersion,
+    ) -> Result<Vec<Record>, WriteError> {
+        self.check_ancestry_support()?;
+        let BaseVersion { pool_id: source_id, set_digest, ref contributions } = *version;
+        let source = self.pools.get_pool(&source_id).ok_or(WriteError::PoolNotFound)?;
+        let get_folded = |&Contribution { contribution_id, payload_hash, .. }| {
+            let tag = source.contributions.get_tag(&contribution_id);
+            Ok((payload_hash, tag.ok_or(WriteError::NotObserved { contribution_id })?.revision))
+        };
+        let folded: Vec<_> =
+            contributions.iter().map(get_folded).collect::<Result<_, WriteError>>()?;
+        // A contribution that an ancestor has retracted already was moved to the source, or kept there.
+        let ancestor_ids = self.pools.list_ancestor_ids(&source_id);
+        let ancestors =
+            Vec::from_iter(ancestor_ids.iter().filter_map(|id| self.pools.get_pool(id)));
+        let is_transitive = |(payload_hash, revision): &FoldedContribution| {
+            self.records.get_fleet_facts().is_finalized(7)
+                && !ancestors.iter().any(|it| it.contributions.is_removed(payload_hash, *revision))
+        };
+        let (transitive, direct): (Vec<_>, Vec<_>) = folded.into_iter().partition(is_transitive);
+        let create_part = |part: &[FoldedContribution]| {
+            let (base_origin, folded) = (BaseOrigin::Fold, part.to_vec());
+            Ancestry { pool_id, source_id, set_digest, base_origin, folded }
+        };
+        let empty_part = contributions.is_empty().then_some(&[][..]);
+        let direct = direct.chunks(Ancestry::MAX_FOLDED_COUNT).chain(empty_part).map(create_part);
+        let transitive = transitive.chunks(Ancestry::MAX_FOLDED_COUNT).map(create_part);
+        let operations = direct
+            .map(Operation::SetAncestry)
+            .chain(transitive.map(Operation::SetTransitiveAncestry));
+        Ok(operations.map(|operation| self.create_record(&operation)).collect())
+    }
+
+    /// Returns the fork's own ancestry records, and the policy of a fork onto another base.
     pub(super) fn create_ancestry(&self, request: &ForkRequest) -> Result<Vec<Record>, WriteError> {
         let Origin { source_id, set_digest, base_origin } = request.get_origin();
-        // The base of such a fork is that of a pool without ancestors.
-        if !request.has_new_base() && self.pools.iter_origins(&source_id).next().is_none() {
-            return Ok(Vec::new());
-        } else if !self.records.get_fleet_facts().is_finalized(6) {
-            return Err(PoolError::RequiresFinalization { feature: "a pool's ancestry" }.into());
+        match self.check_ancestry_support() {
+            Err(_) if !request.has_new_base() => return Ok(Vec::new()),
+            result => result?,
         }
         let source = self.pools.get_pool(&source_id).ok_or(WriteError::PoolNotFound)?;
-        let (pool_id, mut records, mut folded) =
-            (request.definition.compute_pool_id(), Vec::new(), Vec::new());
-        if base_origin == BaseOrigin::Fold {
-            for entry in request.ancestry.folded.iter() {
-                let contribution_id = entry.contribution_id;
-                let tag = source.contributions.get_tag(&contribution_id);
-                let revision = tag.ok_or(WriteError::NotObserved { contribution_id })?.revision;
-                if source.contributions.is_removed(&entry.payload_hash, revision) {
-                    return Err(PoolError::FoldsRetracted { set_digest, contribution_id }.into());
-                }
-                folded.push((entry.payload_hash, revision));
+        let (pool_id, set) = (request.definition.compute_pool_id(), &source.contributions);
+        let mut records = if base_origin == BaseOrigin::Fold {
+            let contributions = request.ancestry.folded.clone();
+            let is_retracted = |id: &Hash| {
+                set.get_tag(id).is_some_and(|tag| set.is_removed(&tag.payload_hash, tag.revision))
+            };
+            let mut ids = request.ancestry.folded.iter().map(|entry| entry.contribution_id);
+            if let Some(contribution_id) = ids.find(is_retracted) {
+                return Err(PoolError::FoldsRetracted { set_digest, contribution_id }.into());
             }
-        }
-        let empty_part = folded.is_empty().then_some(&[][..]);
-        for part in folded.chunks(Ancestry::MAX_FOLDED_COUNT).chain(empty_part) {
-            let folded = part.to_vec();
-            let ancestry = Ancestry { pool_id, source_id, set_digest, base_origin, folded };
-            records.push(self.create_record(&Operation::SetAncestry(ancestry)));
+            let version = BaseVersion { pool_id: source_id, set_digest, contributions };
+            self.create_fold_records(pool_id, &version)?
+        } else {
+            let ancestry =
+                Ancestry { pool_id, source_id, set_digest, base_origin, folded: Vec::new() };
+            vec![self.create_record(&Operation::SetAncestry(ancestry))]
+        };
+        for version in &request.ancestry.base_versions {
+            records.extend(self.create_fold_records(pool_id, version)?);
         }
         if request.has_new_base() {
             records.extend(self.copy_policy(source, pool_id));
@@ -54,24 +99,34 @@ impl Planner<'_> {
         Ok(records)
     }
 
-    /// Returns the ancestry records that a replica of the fork needs to be whole by itself, in at
-    /// most the bytes that `records` leave.
-    pub(super) fn add_ancestor_records(
+    /// Adds to the plan of a creation what its base contains.
+    pub(super) fn add_base_ancestry(
         &self,
-        request: &ForkRequest,
-        is_duplicate: bool,
-        records: Vec<Record>,
-    ) -> Vec<Record> {
-        let pool_id = match request.ancestry.base_origin {
-            _ if is_duplicate => request.definition.compute_pool_id(),
-            Some(BaseOrigin::Pool(pool_id)) => pool_id,
-            Some(BaseOrigin::Upload) => return records,
-            Some(BaseOrigin::Fold) | None => request.source_id,
-        };
-        let (own_count, ancestors) = (records.len(), self.pools.list_ancestry_records(&pool_id));
-        let all = records.into_iter().chain(ancestors.into_iter().cloned());
-        let mut records = Vec::from_iter(limit_record_size(all));
-        records.rotate_left(own_count);
-        records
+        mut plan: Plan,
+        base_versions: &[BaseVersion],
+    ) -> Result<Plan, WriteError> {
+        let mut records = Vec::new();
+        for version in base_versions.iter().filter(|_| !plan.is_duplicate) {
+            records.extend(self.create_fold_records(plan.subject_id, version)?);
+        }
+        // The creation is last, so that the pool has its ancestry when it starts to exist.
+        plan.records.splice(..0, records);
+        Ok(self.add_ancestor_records(plan))
+    }
+
+    /// Prepends the ancestry records that a replica of the plan's new pool needs to be whole by
+    /// itself, in at most the bytes that the plan's records leave.
+    pub(super) fn add_ancestor_records(&self, mut plan: Plan) -> Plan {
+        let operations = plan.records.iter().filter_map(Record::decode_operation);
+        let parent_ids = operations.filter_map(|it| Some(it.get_ancestry()?.get_origin()));
+        let pool_ids = parent_ids.flat_map(|origin| origin.iter_parent_ids());
+        let pool_ids = BTreeSet::from_iter(pool_ids.chain([plan.subject_id]));
+        let mut record_ids = BTreeSet::new();
+        let ancestors = (pool_ids.iter().flat_map(|id| self.pools.list_ancestry_records(id)))
+            .filter(|record| record_ids.insert(*record.get_id()));
+        let all = plan.records.iter().chain(ancestors).cloned();
+        let ancestors = Vec::from_iter(limit_record_size(all).skip(plan.records.len()));
+        plan.records.splice(..0, ancestors);
+        plan
     }
 }

@@ -194,6 +194,6 @@ impl Planner<'_> {
                 (contributions.len() + request.ancestry.folded.len(), MAX_BULK_RECORD_SIZE);
             return Err(PoolError::TooManyRecords { contribution_count, limit }.into());
         }
-        Ok(Plan { records: self.add_ancestor_records(request, plan.is_duplicate, records), ..plan })
+        Ok(self.add_ancestor_records(Plan { records, ..plan }))
     }
 }

@@ -29,7 +29,10 @@ use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
 pub(super) use self::sizes::compute_message_size;
 use self::{contributions::check_weight, slots::SlotPlanner};
-pub use self::{overlap::check_folded_run, slots::compute_rollback_write_id};
+pub use self::{
+    overlap::{check_equivalent_payload, check_folded_run},
+    slots::compute_rollback_write_id,
+};
 use super::{
     error::WriteError,
     request::{SlotAck, WriteRequest},
@@ -94,10 +97,10 @@ impl<'a> Planner<'a> {
 
     pub fn plan_write(&self, request: &WriteRequest) -> Result<Plan, WriteError> {
         let mut plan = match request {
-            WriteRequest::CreatePool { name, recipe, base, deletion_count } => {
+            WriteRequest::CreatePool { name, recipe, base, deletion_count, base_versions } => {
                 let plan = self.plan_creation(name, recipe, *base)?;
                 self.check_deletion_count(name, deletion_count.filter(|_| !plan.is_duplicate))?;
-                plan
+                self.add_base_ancestry(plan, base_versions)?
             }
             WriteRequest::SetFiles(files) => self.plan_files(files)?,
             WriteRequest::Revoke(revocation) => {

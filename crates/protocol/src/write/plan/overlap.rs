@@ -1,15 +1,15 @@
 //! Refuses a write that would repeat training which the pool's base contains, or restore training
-//! which an admin has retracted in an earlier round.
+//! which an admin has removed in an ancestor.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use mergemesh_crdt::{BaseOrigin, Operation, Pools, SlotAction, SlotKey, UnknownRun};
+use mergemesh_crdt::{BaseContents, Operation, Pools, SlotAction, SlotKey, UnknownRun};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{Plan, Planner, contributions::is_retracted_by_admin};
 use crate::write::{
     error::WriteError,
-    request::{SlotPush, WriteRequest},
+    request::{Requester, SlotPush, WriteRequest},
 };
 
 fn get_pool_name(pools: &Pools, pool_id: &Hash) -> String {
@@ -17,36 +17,60 @@ fn get_pool_name(pools: &Pools, pool_id: &Hash) -> String {
     creation.map_or_else(|| pool_id.to_string(), |(_, it)| it.name.clone())
 }
 
-/// Fails if `pool_id` is a later round that has never had the payload, and an admin has retracted
-/// its last revision in an ancestor. Otherwise a team could undo the repair of a base.
-fn check_ancestor_retractions(
+/// Fails if an admin has deactivated the payload in an ancestor of `pool_id`, or retracted its last
+/// revision there. A team could otherwise undo the repair of a base.
+pub(super) fn check_ancestor_restrictions(
     pools: &Pools,
     pool_id: &Hash,
-    payload_hash: &Hash,
+    payload_hash: Hash,
+    requester: &Requester,
 ) -> Result<(), WriteError> {
-    let get_set = |pool_id: &Hash| Some(&pools.get_pool(pool_id)?.contributions);
-    let has_revision = |pool_id: &Hash, revision| {
-        let id = derive_contribution_id(payload_hash, revision);
-        get_set(pool_id).and_then(|set| set.get_tag(&id)).is_some_and(|tag| tag.has_add())
-    };
-    let folds = pools.list_folds(pool_id);
-    if folds.is_empty() || has_revision(pool_id, 0) {
+    if requester.is_admin {
         return Ok(());
     }
-    for (_, origin) in folds.into_iter().chain(pools.list_ancestors(pool_id)) {
-        let Some(set) = get_set(&origin.source_id) else { continue };
-        let open_revision = set.get_open_revision(payload_hash);
+    for ancestor_id in pools.list_ancestor_ids(pool_id) {
+        let Some(set) = pools.get_pool(&ancestor_id).map(|pool| &pool.contributions) else {
+            continue;
+        };
+        let open_revision = set.get_open_revision(&payload_hash);
+        let open_tag = set.get_tag(&derive_contribution_id(&payload_hash, open_revision));
         if let Some(revision) = open_revision.checked_sub(1)
-            && !has_revision(&origin.source_id, open_revision)
-            && is_retracted_by_admin(set, payload_hash, revision)
+            && !open_tag.is_some_and(|tag| tag.has_add())
+            && is_retracted_by_admin(set, &payload_hash, revision)
         {
             return Err(WriteError::RetractedInAncestor {
-                contribution_id: derive_contribution_id(payload_hash, revision),
-                pool_name: get_pool_name(pools, &origin.source_id),
+                contribution_id: derive_contribution_id(&payload_hash, revision),
+                pool_name: get_pool_name(pools, &ancestor_id),
             });
+        } else if set.is_activation_restricted(&payload_hash) {
+            let pool_name = get_pool_name(pools, &ancestor_id);
+            return Err(WriteError::DeactivatedInAncestor { payload_hash, pool_name });
         }
     }
     Ok(())
+}
+
+fn check_payload(pools: &Pools, base: &BaseContents, payload_hash: Hash) -> Result<(), WriteError> {
+    base.find_payload(payload_hash).map_or(Ok(()), |overlap| {
+        let pool_name = get_pool_name(pools, &overlap.source_id);
+        Err(WriteError::Folded { contribution_id: overlap.contribution_id, pool_name })
+    })
+}
+
+fn check_run(
+    pools: &Pools,
+    base: &BaseContents,
+    slot: &SlotKey,
+    parent: Hash,
+) -> Result<(), WriteError> {
+    match base.find_run(slot, parent) {
+        Ok(None) => Ok(()),
+        Ok(Some(overlap)) => Err(WriteError::FoldedRun {
+            contribution_id: overlap.contribution_id,
+            pool_name: get_pool_name(pools, &overlap.source_id),
+        }),
+        Err(UnknownRun(contribution_id)) => Err(WriteError::NotObserved { contribution_id }),
+    }
 }
 
 /// Fails if the base of `pool_id` has a checkpoint of the run that started from `parent` in `slot`.
@@ -56,14 +80,18 @@ pub fn check_folded_run(
     slot: &SlotKey,
     parent: Hash,
 ) -> Result<(), WriteError> {
-    match pools.find_folded_run(pool_id, slot, parent) {
-        Ok(None) => Ok(()),
-        Ok(Some(overlap)) => Err(WriteError::FoldedRun {
-            contribution_id: overlap.contribution_id,
-            pool_name: get_pool_name(pools, &overlap.source_id),
-        }),
-        Err(UnknownRun(contribution_id)) => Err(WriteError::NotObserved { contribution_id }),
-    }
+    check_run(pools, &pools.get_base_contents(pool_id), slot, parent)
+}
+
+/// Fails if `pool_id` would refuse `payload_hash`, which a pushed checkpoint has in an ancestor.
+pub fn check_equivalent_payload(
+    pools: &Pools,
+    pool_id: &Hash,
+    payload_hash: Hash,
+    requester: &Requester,
+) -> Result<(), WriteError> {
+    check_payload(pools, &pools.get_base_contents(pool_id), payload_hash)?;
+    check_ancestor_restrictions(pools, pool_id, payload_hash, requester)
 }
 
 impl Planner<'_> {
@@ -74,19 +102,25 @@ impl Planner<'_> {
         request: &WriteRequest,
         plan: &Plan,
     ) -> Result<(), WriteError> {
-        let Some(mut pool_id) = request.get_pool_id() else { return Ok(()) };
-        // The pool whose base the written one has.
-        let mut base_pool_id = pool_id;
-        if let WriteRequest::Fork(fork) = request {
-            let BaseOrigin::Pool(id) = fork.get_origin().base_origin else { return Ok(()) };
-            (pool_id, base_pool_id) = (plan.subject_id, id);
-        }
-        if self.pools.iter_origins(&base_pool_id).next().is_none() {
-            return Ok(());
-        }
-        let (mut new_parents, mut selections) = (HashMap::new(), Vec::new());
         let stored = self.records.get_stored();
-        for record in plan.records.iter().filter(|it| !stored.has_record(it.get_id())) {
+        let new_records = plan.records.iter().filter(|it| !stored.has_record(it.get_id()));
+        let (pool_id, base) = match (request, request.get_pool_id()) {
+            (WriteRequest::Fork(fork), _) => {
+                let operations = new_records.clone().filter_map(|it| it.decode_operation());
+                let ancestries =
+                    Vec::from_iter(operations.filter_map(|it| it.get_ancestry().cloned()));
+                let base_hash = fork.definition.base.hash;
+                (plan.subject_id, self.pools.derive_base_contents(base_hash, &ancestries))
+            }
+            (_, Some(pool_id)) if self.pools.iter_origins(&pool_id).next().is_some() => {
+                (pool_id, self.pools.get_base_contents(&pool_id))
+            }
+            _ => return Ok(()),
+        };
+        let set = self.pools.get_pool(&pool_id).map(|pool| &pool.contributions);
+        let (mut new_parents, mut selections) = (HashMap::new(), Vec::new());
+        let mut payload_hashes = BTreeSet::new();
+        for record in new_records {
             let (add, name) = match record.decode_operation() {
                 Some(Operation::Add(add)) => (add, None),
                 Some(Operation::Stage(stage)) => (stage.add, Some(stage.slot)),
@@ -98,27 +132,29 @@ impl Planner<'_> {
                 }
                 _ => continue,
             };
-            if let Some(overlap) = self.pools.find_folded_payload(&base_pool_id, add.payload.hash) {
-                let pool_name = get_pool_name(self.pools, &overlap.source_id);
-                let contribution_id = overlap.contribution_id;
-                return Err(WriteError::Folded { contribution_id, pool_name });
-            }
-            if let WriteRequest::Push { requester, .. }
-            | WriteRequest::SlotPush(SlotPush { requester, .. }) = request
-                && !requester.is_admin
-            {
-                check_ancestor_retractions(self.pools, &pool_id, &add.payload.hash)?;
-            }
+            check_payload(self.pools, &base, add.payload.hash)?;
+            payload_hashes.insert(add.payload.hash);
             let id = derive_contribution_id(&add.payload.hash, add.revision);
             new_parents.extend(record.decode_details().parent.map(|parent| (id, parent)));
             selections.extend(name.map(|name| (id, SlotKey { team: add.team, name })));
         }
-        let set = self.pools.get_pool(&pool_id).map(|pool| &pool.contributions);
+        if let WriteRequest::Push { requester, .. }
+        | WriteRequest::SlotPush(SlotPush { requester, .. })
+        | WriteRequest::Activate { requester, .. } = request
+        {
+            let selected = selections.iter().filter_map(|(id, _)| set?.get_tag(id));
+            payload_hashes.extend(selected.map(|tag| tag.payload_hash));
+            // A retraction in the ancestor has named this pool if the payload is live here.
+            payload_hashes.retain(|hash| set.is_none_or(|set| set.get_live(hash).is_none()));
+            for payload_hash in payload_hashes {
+                check_ancestor_restrictions(self.pools, &pool_id, payload_hash, requester)?;
+            }
+        }
         for (id, slot) in selections {
             let get_stored_parent = || set?.get_tag(&id)?.decode_details().parent;
             // Without a parent, it was trained from the base, and so after every fold.
             if let Some(parent) = get_stored_parent().or(new_parents.get(&id).copied()) {
-                check_folded_run(self.pools, &base_pool_id, &slot, parent)?;
+                check_run(self.pools, &base, &slot, parent)?;
             }
         }
         Ok(())

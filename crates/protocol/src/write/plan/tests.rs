@@ -83,6 +83,7 @@ fn create_pool(node: &mut Node, recipe: u8) -> (Hash, Vec<Record>) {
             recipe: vec![recipe],
             base: BLOB,
             deletion_count: None,
+            base_versions: Vec::new(),
         },
     )
 }
@@ -231,6 +232,7 @@ fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
         recipe: vec![0],
         base: BLOB,
         deletion_count: None,
+        base_versions: Vec::new(),
     };
     assert!(node.plan_write(&other).is_ok());
 }

@@ -60,6 +60,8 @@ struct PoolEntry {
     /// The hashes of the bundles of config files, by their records' sort keys.
     bundles: BTreeMap<(u64, Hash), Hash>,
     policies: PolicyLedger,
+    /// The pools of which it is a fork.
+    source_ids: BTreeSet<Hash>,
 }
 
 #[derive(Clone, Default)]
@@ -225,7 +227,9 @@ impl Ledger {
             }
             Some(Operation::Annotate(annotation)) => self.annotations.apply_annotation(annotation),
             // The workload forks no pool onto another base.
-            Some(Operation::SetAncestry(_)) => {}
+            Some(Operation::SetAncestry(it) | Operation::SetTransitiveAncestry(it)) => {
+                self.pools.entry(it.pool_id).or_default().source_ids.insert(it.source_id);
+            }
             Some(Operation::Attributed { .. }) => {}
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.
@@ -237,6 +241,16 @@ impl Ledger {
             }
         }
         true
+    }
+
+    /// Lists the pools from which forks have led to `pool_id`.
+    pub fn list_ancestor_ids(&self, pool_id: Hash) -> BTreeSet<Hash> {
+        let (mut ancestor_ids, mut pending_ids) = (BTreeSet::new(), vec![pool_id]);
+        while let Some(id) = pending_ids.pop() {
+            let source_ids = self.pools.get(&id).into_iter().flat_map(|pool| &pool.source_ids);
+            pending_ids.extend(source_ids.filter(|id| ancestor_ids.insert(**id)));
+        }
+        ancestor_ids
     }
 
     pub fn is_deactivated_by_admin(&self, pool_id: &Hash, payload_hash: &Hash) -> bool {

@@ -171,6 +171,7 @@ fn a_delayed_creation_does_not_create_a_deleted_pool_again() {
         recipe: Vec::new(),
         base: BLOB,
         deletion_count: Some(count),
+        base_versions: Vec::new(),
     };
     let (pool_id, _) = commit_write(&mut node, create_request(0));
     assert!(node.plan_write(&create_request(0)).unwrap().is_duplicate);

@@ -3,7 +3,7 @@
 use mergemesh_crdt::{AddDetails, BaseOrigin, Pool, PoolDefinition};
 
 use super::*;
-use crate::{ForkAncestry, ForkRequest, SlotPush, SlotTarget};
+use crate::{BaseVersion, ForkAncestry, ForkRequest, SlotPush, SlotTarget};
 
 fn create_blob(number: u8) -> BlobRef {
     BlobRef { hash: Hash([number; 32]), size: 8 }
@@ -162,4 +162,85 @@ fn a_node_without_the_push_of_a_folded_contribution_accepts_no_late_checkpoint()
     let late = create_slot_push(pool_id, 11, "run", Some(compute_base_digest(&node, &first_id)));
     let error = create_node(&[&records]).plan_write(&WriteRequest::SlotPush(late)).err();
     assert_eq!(error, Some(WriteError::NotObserved { contribution_id }));
+}
+
+fn create_activation(pool_id: Hash, contribution_id: Hash, team: &str) -> WriteRequest {
+    let (requester, guard) = (create_requester(team), SlotGuard::default());
+    WriteRequest::Activate { pool_id, contribution_id, weight: None, requester, guard }
+}
+
+#[test]
+fn a_team_cannot_select_what_an_admin_has_removed_in_an_ancestor() {
+    for (origin, is_retraction) in [BaseOrigin::Fold, BaseOrigin::Upload]
+        .into_iter()
+        .flat_map(|origin| [(origin, true), (origin, false)])
+    {
+        let (mut node, first_id) = create_finalized_node();
+        let fork = create_fork(&node, first_id, origin, 2, 2);
+        let pool_id = commit_write(&mut node, fork).0;
+        let [replaced_id, live_id, _] = [10, 11, 12].map(|payload| {
+            let push = create_slot_push(first_id, payload, &format!("run-{payload}"), None);
+            commit_push(&mut node, push)
+        });
+        for payload in [10, 11] {
+            commit_push(&mut node, create_slot_push(pool_id, payload, "run", None));
+        }
+        for payload in [10, 11, 12] {
+            let contribution_id =
+                mergemesh_types::derive_contribution_id(&create_blob(payload).hash, 0);
+            let (requester, guard) = (create_requester("admin"), SlotGuard::default());
+            let removal = match is_retraction {
+                true => create_retraction(first_id, contribution_id, "admin"),
+                false => WriteRequest::Deactivate {
+                    pool_id: first_id,
+                    contribution_id,
+                    requester,
+                    guard,
+                },
+            };
+            commit_write(&mut node, removal);
+        }
+        for request in [
+            create_activation(pool_id, replaced_id, "vision"),
+            WriteRequest::SlotPush(create_slot_push(pool_id, 10, "other", None)),
+            WriteRequest::SlotPush(create_slot_push(pool_id, 12, "run", None)),
+        ] {
+            match node.plan_write(&request).err() {
+                Some(WriteError::RetractedInAncestor { .. }) if is_retraction => {}
+                Some(WriteError::DeactivatedInAncestor { .. }) if !is_retraction => {}
+                error => panic!("{request:?} got {error:?}"),
+            }
+        }
+        assert_eq!(node.plan_write(&create_activation(pool_id, live_id, "vision")).err(), None);
+        assert_eq!(node.plan_write(&create_activation(pool_id, replaced_id, "admin")).err(), None);
+    }
+}
+
+#[test]
+fn an_upload_that_equals_a_version_has_its_contributions() {
+    let (mut node, first_id) = create_finalized_node();
+    let folded_id = commit_push(&mut node, create_slot_push(first_id, 10, "run", None));
+    let contributions =
+        get_pool(&node, &first_id).contributions.iter_live().map(|it| it.contribution).collect();
+    let base_versions =
+        vec![BaseVersion { pool_id: first_id, set_digest: Hash([9; 32]), contributions }];
+    let expected = Some(WriteError::Folded { contribution_id: folded_id, pool_name: "p".into() });
+    let mut fork = create_fork(&node, first_id, BaseOrigin::Upload, 2, 2);
+    if let WriteRequest::Fork(fork) = &mut fork {
+        fork.ancestry.base_versions.clone_from(&base_versions);
+    }
+    assert_eq!(node.plan_write(&fork).err(), expected);
+
+    // A version that a client has pulled may have been retracted since.
+    commit_write(&mut node, create_retraction(first_id, folded_id, "vision"));
+    let (name, recipe, base) = ("created".into(), vec![2], create_blob(2));
+    let creation =
+        WriteRequest::CreatePool { name, recipe, base, deletion_count: None, base_versions };
+    let (pool_id, records) = commit_write(&mut node, creation.clone());
+    let push = WriteRequest::SlotPush(create_slot_push(pool_id, 10, "other", None));
+    assert_eq!(node.plan_write(&push).err(), expected);
+    assert_eq!(node.records.get_pools().list_folded_ids()[&first_id], [folded_id].into());
+    assert_eq!(node.records.get_pools().list_base_retractions(&pool_id).len(), 1);
+    let repeated = node.plan_write(&creation).unwrap().records;
+    assert!(records.iter().all(|record| repeated.contains(record)));
 }

@@ -1,0 +1,38 @@
+# What a base contains
+
+## Problem
+
+A base's contents were taken from the command that had created its pool. `pool create` and `pool fork --base` with a pulled version gave a base that counted as empty,
+so folded deltas were added twice, and retractions raised no alarm.
+
+## Recognizing a version
+
+| Option | Verdict |
+|---|---|
+| Index the folds by base hash when records are applied | Misses every version that was never folded, and changes the meaning of stored pools |
+| Trust the digest in the header or the mark | A fine-tune keeps the mark. Clients subtract a fold's base for its version, so the tensors must be equal |
+| Hash the upload for every version in the histories | One pass for each version, at every creation |
+| Refuse a base that names a version | Breaks a documented workflow |
+| **Hash it for the named version, and for served versions with equal samples** | One pass, and only if a match is likely |
+
+A match gets the records of a fold, which 3e43869e reads too. A fork then has two origins, the copy and the fold, as concurrent forks always could.
+`list_base_origins` follows them for overlaps, retractions and retention. A fork's plan is checked against the records that it is about to write.
+
+A created pool with such a base lists its ancestor, and so refuses an unmarked checkpoint without `--parent`, as a fold does. Hiding the ancestor would have kept that push working,
+but a late adapter in a folded slot would then count twice, and the sample misses large updates.
+
+Not recognized are an unnamed version that the node no longer serves, a version of a purged pool, and a base that was trained further. The client's sample still checks pushes to those.
+A pool that 3e43869e has created gets no record; `--base-pool` compares its base with the folds and the served versions.
+
+## Retractions in other rounds
+
+One contribution can be pushed to two rounds. A retraction in the earlier one may mean that it is harmful, or that the push has moved to the open round.
+
+| Option | Verdict |
+|---|---|
+| Count every ancestor's retraction | A moved push would block the promotions of every later round, also in stored fleets |
+| Count only an admin's | The same for a fleet whose users are all admins, and a team's own alarm is lost |
+| Compare the records' times | Clocks decide, and old records are on the disk |
+| **Count those that the fold has not observed** | The retraction lists the open round under `live_in` before the fold, and the next one under `folded_into` after it |
+
+That needs one bit for each folded contribution, so the fold splits them between two record kinds. Both only add, so their order does not matter.
