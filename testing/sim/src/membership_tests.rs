@@ -287,6 +287,25 @@ fn empty_nodes_that_remember_each_other_are_no_majority_of_the_fleet_that_they_a
 }
 
 #[test]
+fn empty_nodes_start_no_fleet_from_the_disk_of_an_ephemeral_node() {
+    let scenario = Scenario { ephemeral_share: 0.1, ..Scenario::create_scale_test(0, 14) };
+    let world = &mut World::new(scenario, None);
+    (0..6).for_each(|node| world.start_process(node));
+    wait_until_ready(world);
+    world.create_pool_everywhere("first").unwrap();
+    assert!(world.is_ephemeral(13) && !world.is_ephemeral(12));
+    start_nodes(world, 13..14);
+    world.run_for(TIMEOUT).unwrap();
+    shut_down_node(world, 13);
+    isolate_nodes(world, &Vec::from_iter(6..14));
+    (6..13).for_each(|node| world.hosts[node].seed_nodes = 11..14);
+    start_nodes(world, 13..14);
+    world.run_for(Duration::from_secs(3)).unwrap();
+    start_nodes(world, 6..13);
+    assert_catch_ups_need_heal(world);
+}
+
+#[test]
 fn a_failed_save_of_the_members_is_repeated() {
     let world = &mut start_partial_fleet(3, 7);
     world.impair_node(0, TIMEOUT, Condition { sync_error_probability: 1.0, ..Default::default() });

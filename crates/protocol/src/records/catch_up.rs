@@ -127,6 +127,7 @@ impl CatchUp {
         if self.is_complete {
             return None;
         }
+        self.cold_start.has_records = record_count > 0;
         let are_all_links_synced = self.record_synced_links(peers, anti_entropy);
         if self.synced_nodes.len() >= REPLICA_COUNT - 1 {
             if !self.check_wait(now, peers, anti_entropy, record_count, are_all_links_synced) {

@@ -37,6 +37,8 @@ pub(super) struct ColdStart {
     /// See [`StartReport::remembering_ids`].
     remembering_ids: BTreeSet<u64>,
     is_new: bool,
+    /// Records show a new node that a fleet exists, also if they come from an ephemeral or a wiped node.
+    pub has_records: bool,
     /// The address keys at which a new node has heard an earlier release, which cannot report its members.
     outdated_keys: BTreeSet<u64>,
     /// Prefixes of the node ids that this process has heard from, directly or not.
@@ -149,9 +151,12 @@ impl ColdStart {
         let new_keys = BTreeSet::from_iter(new_nodes.map(|(key, _)| *key));
         if self.is_new {
             // One that is down may have handed over stale records. One that was wiped is not listed.
+            // One that was not heard may have later records of the same fleet.
             let is_new = |member: &Member| {
-                !self.remembering_ids.contains(&member.identity.node_id.get_prefix())
-                    || self.remembering_ids.contains(&compute_withdrawal(member))
+                let node_id = member.identity.node_id;
+                (!self.has_records || self.has_heard_node(node_id))
+                    && (!self.remembering_ids.contains(&node_id.get_prefix())
+                        || self.remembering_ids.contains(&compute_withdrawal(member)))
             };
             // An outdated peer may belong to a fleet of any size, until this release runs at its address.
             let are_all_new = membership.iter_persistent_entries().all(is_new)
@@ -250,6 +255,22 @@ mod tests {
             assert_eq!(effects.any(|it| matches!(it, crate::Effect::SaveMembers(_))), is_caught_up);
             peers.start_saving_members();
         }
+    }
+
+    #[test]
+    fn new_nodes_with_records_do_not_start_without_the_members_that_they_have_not_heard() {
+        let mut peers = Peers::new(&create_identity(0), Vec::new(), Vec::new(), Now::default());
+        let mut cold_start = ColdStart::new(&peers);
+        (1..7).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
+        (0..4).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+        assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+        cold_start.has_records = true;
+        assert_eq!(
+            cold_start.check_majority(peers.get_membership()),
+            Err(NotReady::NewInStoppedFleet)
+        );
+        (4..7).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+        assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
     }
 
     #[test]
