@@ -15,10 +15,10 @@ One lost list of records, or a damaged manifest, ended the location for good.
 - A run that has read manifest `N` writes `HASH.N+1.WRITER`, and may name only those and the objects of `N`. It commits only in the place of `N`, and then deletes what it does not name, up to generation `N+1`.
   No later manifest can name such an object, so a deletion is safe however late it is. A run that loses the commit starts again from the new manifest.
 - The next run reuses an interrupted one's objects, since they have its generation. The writer's random id keeps two runs from sharing a directory's staging file, which one of them could rename half written.
+- A directory has no conditional write. `flock` around the comparison and the write failed: under slow fsyncs a run was paused while it held the lock, and the next one waited for it.
+  A run now stages its manifest, deletes every other staged one, compares and renames. A paused run's rename then fails.
 - The lease remains, only so that hourly runs don't all copy a first backup of many hours. It compares no clocks, and safety does not depend on it.
 - A name without a generation may be another program's, so such an object is deleted only if a manifest has named it. What an interrupted run of `3e43869e` has left therefore stays.
 - The manifest and the records have two copies, since their loss would cost every other object. They are small beside one payload.
 - A restore that has lost a needed payload leaves a usable directory and exits with 1. With 0, a drill would pass.
 - A retraction in one pool no longer deletes what a purged pool had live. Records have no order that tells whether it followed the purge. The manifest lists the pruned pools, so that they keep nothing later.
-
-**Limits.** A run that is paused during the write of a directory's manifest holds `manifest.lock`, and others fail with that cause until it continues or ends.

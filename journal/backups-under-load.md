@@ -17,3 +17,15 @@ failed at the second vanished file, so none finished under steady pushes.
 - Progress is a copied or verified object, a new minimum of missing payloads, or a write to the partial file of one.
 - The space of a deleted file returns only after its copy. That is at most the live data that the location lacks, and a node's headroom is four times the live data, up to a quarter of the disk.
 - Files beyond the limit on descriptors are opened at their turn. If one has vanished, the run plans again.
+
+**Results.** `testing/cases/bugs/backups_fail_under_load.py` makes 20 backups from 4 nodes, each with a retained share of 8 MB. Five overlap another run, of which 3 are paused and 2 killed.
+These runs used a debug build on a busy machine.
+
+| Location | Pushes | Pins, promotions, purges | Retractions | Kills | Runs that finished | Restored fleets | Pinned versions | Rollbacks |
+|---|---|---|---|---|---|---|---|---|
+| A directory whose fsyncs take 0.2 s | 1,252 | 114, 114, 113 | 37 | 60 | 23 of 23 | 20 of 20 | 121 | 102 |
+| SeaweedFS at 8 Mbit/s | 1,829 | 165, 165, 164 | 53 | 90 | 23 of 23 | 19 of 20 | 114 | 96 |
+
+- The remaining fleet was restored without an error, but was not ready within the script's 60 s. Its files were not kept, so the cause is unknown. A backup of that size took 15 to 26 s in 20 starts at a load average of about 90.
+- With `3e43869e`, 0 of 3 runs to the directory finished.
+- A base of 35 MB reached SeaweedFS at 4 Mbit/s in 83 s, where `3e43869e` failed after 391 s. With a paused server, `create` failed after 374 s.

@@ -141,7 +141,8 @@ def run_backup(cluster, location, index, counts):
 def check_restored_fleet(cluster, known_ids, model_hashes, counts):
     """`known_ids` are the contributions that the source node had before the backup. Raises for a violation."""
     cluster.start_nodes(RESTORED_NODES)
-    cluster.wait_until_ready(RESTORED_NODES, 60)
+    is_ready = wait_until(lambda: all(map(cluster.is_ready, RESTORED_NODES)), 60)
+    assert is_ready, f"after 60 s, /readyz gives {[cluster.get_readiness(node) for node in RESTORED_NODES]}"
     node = RESTORED_NODES[0]
     contributions = cluster.list_contributions(node)
     assert known_ids <= contributions.keys(), f"it lacks the contributions {known_ids - contributions.keys()}"

@@ -6,18 +6,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File, TryLockError},
-    io,
-    os::unix::fs::DirBuilderExt,
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use mergemesh_crdt::Record;
 use mergemesh_store::BlobReader;
@@ -35,10 +34,7 @@ use super::{
 };
 
 const MANIFEST_NAME: &str = "manifest";
-/// A directory has no conditional write, so a commit locks this file.
-const COMMIT_LOCK_NAME: &str = "manifest.lock";
-const COMMIT_LOCK_INTERVAL: Duration = Duration::from_millis(100);
-const COMMIT_LOCK_ATTEMPT_COUNT: usize = 100;
+const STAGED_MANIFEST_PREFIX: &str = "manifest.staged-";
 const OBJECTS: &str = "objects";
 const RECORD_COPIES: &str = "record-copies";
 const MANIFEST_COPIES: &str = "manifest-copies";
@@ -95,6 +91,19 @@ fn ignore_missing_object<T>(result: object_store::Result<T>) -> object_store::Re
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => result.map(Some),
     }
+}
+
+fn delete_files(directory: &std::path::Path, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if is_selected(&entry.file_name().to_string_lossy())
+            && let Err(error) = fs::remove_file(entry.path())
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 fn describe_unreadable_object(path: &Path) -> String {
@@ -219,19 +228,25 @@ impl Repository {
         Ok(self.read_put_mode(snapshot).await?.is_none())
     }
 
-    /// Returns `None` for S3. The lock ends with the result, or with the process.
-    async fn lock_directory(&self) -> Result<Option<File>> {
-        let Some(directory) = &self.directory else { return Ok(None) };
-        let path = directory.join(COMMIT_LOCK_NAME);
-        let file = File::options().append(true).create(true).open(&path)?;
-        for _ in 0..COMMIT_LOCK_ATTEMPT_COUNT {
-            match file.try_lock() {
-                Ok(()) => return Ok(Some(file)),
-                Err(TryLockError::WouldBlock) => tokio::time::sleep(COMMIT_LOCK_INTERVAL).await,
-                Err(error) => return Err(error).context(format!("cannot lock {}", path.display())),
-            }
-        }
-        bail!("a paused `backup create` has locked {}; continue or end that run", path.display())
+    /// A directory has no conditional write, and a paused run would keep a lock. So a run stages its manifest,
+    /// deletes the staged ones of all others, and only then compares and renames. Of two runs, one finds the
+    /// other's file or its commit.
+    fn stage_manifest(directory: &std::path::Path, bytes: &[u8]) -> io::Result<tempfile::TempPath> {
+        // An interrupted run may have renamed an object without this fsync.
+        File::open(directory.join(OBJECTS))?.sync_all()?;
+        let mut builder = tempfile::Builder::new();
+        builder
+            .prefix(STAGED_MANIFEST_PREFIX)
+            .rand_bytes(16)
+            .permissions(Permissions::from_mode(0o666));
+        let mut file = builder.tempfile_in(directory)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        let own_name = file.path().file_name().unwrap_or_default().to_string_lossy().into_owned();
+        delete_files(directory, |name| {
+            name.starts_with(STAGED_MANIFEST_PREFIX) && name != own_name
+        })?;
+        Ok(file.into_temp_path())
     }
 
     /// Replaces the manifest of `snapshot` atomically. It fails if another run has replaced that, or if
@@ -245,16 +260,16 @@ impl Repository {
             assert!(name.generation == manifest.generation || inherited.contains(&name));
             ensure!(listing.contains_key(&name), "{} has disappeared", get_path(OBJECTS, &name));
         }
-        if let Some(directory) = &self.directory {
-            // An interrupted run may have renamed an object without this fsync.
-            File::open(directory.join(OBJECTS))?.sync_all()?;
-        }
-        let lock = self.lock_directory().await?;
-        let mode =
-            self.read_put_mode(snapshot).await?.context("another run has committed first")?;
-        let mode = if lock.is_some() { PutMode::Overwrite } else { mode };
-        self.store.put_opts(&MANIFEST_NAME.into(), manifest.encode()?.into(), mode.into()).await?;
-        Ok(())
+        let (bytes, conflict) = (manifest.encode()?, "another run has committed first");
+        let Some(directory) = &self.directory else {
+            let mode = self.read_put_mode(snapshot).await?.context(conflict)?;
+            self.store.put_opts(&MANIFEST_NAME.into(), bytes.into(), mode.into()).await?;
+            return Ok(());
+        };
+        let staged_path = Self::stage_manifest(directory, &bytes)?;
+        ensure!(!self.is_outdated(snapshot).await?, conflict);
+        staged_path.persist(directory.join(MANIFEST_NAME))?;
+        Ok(File::open(directory)?.sync_all()?)
     }
 
     /// Stores a copy of the committed `manifest`, and then deletes the objects that it has replaced.
@@ -277,18 +292,10 @@ impl Repository {
     /// An interrupted write to a directory leaves `NAME#N`, which the library neither lists nor deletes.
     fn delete_staged_files(&self, prefix: &str, manifest: &Manifest) -> io::Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
-        for entry in fs::read_dir(directory.join(prefix))? {
-            let entry = entry?;
-            let file_name = entry.file_name().to_string_lossy().into_owned();
+        delete_files(&directory.join(prefix), |file_name| {
             let name = file_name.split_once('#').and_then(|(it, _)| ObjectName::parse_name(it));
-            if name.is_some_and(|name| manifest.may_delete_object(&name))
-                && let Err(error) = fs::remove_file(entry.path())
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                return Err(error);
-            }
-        }
-        Ok(())
+            name.is_some_and(|name| manifest.may_delete_object(&name))
+        })
     }
 
     pub async fn read_records(&self, manifest: &Manifest) -> Result<StoredRecords> {

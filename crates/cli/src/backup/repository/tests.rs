@@ -82,6 +82,18 @@ async fn only_one_of_two_overlapping_runs_commits() {
 }
 
 #[tokio::test]
+async fn a_run_that_is_paused_before_its_rename_blocks_no_other_and_then_fails() {
+    let ([first, second, _], directory) = (&create_records(), tempfile::tempdir().unwrap());
+    let repository = &Repository::open(directory.path().to_str().unwrap(), true).await.unwrap();
+    let paused = Run::write_objects(repository, first).await;
+    let staged_path =
+        Repository::stage_manifest(directory.path(), &paused.manifest.encode().unwrap()).unwrap();
+    create_backup(repository, second).await;
+    assert!(staged_path.persist(directory.path().join(MANIFEST_NAME)).is_err());
+    assert_records(repository, second).await;
+}
+
+#[tokio::test]
 async fn a_late_deletion_spares_the_objects_of_later_runs() {
     let [first, second, third] = &create_records();
     check_locations(async |repository| {
