@@ -139,6 +139,7 @@ impl Checker<'_> {
                 GuardedAction::Promote { channel, .. },
                 GuardedAction::Promote { channel: name, .. },
             ) => channel == name,
+            (GuardedAction::Rollback(_), GuardedAction::Rollback(_)) => true,
             (action, other) => {
                 action.get_delta().is_some_and(|d| self.slots.get_effect(other, d.slot).is_some())
             }

@@ -559,3 +559,15 @@ fn only_a_retry_gets_an_unknown_outcome_for_a_retracted_contribution() {
         });
     }
 }
+
+#[test]
+fn a_rollback_gives_a_conflict_only_beside_a_concurrent_rollback() {
+    for (seconds, expected) in [(40.05, &[][..]), (55.0, &[DocumentedResponse])] {
+        assert_slot_failures(expected, |builder| {
+            let rollback = Rollback(builder.build_version(&[1, 3, 6]));
+            builder.add_guarded(40.0, rollback.clone());
+            builder.publish_everywhere(40.5, &[1, 3, 6]);
+            builder.add_guarded(seconds, rollback).response = build_error(409, "conflict");
+        });
+    }
+}
