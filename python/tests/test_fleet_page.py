@@ -596,3 +596,45 @@ def test_plots_annotations_and_lists_writes_as_text(tmp_path, open_page):
         page.fill("#search", "channel:production")
         expect(get_cells(page, "audit", "Message")).to_have_text(["first release"])
         page.close()
+
+
+@pytest.fixture(scope="module")
+def scored_node(tmp_path_factory):
+    """A node whose pool `chat` has 3 versions, annotated from the newest to the oldest."""
+    with start_cluster(tmp_path_factory.mktemp("scores"), 3, 1) as cluster:
+        node, digests = cluster.nodes[0], []
+        create_pool(node, "chat")
+        for index in range(3):
+            push_delta(node, "chat", create_checkpoint(2 + index))
+            digests.append(get_digest(node, "chat"))
+        for index in (2, 1, 0):
+            pairs = [f"loss={3 - index}", f"tokens={(index + 1) * 123456789012}"]
+            pairs.append(f"norm={'nan' if index == 1 else index}")
+            node.run_command("annotate", "chat", digests[index], *pairs)
+        yield node
+
+
+def open_plot(open_page, node, key):
+    plot = open_page(node, "#chat/annotations").locator(f'#plots figure[data-key="{key}"]')
+    plot.wait_for()
+    return plot
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tick has a fixed width")
+def test_a_plot_shows_every_digit_of_its_ticks(scored_node, open_page):
+    plot = open_plot(open_page, scored_node, "tokens")
+    left_edges = [tick.bounding_box()["x"] for tick in plot.locator("svg text").all()]
+    assert min(left_edges) >= plot.locator("svg").bounding_box()["x"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the x axis is the annotation's time")
+def test_a_plot_has_the_oldest_version_first(scored_node, open_page):
+    titles = open_plot(open_page, scored_node, "loss").locator("circle title").all_text_contents()
+    assert [title.split()[0] for title in titles] == ["3", "2", "1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collectScores skips nan")
+def test_a_plot_has_a_gap_or_a_mark_for_nan(scored_node, open_page):
+    plot = open_plot(open_page, scored_node, "norm")
+    lines = [line.get_attribute("points").split() for line in plot.locator("polyline").all()]
+    assert "nan" in plot.text_content() or all(len(points) < 2 for points in lines)

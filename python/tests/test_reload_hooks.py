@@ -33,6 +33,7 @@ class MockServer(HTTPServer):
         super().__init__(("127.0.0.1", 0), MockHandler)
         self.label = self.loaded_digest = None
         self.states, self.is_paused, self.load_count = [], False, 0
+        self.model_name, self.has_refused_requests = "served", False
 
     def load_weights(self, directory):
         assert Path(directory).is_absolute()
@@ -44,9 +45,12 @@ class MockServer(HTTPServer):
         if route == "/update_weights_from_disk":
             if not self.load_weights(body["model_path"]):
                 return 200, {"success": False, "message": "out of memory"}
-            self.label = body["weight_version"]
+            # SGLang also replaces the value of --served-model-name with the path.
+            self.label, self.model_name = body["weight_version"], body["model_path"]
         elif route in ("/pause?mode=wait&clear_cache=true", "/resume"):
             self.is_paused = route != "/resume"
+            # After a pause with mode=wait, vLLM answers new requests with 503 until /resume.
+            self.has_refused_requests |= "mode=wait" in route
         elif route == "/collective_rpc" and body["method"] == "reload_weights":
             if not self.load_weights(body["kwargs"]["weights_path"]):
                 return 500, {"error": "out of memory"}
@@ -99,3 +103,30 @@ def test_a_server_gets_each_version_with_its_digest(cluster, tmp_path, name):
                 follower.terminate()
             assert b"out of memory" in follower.stderr.read()
     assert server.states == [(digest, digest) for digest in digests]
+
+
+def run_hook(name, directory):
+    """Return the mock after one successful run of the hook `name`."""
+    build_model().save_pretrained(directory)
+    environment = create_environment() | {
+        "MERGEMESH_SET_DIGEST": "0" * 64,
+        "MERGEMESH_MODEL_PATH": str(directory / "model.safetensors"),
+        "MERGEMESH_SERVER_KEY": "secret",
+        "PYTHONPATH": str(REPOSITORY_ROOT / "python/src"),
+    }
+    with start_mock() as server:
+        server.load_count = 1
+        url = f"http://127.0.0.1:{server.server_port}"
+        command = [sys.executable, "-m", "mergemesh.reload", name, url]
+        subprocess.run(command, env=environment, check=True)
+    return server
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook pauses with mode=wait")
+def test_vllm_refuses_no_request_during_a_reload(tmp_path):
+    assert not run_hook("vllm", tmp_path).has_refused_requests
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reload sets it to the path")
+def test_sglang_keeps_its_served_model_name(tmp_path):
+    assert run_hook("sglang", tmp_path).model_name == "served"

@@ -1,12 +1,7 @@
 """A pool `first` with team-a's update, whose version becomes the base of a pool `second`."""
 
 from client_support import *
-
-
-def load_model(path):
-    import transformers
-
-    return transformers.AutoModelForCausalLM.from_pretrained(path)
+from training_support import load_model, start_default_fleet
 
 
 def train_model(model, learning_rate=1e-4):
@@ -23,11 +18,7 @@ def train_model(model, learning_rate=1e-4):
 @contextlib.contextmanager
 def start_first_round():
     """Yields the clients of the admin and of team-b. The base of `first` is in the directory `original`."""
-    with Cluster(3, node_flags=["--whole-fleet-start"]) as cluster:
-        start_cluster(cluster)
-        os.chdir(cluster.directory)
-        os.environ.update(create_environment(cluster, [0]), HF_ENDPOINT=get_url(0), HF_TOKEN=cluster.token)
-        os.environ["HF_HOME"] = str(cluster.directory / "hub")
+    with start_default_fleet() as cluster:
         import mergemesh
         import torch
         from transformers import LlamaConfig, LlamaForCausalLM
