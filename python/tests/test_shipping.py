@@ -87,6 +87,32 @@ def test_promote_without_removes_a_contribution_from_the_channels_own_version(fl
     assert pull_sum(admin, "without", tmp_path) == 7
 
 
+def test_promote_without_an_empty_list_adds_no_later_push(fleet):
+    admin = create_pool(fleet, "empty-list")
+    push_delta(admin, "empty-list", 1)
+    before = admin.promote("empty-list", "production").set_digest
+    push_delta(admin, "empty-list", 2)
+    assert admin.promote("empty-list", "production", without=[]).set_digest == before
+    with pytest.raises(mergemesh.NotFoundError):
+        admin.promote("empty-list", "staging", without=[])
+    moved = admin.promote("empty-list", "production", version="latest", without=[])
+    assert moved.set_digest == admin.get_version("empty-list").set_digest != before
+    assert admin.promote("empty-list", "production", previous=True, without=[]).set_digest == before
+
+
+def test_an_empty_collection_does_not_select_the_version_of_a_lockfile(fleet, tmp_path):
+    admin = create_pool(fleet, "empty-selector")
+    output, lockfile = tmp_path / "model.safetensors", tmp_path / "model.lock"
+    locked = admin.pull("empty-selector", output, lockfile=lockfile, without=[]).set_digest
+    push_delta(admin, "empty-selector", 1)
+    for name, value in {"with_": [], "without": (), "weights": {}, "recipe": {}}.items():
+        with pytest.raises(mergemesh.InvalidInputError, match=f"{name} is empty"):
+            admin.pull("empty-selector", output, lockfile=lockfile, **{name: value})
+    assert admin.pull("empty-selector", output, lockfile=lockfile).set_digest == locked
+    pulled = admin.pull("empty-selector", output, lockfile=lockfile, version="latest", without=[])
+    assert pulled.set_digest != locked
+
+
 def test_a_repeated_promotion_is_a_duplicate_and_the_audit_lists_no_second_move(fleet):
     admin = create_pool(fleet, "repeated")
     results = []

@@ -69,8 +69,9 @@ def _format_boolean(value: bool | None) -> str | None:
     return None if value is None else str(value).lower()
 
 
-def _join_ids(ids: str | Sequence[str]) -> str | None:
-    return ids if isinstance(ids, str) else ",".join(ids) or None
+def _join_ids(ids: str | Sequence[str] | None) -> str | None:
+    """Return `None` also for an empty sequence, since the binary has no flag value for it."""
+    return ids if ids is None or isinstance(ids, str) else ",".join(ids) or None
 
 
 def _list_requirements(require: str | Sequence[str]) -> list[str]:
@@ -488,8 +489,8 @@ class Client:
         lockfile: StrPath | None = None,
         includes: str | None = None,
         excludes: str | None = None,
-        with_: str | Sequence[str] = (),
-        without: str | Sequence[str] = (),
+        with_: str | Sequence[str] | None = None,
+        without: str | Sequence[str] | None = None,
         weights: Mapping[str, float] | None = None,
         recipe: Mapping[str, str | float | bool] | None = None,
         card: bool = False,
@@ -502,6 +503,17 @@ class Client:
         `weights` maps contribution ids to other weights. `card` adds README.md to a directory.
         `recipe` derives the set under other parameters, such as `{"strategy": "average"}`.
         """
+        with_ids, without_ids = _join_ids(with_), _join_ids(without)
+        has_selector = any([version, includes, excludes, with_ids, without_ids, weights, recipe])
+        if not has_selector and lockfile is not None and Path(lockfile).exists():
+            collections = {"with_": with_, "without": without, "weights": weights, "recipe": recipe}
+            for name, value in collections.items():
+                if value is not None:
+                    message = (
+                        f"{name} is empty, so the version is ambiguous; pass None for that of "
+                        f"{os.fspath(lockfile)}, or version='latest' to replace that lockfile"
+                    )
+                    raise InvalidInputError("invalid_parameter", message)
         result = self._run_command(
             "pull",
             pool,
@@ -512,7 +524,7 @@ class Client:
             excludes=excludes,
             weight=[f"{id_}={float(weight)}" for id_, weight in (weights or {}).items()],
             card=card,
-            **{"with": _join_ids(with_), "without": _join_ids(without)},
+            **{"with": with_ids, "without": without_ids},
             **{name: str(value).lower() for name, value in (recipe or {}).items()},
         )
         return _parse_pulled_model(result)
@@ -618,7 +630,7 @@ class Client:
         *,
         version: str | None = None,
         previous: bool = False,
-        without: str | Sequence[str] = (),
+        without: str | Sequence[str] | None = None,
         expect: str | None = None,
         require: str | Sequence[str] = (),
         message: str | None = None,
@@ -630,13 +642,16 @@ class Client:
         `previous` without `expect` if the last move already went back. It also does unless the
         version's annotations meet `require`, such as `"loss<=3.4"`.
         """
+        without_ids = _join_ids(without)
+        if without is not None and without_ids is None and version is None and not previous:
+            version = name
         result = self._run_command(
             "promote",
             pool,
             name,
             version=version,
             previous=previous,
-            without=_join_ids(without),
+            without=without_ids,
             expect=expect,
             require=_list_requirements(require),
             message=message,
