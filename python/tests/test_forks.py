@@ -9,8 +9,10 @@ from contextlib import closing, contextmanager
 
 import numpy
 import pytest
+import torch
 
-from product import TIMEOUT_SECONDS, create_client
+import mergemesh
+from product import TIMEOUT_SECONDS, create_client, wait_until
 
 FORK_TIMEOUT_SECONDS = 1
 
@@ -65,3 +67,39 @@ def test_closes_a_follower_whose_stdin_a_fork_has_inherited(cluster, tmp_path):
         next(updates)
         worker.start()
         executor.submit(updates.close).result(TIMEOUT_SECONDS)
+
+
+def test_a_fork_that_closes_its_copy_of_a_follower_does_not_stop_it(cluster, tmp_path):
+    client = create_client(cluster.nodes[0])
+    client.create_pool("copied-follower", {"weight": numpy.ones(4, "f4")}, strategy="average")
+    with closing(client.follow("copied-follower", tmp_path / "model.safetensors")) as updates:
+        first = next(updates)
+        worker = multiprocessing.get_context("fork").Process(target=updates.close)
+        worker.start()
+        worker.join()
+        client.push("copied-follower", {"weight": numpy.full(4, 0.01, "f4")})
+        assert next(updates).set_digest != first.set_digest
+
+
+@pytest.mark.parametrize("cause", ["refusal", "close"])
+def test_a_fork_does_not_delay_the_stop_of_a_live_model(cluster, cause):
+    client, pool = create_client(cluster.nodes[0]), f"forked-{cause}"
+    model = torch.nn.Linear(4, 4)
+    client.create_pool(pool, model.state_dict(), strategy="average")
+    with (
+        client.follow_model(pool, model) as follower,
+        ThreadPoolExecutor() as executor,
+        provide_worker() as worker,
+    ):
+        worker.start()
+        with follower.hold_version() as version:
+            client.push(pool, {"bias": torch.full([4], 0.01)})
+            wait_until(lambda: follower._is_switching, bool)
+            if cause == "close":
+                executor.submit(follower.close).result(TIMEOUT_SECONDS)
+            else:
+                model.double()
+        if cause == "refusal":
+            assert isinstance(wait_until(lambda: follower.error, bool), mergemesh.InvalidInputError)
+        with follower.hold_version() as last_version:
+            assert last_version == version

@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import shutil
+import socket
 import subprocess
 import tempfile
 import threading
@@ -104,20 +105,25 @@ def stream_command(
             stderr = stack.enter_context(tempfile.TemporaryFile())
             command = [find_binary(), *arguments]
             with _spawn_lock:
-                process = subprocess.Popen(
-                    command,
-                    stdin=subprocess.PIPE,
-                    stdout=subprocess.PIPE,
-                    stderr=stderr,
-                    pass_fds=inherited_descriptors.get(),
-                    env={**os.environ, **environment},
-                )
+                # Unlike the close of a pipe, a shutdown gives EOF although a fork has the socket.
+                answers, stdin = socket.socketpair()
+                stack.enter_context(answers).setblocking(True)
+                with stdin:
+                    stdin.setblocking(True)
+                    process = subprocess.Popen(
+                        command,
+                        stdin=stdin.fileno(),
+                        stdout=subprocess.PIPE,
+                        stderr=stderr,
+                        pass_fds=inherited_descriptors.get(),
+                        env={**os.environ, **environment},
+                    )
         except OSError as error:
             raise ClientError("client_error", f"cannot run mergemesh: {error}") from error
         except ValueError as error:
             raise InvalidInputError("invalid_parameter", f"an argument: {error}") from error
         stack.enter_context(process)
-        assert process.stdin is not None
+        parent_id = os.getpid()
         assert process.stdout is not None
         try:
             if register_process is not None:
@@ -134,11 +140,14 @@ def stream_command(
                 answer = yield value
                 if acknowledges:
                     # If the process has exited, its status is reported below.
-                    with suppress(BrokenPipeError):
-                        os.write(process.stdin.fileno(), f"{answer or ''}\n".encode())
+                    with suppress(ConnectionError):
+                        answers.sendall(f"{answer or ''}\n".encode())
             status = process.wait()
         finally:
-            process.terminate()
+            # A fork that exits closes its copy of this generator.
+            if os.getpid() == parent_id:
+                process.terminate()
+                answers.shutdown(socket.SHUT_WR)
         if status != 0:
             stderr.seek(0)
             raise _describe_failure(status, stderr.read().decode(errors="replace").strip())
