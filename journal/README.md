@@ -102,6 +102,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Patches from any node, and after a retraction](patches-from-any-node.md)
 - [A follower that never goes back past a removal](follower-removals.md)
 - [Following a version in a loaded model](in-place-followers.md)
+- [Derived state of live models](derived-state-of-live-models.md)
 
 ## Teams, audit and keys
 

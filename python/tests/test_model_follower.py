@@ -1,10 +1,14 @@
 """`follow_model` keeps the tensors of a loaded model at a version."""
 
+import http.client
 import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 import torch
@@ -293,3 +297,51 @@ def test_refuses_requests_after_an_interrupted_update(create_pool, monkeypatch):
         wait_until(lambda: follower.error, bool)
         with pytest.raises(mergemesh.ClientError, match="in no version"), follower.hold_version():
             pass
+
+
+@contextmanager
+def start_truncating_proxy(node_url):
+    """Yield the URL of a proxy that aborts each patch, and the statuses of its model responses."""
+    statuses = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            with closing(http.client.HTTPConnection(urlsplit(node_url).netloc)) as connection:
+                connection.request(self.command, self.path, headers=dict(self.headers))
+                response = connection.getresponse()
+                if self.command == "GET" and urlsplit(self.path).path.endswith("/model"):
+                    statuses.append(response.status)
+                is_patch = response.status == http.HTTPStatus.IM_USED
+                self.send_response_only(response.status)
+                for name, value in response.getheaders():
+                    if name.lower() != "transfer-encoding" or is_patch:
+                        self.send_header(name, value)
+                self.send_header("Connection", "close")
+                self.end_headers()
+                while not is_patch and (data := response.read1()):
+                    self.wfile.write(data)
+
+        protocol_version = "HTTP/1.1"
+        do_HEAD = do_GET  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", statuses
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the patch is requested again")
+def test_downloads_the_whole_model_after_an_aborted_patch(create_pool, cluster):
+    pool = create_pool()
+    model = pool.load_model()
+    with (
+        start_truncating_proxy(cluster.nodes[0].url) as (url, statuses),
+        mergemesh.Client(url, cluster.admin_token).follow_model(pool.name, model) as follower,
+    ):
+        pool.push_delta(0)
+        wait_until(lambda: statuses.count(200) + statuses.count(226), lambda count: count > 1)
+        assert statuses.count(226) == 1
+        assert not pool.wait_for_latest(follower).patched
+    assert_equal_models(model, pool.load_model())

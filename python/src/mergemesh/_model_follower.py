@@ -26,6 +26,9 @@ class ModelFollower:
     def __init__(
         self, environment: Mapping[str, str], pool: str, model: Any, channel: str | None
     ) -> None:
+        from mergemesh._model_tensors import check_compiler_options
+
+        check_compiler_options()
         # `torch.compile` wraps the model.
         self._pool, self._model = pool, getattr(model, "_orig_mod", model)
         self._process_id = os.getpid()
@@ -33,6 +36,7 @@ class ModelFollower:
         # `None` while the tensors are in no verified version.
         self._version: LoadedVersion | None = None
         self._request_counts = Counter[int]()
+        self._switch_count, self._thread_state = 0, threading.local()
         self._is_switching = self._is_closed = self._has_stopped = False
         self._error: Exception | None = None
         self._process: subprocess.Popen[bytes] | None = None
@@ -71,6 +75,7 @@ class ModelFollower:
                 raise ClientError("client_error", message) from self._error
             self._request_counts[thread_id] += 1
         try:
+            self._prepare_thread()
             yield version
         finally:
             with self._condition:
@@ -112,6 +117,17 @@ class ModelFollower:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _prepare_thread(self) -> None:
+        """Check and reset the state that torch has for this thread, once after each switch."""
+        if getattr(self._thread_state, "switch_count", None) != self._switch_count:
+            import torch
+
+            from mergemesh._model_tensors import check_compiler_options
+
+            check_compiler_options()
+            torch.clear_autocast_cache()
+            self._thread_state.switch_count = self._switch_count
+
     def _register_process(self, process: subprocess.Popen[bytes]) -> None:
         with self._condition:
             self._process = process
@@ -132,6 +148,7 @@ class ModelFollower:
         with self._condition:
             if self._is_switching:
                 set_version_mark(self._model, version.set_digest)
+                self._switch_count += 1
             self._version, self._is_switching = version, False
             self._condition.notify_all()
 
@@ -161,9 +178,11 @@ class ModelFollower:
                 if request["request"] == "copy":
                     tensors.copy_windows(request["write"], request["read"])
                 elif request["request"] == "resume":
+                    if self._is_switching:
+                        tensors.reset_derived_state()
                     tensors.synchronize_devices()
                     self._resume_requests(LoadedVersion.from_json(request))
-                elif self._pause_requests(tensors.check_addresses):
+                elif self._pause_requests(tensors.check_model):
                     tensors.synchronize_devices()
                 else:
                     return

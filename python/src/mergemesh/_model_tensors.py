@@ -2,6 +2,7 @@
 
 import math
 import mmap
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,8 +12,10 @@ from typing import Any
 import torch
 from torch.overrides import TorchFunctionMode
 
+from mergemesh._derived_state import DerivedState
 from mergemesh._errors import InvalidInputError
 from mergemesh._pretrained import convert_to_stored_form
+from mergemesh._rescaling import RESCALED_FLAG, list_divisors
 
 _DTYPES = {
     "F64": torch.float64,
@@ -64,7 +67,20 @@ def _get_view_key(tensor: Any) -> tuple[Any, ...]:
     return tensor.device, tensor.data_ptr(), tensor.shape, tensor.stride()
 
 
+def check_compiler_options() -> None:
+    """Refuse Inductor's freezing. Each thread has its own value of the option."""
+    if getattr(sys.modules.get("torch._inductor.config"), "freezing", False):
+        raise _create_refusal("torch._inductor.config.freezing makes constants of its tensors")
+
+
+def _check_frozen_modules(model: Any) -> None:
+    for name, module in model.named_modules():
+        if isinstance(module, torch.jit.ScriptModule) and not hasattr(module, "training"):
+            raise _create_refusal(f"torch.jit.freeze has made constants of {name or 'its tensors'}")
+
+
 def _read_state(model: Any) -> dict[str, Any]:
+    _check_frozen_modules(model)
     state = {}
     for name, value in model.state_dict(keep_vars=True).items():
         if not isinstance(value, torch.Tensor):
@@ -95,8 +111,56 @@ def _find_views(
         if view is not None and view.numel() and _get_storage_key(view) not in storage_keys:
             raise _create_refusal(f"the loader has split or permuted {name}")
         views.append(view)
-    _check_coverage(state, [view for view in views if view is not None])
+    found = {spec["name"]: it for spec, it in zip(specs, views, strict=True) if it is not None}
+    _check_coverage(state, list(found.values()))
+    if not any(view.numel() for view in found.values()):
+        raise _create_refusal("its state dict has none of the pool's tensors")
+    _check_overlaps(found)
     return views
+
+
+def _get_address_range(view: Any) -> tuple[int, int]:
+    last_index = sum(
+        (size - 1) * step for size, step in zip(view.shape, view.stride(), strict=True)
+    )
+    return view.data_ptr(), view.data_ptr() + (last_index + 1) * view.element_size()
+
+
+def _check_overlaps(views: Mapping[str, Any]) -> None:
+    """Refuse views that share elements without being identical, since no check compares those."""
+    names = {_get_view_key(view): name for name, view in views.items() if view.numel()}
+    ranges = [(str(views[it].device), *_get_address_range(views[it]), it) for it in names.values()]
+    # The views whose address ranges intersect. Those of a fused tensor interleave.
+    groups: list[dict[str, Any]] = []
+    group_end = ("", 0)
+    for device, start, end, name in sorted(ranges):
+        if (device, start) >= group_end:
+            groups.append({})
+        groups[-1][name], group_end = views[name], max(group_end, (device, end))
+    for group in groups:
+        if len(group) > 1:
+            _check_disjoint_elements(group)
+
+
+def _check_disjoint_elements(views: Mapping[str, Any]) -> None:
+    starts, ends = zip(*map(_get_address_range, views.values()), strict=True)
+    start, unit_size = min(starts), min(view.element_size() for view in views.values())
+    is_used = torch.zeros((max(ends) - start) // unit_size, dtype=torch.bool, device="cpu")
+    for name, view in views.items():
+        unit_count = view.element_size() // unit_size
+        strides = [*(stride * unit_count for stride in view.stride()), 1]
+        offset = (view.data_ptr() - start) // unit_size
+        units = is_used.as_strided([*view.shape, unit_count], strides, offset)
+        if units.any():
+            other_names = ", ".join([other for other in views if other != name][:3])
+            cause = f"{name} shares memory with {other_names}, but has another shape or layout"
+            raise _create_refusal(cause)
+        units.fill_(True)
+
+
+def _list_rescaled_tensors(model: Any, *, includes_pending: bool) -> list[tuple[Any, int]]:
+    divisors = list_divisors(model, includes_pending=includes_pending)
+    return [(it.detach(), divisors[id(it)]) for it in model.parameters() if id(it) in divisors]
 
 
 def _check_coverage(state: Mapping[str, Any], views: Sequence[Any]) -> None:
@@ -177,6 +241,16 @@ class ModelTensors:
         for index, view in enumerate(views):
             if view is not None and view.numel():
                 groups[_get_view_key(view)].append(index)
+        # A request may divide these at any time, and a division may round, so they need a copy.
+        rescaled = _list_rescaled_tensors(model, includes_pending=True)
+        rescaled_keys = {_get_view_key(tensor) for tensor, _ in rescaled}
+        rescaled = _list_rescaled_tensors(model, includes_pending=False)
+        divisors = {_get_view_key(tensor): divisor for tensor, divisor in rescaled}
+        for key in rescaled_keys:
+            for binding in (bindings[index] for index in groups[key]):
+                view = binding.targets[-1]
+                binding.source = (view * divisors.get(key, 1)).to("cpu", binding.dtype)
+                binding.targets = [binding.source, view]
         self.tied_groups = [group for group in groups.values() if len(group) > 1]
         # Each copy is patched from the old values, so only the last one writes the shared tensor.
         for group in self.tied_groups:
@@ -195,6 +269,16 @@ class ModelTensors:
             for target in binding.targets:
                 for index, slot, piece in self._list_pieces(binding, target):
                     self._writes[index].append((piece, slot))
+        self._derived_state = DerivedState(model, self._check_write)
+        self._write_counts = self._get_write_counts()
+
+    def _check_write(self, tensor: Any) -> None:
+        for name, value in self._state.items():
+            if value.numel() and _get_storage_key(value) == _get_storage_key(tensor):
+                raise _create_refusal(f"a module's train() or eval() changes {name}")
+
+    def _get_write_counts(self) -> dict[str, int]:
+        return {name: it._version for name, it in self._state.items() if not it.is_inference()}
 
     def _list_pieces(self, binding: _Binding, tensor: Any) -> Iterator[tuple[int, Any, Any]]:
         """Yield a window's index, a view of its slot, and the view of `tensor` that is there."""
@@ -220,6 +304,24 @@ class ModelTensors:
         for name, value in _read_state(self._model).items():
             if name not in self._state or _get_view_key(value) != _get_view_key(self._state[name]):
                 raise _create_refusal(f"{name} was moved, converted or added after follow_model")
+
+    def check_model(self) -> None:
+        """Refuse a model that would not compute the next version after its tensors are written."""
+        self.check_addresses()
+        for name, count in self._get_write_counts().items():
+            if count != self._write_counts[name]:
+                for flag in self._derived_state.list_changed_flags(name):
+                    if not flag.endswith(RESCALED_FLAG):
+                        cause = f"{name} was changed in place, which {flag} may record"
+                        raise _create_refusal(cause)
+
+    def reset_derived_state(self) -> None:
+        """Make the model compute as after a load. Every tensor must be newly written."""
+        self._derived_state.reset_caches()
+        self.check_addresses()
+        for tensor, divisor in _list_rescaled_tensors(self._model, includes_pending=False):
+            tensor.div_(divisor)
+        self._write_counts = self._get_write_counts()
 
     def synchronize_devices(self) -> None:
         """Wait for the kernels of all streams, which may still use the tensors."""

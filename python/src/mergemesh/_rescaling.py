@@ -4,12 +4,17 @@ from typing import Any
 
 from mergemesh._errors import InvalidInputError
 
+RESCALED_FLAG = "layers_are_rescaled"
 
-def list_divisors(model: Any) -> dict[int, int]:
-    """Return the number by which each rescaled tensor of `model` is divided, by its `id`."""
-    divisors = {}
+
+def list_divisors(model: Any, *, includes_pending: bool = False) -> dict[int, int]:
+    """Return the number by which each rescaled tensor of `model` is divided, by its `id`.
+
+    With `includes_pending`, also that of each tensor which a later forward pass may divide.
+    """
+    divisors, states = {}, (True, False) if includes_pending else (True,)
     for module in model.modules():
-        if vars(module).get("layers_are_rescaled") and module.config.rescale_every > 0:
+        if vars(module).get(RESCALED_FLAG) in states and module.config.rescale_every > 0:
             for index, block in enumerate(module.blocks):
                 if exponent := index // module.config.rescale_every:
                     for layer in block.attention.output, block.feed_forward.value:

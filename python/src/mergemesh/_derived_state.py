@@ -1,0 +1,209 @@
+"""Resets what the modules of a live model have computed from the tensors of an earlier version."""
+
+import copy
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+
+_MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
+_MUTABLE_TYPES = (dict, list, set)
+
+
+def _get_attributes(module: Any) -> dict[str, Any]:
+    """Return the data of `module` that its state dict lacks, without that of `Module` itself."""
+    buffer_names = module._non_persistent_buffers_set
+    return {name: module._buffers[name] for name in buffer_names if name in module._buffers} | {
+        name: value
+        for name, value in vars(module).items()
+        if name not in _MODULE_ATTRIBUTES and not callable(value)
+    }
+
+
+def _set_attribute(module: Any, name: str, value: Any) -> None:
+    (module._buffers if name in module._buffers else vars(module))[name] = value
+
+
+def _walk_values(root: Any) -> Iterator[Any]:
+    """Yield each tensor and container that is reachable from `root` through containers."""
+    pending, visited_ids = [root], set()
+    while pending:
+        value = pending.pop()
+        if (
+            isinstance(value, (torch.Tensor, tuple, *_MUTABLE_TYPES))
+            and id(value) not in visited_ids
+        ):
+            visited_ids.add(id(value))
+            yield value
+            if not isinstance(value, torch.Tensor):
+                pending.extend(value.values() if isinstance(value, dict) else value)
+
+
+def _find_tensors(root: Any) -> dict[int, Any]:
+    return {id(value): value for value in _walk_values(root) if isinstance(value, torch.Tensor)}
+
+
+def _is_unset(value: Any) -> bool:
+    return value is None or (isinstance(value, _MUTABLE_TYPES) and not value)
+
+
+class _ModuleSnapshot:
+    """The attributes of a module, and the contents of the containers among them."""
+
+    def __init__(self, module: Any) -> None:
+        self._module, self._attributes = module, _get_attributes(module)
+        self._tensors = _find_tensors(self._attributes)
+        self._containers: list[tuple[Any, Any]] = [
+            (value, dict(value) if isinstance(value, dict) else list(value))
+            for value in _walk_values(tuple(self._attributes.values()))
+            if isinstance(value, _MUTABLE_TYPES)
+        ]
+
+    def has_other_tensors(self) -> bool:
+        return _find_tensors(_get_attributes(self._module)).keys() != self._tensors.keys()
+
+    def list_changed_flags(self) -> list[str]:
+        return [
+            name
+            for name, value in _get_attributes(self._module).items()
+            if isinstance(value, bool) and value is not self._attributes.get(name, False)
+        ]
+
+    def restore_attributes(self) -> None:
+        """Restore all of them, since a cache is valid only with its keys, lengths and flags."""
+        for name in _get_attributes(self._module).keys() - self._attributes.keys():
+            delattr(self._module, name)
+        for name, value in self._attributes.items():
+            _set_attribute(self._module, name, value)
+        for container, contents in self._containers:
+            container.clear()
+            if isinstance(container, dict):
+                # A `ModelOutput` has no `update`.
+                for key, value in contents.items():
+                    container[key] = value
+            else:
+                (container.extend if isinstance(container, list) else container.update)(contents)
+
+
+class _WriteGuard(TorchDispatchMode):  # type: ignore[misc]
+    """Calls `check_write` before an operator writes to a tensor."""
+
+    def __init__(self, check_write: Callable[[Any], None]) -> None:
+        super().__init__()
+        self._check_write = check_write
+
+    def __torch_dispatch__(
+        self,
+        function: Any,
+        types: Any,
+        arguments: Sequence[Any] = (),
+        options: Mapping[str, Any] | None = None,
+    ) -> Any:
+        options = options or {}
+        for index, parameter in enumerate(function._schema.arguments):
+            if parameter.alias_info is not None and parameter.alias_info.is_write:
+                value = arguments[index] if index < len(arguments) else options.get(parameter.name)
+                for tensor in _find_tensors(value).values():
+                    self._check_write(tensor)
+        return function(*arguments, **options)
+
+
+def _clear_method_caches(modules: Iterable[Any]) -> None:
+    """Clear the results of `functools.lru_cache` and the tensors of `functools.cached_property`."""
+
+    @functools.cache
+    def list_cached_members(module_type: Any) -> list[tuple[str, Any]]:
+        members = (member for owner in module_type.__mro__ for member in vars(owner).items())
+        cache_types = functools.cached_property, functools._lru_cache_wrapper
+        return [(name, member) for name, member in members if isinstance(member, cache_types)]
+
+    for module in modules:
+        for name, member in list_cached_members(module.__class__):
+            if not isinstance(member, functools.cached_property):
+                member.cache_clear()
+            elif _find_tensors(vars(module).get(name)):
+                del vars(module)[name]
+
+
+def _list_python_modules(model: Any) -> dict[str, Any]:
+    """Omit the TorchScript modules, which keep their attributes outside Python."""
+    modules = model.named_modules()
+    return {name: it for name, it in modules if not isinstance(it, torch.jit.ScriptModule)}
+
+
+def _create_skeleton(model: Any) -> dict[str, Any]:
+    """Return the modules that the constructor of the transformers model creates, without memory."""
+    # A subclass may need other arguments.
+    with suppress(Exception), torch.device("meta"):
+        return dict(type(model)(copy.deepcopy(model.config)).named_modules())
+    return {}
+
+
+def _clear_initial_caches(model: Any) -> None:
+    """Discard the tensors that requests before `follow_model` have stored in a transformers model.
+
+    They are in attributes that the constructor leaves `None` or empty.
+    """
+    create_skeleton = functools.cache(_create_skeleton)
+    owners = [it for it in model.modules() if hasattr(type(it), "base_model_prefix")]
+    for owner in owners:
+        for path, module in _list_python_modules(owner).items():
+            attributes = _get_attributes(module)
+            if not _find_tensors(attributes) or path not in (skeleton := create_skeleton(owner)):
+                continue
+            initial_values = _get_attributes(skeleton[path])
+            names = [it for it in attributes if _is_unset(initial_values.get(it, False))]
+            if _find_tensors([attributes[name] for name in names]):
+                for name in names:
+                    _set_attribute(module, name, initial_values[name])
+
+
+class DerivedState:
+    """The state of `model` outside its state dict. No request may run during a method's call.
+
+    `check_write` raises an error for a tensor that only an update may write.
+    """
+
+    def __init__(self, model: Any, check_write: Callable[[Any], None]) -> None:
+        self._model, self._check_write = model, check_write
+        _clear_initial_caches(model)
+        self._clear_declared_caches()
+        self._snapshots = {
+            name: _ModuleSnapshot(module) for name, module in _list_python_modules(model).items()
+        }
+
+    def _clear_declared_caches(self) -> None:
+        """Repeat the change to evaluation mode, at which modules discard or rebuild caches."""
+        modules = list(_list_python_modules(self._model).values())
+        _clear_method_caches(modules)
+        modes = [(module, module.training) for module in self._model.modules()]
+        try:
+            with torch.inference_mode(False), torch.no_grad(), _WriteGuard(self._check_write):
+                for module in modules:
+                    if not module.training and type(module).train is not torch.nn.Module.train:
+                        module.train(True)
+                        module.train(False)
+        finally:
+            for module, is_training in modes:
+                module.training = is_training
+
+    def list_changed_flags(self, tensor_name: str) -> list[str]:
+        """Return the boolean attributes that have changed in the modules around a tensor."""
+        parts = tensor_name.split(".")
+        paths = [parts[:length] for length in range(len(parts))]
+        return [
+            ".".join([*path, name])
+            for path in paths
+            if (snapshot := self._snapshots.get(".".join(path)))
+            for name in snapshot.list_changed_flags()
+        ]
+
+    def reset_caches(self) -> None:
+        """Discard each tensor that a module has stored since the start, and the declared caches."""
+        # Modules may share a container, so all are compared before one is restored.
+        for snapshot in [it for it in self._snapshots.values() if it.has_other_tensors()]:
+            snapshot.restore_attributes()
+        self._clear_declared_caches()

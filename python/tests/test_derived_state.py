@@ -1,0 +1,368 @@
+"""A live model computes what a fresh load of its version does, or is refused."""
+
+import copy
+import functools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file
+
+import mergemesh
+from product import TIMEOUT_SECONDS, create_client
+
+INPUTS = torch.linspace(-1, 1, 8).view(2, 4)
+
+
+class LivePool:
+    """`load_model` gets the directory of a pulled version."""
+
+    def __init__(self, client, name, directory, base, load_model):
+        self.client, self.name, self.directory = client, name, directory
+        self._load_model = load_model
+        client.create_pool(name, base, strategy="task_arithmetic")
+
+    def pull_version(self):
+        directory = self.directory / f"pull-{len(list(self.directory.iterdir()))}"
+        self.client.pull(self.name, directory)
+        return directory
+
+    def load_model(self):
+        return self._load_model(self.pull_version()).eval()
+
+    def follow_model(self, model):
+        return self.client.follow_model(self.name, model)
+
+    def push_delta(self, follower=None):
+        tensors = load_file(self.pull_version() / "model.safetensors")
+        floats = {name: value for name, value in tensors.items() if value.is_floating_point()}
+        delta = {name: torch.rand(value.shape) * 0.02 for name, value in floats.items()}
+        self.client.push(self.name, delta, force=True, wait="fleet")
+        set_digest = self.client.get_version(self.name).set_digest
+        return follower and follower.wait_for_version(set_digest, timeout_seconds=TIMEOUT_SECONDS)
+
+
+@pytest.fixture
+def create_pool(cluster, request, tmp_path):
+    torch.manual_seed(0)
+    name = f"derived-{abs(hash(request.node.name))}"
+    with torch.no_grad():
+        yield functools.partial(LivePool, create_client(cluster.nodes[0]), name, tmp_path)
+
+
+@pytest.fixture
+def create_module_pool(create_pool):
+    def create(create_module):
+        def load_model(directory):
+            module = create_module()
+            module.load_state_dict(load_file(directory / "model.safetensors"))
+            return module
+
+        state = create_module().state_dict()
+        return create_pool(
+            {name: it.contiguous().clone() for name, it in state.items()}, load_model
+        )
+
+    return create
+
+
+def check_updates(pool, compute_output, *, is_warm):
+    """Return the versions of two updates, after each of which the model equals a fresh load."""
+    model, versions, outputs = pool.load_model(), [], []
+    if is_warm:
+        compute_output(model)
+        pool.push_delta()
+    with pool.follow_model(model) as follower:
+        for index in range(3):
+            if index:
+                versions.append(pool.push_delta(follower))
+            with follower.hold_version():
+                outputs.append(compute_output(model))
+            assert torch.equal(outputs[-1], compute_output(pool.load_model()))
+    assert not torch.equal(outputs[1], outputs[2])
+    assert not any(module.training for module in model.modules())
+    return versions
+
+
+def compute_text_output(model):
+    return model(torch.arange(8)[None])[0]
+
+
+def compute_image_output(model):
+    return model(torch.linspace(-1, 1, 3 * 64 * 64).view(1, 3, 64, 64))[0]
+
+
+def compute_decoded_audio(model):
+    return model.decode(torch.arange(8).view(1, 2, 4))[0]
+
+
+def compute_audio_output(model):
+    return model(torch.linspace(-1, 1, 400)[None])[0]
+
+
+SIZES = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
+RWKV = transformers.RwkvConfig(vocab_size=16, hidden_size=16, num_hidden_layers=5, rescale_every=2)
+LEVIT = transformers.LevitConfig(
+    image_size=64,
+    hidden_sizes=[16] * 3,
+    num_attention_heads=[2] * 3,
+    depths=[1] * 3,
+    key_dim=[8] * 3,
+    initializer_range=0.3,
+)
+MIMI = transformers.MimiConfig(
+    **SIZES,
+    num_attention_heads=2,
+    num_key_value_heads=2,
+    num_filters=4,
+    upsampling_ratios=[2],
+    upsample_groups=16,
+    codebook_size=8,
+    codebook_dim=8,
+    vector_quantization_hidden_dimension=8,
+    num_quantizers=2,
+)
+CONFORMER = transformers.Wav2Vec2ConformerConfig(
+    **SIZES,
+    num_attention_heads=2,
+    conv_dim=[8] * 7,
+    num_conv_pos_embedding_groups=2,
+    position_embeddings_type="rotary",
+)
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize(
+    ("config", "dtype", "compute_output"),
+    [
+        pytest.param(RWKV, torch.float16, compute_text_output, id="rescaled weights"),
+        pytest.param(LEVIT, torch.float32, compute_image_output, id="evaluation cache"),
+        pytest.param(MIMI, torch.float32, compute_decoded_audio, id="lazy attribute"),
+        pytest.param(CONFORMER, torch.float32, compute_audio_output, id="cache with a length"),
+    ],
+)
+def test_a_transformers_model_equals_a_fresh_load(
+    create_pool, tmp_path, config, dtype, compute_output, is_warm
+):
+    model = transformers.AutoModel.from_config(copy.deepcopy(config)).to(dtype)
+    model.save_pretrained(tmp_path / "base")
+    pool = create_pool(tmp_path / "base", transformers.AutoModel.from_pretrained)
+    assert all(it.patched for it in check_updates(pool, compute_output, is_warm=is_warm))
+
+
+class CachingLayer(torch.nn.Linear):
+    def __init__(self):
+        super().__init__(4, 4)
+
+    def forward(self, inputs):
+        return inputs @ self.get_matrix()
+
+
+class LazyAttribute(CachingLayer):
+    def get_matrix(self):
+        if not hasattr(self, "is_cached"):
+            self.matrix, self.is_cached = self.weight * 2, True
+        return self.matrix
+
+
+class LazyBuffer(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("matrix", None, persistent=False)
+
+    def get_matrix(self):
+        if self.matrix is None:
+            self.matrix = self.weight * 2
+        return self.matrix
+
+
+class NestedContainers(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.caches = {"matrices": [], "keys": set()}
+
+    def get_matrix(self):
+        if "cpu" not in self.caches["keys"]:
+            self.caches["keys"].add("cpu")
+            self.caches["matrices"].append(self.weight * 2)
+        return self.caches["matrices"][0]
+
+
+class ComputedByEval(CachingLayer):
+    def train(self, mode=True):
+        self.matrix = None if mode else self.weight * 2
+        return super().train(mode)
+
+    def get_matrix(self):
+        return self.matrix
+
+
+class CachedProperty(CachingLayer):
+    @functools.cached_property
+    def matrix(self):
+        return self.weight * 2
+
+    def get_matrix(self):
+        return self.matrix
+
+
+class CachedMethod(CachingLayer):
+    @functools.cache  # noqa: B019
+    def get_matrix(self):
+        return self.weight * 2
+
+
+class KeyedByCounter(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.compute_matrix = functools.cache(lambda _: self.weight * 2)
+
+    def get_matrix(self):
+        return self.compute_matrix(self.weight._version)
+
+
+@pytest.mark.parametrize(
+    ("module_type", "is_warm"),
+    [
+        (LazyAttribute, False),
+        (LazyBuffer, False),
+        (NestedContainers, False),
+        (ComputedByEval, True),
+        (CachedProperty, True),
+        (CachedMethod, True),
+        (KeyedByCounter, True),
+        pytest.param(
+            LazyAttribute,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the cache looks like a constant"
+            ),
+        ),
+    ],
+)
+def test_a_module_with_a_cache_equals_a_fresh_load(create_module_pool, module_type, is_warm):
+    check_updates(create_module_pool(module_type), lambda model: model(INPUTS), is_warm=is_warm)
+
+
+def test_a_recurrent_and_a_scripted_module_equal_a_fresh_load(create_module_pool):
+    def create_module():
+        return torch.nn.Sequential(torch.jit.script(torch.nn.Linear(4, 4)), torch.nn.LSTM(4, 4))
+
+    check_updates(create_module_pool(create_module), lambda it: it(INPUTS)[0], is_warm=True)
+
+
+def test_discards_the_casts_of_autocast_in_each_thread(create_module_pool):
+    pool = create_module_pool(lambda: torch.nn.Linear(4, 4))
+    model = pool.load_model()
+    with (
+        pool.follow_model(model) as follower,
+        ThreadPoolExecutor(1, initializer=torch.autocast("cpu").__enter__) as executor,
+        torch.autocast("cpu"),
+    ):
+
+        def run_request():
+            with follower.hold_version():
+                return model(INPUTS)
+
+        for _ in range(2):
+            pool.push_delta(follower)
+            outputs = run_request(), executor.submit(run_request).result()
+            expected = pool.load_model()(INPUTS)
+            assert [torch.equal(output, expected) for output in outputs] == [True, True]
+
+
+def freeze_module(module):
+    return torch.jit.freeze(torch.jit.script(module))
+
+
+def tie_transposed_weight(model):
+    model[1].weight = torch.nn.Parameter(model[0].weight.t())
+    return model
+
+
+def tie_weight_row(model):
+    model[1].bias = torch.nn.Parameter(model[0].weight[3])
+    return model
+
+
+class MergingLayer(torch.nn.Linear):
+    def train(self, mode=True):
+        self.weight.data += -1 if mode else 1
+        return super().train(mode)
+
+
+def replace_first_layer(model, layer):
+    model[0] = layer
+    return model
+
+
+def create_layers():
+    return torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.Linear(4, 4))
+
+
+@pytest.mark.parametrize(
+    ("convert_model", "message"),
+    [
+        (freeze_module, "freeze has made constants of its tensors"),
+        (lambda it: replace_first_layer(it, freeze_module(it[0])), "made constants of 0"),
+        (lambda _: torch.nn.Identity(), "none of the pool's tensors"),
+        (tie_transposed_weight, "1.weight shares memory with 0.weight"),
+        (tie_weight_row, "1.bias shares memory with 0.weight"),
+        (lambda it: replace_first_layer(it, MergingLayer(4, 4).eval()), r"\(\) changes 0.weight"),
+    ],
+)
+def test_refuses_a_model_that_would_compute_other_values(
+    create_module_pool, convert_model, message
+):
+    pool = create_module_pool(create_layers)
+    model = convert_model(pool.load_model())
+    state = copy.deepcopy(model.state_dict())
+    with pytest.raises(mergemesh.InvalidInputError, match=message):
+        pool.follow_model(model)
+    torch.testing.assert_close(model.state_dict(), state, rtol=0, atol=0)
+
+
+def test_accepts_views_that_interleave(create_module_pool):
+    def create_module():
+        model, storage = create_layers(), torch.randn(4, 8)
+        for index, layer in enumerate(model):
+            layer.weight = torch.nn.Parameter(storage[:, index::2])
+        return model
+
+    check_updates(create_module_pool(create_module), lambda it: it(INPUTS), is_warm=False)
+
+
+def test_refuses_the_freezing_of_inductor(create_module_pool):
+    from torch._inductor import config
+
+    pool = create_module_pool(create_layers)
+    expect_refusal = functools.partial(pytest.raises, mergemesh.InvalidInputError, match="freezing")
+    with pool.follow_model(pool.load_model()) as follower, config.patch(freezing=True):
+        with expect_refusal(), follower.hold_version():
+            pass
+        with expect_refusal():
+            pool.follow_model(pool.load_model())
+
+
+class SelfScalingLayer(CachingLayer):
+    is_scaled = False
+
+    def get_matrix(self):
+        if not self.is_scaled:
+            self.weight.mul_(2)
+            self.is_scaled = True
+        return self.weight
+
+
+def test_keeps_the_version_of_a_model_that_has_transformed_its_tensor(create_module_pool):
+    pool = create_module_pool(SelfScalingLayer)
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        with follower.hold_version() as version:
+            expected = model(INPUTS)
+        with pytest.raises(mergemesh.InvalidInputError, match=r"weight was changed .* is_scaled"):
+            pool.push_delta(follower)
+        with follower.hold_version() as last_version:
+            assert last_version == version
+            assert torch.equal(model(INPUTS), expected)
