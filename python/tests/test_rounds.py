@@ -556,7 +556,10 @@ def test_a_round_that_is_repaired_by_an_upload_has_the_contributions_of_that_ver
     admin.pull("upload-0", "repaired.safetensors", version=digest, without=ids[:1])
     other = create_client(cluster.nodes[3])
     other.fork_pool("upload-1", "upload-1b", base="repaired.safetensors", wait="fleet")
-    assert admin.get_pool("upload-1b").ancestors[0].pool == "upload-1"
+    copied, folded, _ = admin.get_pool("upload-1b").ancestors
+    assert (copied.pool, folded.pool) == ("upload-1", "upload-0")
+    with pytest.raises(mergemesh.ConflictError):
+        admin.fork_pool("upload-0", "upload-1b", fold=True, version=folded.set_digest)
     with pytest.raises(mergemesh.RetractedError, match=ids[0]):
         team.push("upload-1b", create_delta(1))
     with pytest.raises(mergemesh.ConflictError, match=ids[1]):
@@ -565,6 +568,20 @@ def test_a_round_that_is_repaired_by_an_upload_has_the_contributions_of_that_ver
     assert admin.retract("upload-0", ids[2]).folded_into == ["upload-1", "upload-1b"]
     with pytest.raises(mergemesh.RetractedError, match="base contains"):
         admin.promote("upload-1b", "production")
+
+
+def test_a_team_names_no_version_with_what_an_admin_retracted_in_an_ancestor(cluster):
+    admin, team = create_client(cluster.nodes[0]), create_team_client(cluster)
+    create_pool(admin, "pinned", 18000)
+    harmful_id = team.push("pinned", create_delta(64), slot="run", wait="node").contribution_id
+    digest = admin.fork_pool("pinned", "pinned-fork", wait="fleet").set_digest
+    team.push("pinned-fork", create_delta(1), slot="run", wait="fleet")
+    admin.retract("pinned", harmful_id, wait="fleet")
+    for name_version in team.pin, team.promote:
+        with pytest.raises(mergemesh.RetractedError, match=f"{harmful_id} in pool pinned,"):
+            name_version("pinned-fork", "harmful", version=digest)
+    team.promote("pinned-fork", "production")
+    admin.pin("pinned-fork", "harmful", version=digest)
 
 
 def create_batch_norm(weight, variance):

@@ -69,7 +69,7 @@ pub enum WriteError {
     )]
     Retracted { contribution_id: Hash, open_revision: u32 },
     #[error(
-        "an admin retracted contribution {contribution_id} in pool {pool_name}, an ancestor of this pool; only an admin can push or activate these bytes again"
+        "an admin retracted contribution {contribution_id} in pool {pool_name}, an ancestor of this pool; only an admin can use these bytes again"
     )]
     RetractedInAncestor { contribution_id: Hash, pool_name: String },
     #[error(

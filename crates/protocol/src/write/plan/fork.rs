@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{
-    Add, AddDetails, BatchPrefix, Operation, OrSet, PoolFiles, Record, SlotKey, SlotName, Stage,
-    derive_rollback_id, split_batch,
+    Add, AddDetails, BaseOrigin, BatchPrefix, Operation, OrSet, Origin, PoolFiles, Record, SlotKey,
+    SlotName, Stage, derive_rollback_id, split_batch,
 };
 use mergemesh_types::{Contribution, Hash};
 
@@ -127,8 +127,12 @@ impl Planner<'_> {
         let (set, batch) = (&pool.contributions, pool.contributions.find_batch(write_id));
         let has_origin =
             self.pools.iter_origins(&plan.subject_id).any(|it| *it == request.get_origin());
+        // A fork onto an uploaded version has that version's fold as its second origin.
+        let is_fold = |origin: &Origin| origin.base_origin == BaseOrigin::Fold;
+        let has_same_kind = !is_fold(&request.get_origin())
+            || self.pools.iter_origins(&plan.subject_id).all(is_fold);
         let is_same_fork = match request.has_new_base() {
-            true => has_origin,
+            true => has_origin && has_same_kind,
             false => batch.is_some() || request.contributions.is_empty() && set.count_tags() == 0,
         };
         if !is_same_fork {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use mergemesh_crdt::{BaseContents, Operation, Pools, SlotAction, SlotKey, UnknownRun};
-use mergemesh_types::{Hash, derive_contribution_id};
+use mergemesh_types::{ContributionSet, Hash, derive_contribution_id};
 
 use super::{Plan, Planner, contributions::is_retracted_by_admin};
 use crate::write::{
@@ -19,7 +19,7 @@ fn get_pool_name(pools: &Pools, pool_id: &Hash) -> String {
 
 /// Fails if an admin has deactivated the payload in an ancestor of `pool_id`, or retracted its last
 /// revision there. A team could otherwise undo the repair of a base.
-pub(super) fn check_ancestor_restrictions(
+fn check_ancestor_restrictions(
     pools: &Pools,
     pool_id: &Hash,
     payload_hash: Hash,
@@ -94,8 +94,17 @@ pub fn check_equivalent_payload(
     check_ancestor_restrictions(pools, pool_id, payload_hash, requester)
 }
 
+/// Returns the requester of a pin or a promotion, and the set to which it gives a name.
+fn get_named_set(request: &WriteRequest) -> Option<(&Requester, &ContributionSet)> {
+    match request {
+        WriteRequest::Pin { requester, contributions, .. } => Some((requester, contributions)),
+        WriteRequest::Promote(request) => Some((&request.requester, &request.contributions)),
+        _ => None,
+    }
+}
+
 impl Planner<'_> {
-    /// Checks the plan's new records, so that it covers every request that adds or selects a
+    /// Checks the plan's new records, so that it covers every request that adds, selects or names a
     /// contribution, and refuses no retry.
     pub(super) fn check_overlap(
         &self,
@@ -120,6 +129,7 @@ impl Planner<'_> {
         let set = self.pools.get_pool(&pool_id).map(|pool| &pool.contributions);
         let (mut new_parents, mut selections) = (HashMap::new(), Vec::new());
         let mut payload_hashes = BTreeSet::new();
+        let has_new_record = new_records.clone().next().is_some();
         for record in new_records {
             let (add, name) = match record.decode_operation() {
                 Some(Operation::Add(add)) => (add, None),
@@ -138,12 +148,20 @@ impl Planner<'_> {
             new_parents.extend(record.decode_details().parent.map(|parent| (id, parent)));
             selections.extend(name.map(|name| (id, SlotKey { team: add.team, name })));
         }
-        if let WriteRequest::Push { requester, .. }
-        | WriteRequest::SlotPush(SlotPush { requester, .. })
-        | WriteRequest::Activate { requester, .. } = request
-        {
-            let selected = selections.iter().filter_map(|(id, _)| set?.get_tag(id));
-            payload_hashes.extend(selected.map(|tag| tag.payload_hash));
+        let requester = match request {
+            WriteRequest::Push { requester, .. }
+            | WriteRequest::SlotPush(SlotPush { requester, .. })
+            | WriteRequest::Activate { requester, .. } => {
+                let selected = selections.iter().filter_map(|(id, _)| set?.get_tag(id));
+                payload_hashes.extend(selected.map(|tag| tag.payload_hash));
+                Some(requester)
+            }
+            _ => get_named_set(request).filter(|_| has_new_record).map(|(requester, entries)| {
+                payload_hashes.extend(entries.iter().map(|entry| entry.payload_hash));
+                requester
+            }),
+        };
+        if let Some(requester) = requester.filter(|it| !it.is_admin) {
             // A retraction in the ancestor has named this pool if the payload is live here.
             payload_hashes.retain(|hash| set.is_none_or(|set| set.get_live(hash).is_none()));
             for payload_hash in payload_hashes {
