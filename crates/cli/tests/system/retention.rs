@@ -112,6 +112,32 @@ fn the_payloads_of_a_folded_version_stay_while_both_pools_exist() {
 }
 
 #[test]
+fn a_folded_version_can_be_repaired_without_any_history() {
+    let cluster = start_cluster();
+    push_delta(&cluster, 2.0, "--slot run --weight 3");
+    let harmful_id =
+        get_text(&push_delta(&cluster, 6.0, "--slot other")["contribution_id"]).to_owned();
+    let digest = get_text(&cluster.get_json(0, "/v1/pools/chat/version")["set_digest"]).to_owned();
+    cluster.run_json("pool fork chat round-2 --fold --wait fleet");
+    push_delta(&cluster, 3.0, "--slot run");
+    cluster.run_json(&format!("retract chat {harmful_id} --wait fleet"));
+    let repair_version = |cluster: &TestCluster| {
+        let path = cluster.get_path("repaired.safetensors");
+        cluster.run_json(&format!(
+            "pull chat --version {digest} --without {harmful_id} --output repaired.safetensors"
+        ));
+        let model = fs::read(&path).unwrap();
+        fs::remove_file(path).unwrap();
+        model
+    };
+    let expected = repair_version(&cluster);
+    let cluster = restart_with_damage(cluster, |payloads| {
+        fs::remove_dir_all(payloads.with_file_name("history")).unwrap()
+    });
+    assert_eq!(repair_version(&cluster), expected);
+}
+
+#[test]
 fn a_staged_push_of_a_replaced_contribution_is_kept() {
     let cluster = start_cluster();
     let staged = push_delta(&cluster, 2.0, "--slot run");

@@ -101,7 +101,17 @@ async fn select_version(
     let without = resolve_ids(client, pool, &arguments.without).await?;
     let recipe = arguments.recipe.clone().into();
     let variant = VersionParameters { with, without, recipe, ..Default::default() };
-    if variant.is_variant() || !arguments.weight.is_empty() {
+    let is_digest =
+        parameters.version.as_ref().is_some_and(|it| it.parse::<mergemesh_types::Hash>().is_ok());
+    if is_digest && arguments.weight.is_empty() {
+        // A folded version that no history has can be the origin of a variant, but has no manifest.
+        parameters = VersionParameters {
+            version: parameters.version,
+            includes: parameters.includes,
+            excludes: parameters.excludes,
+            ..variant
+        };
+    } else if variant.is_variant() || !arguments.weight.is_empty() {
         // A retry then continues the same derivation, however often the version moves meanwhile.
         let origin = client.get_manifest(pool, &parameters).await?;
         parameters = VersionParameters { version: Some(origin.set_digest.to_string()), ..variant };

@@ -2,6 +2,7 @@
 
 pub(super) mod descriptions;
 pub(super) mod downloads;
+mod folded;
 pub(super) mod log;
 mod overdue_removals;
 pub(super) mod patches;

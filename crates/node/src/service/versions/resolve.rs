@@ -61,7 +61,17 @@ impl Node {
         if !parameters.is_variant() {
             return Ok(origin);
         }
-        let origin = self.describe_target(origin).await?;
+        let origin = match origin {
+            Target::Digest { pool_id, set_digest } => {
+                match self.describe_digest(pool_id, set_digest).await {
+                    Err(error) if error.code == ErrorCode::VersionNotFound => {
+                        self.rebuild_folded_version(pool_id, set_digest).await.ok_or(error)?
+                    }
+                    result => result?,
+                }
+            }
+            origin => self.describe_target(origin).await?,
+        };
         let variant = self.derive_variant(address, origin, parameters).await?;
         let VersionDescription { pool_id, set_digest, has_other_recipe, .. } = variant;
         Ok(if has_other_recipe {
