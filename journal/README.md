@@ -90,6 +90,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Refusing training that a base contains](folded-runs.md)
 - [What a base contains](base-contents.md)
 - [The start of a resumed run](run-starts.md)
+- [Comparing a run's start on all ranks](start-comparison.md)
 
 ## Readers
 

@@ -138,7 +138,7 @@ def test_confirms_converted_weights_without_a_record(change, client, pool):
     target = _start_finder.PushTarget(client, pool, "production")
     start = _start_finder.locate_parent(model, target)
     assert (start.set_digest, start.is_declared) == (digest, False)
-    _start_finder.confirm_parent(start, model, target)
+    _start_finder.confirm_parent(start, _start_finder.ModelWeights(model, model), target)
 
 
 def test_keeps_the_verified_version_despite_a_concurrent_pull(client, pool, monkeypatch):

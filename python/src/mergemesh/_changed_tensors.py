@@ -5,7 +5,6 @@ A difference from any other model must not be pushed, since it is other teams' c
 """
 
 import warnings
-import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
@@ -27,6 +26,8 @@ from mergemesh._peft import (
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
+    RemoteShard,
+    compute_checksum,
     convert_to_stored_form,
     is_hub_snapshot,
     is_pool_snapshot,
@@ -62,7 +63,7 @@ def _list_frozen_parameters(tensors: Mapping[str, Any]) -> set[str]:
     }
 
 
-def _is_readable(value: Any) -> bool:
+def is_readable(value: Any) -> bool:
     """Return whether this rank has `value`, or a shard of it that can be compared."""
     if value.is_meta:
         return False
@@ -75,7 +76,7 @@ def _convert_readable_tensors(model: Any, tensors: Mapping[str, Any]) -> dict[st
     """Return the stored form of `tensors`. Only the name of a sharded tensor can be converted."""
     import torch
 
-    if not any(map(is_sharded, tensors.values())):
+    if not any(isinstance(it, RemoteShard) or is_sharded(it) for it in tensors.values()):
         return convert_to_stored_form(model, {n: get_local_value(it) for n, it in tensors.items()})
     # An operation on a sharded tensor may wait for the other ranks.
     placeholders = {name: torch.empty(it.shape, device="meta") for name, it in tensors.items()}
@@ -91,28 +92,28 @@ def _create_shard_error(name: str, cause: str) -> InvalidInputError:
     return InvalidInputError("invalid_payload", message)
 
 
-def _compute_checksum(value: Any) -> int:
-    return zlib.crc32(get_local_value(value).cpu().float().contiguous().numpy())
-
-
 def compute_adapter_checksums(model: Any) -> tuple[int, ...]:
     """Return a checksum of each readable parameter of the active adapters."""
     adapters = set(list_active_adapters(model))
     return tuple(
-        _compute_checksum(value)
+        compute_checksum(value)
         for name, value in model.named_parameters()
-        if not adapters.isdisjoint(name.split(".")) and _is_readable(value)
+        if not adapters.isdisjoint(name.split(".")) and is_readable(value)
     )
 
 
-def _compare_tensors(
+def list_unsaved_names(model: Any) -> tuple[str, ...]:
+    """`model` computes these when it is loaded, as Marian does its position embeddings."""
+    return tuple(getattr(model, "_keys_to_ignore_on_save", None) or ())
+
+
+def compare_with_files(
     model: Any, tensors: Mapping[str, Any], path: Path, is_loaded_model: bool
 ) -> _Comparison:
     base_model = get_base_model(model)
     compared_names: set[str] = set()
     changed_names: set[str] = set()
-    # A model computes these when it is loaded, as Marian does its position embeddings.
-    unsaved_names = tuple(getattr(base_model, "_keys_to_ignore_on_save", None) or ())
+    unsaved_names = list_unsaved_names(base_model)
 
     def compare_tensors(names: list[str]) -> bool:
         """Return false if the files have no counterpart of the tensors `names` together."""
@@ -140,15 +141,6 @@ def _compare_tensors(
             if value.requires_grad and not stored.has_tensor(name, value):
                 changed_names.add(name)
     return _Comparison(path, read_set_digest(path), is_loaded_model, compared_names, changed_names)
-
-
-def compare_weights(model: Any, path: Path) -> bool | None:
-    """Return whether `model` equals the files at `path`, or `None` if they share no tensor."""
-    entries = iterate_base_tensors(model, includes_originals=True)
-    tensors = {name: value for name, value in entries if _is_readable(value)}
-    comparison = _compare_tensors(model, tensors, path, False)
-    names = comparison.compared_names
-    return names.isdisjoint(comparison.changed_names) if names else None
 
 
 class ChangeDetector:
@@ -193,26 +185,23 @@ class ChangeDetector:
         return sorted(models, key=lambda entry: not entry[1])
 
     def _list_readable_tensors(self) -> dict[str, Any]:
-        return {name: it for name, it in iterate_base_tensors(self._model) if _is_readable(it)}
+        return {name: it for name, it in iterate_base_tensors(self._model) if is_readable(it)}
 
     def _compare_files(self, path: Path, is_loaded_model: bool) -> _Comparison:
         tensors = self._list_readable_tensors()
-        comparison = _compare_tensors(self._model, tensors, path, is_loaded_model)
+        comparison = compare_with_files(self._model, tensors, path, is_loaded_model)
         entries = iterate_base_tensors(self._model, includes_originals=True)
-        originals = {name: it for name, it in entries if name not in tensors and _is_readable(it)}
+        originals = {name: it for name, it in entries if name not in tensors and is_readable(it)}
         if comparison.set_digest is None or not originals:
             return comparison
-        changed_names = _compare_tensors(self._model, originals, path, False).changed_names
+        changed_names = compare_with_files(self._model, originals, path, False).changed_names
         return replace(comparison, has_other_originals=bool(changed_names))
-
-    def has_stored_weights(self, path: Path) -> bool:
-        return bool(compare_weights(self._model, path))
 
     def record_checksums(self) -> None:
         """Prepare for later calls, by which the files and the model may have changed."""
         tensors = self._list_readable_tensors()
         self._checksums = {
-            (name, is_sharded(it)): _compute_checksum(it) for name, it in tensors.items()
+            (name, is_sharded(it)): compute_checksum(it) for name, it in tensors.items()
         }
         # The pool's served version changes too. Each save repeats a search that has failed.
         with suppress(MergemeshError):
@@ -332,13 +321,13 @@ class ChangeDetector:
                 continue
             if value.requires_grad and (value.is_meta or is_sharded(value)):
                 raise _create_shard_error(name, "is trained outside the adapter")
-            if _is_readable(value):
+            if is_readable(value):
                 tensors[name] = value
         changed_names = {
             name
             for name, value in tensors.items()
             if (checksum := self._checksums.get((name, is_sharded(value)))) is not None
-            and _compute_checksum(value) != checksum
+            and compute_checksum(value) != checksum
         }
         other_tensors = {name: it for name, it in tensors.items() if name not in changed_names}
         self._start = start = self._find_start(other_tensors)

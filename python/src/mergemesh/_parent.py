@@ -4,18 +4,21 @@ As in `push`, the caller declares it, or the model's mark or equal weights confi
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
-from mergemesh._changed_tensors import compare_weights
 from mergemesh._errors import InvalidInputError, MergemeshError, UnavailableError
+from mergemesh._model_weights import ModelWeights, WeightMatch
 from mergemesh._peft import get_base_model
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
     VERSION_KEY,
+    find_source_directory,
     is_hub_snapshot,
+    is_pool_snapshot,
     list_source_directories,
     read_set_digest,
     read_version_name,
@@ -53,8 +56,8 @@ def delete_version_mark(model: Any) -> None:
 def _create_refusal(cause: str, start: StartModel, target: PushTarget) -> InvalidInputError:
     state = "the pool's base" if start.is_base else f"now version {start.set_digest}"
     message = (
-        f"{cause}. Parent {target.parent} is {state}. Pass as parent the whole digest of the "
-        f"version that the first training started from, or {BASE_NAME!r}"
+        f"{cause}. Parent {target.parent or BASE_NAME} is {state}. Pass as parent the whole digest "
+        f"of the version that the first training started from, or {BASE_NAME!r}"
     )
     return InvalidInputError("invalid_parameter", message)
 
@@ -79,7 +82,9 @@ def locate_parent(model: Any, target: PushTarget) -> StartModel:
         # An outage must not stop a training whose parent is known. Each push repeats the download.
         if name == BASE_NAME or DIGEST_PATTERN.fullmatch(name or ""):
             return StartModel(str(name), None, is_base=name == BASE_NAME, is_declared=True)
-        if copy := next((it for it in copies if _has_weights(model, it)), None):
+        # `confirm_parent` compares the wrapper and the other ranks.
+        weights = ModelWeights(model, model)
+        if copy := next((it for it in copies if all(weights.compare_ranks(it.path))), None):
             return copy
         raise
 
@@ -92,36 +97,81 @@ def locate_recorded_parent(record: str, model: Any, target: PushTarget) -> Start
     return locate_parent(model, replace(target, parent=record))
 
 
-def _has_weights(model: Any, start: StartModel) -> bool:
-    return start.path is not None and bool(compare_weights(model, start.path))
-
-
-def find_equal_base(model: Any, target: PushTarget) -> StartModel | None:
-    """Return the pool's base if `model` has its weights."""
+def _compare_base(
+    weights: ModelWeights, target: PushTarget
+) -> tuple[StartModel | None, list[WeightMatch]]:
     with suppress(MergemeshError):
-        if _has_weights(model, base := target.fetch_start(None)):
-            return base
+        base = target.fetch_start(None)
+        return base, weights.compare_ranks(base.path)
+    return None, [WeightMatch.NONE]
+
+
+def has_base_weights(weights: ModelWeights, target: PushTarget) -> bool:
+    return min(_compare_base(weights, target)[1]) == WeightMatch.EQUAL
+
+
+def find_equal_base(weights: ModelWeights, target: PushTarget) -> StartModel | None:
+    """Return the pool's base if a new run without `target.parent` has its weights."""
+    base, matches = _compare_base(weights, target)
+    if base is None or min(matches) == WeightMatch.EQUAL:
+        return base
+    # `push` checks a mark, but its sample may exclude a version that only some ranks have loaded.
+    if any(matches) and not all(matches) and get_version_mark(weights.loaded_model) is None:
+        _check_other_versions(base, matches, weights, target)
     return None
 
 
-def _iterate_equal_versions(model: Any, target: PushTarget) -> Iterator[str]:
-    """Yield the digest, or its prefix, of each available version whose weights `model` has."""
+def _iterate_versions(model: Any, target: PushTarget) -> Iterator[tuple[str, Path | None]]:
+    """Yield the digest, or its prefix, and the files of each version that `model` may have."""
     for path in list_source_directories(get_base_model(model)):
-        if (name := read_version_name(path)) and compare_weights(model, path):
-            yield name
+        if name := read_version_name(path):
+            yield name, path
     for version in {get_version_mark(model), None}:
         with suppress(MergemeshError):
-            if _has_weights(model, start := target.fetch_start(version)):
-                yield start.set_digest
+            start = target.fetch_start(version)
+            yield start.set_digest, start.path
 
 
-def confirm_parent(start: StartModel, model: Any, target: PushTarget) -> None:
-    """Fail unless the new run of `model` starts from `start`, or from weights trained from it."""
-    if _has_weights(model, start):
+def _check_other_versions(
+    start: StartModel, matches: list[WeightMatch], weights: ModelWeights, target: PushTarget
+) -> None:
+    """Fail if a rank matches another version better than `start`, for which it has `matches`."""
+    for name, path in _iterate_versions(weights.loaded_model, target):
+        if not start.set_digest.startswith(name):
+            pairs = zip(weights.compare_ranks(path), matches, strict=True)
+            if any(other_match > match for other_match, match in pairs):
+                raise _create_refusal(f"the model has the weights of version {name}", start, target)
+
+
+def get_loaded_version(model: Any) -> str | None:
+    """Return the mark of `model`, or else the pool's commit that this rank's Hub cache names."""
+    if (mark := get_version_mark(model)) is not None:
+        return mark
+    directory = find_source_directory(get_base_model(model))
+    return directory.name if directory is not None and is_pool_snapshot(directory) else None
+
+
+def check_rank_versions(
+    versions: Sequence[str | None], start: StartModel | None, weights: ModelWeights
+) -> None:
+    """Fail if ranks keep shards of different `versions`, unless all weights equal `start`."""
+    rank = next((rank for rank, it in enumerate(versions) if it != versions[0]), None)
+    if rank is None or not weights.is_split() or (start and weights.equals_files(start.path)):
         return
-    versions = _iterate_equal_versions(model, target)
-    if other := next((it for it in versions if not start.set_digest.startswith(it)), None):
-        raise _create_refusal(f"the model has the weights of version {other}", start, target)
+    first, other = (f"version {it}" if it else "no version" for it in (versions[0], versions[rank]))
+    message = (
+        f"the model of rank 0 names {first}, but that of rank {rank} names {other}, and each rank "
+        "keeps the shards that it has loaded. Load the same version on every rank, by its digest"
+    )
+    raise InvalidInputError("invalid_parameter", message)
+
+
+def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget) -> None:
+    """Fail unless a new run's `weights` are those of `start`, or were trained from it."""
+    matches, model = weights.compare_ranks(start.path), weights.loaded_model
+    if min(matches) == WeightMatch.EQUAL:
+        return
+    _check_other_versions(start, matches, weights, target)
     name, mark = target.get_parent_name() or "", get_version_mark(model)
     is_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and start.set_digest.startswith(name)
     if is_digest or mark == start.set_digest:

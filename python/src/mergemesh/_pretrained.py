@@ -3,15 +3,17 @@
 import json
 import math
 import re
+import zlib
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from safetensors import SafetensorError, safe_open
 
-from mergemesh._peft import find_local_region, get_local_value
+from mergemesh._peft import find_local_region, get_local_value, is_sharded
 
 _FLOAT_DTYPES = ("F64", "F32", "F16", "BF16")
 VERSION_KEY = "_mergemesh_version"
@@ -20,6 +22,8 @@ DIGEST_PREFIX_PATTERN = re.compile(r"[0-9a-f]{8,64}")
 # A commit of the Hub protocol starts with this many characters of its set digest.
 _COMMIT_PREFIX_LENGTH = 16
 _WRAPPER_NAMES = ("base_model", "base_layer", "model")
+# A pool names a tensor of a sentence-transformers module by its file, and the model by its index.
+_MODULE_FILE_PATTERN = re.compile(r"^(\d+)_[^/]*/model\.safetensors:")
 
 
 def find_source_directory(model: Any) -> Path | None:
@@ -116,26 +120,52 @@ def convert_to_stored_form(model: Any, tensors: Mapping[str, Any]) -> dict[str, 
     return tensors
 
 
+def compute_checksum(value: Any) -> int:
+    return zlib.crc32(get_local_value(value).cpu().float().contiguous().numpy())
+
+
+@dataclass(frozen=True)
+class RemoteShard:
+    """Describes another rank's part of a tensor with the global `shape`."""
+
+    shape: tuple[int, ...]
+    region: tuple[slice, ...] | None
+    dtype: Any
+    checksum: int
+    requires_grad: bool
+    is_sharded: bool
+
+
+def describe_shard(value: Any) -> RemoteShard:
+    region, checksum = find_local_region(value), compute_checksum(value)
+    shape = tuple(value.shape)
+    return RemoteShard(shape, region, value.dtype, checksum, value.requires_grad, is_sharded(value))
+
+
 def _is_loaded_from(value: Any, stored: Any) -> bool:
     """Return whether `value` is `stored` after a conversion, also through a 16-bit type."""
     import torch
 
+    dtypes = dict.fromkeys((value.dtype, torch.bfloat16, torch.float16))
+    candidates = (stored.to(dtype).to(value.dtype) for dtype in dtypes)
+    if isinstance(value, RemoteShard):
+        return value.checksum in map(compute_checksum, candidates)
     value = value.cpu()
-    dtypes = (value.dtype, torch.bfloat16, torch.float16)
-    return any(torch.equal(value, stored.to(dtype).to(value.dtype)) for dtype in dtypes)
+    return any(torch.equal(value, candidate) for candidate in candidates)
 
 
 class StoredTensors:
     """The float tensors of safetensors files."""
 
-    def __init__(self, files: list[Any]) -> None:
+    def __init__(self, files: list[tuple[str, Any]]) -> None:
+        """Each entry of `files` has the prefix of that file's tensor names in a pool."""
         self._slices_by_shape: dict[tuple[int, ...], list[Any]] = defaultdict(list)
         self._slices_by_name: dict[str, list[Any]] = defaultdict(list)
         self._slices_by_suffix: dict[str, list[Any]] = defaultdict(list)
         self._names_without_prefix: set[str] = set()
-        for file in files:
-            for name in file.keys():  # noqa: SIM118
-                stored = file.get_slice(name)
+        for prefix, file in files:
+            for key in file.keys():  # noqa: SIM118
+                name, stored = _MODULE_FILE_PATTERN.sub(r"\1.", prefix + key), file.get_slice(key)
                 shape = tuple(stored.get_shape())
                 if stored.get_dtype() in _FLOAT_DTYPES and math.prod(shape):
                     self._slices_by_shape[shape].append(stored)
@@ -144,11 +174,16 @@ class StoredTensors:
                     for suffix in _list_suffixes(name):
                         self._slices_by_suffix[suffix].append(stored)
 
-    def _find_slices(self, name: str, value: Any) -> list[Any]:
-        """Return the tensors with the shape of `value` and `name`, apart from a class's prefix."""
+    def _find_named_slices(self, name: str) -> list[Any]:
+        """Return the tensors with `name`, apart from a class's prefix."""
         slices = list(self._slices_by_suffix.get(_normalize_name(name), []))
         for suffix in _list_suffixes(name):
             slices += self._slices_by_name.get(suffix, [])
+        return slices
+
+    def _find_slices(self, name: str, value: Any) -> list[Any]:
+        """Return the tensors with `name` and the shape of `value`."""
+        slices = self._find_named_slices(name)
         return [stored for stored in slices if tuple(stored.get_shape()) == tuple(value.shape)]
 
     def _is_stored_name(self, name: str) -> bool:
@@ -165,6 +200,8 @@ class StoredTensors:
         slices = self._find_slices(name, value)
         if not slices or not self._is_stored_name(name):
             slices += self._slices_by_shape[tuple(value.shape)]
+        if isinstance(value, RemoteShard):
+            return any(_is_loaded_from(value, stored[value.region or ...]) for stored in slices)
         region, value = find_local_region(value), get_local_value(value)
         if not region:
             return any(_is_loaded_from(value, stored[...]) for stored in slices)
@@ -176,15 +213,29 @@ class StoredTensors:
             for stored in slices
         )
 
+    def compare_common_rows(self, name: str, value: Any) -> bool | None:
+        """Compare a resized embedding with its stored rows, or return `None` if it has none."""
+        if isinstance(value, RemoteShard) or is_sharded(value) or not value.ndim:
+            return None
+        value, results = get_local_value(value), []
+        for stored in self._find_named_slices(name):
+            if (shape := stored.get_shape()) and tuple(shape[1:]) == tuple(value.shape[1:]):
+                row_count = min(shape[0], len(value))
+                results.append(_is_loaded_from(value[:row_count], stored[:row_count]))
+        return any(results) if results else None
+
 
 @contextmanager
 def open_stored_tensors(path: Path) -> Iterator[StoredTensors]:
     """Yield the tensors of the file or the model directory `path`."""
     files = []
     with ExitStack() as stack:
-        for file_path in list_weight_files(path):
+        prefixes = dict.fromkeys(list_weight_files(path), "")
+        for file_path in path.glob("[0-9]*_*/model.safetensors"):
+            prefixes[file_path] = f"{file_path.relative_to(path).as_posix()}:"
+        for file_path, prefix in prefixes.items():
             # Any other file in a directory may hold trained values.
             if file_path == path or file_path.name.startswith(("model", "diffusion_pytorch_model")):
                 with suppress(OSError, SafetensorError):
-                    files.append(stack.enter_context(safe_open(file_path, "pt")))
+                    files.append((prefix, stack.enter_context(safe_open(file_path, "pt"))))
         yield StoredTensors(files)

@@ -1,16 +1,22 @@
 """Decides from which version a new or a resumed `train()` starts, before its first step."""
 
+from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 from weakref import WeakKeyDictionary
 
 from mergemesh._changed_tensors import ChangeDetector, compute_adapter_checksums
 from mergemesh._errors import MergemeshError
+from mergemesh._model_weights import ModelWeights, RankWeights, list_rank_weights
 from mergemesh._parent import (
     check_adapter_parent,
+    check_rank_versions,
     confirm_parent,
     find_equal_base,
+    get_loaded_version,
     get_version_mark,
+    has_base_weights,
     locate_parent,
     locate_recorded_parent,
 )
@@ -42,13 +48,34 @@ def record_verified_adapter(adapted_model: Any, start: RunStart) -> None:
         _verified_adapters.setdefault(adapted_model, set()).add(entry)
 
 
+@dataclass(frozen=True)
+class RankReport:
+    """What one rank has loaded."""
+
+    version: str | None
+    weights: RankWeights
+
+
+def create_rank_report(model: Any) -> RankReport:
+    loaded_model = find_loaded_model(model)
+    weights = list_rank_weights(model, loaded_model).describe_tensors()
+    return RankReport(get_loaded_version(loaded_model), weights)
+
+
 class StartFinder:
     """Each `find_` method returns the start and its model, or `None` if `push` gets no parent."""
 
     def __init__(
-        self, model: Any, target: PushTarget, slot: str, detector: ChangeDetector | None
+        self,
+        model: Any,
+        target: PushTarget,
+        slot: str,
+        detector: ChangeDetector | None,
+        reports: Sequence[RankReport],
     ) -> None:
         self._model, self._loaded_model = model, find_loaded_model(model)
+        self._weights = ModelWeights(model, self._loaded_model, [it.weights for it in reports])
+        self._rank_versions = [it.version for it in reports]
         self._target, self._slot, self._detector = target, slot, detector
         self.is_verified = False
         """Whether the model is known to have no training from another start."""
@@ -75,7 +102,7 @@ class StartFinder:
             if is_loaded:
                 check_adapter_parent(parent, target)
             else:
-                confirm_parent(parent, model, target)
+                confirm_parent(parent, self._weights, target)
                 self.is_verified = True
             return parent
         # LoRA factors need no parent, and so no download of the base.
@@ -83,7 +110,7 @@ class StartFinder:
         if is_loaded or all(map(is_factor, names)):
             self.is_verified = not is_loaded
             return None
-        return find_equal_base(model, target)
+        return find_equal_base(self._weights, target)
 
     def _create_start(self, parent: StartModel | None, base_hash: str | None = None) -> RunStart:
         if parent is not None:
@@ -104,6 +131,7 @@ class StartFinder:
         parent = self._find_new_parent(
             is_loaded and has_trained_absolute_values(self._loaded_model)
         )
+        check_rank_versions(self._rank_versions, parent, self._weights)
         start = self._create_start(parent)
         # Factors are the same for any parent, but a later round's base may contain them.
         start.has_loaded_factors = is_loaded and not (parent is not None and parent.is_declared)
@@ -148,5 +176,5 @@ class StartFinder:
             return True
         # The config of a base has no mark, or that of another pool.
         return loaded_digest is not None and not (
-            start.is_confirmed and find_equal_base(self._loaded_model, self._target)
+            start.is_confirmed and has_base_weights(self._weights, self._target)
         )

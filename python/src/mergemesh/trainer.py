@@ -6,9 +6,11 @@ import shutil
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+from torch import distributed
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from mergemesh._changed_tensors import ChangeDetector
@@ -17,6 +19,7 @@ from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
 from mergemesh._parent import (
     PARENT_FILE_NAME,
     delete_version_mark,
+    get_version_mark,
     set_version_mark,
 )
 from mergemesh._peft import (
@@ -28,6 +31,7 @@ from mergemesh._peft import (
 )
 from mergemesh._pretrained import list_weight_files, read_set_digest
 from mergemesh._push_target import BASE_NAME, PushTarget, StartModel
+from mergemesh._ranks import reduce_on_rank_0
 from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
@@ -37,7 +41,12 @@ from mergemesh._run_start import (
     RunStart,
     list_parent_digests,
 )
-from mergemesh._start_finder import StartFinder, record_verified_adapter
+from mergemesh._start_finder import (
+    RankReport,
+    StartFinder,
+    create_rank_report,
+    record_verified_adapter,
+)
 from mergemesh._state_dict import StrPath, complete_adapter, convert_save_errors
 from mergemesh._wrapped_model import WrappedVersion, find_loaded_model, find_wrapped_version
 
@@ -239,7 +248,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             raise InvalidInputError("invalid_payload", message)
         self._check_base_version(names)
 
-    def _prepare_run(self, args: TrainingArguments, state: TrainerState, model: Any) -> None:
+    def _prepare_run(
+        self, args: TrainingArguments, state: TrainerState, model: Any, reports: list[RankReport]
+    ) -> None:
         """Record what the model has loaded, since a later `pull` may replace those files."""
         self._options["parent"], self._detector = None, None
         self._has_other_base_version, self._wrapped_version = False, None
@@ -247,7 +258,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if (adapted_model := find_adapted_model(model)) is not None:
             self._detector = self._create_detector(adapted_model)
             self._detector.record_checksums()
-        finder = StartFinder(model, self._create_target(), self._options["slot"], self._detector)
+        finder = StartFinder(
+            model, self._create_target(), self._options["slot"], self._detector, reports
+        )
         if is_resumed := state.global_step > 0:
             self._start, parent = finder.find_resumed_start(self._states, self._key)
         else:
@@ -354,11 +367,10 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             self._run_directory.delete_files()
         self._executor, self._pushes, self._run_directory = None, {}, None
 
-    def on_train_begin(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        if not state.is_world_process_zero:
-            return
+    def _begin_run(
+        self, args: TrainingArguments, state: TrainerState, model: Any, reports: list[RankReport]
+    ) -> str | None:
+        """Return the run's version mark. Only rank 0 calls this."""
         # A run that ended with an exception has not called `on_train_end`.
         self._wait_for_pushes()
         delete_unused_directories(Path(args.output_dir))
@@ -366,8 +378,23 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         states: Any = state.stateful_callbacks
         self._states = states
         with convert_save_errors():
-            self._prepare_run(args, state, kwargs["model"])
+            self._prepare_run(args, state, model, reports)
         self._record_start_time(state.global_step)
+        return get_version_mark(find_loaded_model(model))
+
+    def on_train_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        model = kwargs["model"]
+        begin_run = partial(self._begin_run, args, state, model)
+        if args.world_size > 1 and distributed.is_initialized():
+            # The next `train()` of this model compares the ranks' marks again.
+            if mark := reduce_on_rank_0(partial(create_rank_report, model), begin_run):
+                set_version_mark(find_loaded_model(model), mark)
+            else:
+                delete_version_mark(find_loaded_model(model))
+        elif state.is_world_process_zero:
+            begin_run([])
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
