@@ -1,11 +1,12 @@
-"""After a restore from a backup, the guide's repair of a folded base fails, since the folded version is unknown.
+"""After a restore from a backup, the guide's repair of a folded base fails if a weight has changed twice.
 
 Promise: train-in-rounds.md ("Repair a base after a retraction"). back-up.md does say that a backup lacks the history,
 but nothing tells an operator to pin a folded version, which `pool show` still names.
-Trigger: a round is folded, and a late push reaches the old round. Every disk is lost, and the backup is restored.
+Trigger: the weight of a slot changes before a fold and after it. Every disk is lost, and the backup is restored.
 Then a folded contribution is retracted. No payload was replaced or evicted.
 Expected: `pull --version FOLDED --without ID` gives the repaired model.
 With the bug: it gives `version_not_found`, so the next round refuses promotions and cannot be repaired by the guide.
+The records of a fold have no weights, and the node tries only the first and the last ones.
 Control (--control): the fleet restarts with its disks.
 """
 
@@ -16,9 +17,10 @@ def check_repair(is_control):
     with RunCluster(3) as cluster:
         cluster.start_with_pool()
         contribution_id = cluster.push_step([0], "first", "--wait", "fleet")["contribution_id"]
-        cluster.push_step([0], "second", "--wait", "fleet")
+        weighted_id = cluster.push_step([0], "second", "--wait", "fleet")["contribution_id"]
+        cluster.run_checked([0], "activate", "chat", weighted_id, "--weight", "2", "--wait", "fleet")
         cluster.run_checked([0], "pool", "fork", "chat", "round-2", "--fold", "--wait", "fleet")
-        cluster.push_step([0], "late", "--wait", "fleet")
+        cluster.run_checked([0], "activate", "chat", weighted_id, "--weight", "3", "--wait", "fleet")
         cluster.create_checked_backup(0)
         if is_control:
             cluster.stop_nodes(cluster.nodes)
