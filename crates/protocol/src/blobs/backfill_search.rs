@@ -2,7 +2,8 @@
 //! spread may have 3 holders, whose replacements would otherwise lose it.
 //!
 //! Only a node that has saved no retention ages searches, so that restarting a fleet floods nothing.
-//! The records' timestamps select what to search for, and give each copy its age.
+//! The records' timestamps select what to search for. Each copy starts its period anew, since a wrong
+//! clock must not shorten it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -65,6 +66,7 @@ fn iter_removed_blobs(
 }
 
 /// Lists the retained blobs that satisfy `is_unlisted`, and whose period may still last at `unix_ms`.
+/// The latest removals are first.
 pub(super) fn list_candidates(
     pools: &Pools,
     records: &RecordSet,
@@ -97,7 +99,10 @@ pub(super) fn list_candidates(
             }
         }
     }
-    candidates.into_values().collect()
+    let mut entries = Vec::from_iter(candidates.into_values());
+    entries.sort_by_key(|(_, age)| age.age);
+    entries.iter_mut().for_each(|(_, age)| age.age = Duration::ZERO);
+    entries
 }
 
 impl BackfillSearch {
@@ -142,5 +147,33 @@ impl BackfillSearch {
             *retry_time = now + RETENTION_REQUEST_TIMEOUT;
         }
         (held, absent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::Record;
+
+    use super::*;
+    use crate::test_support::{create_payload, create_pool_record, create_records};
+
+    #[test]
+    fn a_fast_clock_does_not_shorten_the_period_of_a_copy() {
+        let base = create_payload(1);
+        let (pool_id, creation) = create_pool_record(base);
+        let mut records = create_records(&[creation]);
+        for part in records.get_pools().get_pool(&pool_id).unwrap().create_deletions(pool_id) {
+            records.apply_record(&Record::new(0, &Operation::SoftDeletePool(part)));
+        }
+        let period = Duration::from_secs(30);
+        let config = RetentionConfig {
+            deleted_pool_period: period,
+            replaced_period: period,
+            max_size: u64::MAX,
+        };
+        let entries =
+            list_candidates(records.get_pools(), records.get_stored(), &config, 29_000, |_| true);
+        let ages = Vec::from_iter(entries.iter().map(|(_, age)| (age.payload_id, age.age)));
+        assert_eq!(ages, [(base.get_payload_id(), Duration::ZERO)]);
     }
 }
