@@ -255,9 +255,7 @@ impl PinIndex {
         let (mut retracted, mut missing) = (RoaringBitmap::new(), RoaringBitmap::new());
         for (contribution_id, index) in &pins.indexes {
             match set.get_tag(contribution_id) {
-                Some(tag) if set.is_removed(&tag.payload_hash, tag.revision) => {
-                    retracted.insert(*index)
-                }
+                _ if set.is_retracted(contribution_id) => retracted.insert(*index),
                 Some(tag) if blobs.is_held(&PayloadId(tag.payload_hash)) => continue,
                 _ => missing.insert(*index),
             };

@@ -73,10 +73,8 @@ impl Node {
             description.pool_id,
             &description.contributions.to_vec(),
             |_, set, entry| {
-                let (id, tag) = (entry.contribution_id, set.get_tag(&entry.contribution_id));
-                let is_removed =
-                    tag.is_some_and(|it| set.is_removed(&it.payload_hash, it.revision));
-                (is_removed || overdue_ids.contains(&id)).then_some(id)
+                let id = entry.contribution_id;
+                (set.is_retracted(&id) || overdue_ids.contains(&id)).then_some(id)
             },
         )
         .await

@@ -40,7 +40,7 @@ fn find_obstacle(
     contribution: &Contribution,
 ) -> Option<(Hash, VersionAvailability)> {
     let id = contribution.contribution_id;
-    if set.get_tag(&id).is_some_and(|tag| set.is_removed(&tag.payload_hash, tag.revision)) {
+    if set.is_retracted(&id) {
         return Some((id, VersionAvailability::Gone));
     }
     let is_missing = core.get_file(&contribution.get_payload_id()).is_none();

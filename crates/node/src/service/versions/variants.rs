@@ -28,11 +28,11 @@ fn find_addition(
     id: Hash,
     team: &str,
 ) -> Result<(Vec<SlotKey>, Contribution), ApiError> {
-    let tag = set.get_tag(&id).ok_or_else(|| describe_unknown(id))?;
-    if set.is_removed(&tag.payload_hash, tag.revision) {
+    if set.is_retracted(&id) {
         let message = format!("with names contribution {id}, which was retracted");
         return Err(ApiError::new(ErrorCode::Retracted, message));
     }
+    let tag = set.get_tag(&id).ok_or_else(|| describe_unknown(id))?;
     let membership =
         set.select_activated_membership(&id, team).ok_or_else(|| describe_unknown(id))?;
     let weight = set.select_weight(id, |_| None).unwrap_or(membership.weight);

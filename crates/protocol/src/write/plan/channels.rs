@@ -96,10 +96,8 @@ impl Planner<'_> {
             let contribution_id = retraction.get_contribution_id();
             return Err(ChannelError::RetractedBase { contribution_id });
         }
-        let is_retracted = |entry: &&Contribution| {
-            (pool.contributions.get_tag(&entry.contribution_id))
-                .is_some_and(|tag| pool.contributions.is_removed(&tag.payload_hash, tag.revision))
-        };
+        let is_retracted =
+            |entry: &&Contribution| pool.contributions.is_retracted(&entry.contribution_id);
         request.contributions.iter().find(is_retracted).map_or(Ok(()), |entry| {
             let (set_digest, contribution_id) = (request.version.set_digest, entry.contribution_id);
             Err(ChannelError::Retracted { set_digest, contribution_id })
