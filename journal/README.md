@@ -56,6 +56,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 
 - [Conditional writes on a connected fleet](conditional-writes.md)
 - [The record log and small payloads](small-writes.md)
+- [Pins and restores that change nothing](unchanged-pins-and-restores.md)
 - [Acknowledging a large push](large-writes.md)
 - [The time from a write to its publication](write-latency.md)
 - [Write timeouts: refusing in 5 s, and waiting for a second region](write-timeouts.md)

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -12,6 +14,9 @@ pub struct PinParameters {
     pub revision: Option<u32>,
     /// The pin or the channel from which the digest in `version` was read, so that its slots are kept.
     pub slots_from: Option<String>,
+    /// The name's entry in the listing's `heads`, or 64 zeros, so that no delayed request undoes another.
+    #[param(value_type = Option<String>)]
+    pub head: Option<Hash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -23,6 +28,9 @@ pub struct UnpinParameters {
     pub version: Option<Hash>,
     /// Default: the latest revision that the node has seen.
     pub revision: Option<u32>,
+    /// For an unpinned pin, the name's entry in the listing's `heads`, so that no delayed pin undoes this request.
+    #[param(value_type = Option<String>)]
+    pub head: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -56,6 +64,17 @@ pub struct PinDeleted {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PinList {
     pub pins: Vec<PinEntry>,
+    /// By name, the `head` of the next pin or unpin. Absent until the fleet is finalized.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    pub heads: Option<BTreeMap<String, Hash>>,
+}
+
+impl PinList {
+    /// Returns `None` if a node of the fleet may refuse the parameter `head`.
+    pub fn get_head(&self, name: &str) -> Option<Hash> {
+        self.heads.as_ref().map(|heads| heads.get(name).copied().unwrap_or_default())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

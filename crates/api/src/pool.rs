@@ -49,6 +49,10 @@ pub struct PoolSummary {
     pub generation: u32,
     /// How often the pool was restored.
     pub revision: u32,
+    /// The `head` of the next deletion or restore. Null until the fleet is finalized.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub head: Option<Hash>,
     #[schema(value_type = Object)]
     pub recipe: serde_json::Value,
     /// The size of the base model in bytes.
@@ -136,6 +140,9 @@ pub struct DeleteParameters {
     /// The deleted pool's `purge_count`, to purge the writes that earlier purges have spared.
     /// Default: 0 with a `revision`, and otherwise the node's.
     pub purge_count: Option<u32>,
+    /// The pool's `head`, so that no delayed restore undoes the deletion of a deleted pool.
+    #[param(value_type = Option<String>)]
+    pub head: Option<Hash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -149,6 +156,9 @@ pub struct RestoreParameters {
     pub allow_missing: bool,
     /// The deleted pool's `purge_count`, so that a delayed request cannot undo a purge. Default 0.
     pub purge_count: Option<u32>,
+    /// The pool's `head`, so that no delayed deletion undoes the restore of an existing pool.
+    #[param(value_type = Option<String>)]
+    pub head: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

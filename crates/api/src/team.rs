@@ -61,12 +61,12 @@ pub struct TeamResponse {
     pub omitted_count: u64,
     /// The team's slots that still have a live contribution, such as one pushed since the plan.
     pub live_count: u64,
-    /// The other pools in which one of the retracted payloads is live.
+    /// The other pools in which a retracted payload of the team is live, also of an earlier request.
     pub live_in: Vec<String>,
     /// The pools whose bases contain one of them. They raise an alarm and refuse promotions.
     #[serde(default)]
     pub folded_into: Vec<String>,
-    /// The channels and pins that still have one of the retracted contributions.
+    /// The channels and pins that still have one of them.
     #[serde(default)]
     pub kept_in: Vec<crate::KeptVersion>,
     /// The `write` parameter of a wait.

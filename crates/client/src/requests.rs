@@ -117,7 +117,7 @@ impl Client {
     ) -> Result<PoolDeleted, ClientError> {
         let segments = ["pools", &pool.get_address().to_string()];
         let (revision, purge_count) = (Some(pool.revision), pool.get_purge_count());
-        let parameters = DeleteParameters { purge, revision, purge_count };
+        let parameters = DeleteParameters { purge, revision, purge_count, head: pool.head };
         self.call_json(Operation::IdempotentWrite, Method::DELETE, &segments, &parameters, None)
             .await
     }

@@ -125,6 +125,12 @@ impl Lifecycle {
         self.deletions.as_ref().map(|deletions| deletions.revision).max(after_restore).unwrap_or(0)
     }
 
+    /// Returns a hash that every deletion and restore changes.
+    pub fn compute_head(&self) -> Hash {
+        let state = (self.get_revision(), self.get_deletion_time_ms());
+        Hash::hash_bytes(&postcard::to_stdvec(&state).expect("integers are serializable"))
+    }
+
     /// Returns the records of the reversible deletion that is in effect, the earliest first.
     pub fn get_deletions(&self) -> &[Record] {
         let deletions = self.deletions.as_ref().filter(|_| self.is_deleted());

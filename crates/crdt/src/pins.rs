@@ -78,6 +78,13 @@ impl PinElement {
         self.is_team_pin_live(team, *revision).then_some(record)
     }
 
+    /// Returns the earliest of the teams' live pins, and its team.
+    pub fn find_earliest_live_record(&self) -> Option<(&str, &Record)> {
+        let teams = self.team_pins.keys();
+        let records = teams.filter_map(|team| Some((team.as_str(), self.get_team_record(team)?)));
+        records.min_by_key(|(_, record)| record.get_sort_key())
+    }
+
     fn get_unpinned_revision(&self, team: &str) -> Option<u32> {
         let unpinned = [None, Some(team.to_owned())].map(|it| self.unpinned_revisions.get(&it));
         unpinned.into_iter().flatten().max().copied()
@@ -155,6 +162,16 @@ impl PinSet {
     pub fn iter_named(&self, name: &str) -> impl Iterator<Item = &PinElement> + use<'_> {
         let range = (name.to_owned(), Hash([0; 32]))..=(name.to_owned(), Hash([255; 32]));
         self.elements.range(range).map(|(_, element)| element)
+    }
+
+    /// Returns a hash that every pin and unpin of `name` changes, or zero for a name without one.
+    pub fn compute_head(&self, name: &str) -> Hash {
+        let states = Vec::from_iter(self.iter_named(name).filter_map(|element| {
+            let (_, pin) = element.pin.as_ref()?;
+            Some((pin.set_digest, pin.revision, element.get_live().is_some()))
+        }));
+        let bytes = postcard::to_stdvec(&states).expect("a pin's state is serializable");
+        if states.is_empty() { Hash::default() } else { Hash::hash_bytes(&bytes) }
     }
 
     /// Iterates in (name, set digest) order.

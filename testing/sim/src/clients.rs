@@ -91,7 +91,10 @@ impl World {
                 Some(Defect::GrantAdminRights),
                 WriteRequest::Retract { requester, .. } | WriteRequest::Push { requester, .. },
             ) => requester.is_admin = true,
-            (Some(Defect::RebindDeletion), WriteRequest::SoftDeletePool { pool_id, revision }) => {
+            (
+                Some(Defect::RebindDeletion),
+                WriteRequest::SoftDeletePool { pool_id, revision, .. },
+            ) => {
                 *revision = self.hosts[node].disk.log.ledger.get_lifecycle(pool_id).get_revision();
             }
             (

@@ -188,15 +188,13 @@ async fn pin_version(
     is_repin: bool,
     output: Output,
 ) -> Result<()> {
-    let mut parameters =
-        PinParameters { version: Some(set_digest.to_string()), revision: None, slots_from };
-    if is_repin {
-        // The number is fixed before the first attempt, so a retry cannot undo a later unpin.
-        let pins = client.list_pins(pool).await?.pins;
-        let earlier = pins.iter().find(|pin| pin.name == name && pin.set_digest == set_digest);
-        parameters.revision =
-            earlier.map(|pin| pin.revision + u32::from(pin.state == PinState::Unpinned));
-    }
+    // The revision and the head are fixed before the first attempt, so a retry cannot undo a later unpin.
+    let list = client.list_pins(pool).await?;
+    let earlier = list.pins.iter().find(|pin| pin.name == name && pin.set_digest == set_digest);
+    let revision = (earlier.filter(|_| is_repin))
+        .map(|pin| pin.revision + u32::from(pin.state == PinState::Unpinned));
+    let (version, head) = (Some(set_digest.to_string()), list.get_head(name));
+    let parameters = PinParameters { version, revision, slots_from, head };
     let pinned = client.pin_version(pool, name, &parameters).await?;
     let rows = format_fields!(
         "pin" => pinned.name,
@@ -220,7 +218,8 @@ async fn unpin_version(
         Some(_) => Some(resolve_digest(client, pool, version).await?),
         None => None,
     };
-    let mut pins = client.list_pins(pool).await?.pins;
+    let list = client.list_pins(pool).await?;
+    let (head, mut pins) = (list.get_head(name), list.pins);
     pins.retain(|pin| pin.name == name && selected_digest.is_none_or(|it| it == pin.set_digest));
     // Without a live pin, this repeats an unpin, whose outcome may have been unknown.
     if pins.iter().all(|pin| pin.state == PinState::Unpinned) {
@@ -231,8 +230,12 @@ async fn unpin_version(
     // With the digest and the revision, a retry cannot remove a later pin of this name.
     let parameters = match &pins[..] {
         // No pin has this digest, so the node only tells why the name has none.
-        [] => UnpinParameters { version: Some(Hash::default()), revision: Some(0) },
-        [pin] => UnpinParameters { version: Some(pin.set_digest), revision: Some(pin.revision) },
+        [] => UnpinParameters { version: Some(Hash::default()), revision: Some(0), head: None },
+        [pin] => UnpinParameters {
+            version: Some(pin.set_digest),
+            revision: Some(pin.revision),
+            head: head.filter(|_| pin.state == PinState::Unpinned),
+        },
         _ => {
             let digests: Vec<_> = pins.iter().map(|pin| pin.set_digest).collect();
             let message =

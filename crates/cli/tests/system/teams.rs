@@ -46,6 +46,22 @@ fn retracts_a_team_in_one_version_and_keeps_shared_contributions() {
 }
 
 #[test]
+fn a_repeated_retraction_lists_the_same_copies() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.push_as_team("a", 2.0, "");
+    for command in ["pin chat paper", "pool fork chat copy", "pool fork chat round-2 --fold"] {
+        cluster.run_json(command);
+    }
+    for _ in 0..2 {
+        let response = cluster.run_json("retract chat --team a");
+        assert_eq!(
+            [&response["kept_in"][0]["name"], &response["live_in"], &response["folded_into"]],
+            [&json!("paper"), &json!(["copy"]), &json!(["round-2"])]
+        );
+    }
+}
+
+#[test]
 fn an_admins_deactivation_lists_a_shared_contribution_that_is_not_live_as_kept() {
     let cluster = TestCluster::start_with_pool();
     let [shared_id, live_id] =

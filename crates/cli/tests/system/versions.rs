@@ -211,6 +211,36 @@ fn refuses_a_retry_that_would_undo_an_unpin_or_a_repin() {
 }
 
 #[test]
+fn refuses_a_delayed_request_after_an_opposite_command_that_has_changed_nothing() {
+    let cluster = TestCluster::start_with_pool();
+    let set_digest = push_version(&cluster, 2.0).set_digest;
+    let assert_refused = |method: &str, path: &str| {
+        let request = cluster.build_request(0, &format!("{method} /v1/pools/chat{path}"));
+        assert_error(request, 409, "conflict", "");
+    };
+    let pin_path = format!("/pins/paper?version={set_digest}");
+    run_command(&mut cluster.build_team_command("vision", "pin chat paper"));
+    cluster.run_json("pin chat paper");
+    assert_refused("DELETE", &format!("{pin_path}&revision=0"));
+    assert_eq!(cluster.run_json("pins chat")["pins"][0]["team"], "vision");
+
+    for command in ["unpin chat paper", "unpin chat paper"] {
+        cluster.run_json(command);
+    }
+    assert_refused("PUT", &format!("{pin_path}&revision=2"));
+
+    for command in ["pool delete chat", "pool restore chat", "pool restore chat"] {
+        cluster.run_json(command);
+    }
+    assert_refused("DELETE", "?revision=1");
+    let audit = cluster.run_json("audit chat");
+    let actions = list_field(&audit["writes"], "action");
+    for action in ["pin", "unpin", "restore"] {
+        assert_eq!(actions.iter().filter(|it| get_text(it) == action).count(), 1, "{action}");
+    }
+}
+
+#[test]
 fn names_the_nodes_that_do_not_serve_a_write() {
     let cluster = TestCluster::start_with_pool();
     let id = push_version(&cluster, 2.0).contribution_id;

@@ -37,7 +37,7 @@ pub struct Pin {
     pub pool_id: Hash,
     pub name: String,
     pub set_digest: Hash,
-    /// How often this name and digest were unpinned before.
+    /// Exceeds the revisions of this name and digest that the writer has observed, pinned or unpinned.
     pub revision: u32,
     pub model: BlobRef,
     pub manifest: BlobRef,

@@ -35,7 +35,8 @@ pub(crate) enum StateCondition {
     ManifestsRead(Hash),
     /// The pool has a readable version, or none is about to be published.
     PoolServedOrStopped(Hash),
-    /// See [`Core::has_records_of`].
+    RecordStored(Hash),
+    /// See [`Core::has_records_of`]. It also holds on a full disk, which still stores a retraction.
     ReplicaRecordsStored {
         replicas: [Hash; REPLICA_COUNT],
         previous_probe_number: u64,
@@ -68,7 +69,9 @@ impl StateCondition {
             Self::ManifestsRead(pool_id) => !core.has_readable_manifest(pool_id),
             Self::ReplicaRecordsStored { replicas, previous_probe_number } => {
                 core.has_records_of(replicas, *previous_probe_number)
+                    || core.get_refresh_outcome(*previous_probe_number).lacks_space
             }
+            Self::RecordStored(id) => core.get_records().has_record(id),
             Self::PoolServedOrStopped(pool_id) => {
                 let versions = pools.get(pool_id);
                 let served = versions.and_then(PoolVersions::get_served);

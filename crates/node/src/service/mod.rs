@@ -47,6 +47,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         | WriteError::RequiresUpgrade => ErrorCode::Refused,
         WriteError::DiskFull { .. } => ErrorCode::DiskFull,
         WriteError::OutcomeUnknown { .. }
+        | WriteError::LocalCopyTimeout
         | WriteError::UnconfirmedDuplicate(_)
         | WriteError::Slot(SlotError::RetractedSinceAttempt { .. }) => ErrorCode::OutcomeUnknown,
         WriteError::Slot(SlotError::DeactivatedByAdmin { .. })

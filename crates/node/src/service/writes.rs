@@ -1,8 +1,8 @@
 //! Starts a write of any resource, and waits for its acknowledgement.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures::future::join;
+use futures::future::{join, maybe_done, poll_immediate, select};
 use mergemesh_api::{ApiError, ErrorCode, Principal, Role};
 use mergemesh_crdt::Author;
 use mergemesh_protocol::{
@@ -29,15 +29,6 @@ pub(super) fn create_requester(principal: &Principal) -> Requester {
     Requester { team: principal.team.clone(), is_admin: principal.role == Role::Admin }
 }
 
-pub(super) async fn wait_for_result(result: WriteResult) -> Result<WriteAck, WriteError> {
-    // The sender is dropped at shutdown, in either phase.
-    result.await.unwrap_or(Err(WriteError::OutcomeUnknown { committed_count: 0 }))
-}
-
-pub(super) async fn wait_for_ack(result: WriteResult) -> Result<WriteAck, ApiError> {
-    wait_for_result(result).await.map_err(convert_write_error)
-}
-
 impl Node {
     pub(super) fn prepare_write(&self) -> WriteGuard<'_> {
         let token = self.2.as_deref().map(|ClientRequest { claims, message, .. }| WriteToken {
@@ -60,7 +51,7 @@ impl Node {
 
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
         let result = self.prepare_write().start_write(request, Duration::ZERO);
-        wait_for_ack(result).await
+        self.wait_for_ack(result).await
     }
 
     pub(crate) async fn write_deactivation(
@@ -68,7 +59,7 @@ impl Node {
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
         let result = self.prepare_write().start_write(request, Duration::ZERO);
-        wait_for_result(result).await.map_err(|error| {
+        self.wait_for_result(result).await.map_err(|error| {
             let is_gone = matches!(error.get_cause(), WriteError::PayloadsGone(_));
             let is_full = matches!(error.get_cause(), WriteError::DiskFull { .. });
             let mut error = convert_write_error(error);
@@ -81,27 +72,65 @@ impl Node {
         })
     }
 
-    /// Waits until this node has stored the write of `ack`, which three other nodes may have
-    /// acknowledged. A response that is read from the node's state must follow this.
-    pub(crate) async fn wait_for_local_copy(&self, ack: &WriteAck) -> Result<(), ApiError> {
-        if ack.replicas.contains(&self.0.identity.node_id) {
-            return Ok(());
-        }
+    /// Returns an acknowledgement once this node has stored the write, since three other nodes may
+    /// have given it. So the response, and the client's next read here, reflect the write.
+    pub(super) async fn wait_for_result(
+        &self,
+        result: WriteResult,
+    ) -> Result<WriteAck, WriteError> {
+        // The sender is dropped at shutdown, in either phase.
+        let ack = result.await.unwrap_or(Err(WriteError::OutcomeUnknown { committed_count: 0 }))?;
+        self.refresh_until(ack.unstored_ids.iter().copied().map(StateCondition::RecordStored))
+            .await?;
+        Ok(ack)
+    }
+
+    pub(super) async fn wait_for_ack(&self, result: WriteResult) -> Result<WriteAck, ApiError> {
+        self.wait_for_result(result).await.map_err(convert_write_error)
+    }
+
+    /// Awaits `write`, and the records that its replicas had before it. A response that describes other
+    /// writes, such as the pins that keep a retracted contribution, needs those.
+    pub(crate) async fn synchronize_with_replicas(
+        &self,
+        write: impl Future<Output = Result<WriteAck, ApiError>>,
+    ) -> Result<WriteAck, ApiError> {
         let previous_probe_number = self.read_state().core.get_last_probe_number();
+        // It runs during the write, so that it usually adds no round trip.
+        let mut refresh = pin!(maybe_done(self.0.driver.refresh_records()));
+        poll_immediate(&mut refresh).await;
+        let ack = write.await?;
         let condition =
             StateCondition::ReplicaRecordsStored { replicas: ack.replicas, previous_probe_number };
+        select(pin!(self.0.driver.wait_until(condition)), refresh).await;
+        self.refresh_until([condition]).await.map_err(convert_write_error)?;
+        Ok(ack)
+    }
+
+    /// Fetches the peers' records until each of `conditions` has held.
+    async fn refresh_until(
+        &self,
+        conditions: impl IntoIterator<Item = StateCondition>,
+    ) -> Result<(), WriteError> {
         let (driver, deadline) = (&self.0.driver, Instant::now() + LOCAL_COPY_TIMEOUT);
-        while Instant::now() < deadline {
-            let refresh = join(driver.refresh_records(), sleep(REFRESH_INTERVAL));
-            tokio::select! {
-                true = driver.wait_until(condition) => return Ok(()),
-                _ = refresh => {}
+        let wait = async {
+            for condition in conditions {
+                if !driver.wait_with_deadline(condition, deadline).await {
+                    return Err(WriteError::LocalCopyTimeout);
+                }
             }
+            Ok(())
+        };
+        let refresh = async {
+            loop {
+                join(driver.refresh_records(), sleep(REFRESH_INTERVAL)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = wait => result,
+            result = refresh => result,
         }
-        let message = format!(
-            "the write is saved, but this node has not stored it within {LOCAL_COPY_TIMEOUT:?} and cannot describe its result; repeat the request at another node"
-        );
-        Err(ApiError::new(ErrorCode::OutcomeUnknown, message))
     }
 
     pub(super) async fn write_upload(
@@ -147,6 +176,6 @@ impl Node {
                 .map_err(convert_disk_error)?;
             is_durable = true;
         };
-        wait_for_ack(self.settle_loan(result, progress.take_loan())).await
+        self.wait_for_ack(self.settle_loan(result, progress.take_loan())).await
     }
 }

@@ -87,11 +87,15 @@ impl Core {
         self.peers.get_membership().plan_removal(members)
     }
 
-    /// Returns whether this node has stored the records that one of `node_ids` had when it answered a
-    /// probe after `previous_probe_number`.
+    /// Returns whether this node has stored the records that each linked peer of `node_ids` had when
+    /// it answered a probe after `previous_probe_number`.
     pub fn has_records_of(&self, node_ids: &[Hash], previous_probe_number: u64) -> bool {
         let answered_ids = self.anti_entropy.list_answered_ids(&self.peers, previous_probe_number);
-        node_ids.iter().any(|node_id| answered_ids.contains(node_id))
+        let linked_ids =
+            self.peers.get_links().iter_persistent().map(|(_, it)| it.get_peer().node_id);
+        let mut awaited_ids =
+            linked_ids.filter(|id| node_ids.contains(id) && *id != self.get_identity().node_id);
+        awaited_ids.all(|node_id| answered_ids.contains(&node_id))
     }
 
     /// Returns whether this node has reconciled its records since it started or adopted a fleet. Until

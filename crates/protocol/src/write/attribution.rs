@@ -38,15 +38,24 @@ impl WriteRequest {
     }
 }
 
-/// Marks the new records of a duplicate as unlisted, if they only advance the heads of slots. Returns
+/// Marks the new records of a duplicate as unlisted, if they only advance heads. Returns
 /// whether it has.
 pub(super) fn mark_duplicate_records(planned: &mut [Record], records: &Records) -> bool {
     let new_records = planned.iter_mut().filter(|it| !records.get_stored().has_record(it.get_id()));
     let new_records = Vec::from_iter(new_records);
     let is_unlisted = records.get_fleet_facts().is_finalized(6)
-        && new_records
-            .iter()
-            .all(|it| matches!(it.decode_operation(), Some(Operation::WriteSlots(_))));
+        && new_records.iter().all(|it| {
+            matches!(
+                it.decode_operation(),
+                Some(
+                    Operation::WriteSlots(_)
+                        | Operation::Pin(_)
+                        | Operation::Unpin { .. }
+                        | Operation::SoftDeletePool(_)
+                        | Operation::RestorePool { .. }
+                )
+            )
+        });
     for record in new_records.into_iter().filter(|_| is_unlisted) {
         *record = record.with_attribution(None);
     }

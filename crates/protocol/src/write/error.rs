@@ -12,7 +12,7 @@ use super::tuning::{
 };
 use crate::REPLICA_COUNT;
 
-/// Only `OutcomeUnknown` may have changed anything. `UnconfirmedDuplicate` and
+/// Only `OutcomeUnknown` and `LocalCopyTimeout` may have changed anything. `UnconfirmedDuplicate` and
 /// [`SlotError::RetractedSinceAttempt`] report the change of an earlier attempt.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {
@@ -34,6 +34,10 @@ pub enum WriteError {
         "only {committed_count} of {REPLICA_COUNT} nodes confirmed the write, so it may or may not take effect; retry it"
     )]
     OutcomeUnknown { committed_count: usize },
+    #[error(
+        "the write is saved, but this node has not stored it or its replicas' records in time, and cannot describe its result; repeat the request at another node"
+    )]
+    LocalCopyTimeout,
     #[error(
         "an earlier request has made this write, which may lack {REPLICA_COUNT} copies; retry it. In this attempt, {0}"
     )]
@@ -150,6 +154,7 @@ impl WriteError {
                     PoolError::RevisionMismatch { .. }
                         | PoolError::PurgeCountMismatch { .. }
                         | PoolError::DeletionCountMismatch { .. }
+                        | PoolError::HeadMismatch
                         | PoolError::Purged
                         | PoolError::NameConflict { .. }
                         | PoolError::NotDeleted
@@ -167,7 +172,11 @@ impl WriteError {
                         | SlotError::DeactivatedByAdmin { .. }
                         | SlotError::ImplicitSlotTaken { .. }
                 )
-                | Self::Pin(PinError::NotObserved { .. } | PinError::NameConflict { .. })
+                | Self::Pin(
+                    PinError::NotObserved { .. }
+                        | PinError::NameConflict { .. }
+                        | PinError::HeadMismatch { .. }
+                )
         )
     }
 }
@@ -214,6 +223,8 @@ pub enum PoolError {
         "version {set_digest} has retracted contribution {contribution_id}, so it cannot be folded"
     )]
     FoldsRetracted { set_digest: Hash, contribution_id: Hash },
+    #[error("the pool was deleted again since the request's head; nothing was changed")]
+    HeadMismatch,
     #[error("the pool is not deleted")]
     NotDeleted,
     #[error("the pool was purged, so it cannot be restored")]
@@ -244,6 +255,8 @@ pub enum PinError {
         "pin {name} of version {set_digest} was unpinned; to pin it again, repin it as revision {open_revision}"
     )]
     Unpinned { name: String, set_digest: Hash, open_revision: u32 },
+    #[error("another pin or unpin of {name} has followed the request; nothing was changed")]
+    HeadMismatch { name: String },
     #[error("pin {name} was unpinned; to reuse the name, give the version as a set digest")]
     DigestRequired { name: String },
     #[error("neither this node nor its peers have seen pin {name} with that version and revision")]

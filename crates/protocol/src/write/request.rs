@@ -97,6 +97,9 @@ pub enum WriteRequest {
     SoftDeletePool {
         pool_id: Hash,
         revision: u32,
+        /// The `Lifecycle::compute_head` that the client observed, which distinguishes the deletion
+        /// of a deleted pool from a retry.
+        head: Option<Hash>,
     },
     /// `None` purges the pool at any revision.
     PurgePool {
@@ -110,6 +113,8 @@ pub enum WriteRequest {
         pool_id: Hash,
         revision: u32,
         purge_count: u32,
+        /// As in [`WriteRequest::SoftDeletePool`].
+        head: Option<Hash>,
         /// The blobs that the client accepts as gone.
         skipped_blobs: BTreeSet<Hash>,
         /// The contributions of the pool's pinned versions, which only their manifests list.
@@ -163,6 +168,9 @@ pub enum WriteRequest {
         pin: Pin,
         /// Whether the client named the digest, so that a retry means the same version.
         is_digest_explicit: bool,
+        /// The `PinSet::compute_head` that the client observed, which distinguishes the pin of a live
+        /// pin from a retry.
+        head: Option<Hash>,
         requester: Requester,
         /// The set of the pin's version.
         contributions: ContributionSet,
@@ -187,6 +195,8 @@ pub enum WriteRequest {
         name: String,
         set_digest: Option<Hash>,
         revision: Option<u32>,
+        /// As in [`WriteRequest::Pin`].
+        head: Option<Hash>,
     },
 }
 
@@ -388,6 +398,7 @@ impl WriteRequest {
                 | Self::Pin { .. }
                 | Self::Promote(_)
                 | Self::Unpin { revision: None, .. }
+                | Self::Unpin { head: Some(_), .. }
                 | Self::SetFiles(_)
                 | Self::SoftDeletePool { .. }
                 | Self::PurgePool { .. }
@@ -409,4 +420,6 @@ pub struct WriteAck {
     /// Whether this node already knew of an equal write.
     pub is_duplicate: bool,
     pub slots: Box<SlotAck>,
+    /// The write's records that this node had not stored at the acknowledgement.
+    pub unstored_ids: Vec<Hash>,
 }

@@ -494,7 +494,7 @@ mod tests {
         let pool_id = world.create_pool_everywhere("pool").unwrap();
         world.push_through_node(0, pool_id, 1000);
         world.wait_for_ack();
-        world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0 }, 0);
+        world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None }, 0);
         world.run_for(Duration::from_secs(5)).unwrap();
         let mut ledger = Ledger::default();
         for record in world.get_process(0).unwrap().core.get_records().iter() {
@@ -521,7 +521,7 @@ mod tests {
         };
         world.push_through_node(0, pool_id, 1000);
         world.wait_for_ack();
-        world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0 }, 0);
+        world.send_request(0, WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None }, 0);
         world.run_for(Duration::from_secs(5)).unwrap();
         let observed_prefixes = vec![[7; 8]];
         let lost = mergemesh_crdt::Deletion { pool_id, revision: 0, observed_prefixes };

@@ -76,7 +76,7 @@ impl Rights {
                 return Err((Check::TeamRights, "only an admin restricts resubmissions"));
             }
             (
-                WriteRequest::SoftDeletePool { pool_id, revision }
+                WriteRequest::SoftDeletePool { pool_id, revision, .. }
                 | WriteRequest::PurgePool { pool_id, revision: Some(revision), .. },
                 _,
             ) if ledger.get_lifecycle(pool_id).get_revision() != *revision => {

@@ -74,7 +74,9 @@ impl Writes {
 
 /// Returns whether `request` is an unpin that may remove `tag`.
 fn is_selected(request: &WriteRequest, tag: PinTag) -> bool {
-    let WriteRequest::Unpin { pool_id, name, set_digest, revision } = request else { return false };
+    let WriteRequest::Unpin { pool_id, name, set_digest, revision, .. } = request else {
+        return false;
+    };
     let (set_digest, revision) =
         (set_digest.unwrap_or(tag.set_digest), revision.unwrap_or(tag.revision));
     tag == PinTag::new(*pool_id, name, set_digest, revision)
@@ -450,7 +452,8 @@ impl World {
     /// Returns a pin that an acknowledged unpin has removed. For a request without a version, it is
     /// the pin of that name whose removal the most replicas have stored.
     fn find_unpinned_tag(&self, write: &PendingWrite, ack: &WriteAck) -> Option<PinTag> {
-        let WriteRequest::Unpin { pool_id, ref name, set_digest, revision } = write.attempt.request
+        let WriteRequest::Unpin { pool_id, ref name, set_digest, revision, .. } =
+            write.attempt.request
         else {
             return None;
         };
@@ -519,7 +522,7 @@ impl World {
                 let sequence = purge_count.filter(|_| !ack.is_duplicate).unwrap_or(0);
                 Some(Subject::Purge { pool_id, revision: revision.unwrap_or(0), sequence })
             }
-            WriteRequest::SoftDeletePool { pool_id, revision } => {
+            WriteRequest::SoftDeletePool { pool_id, revision, .. } => {
                 self.observe_deletion_ack(write.attempt.node, (pool_id, revision), ack);
                 Some(Subject::Deletion { pool_id, revision })
             }

@@ -29,6 +29,7 @@ impl World {
                     pin,
                     is_digest_explicit: true,
                     requester: create_requester(ADMIN_TEAM),
+                    head: None,
                 })
             }
             (3..5, _) => Some(self.draw_files(pool_id)),
@@ -83,7 +84,7 @@ impl World {
         let contributions: ContributionSet = version.contributions.iter().copied().collect();
         self.workload.pinned_sets.insert(set_digest, contributions.clone());
         let is_digest_explicit = self.draw_bool(0.8);
-        Some(WriteRequest::Pin { pin, is_digest_explicit, requester, contributions })
+        Some(WriteRequest::Pin { pin, is_digest_explicit, requester, contributions, head: None })
     }
 
     fn draw_unpin(&mut self, pin: Pin) -> WriteRequest {
@@ -91,7 +92,7 @@ impl World {
             return create_unpin(pin);
         }
         let Pin { pool_id, name, .. } = pin;
-        WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None }
+        WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None, head: None }
     }
 
     /// Sends one of two bundles, and sometimes the other one concurrently.
@@ -117,5 +118,11 @@ impl World {
 }
 
 fn create_unpin(Pin { pool_id, name, set_digest, revision, .. }: Pin) -> WriteRequest {
-    WriteRequest::Unpin { pool_id, name, set_digest: Some(set_digest), revision: Some(revision) }
+    WriteRequest::Unpin {
+        pool_id,
+        name,
+        set_digest: Some(set_digest),
+        revision: Some(revision),
+        head: None,
+    }
 }

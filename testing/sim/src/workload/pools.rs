@@ -65,7 +65,11 @@ impl World {
         if self.draw_bool(0.2) {
             self.send_with_duplicates(create_purge(purge_count));
         } else {
-            self.send_with_duplicates(WriteRequest::SoftDeletePool { pool_id, revision });
+            self.send_with_duplicates(WriteRequest::SoftDeletePool {
+                pool_id,
+                revision,
+                head: None,
+            });
         }
         for _ in 0..self.rng.random_range(0..=2) {
             let delay = self.draw_duration(0.2..40.0);
@@ -86,7 +90,7 @@ impl World {
                         let duplicate_delay = delay + self.draw_duration(0.1..10.0);
                         self.send_later(
                             duplicate_delay,
-                            WriteRequest::SoftDeletePool { pool_id, revision },
+                            WriteRequest::SoftDeletePool { pool_id, revision, head: None },
                             0,
                         );
                     }
@@ -99,6 +103,7 @@ impl World {
                         skipped_blobs,
                         pinned_ids: BTreeSet::new(),
                         manifest_hashes: BTreeSet::new(),
+                        head: None,
                     }
                 }
             };

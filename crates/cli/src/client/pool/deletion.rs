@@ -93,7 +93,7 @@ pub async fn restore_pool(
     let revision = revision
         .ok_or_else(|| ApiError::new(ErrorCode::Conflict, format!("pool {text} is not deleted")))?;
     let purge_count = pool.get_purge_count();
-    let parameters = RestoreParameters { revision, allow_missing, purge_count };
+    let parameters = RestoreParameters { revision, allow_missing, purge_count, head: pool.head };
     let restored = client.restore_pool(&pool.get_address(), &parameters).await?;
     let mut rows = format_fields!("restored" => pool.get_address(), "replicas" => join_values(&restored.replicas, " "), "regions" => join_values(&restored.replica_regions, " "));
     rows.extend(restored.missing.iter().flat_map(|owner| format_fields!("missing" => owner)));

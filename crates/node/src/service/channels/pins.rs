@@ -16,12 +16,9 @@ use crate::{
     Node, OpenBlob, ResolvedVersion, VersionDescription,
     driver::StateCondition,
     service::{
-        channels::reads::find_channel,
-        channels::rollback_states::RollbackStates,
-        contributions::retries::convert_retry_error,
-        convert_write_error,
-        upload::convert_disk_error,
-        writes::{create_requester, wait_for_result},
+        channels::reads::find_channel, channels::rollback_states::RollbackStates,
+        contributions::retries::convert_retry_error, convert_write_error,
+        upload::convert_disk_error, writes::create_requester,
     },
     space::{Demand, SpaceLoan},
     storage::{PayloadHold, StagedBlob, read_contributions},
@@ -94,6 +91,7 @@ fn create_entry(
     states: &RollbackStates,
 ) -> Option<PinEntry> {
     let (record, pin) = element.pin.as_ref()?;
+    let (team, record) = element.find_earliest_live_record().unwrap_or((&pin.team, record));
     let state = match element.get_live() {
         None => PinState::Unpinned,
         Some(_) if has_files(core, &pin.get_version()) => PinState::Live,
@@ -105,7 +103,7 @@ fn create_entry(
         set_digest: pin.set_digest,
         model_hash: pin.model.hash,
         revision: pin.revision,
-        team: pin.team.clone(),
+        team: team.to_owned(),
         pinned_at_ms: record.get_timestamp_ms(),
         state,
         conflict: state != PinState::Unpinned
@@ -156,14 +154,14 @@ impl Node {
     ) -> Result<WriteAck, WriteError> {
         let Some(StagedVersion { blobs, loan, hold: _hold }) = staged else {
             let result = self.prepare_write().start_write(request, Duration::ZERO);
-            return wait_for_result(result).await;
+            return self.wait_for_result(result).await;
         };
         let result = {
             let mut write = self.prepare_write();
             let _unused: Vec<_> = blobs.into_iter().map(|it| write.add_staged_blob(it)).collect();
             write.start_write(request, Duration::ZERO)
         };
-        wait_for_result(self.settle_loan(result, loan)).await
+        self.wait_for_result(self.settle_loan(result, loan)).await
     }
 
     /// Returns whether `name` has a live pin that an earlier attempt with `selector` may have created.
@@ -215,7 +213,8 @@ impl Node {
                 Pin { pool_id, name: name.to_owned(), set_digest, revision, manifest, model, team };
             let requester = create_requester(principal);
             let contributions = description.contributions.clone();
-            WriteRequest::Pin { pin, is_digest_explicit, requester, contributions }
+            let head = parameters.head;
+            WriteRequest::Pin { pin, is_digest_explicit, head, requester, contributions }
         };
         let resolved = self.resolve_written_version(address, &version, create_request).await?;
         let description = resolved.description.clone();
@@ -250,9 +249,10 @@ impl Node {
         parameters: UnpinParameters,
     ) -> Result<PinDeleted, ApiError> {
         validate_pin_name(name)?;
-        let UnpinParameters { version: set_digest, revision } = parameters;
+        let UnpinParameters { version: set_digest, revision, head } = parameters;
         let pool_id = self.resolve_pool(address).await?;
-        let request = WriteRequest::Unpin { pool_id, name: name.to_owned(), set_digest, revision };
+        let request =
+            WriteRequest::Unpin { pool_id, name: name.to_owned(), set_digest, revision, head };
         let ack = self.write(request).await?;
         Ok(PinDeleted {
             name: name.to_owned(),
@@ -271,15 +271,21 @@ impl Node {
                 pins.iter_elements()
                     .filter_map(move |element| create_entry(core, pins, element, states))
             });
-            entries.collect()
+            let entries = Vec::from_iter(entries);
+            let heads = get_pins(core, pool_id).filter(|_| core.is_finalized(7)).map(|pins| {
+                let names =
+                    entries.chunk_by(|left, right| left.name == right.name).map(|it| &it[0].name);
+                names.map(|name| (name.clone(), pins.compute_head(name))).collect()
+            });
+            PinList { pins: entries, heads }
         };
-        Ok(PinList { pins: self.run_bulk_read(list_entries).await })
+        Ok(self.run_bulk_read(list_entries).await)
     }
 
     pub(crate) async fn resolve_name(&self, pool_id: Hash, name: &str) -> Result<Hash, ApiError> {
         let pinned_digest =
             self.look_up_with_refresh(|core| find_named_digest(core, pool_id, name)).await?;
-        Ok(self.resolve_channel(pool_id, name).await.unwrap_or(pinned_digest))
+        Ok(self.resolve_channel(pool_id, name).await?.unwrap_or(pinned_digest))
     }
 
     /// Returns the version if a pin or a channel has it.

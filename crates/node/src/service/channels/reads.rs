@@ -10,7 +10,7 @@ use mergemesh_crdt::{Channel, ChannelVersion};
 use mergemesh_protocol::Core;
 use mergemesh_types::{ContributionSet, Hash};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Node,
@@ -105,32 +105,47 @@ impl Node {
     /// Returns the version that readers get: the one that this node holds, unless the channel has moved
     /// away from one of its retracted contributions. Then it is the oldest later version without one,
     /// so that no arrival of a model takes readers back.
-    async fn select_version(&self, pool_id: Hash, name: &str) -> Option<ChannelVersion> {
-        let (current, earlier_versions) =
-            list_readable_versions(&self.read_state().core, pool_id, name)?;
+    ///
+    /// Returns `None` unless `name` is a channel, and fails if an earlier version's set is unknown.
+    async fn select_version(
+        &self,
+        pool_id: Hash,
+        name: &str,
+    ) -> Result<Option<ChannelVersion>, ApiError> {
+        let versions = list_readable_versions(&self.read_state().core, pool_id, name);
+        let Some((current, earlier_versions)) = versions else { return Ok(None) };
         for earlier in earlier_versions {
-            let retracted_ids =
-                self.list_channel_retractions(pool_id, name, earlier.version.set_digest).await;
+            let set_digest = earlier.version.set_digest;
+            let retracted_ids = match self.list_channel_retractions(pool_id, name, set_digest).await
+            {
+                Some(ids) => ids,
+                None => self.describe_digest(pool_id, set_digest).await?.retracted,
+            };
             if retracted_ids.is_empty()
                 || (self.describe_digest(pool_id, current.version.set_digest).await)
                     .is_ok_and(|it| retracted_ids.iter().all(|id| it.contributions.contains_id(id)))
             {
-                return Some(earlier);
+                return Ok(Some(earlier));
             }
         }
-        Some(current)
+        Ok(Some(current))
     }
 
     /// Returns `None` unless `name` is a channel.
-    pub(crate) async fn resolve_channel(&self, pool_id: Hash, name: &str) -> Option<Hash> {
+    pub(crate) async fn resolve_channel(
+        &self,
+        pool_id: Hash,
+        name: &str,
+    ) -> Result<Option<Hash>, ApiError> {
         let current =
-            find_channel(&self.read_state().core, pool_id, name).ok()?.get_head().1.current;
+            find_channel(&self.read_state().core, pool_id, name).map(|it| it.get_head().1.current);
+        let Ok(current) = current else { return Ok(None) };
         let deadline = Instant::now() + MOVE_TIMEOUT;
         for blob in current.version.get_blobs() {
             let condition = StateCondition::BlobHeldOrStalled(blob.get_payload_id());
             self.0.driver.wait_with_deadline(condition, deadline).await;
         }
-        Some(self.select_version(pool_id, name).await?.version.set_digest)
+        Ok(self.select_version(pool_id, name).await?.map(|selected| selected.version.set_digest))
     }
 
     /// Selects `version` for a write. A channel stands for its current version, since a pin, a
@@ -157,30 +172,28 @@ impl Node {
 
     async fn add_retractions(&self, pool_id: Hash, entry: ChannelEntry) -> ChannelEntry {
         let retracted = self.list_channel_retractions(pool_id, &entry.name, entry.set_digest).await;
-        ChannelEntry { retracted, ..entry }
+        ChannelEntry { retracted: retracted.unwrap_or_default(), ..entry }
     }
 
-    /// Returns no ids while this node lacks the manifest of `set_digest`.
+    /// Returns `None` while this node lacks the manifest of `set_digest`.
     async fn list_channel_retractions(
         &self,
         pool_id: Hash,
         name: &str,
         set_digest: Hash,
-    ) -> Vec<Hash> {
+    ) -> Option<Vec<Hash>> {
         let retraction_count = (self.read_state().core.get_pools().get_pool(&pool_id))
             .map_or(0, |pool| pool.contributions.get_counts().retracted);
         let overdue_count = self.list_overdue_retracted_ids(pool_id).len();
         let (cache, name) = (&self.0.channel_retractions, (pool_id, name.to_owned()));
         let key = (set_digest, retraction_count, overdue_count);
         if let Some((_, ids)) = cache.lock().get(&name).filter(|cached| cached.0 == key) {
-            return ids.clone();
+            return Some(ids.clone());
         }
-        let Some(description) = self.find_local_description(pool_id, set_digest).await else {
-            return Vec::new();
-        };
+        let description = self.find_local_description(pool_id, set_digest).await?;
         let retracted = self.list_retracted(&description).await;
         cache.lock().insert(name, (key, retracted.clone()));
-        retracted
+        Some(retracted)
     }
 
     async fn list_channel_entries(&self, pool_id: Hash) -> Vec<ChannelEntry> {
@@ -270,9 +283,14 @@ impl ChannelSubscription {
         let Self { node, pool_id, name, last, retracted } = self;
         loop {
             let publication = pin!(node.0.driver.wait_for_publication());
-            let selected = node.select_version(*pool_id, name).await?;
+            let Ok(selected) = node.select_version(*pool_id, name).await else {
+                sleep(RECHECK_INTERVAL).await;
+                continue;
+            };
+            let selected = selected?;
             let set_digest = selected.version.set_digest;
-            let mut ids = node.list_channel_retractions(*pool_id, name, set_digest).await;
+            let mut ids =
+                node.list_channel_retractions(*pool_id, name, set_digest).await.unwrap_or_default();
             ids.extend(node.list_base_retracted_ids(pool_id));
             if (last.as_ref().is_none_or(|(reported, _)| *reported != selected)
                 || ids != *retracted)

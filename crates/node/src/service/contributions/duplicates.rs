@@ -19,7 +19,6 @@ use crate::{
     service::{
         contributions::slots::validate_payload,
         upload::{DeltaRules, convert_ingest_error},
-        writes::wait_for_ack,
     },
     threads::run_and_wait,
 };
@@ -151,6 +150,6 @@ impl Node {
             }
             write.start_write(request, Duration::ZERO)
         };
-        wait_for_ack(result).await
+        self.wait_for_ack(result).await
     }
 }

@@ -176,7 +176,7 @@ impl Node {
     ) -> Result<RetractResponse, ApiError> {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
         let request = WriteRequest::Retract { pool_id, contribution_id, requester, conflict_id };
-        let ack = self.write(request).await?;
+        let ack = self.synchronize_with_replicas(self.write(request)).await?;
         let live_in = self.list_pools_with_payloads(&pool_id, &[contribution_id]);
         let (conflict_id, replicas) = (ack.slots.conflict_id, ack.replicas.to_vec());
         Ok(RetractResponse {

@@ -18,10 +18,8 @@ use mergemesh_types::{Hash, Norm, VersionSlots, Weight, count_chunks};
 use crate::{
     Node, OpenBlob, VersionDescription,
     service::{
-        channels::pins::find_named_digest,
-        contributions::retries::convert_retry_error,
-        convert_write_error, describe_missing_pool,
-        writes::{create_requester, wait_for_result},
+        channels::pins::find_named_digest, contributions::retries::convert_retry_error,
+        convert_write_error, describe_missing_pool, writes::create_requester,
     },
 };
 
@@ -332,10 +330,10 @@ impl Node {
         let request_id = compute_rollback_request_id(set_digest, request_id.as_deref(), &heads);
         let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
         let result = self.prepare_write().start_write(request, Duration::ZERO);
-        let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } =
-            wait_for_result(result)
-                .await
-                .map_err(|error| convert_version_error(set_digest, error))?;
+        let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } = self
+            .wait_for_result(result)
+            .await
+            .map_err(|error| convert_version_error(set_digest, error))?;
         tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
         // An unchanged rollback confirms the batch of another request.
         let batch_id = slots.write_id.filter(|_| slots.changed_count > 0);

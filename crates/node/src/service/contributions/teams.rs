@@ -64,6 +64,28 @@ impl Node {
         others.map(|(address, _)| address).collect()
     }
 
+    /// Lists every contribution that `team` has pushed.
+    async fn list_team_ids(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        team: &str,
+    ) -> Result<Vec<Hash>, ApiError> {
+        let mut ids = Vec::new();
+        let read_batch = |core: &Core, count| {
+            let pool = core
+                .get_pools()
+                .get_pool(&pool_id)
+                .ok_or_else(|| describe_missing_pool(address))?;
+            let (tags, previous_count) =
+                (pool.contributions.iter_team_tags(team, ids.last().copied()), ids.len());
+            ids.extend(tags.map(|(id, _)| *id).take(count));
+            Ok(ids.len() > previous_count)
+        };
+        self.scan_in_batches(usize::MAX, read_batch).await?;
+        Ok(ids)
+    }
+
     /// A retraction and an admin's deactivation also cover the inactive and the replaced contributions,
     /// which could return.
     pub async fn plan_team_write(
@@ -78,22 +100,11 @@ impl Node {
         self.refresh_heads().await?;
         let rollback_head = self.read_set(address, &pool_id, OrSet::get_rollback_head)?;
         let is_admin = create_requester(principal).is_admin;
-        let mut ids = Vec::new();
-        if action == TeamAction::Deactivate && !is_admin {
-            ids = self.read_set(address, &pool_id, |set| set.iter_live_ids().copied().collect())?;
+        let ids = if action == TeamAction::Deactivate && !is_admin {
+            self.read_set(address, &pool_id, |set| set.iter_live_ids().copied().collect())?
         } else {
-            let read_batch = |core: &Core, count| {
-                let pool = core
-                    .get_pools()
-                    .get_pool(&pool_id)
-                    .ok_or_else(|| describe_missing_pool(address))?;
-                let (tags, previous_count) =
-                    (pool.contributions.iter_team_tags(team, ids.last().copied()), ids.len());
-                ids.extend(tags.map(|(id, _)| *id).take(count));
-                Ok(ids.len() > previous_count)
-            };
-            self.scan_in_batches(usize::MAX, read_batch).await?;
-        }
+            self.list_team_ids(address, pool_id, team).await?
+        };
         let is_removable =
             |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
         let describe = |core: &Core, set: &OrSet, id: &Hash| {
@@ -161,13 +172,15 @@ impl Node {
             heads: plan.heads.into_iter().chain(request_id).collect(),
             requester: create_requester(principal),
         };
-        let ack = match action {
-            TeamAction::Retract => self.write(WriteRequest::RetractTeam(request)).await?,
-            TeamAction::Deactivate => {
-                self.write_deactivation(WriteRequest::DeactivateTeam(request)).await?
+        let write = async {
+            match action {
+                TeamAction::Retract => self.write(WriteRequest::RetractTeam(request)).await,
+                TeamAction::Deactivate => {
+                    self.write_deactivation(WriteRequest::DeactivateTeam(request)).await
+                }
             }
         };
-        self.wait_for_local_copy(&ack).await?;
+        let ack = self.synchronize_with_replicas(write).await?;
         let ((contribution_ids, mut kept_ids), live_count) =
             self.read_set(address, &pool_id, |set| {
                 let is_removed = |id: &Hash| match action {
@@ -185,11 +198,20 @@ impl Node {
         tracing::info!(pool = %address, team, %action, count, by, "changed a team's contributions");
         let write_id =
             self.create_wait_id(&pool_id, ack.slots.write_id, Some(&team), retracted_ids);
+        // The plan of a repeated retraction is empty, and its result must list the same copies.
+        let all_retracted_ids = match action {
+            TeamAction::Retract => {
+                let ids = self.list_team_ids(address, pool_id, &team).await?;
+                self.map_in_batches(pool_id, &ids, |_, set, id| set.is_retracted(id).then_some(*id))
+                    .await
+            }
+            TeamAction::Deactivate => Vec::new(),
+        };
         Ok(TeamResponse {
             team,
-            kept_in: self.list_kept_versions(&pool_id, retracted_ids),
-            folded_into: self.list_folding_pools(&pool_id, retracted_ids),
-            live_in: self.list_pools_with_payloads(&pool_id, retracted_ids),
+            kept_in: self.list_kept_versions(&pool_id, &all_retracted_ids),
+            folded_into: self.list_folding_pools(&pool_id, &all_retracted_ids),
+            live_in: self.list_pools_with_payloads(&pool_id, &all_retracted_ids),
             contribution_ids,
             kept_ids,
             omitted_count: plan.omitted_count,

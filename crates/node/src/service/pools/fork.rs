@@ -15,7 +15,6 @@ use crate::{
     service::{
         contributions::{retries::convert_retry_error, slots::convert_version_error},
         derive_recipe, describe_missing_pool,
-        writes::wait_for_result,
     },
 };
 
@@ -161,7 +160,7 @@ impl Node {
             BaseFile::Existing => {
                 self.check_pool_space(&request).await?;
                 let result = self.prepare_write().start_write(request, Duration::ZERO);
-                wait_for_result(result).await.map_err(convert_error)?
+                self.wait_for_result(result).await.map_err(convert_error)?
             }
             BaseFile::Folded(staged, loan) => {
                 let result = {
@@ -169,7 +168,7 @@ impl Node {
                     let _unused = write.add_staged_blob(*staged);
                     write.start_write(request, Duration::ZERO)
                 };
-                wait_for_result(self.settle_loan(result, loan)).await.map_err(convert_error)?
+                self.wait_for_result(self.settle_loan(result, loan)).await.map_err(convert_error)?
             }
             BaseFile::Uploaded(upload) => self.write_upload(*upload, request).await?,
         };

@@ -14,7 +14,7 @@ use crate::{
     Node,
     service::{
         check_caught_up, convert_write_error, describe_missing_pool,
-        pools::pinned_contributions::PinnedContributions, writes::wait_for_result,
+        pools::pinned_contributions::PinnedContributions,
     },
 };
 
@@ -113,7 +113,7 @@ impl Node {
     pub async fn delete_pool(
         &self,
         address: &PoolAddress,
-        DeleteParameters { purge, revision, purge_count }: DeleteParameters,
+        DeleteParameters { purge, revision, purge_count, head }: DeleteParameters,
     ) -> Result<PoolDeleted, ApiError> {
         if purge {
             require_generation(address, "purge")?;
@@ -124,7 +124,11 @@ impl Node {
             let purge_count = purge_count.or(revision.map(|_| 0));
             WriteRequest::PurgePool { pool_id, revision, purge_count }
         } else {
-            WriteRequest::SoftDeletePool { pool_id, revision: revision.unwrap_or(pool.revision) }
+            WriteRequest::SoftDeletePool {
+                pool_id,
+                revision: revision.unwrap_or(pool.revision),
+                head,
+            }
         };
         let ack = self.write(request).await?;
         let (replicas, replica_regions) = (ack.replicas.to_vec(), ack.replica_regions);
@@ -144,7 +148,7 @@ impl Node {
     pub async fn restore_pool(
         &self,
         address: &PoolAddress,
-        RestoreParameters { revision, allow_missing, purge_count }: RestoreParameters,
+        RestoreParameters { revision, allow_missing, purge_count, head }: RestoreParameters,
     ) -> Result<PoolRestored, ApiError> {
         require_generation(address, "restore")?;
         let KnownPool { pool_id, recipe_hash, generation, .. } =
@@ -157,13 +161,14 @@ impl Node {
                 pool_id,
                 revision,
                 purge_count: purge_count.unwrap_or(0),
+                head,
                 skipped_blobs: skipped_blobs.clone(),
                 pinned_ids: pinned.contribution_ids.clone(),
                 manifest_hashes: pinned.manifest_hashes.clone(),
             };
             self.check_pool_space(&request).await?;
             let result = self.prepare_write().start_write(request, Duration::ZERO);
-            match wait_for_result(result).await {
+            match self.wait_for_result(result).await {
                 Ok(ack) => break ack,
                 Err(WriteError::PayloadsGone(gone)) if allow_missing => {
                     skipped_blobs.extend(gone.0.iter().map(|(payload_id, _)| payload_id.0));

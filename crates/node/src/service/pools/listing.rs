@@ -41,6 +41,7 @@ fn create_summary(core: &Core, pool_id: &Hash, pool: &Pool) -> Option<PoolSummar
         recipe_hash: definition.compute_recipe_hash(),
         generation: definition.generation,
         revision: pool.lifecycle.get_revision(),
+        head: core.is_finalized(7).then(|| pool.lifecycle.compute_head()),
         recipe: serde_json::json!(Recipe::from_bytes(&definition.recipe).ok()),
         base_size: definition.base.size,
         live_count: (set.get_live_count() - missing_payload_count) as u64,

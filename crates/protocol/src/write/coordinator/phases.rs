@@ -88,6 +88,9 @@ impl Write {
                 let Plan { subject_id, revision, is_duplicate, .. } = self.plan;
                 let slots = Box::new(std::mem::take(&mut self.plan.slots));
                 let replica_regions = self.list_regions(&replicas);
+                let record_ids = self.plan.records.iter().map(|record| *record.get_id());
+                let unstored_ids =
+                    record_ids.filter(|id| !view.records.get_stored().has_record(id)).collect();
                 return Some(Ok(WriteAck {
                     replicas,
                     replica_regions,
@@ -95,6 +98,7 @@ impl Write {
                     revision,
                     is_duplicate,
                     slots,
+                    unstored_ids,
                 }));
             }
             match self.validate_plan(context, view, commits) {

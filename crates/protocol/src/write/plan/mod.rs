@@ -110,8 +110,8 @@ impl<'a> Planner<'a> {
                 Plan { records, is_duplicate: existing.is_some(), ..Plan::default() }
             }
             WriteRequest::AddFleetFacts(facts) => self.plan_fleet_facts(facts),
-            WriteRequest::SoftDeletePool { pool_id, revision } => {
-                self.plan_deletion(*pool_id, *revision)?
+            WriteRequest::SoftDeletePool { pool_id, revision, head } => {
+                self.plan_deletion(*pool_id, *revision, *head)?
             }
             WriteRequest::PurgePool { pool_id, revision, purge_count } => {
                 self.plan_purge(*pool_id, *revision, *purge_count)?
@@ -120,10 +120,18 @@ impl<'a> Planner<'a> {
                 pool_id,
                 revision,
                 purge_count,
+                head,
                 skipped_blobs,
                 pinned_ids,
                 ..
-            } => self.plan_restore(*pool_id, *revision, *purge_count, skipped_blobs, pinned_ids)?,
+            } => self.plan_restore(
+                *pool_id,
+                *revision,
+                *purge_count,
+                *head,
+                skipped_blobs,
+                pinned_ids,
+            )?,
             WriteRequest::Push {
                 pool_id,
                 payload,
@@ -162,8 +170,8 @@ impl<'a> Planner<'a> {
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_rollback(contributions, slots, heads, *request_id)
                 })?,
-            WriteRequest::Pin { pin, is_digest_explicit, contributions, .. } => {
-                let mut plan = self.plan_pin(pin, *is_digest_explicit)?;
+            WriteRequest::Pin { pin, is_digest_explicit, head, contributions, .. } => {
+                let mut plan = self.plan_pin(pin, *is_digest_explicit, *head)?;
                 let version = pin.get_version();
                 self.lease_pinned_payloads(&mut plan, &pin.pool_id, &version, contributions)?;
                 plan
@@ -180,8 +188,8 @@ impl<'a> Planner<'a> {
             WriteRequest::SetPolicy { pool_id, head, request_id, team, policy } => {
                 self.plan_policy(*pool_id, *head, *request_id, team, policy)?
             }
-            WriteRequest::Unpin { pool_id, name, set_digest, revision } => {
-                self.plan_unpin(*pool_id, name, *set_digest, *revision)?
+            WriteRequest::Unpin { pool_id, name, set_digest, revision, head } => {
+                self.plan_unpin(*pool_id, name, *set_digest, *revision, *head)?
             }
             WriteRequest::Retract { pool_id, contribution_id, requester, conflict_id } => self
                 .plan_slots(*pool_id, |planner| {

@@ -70,6 +70,7 @@ mod tests {
             pin: Pin { pool_id, name, set_digest, revision: 0, model, manifest, team },
             is_digest_explicit: true,
             contributions: contributions.into_iter().collect(),
+            head: None,
         };
         // The second plan finds the version pinned.
         for is_awaited in [true, false] {

@@ -1,4 +1,7 @@
 //! The plans of pins and unpins.
+//!
+//! A request that names the current head is no retry. If it leaves its pin as it is, it stores the next
+//! revision, so that no delayed request for an earlier one takes effect.
 
 use mergemesh_crdt::{Operation, Pin, PinElement, PinSet, Record};
 use mergemesh_types::Hash;
@@ -20,9 +23,15 @@ impl Planner<'_> {
         self.pools.get_pool(pool_id).is_some_and(|pool| pool.channels.get_channel(name).is_some())
     }
 
-    pub(super) fn plan_pin(&self, pin: &Pin, is_digest_explicit: bool) -> Result<Plan, WriteError> {
+    pub(super) fn plan_pin(
+        &self,
+        pin: &Pin,
+        is_digest_explicit: bool,
+        head: Option<Hash>,
+    ) -> Result<Plan, WriteError> {
         let (mut plan, pins) = self.plan_pin_write(&pin.pool_id)?;
         let (name, set_digest) = (pin.name.clone(), pin.set_digest);
+        let is_head_current = head.map(|head| head == pins.compute_head(&name));
         let element = pins.get_element(&name, set_digest);
         let open_revision = element.map_or(0, PinElement::get_open_revision);
         let existing = element.filter(|element| element.get_live().is_some());
@@ -42,14 +51,21 @@ impl Planner<'_> {
                     manifest.map(|it| (it, BlobOwner::Pin(name))).into_iter(),
                 )?;
                 plan.records.push(record.clone());
-                // Only a record of its own protects a team's pin from an unpin that has not observed
-                // it. The later timestamp leaves the first team in the listing.
-                let own = element.and_then(|it| it.get_team_record(&pin.team)).cloned();
-                let own = own.unwrap_or_else(|| {
+                // The later timestamp leaves the first team in the listing.
+                let create_own_record = |revision| {
                     let unix_ms = self.unix_ms.max(record.get_timestamp_ms().saturating_add(1));
-                    let pin = Pin { team: pin.team.clone(), ..other.clone() };
+                    let pin = Pin { team: pin.team.clone(), revision, ..other.clone() };
                     Record::new(unix_ms, &Operation::Pin(pin))
-                });
+                };
+                if is_head_current == Some(true) {
+                    let revision = other.revision.saturating_add(1);
+                    plan.records.push(create_own_record(revision));
+                    return Ok(Plan { is_duplicate: true, revision, ..plan });
+                }
+                // Only a record of its own protects a team's pin from an unpin that has not observed
+                // it.
+                let own = element.and_then(|it| it.get_team_record(&pin.team)).cloned();
+                let own = own.unwrap_or_else(|| create_own_record(other.revision));
                 // A request for a removed revision may be a delayed retry, which no unpin may spare.
                 let removal_revision = element.and_then(|it| it.get_removal_revision(&pin.team));
                 let is_new = own != *record && removal_revision < Some(pin.revision);
@@ -60,6 +76,7 @@ impl Planner<'_> {
             _ if pin.revision < open_revision => {
                 PinError::Unpinned { name, set_digest, open_revision }
             }
+            _ if is_head_current == Some(false) => PinError::HeadMismatch { name },
             // A delayed retry may resolve `latest` to a digest that was never unpinned.
             _ if !is_digest_explicit && pins.iter_named(&name).next().is_some() => {
                 PinError::DigestRequired { name }
@@ -79,20 +96,27 @@ impl Planner<'_> {
         name: &str,
         selected_digest: Option<Hash>,
         selected_revision: Option<u32>,
+        head: Option<Hash>,
     ) -> Result<Plan, WriteError> {
         let (mut plan, pins) = self.plan_pin_write(&pool_id)?;
         let pool_record_count = plan.records.len();
+        let is_head_current = head.map(|head| head == pins.compute_head(name));
         plan.is_duplicate = true;
         for element in pins.iter_named(name) {
             let Some((pin_record, pin)) = &element.pin else { continue };
-            let (set_digest, revision) =
+            let (set_digest, mut revision) =
                 (pin.set_digest, selected_revision.unwrap_or(pin.revision));
             if selected_digest.is_some_and(|digest| digest != set_digest) || revision > pin.revision
             {
                 continue;
             }
-            let existing = element.unpin.as_ref().filter(|(unpinned, _)| *unpinned >= revision);
+            let mut existing = element.unpin.as_ref().filter(|(unpinned, _)| *unpinned >= revision);
             plan.is_duplicate &= existing.is_some();
+            if existing.is_none() && (revision < pin.revision || is_head_current == Some(false)) {
+                return Err(PinError::HeadMismatch { name: name.to_owned() }.into());
+            } else if element.get_live().is_none() && is_head_current == Some(true) {
+                (existing, revision) = (None, element.get_open_revision());
+            }
             plan.records.push(existing.map(|(_, record)| record.clone()).unwrap_or_else(|| {
                 let name = name.to_owned();
                 let unpin = Operation::Unpin { pool_id, name, set_digest, revision };

@@ -106,7 +106,12 @@ impl Planner<'_> {
         })
     }
 
-    pub(super) fn plan_deletion(&self, pool_id: Hash, revision: u32) -> Result<Plan, WriteError> {
+    pub(super) fn plan_deletion(
+        &self,
+        pool_id: Hash,
+        revision: u32,
+        head: Option<Hash>,
+    ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         if pool.lifecycle.is_purged() {
             return self.plan_purge(pool_id, Some(revision), None);
@@ -114,16 +119,20 @@ impl Planner<'_> {
         let (creation, _) = pool.get_any_creation().ok_or(WriteError::PoolNotFound)?;
         check_revision(pool, revision)?;
         // A retry must not observe the writes that have arrived since the deletion.
-        let mut deletions = pool.lifecycle.get_deletions().to_vec();
-        if deletions.is_empty() {
+        let (existing, mut new_records) = (pool.lifecycle.get_deletions(), Vec::new());
+        if existing.is_empty() || head == Some(pool.lifecycle.compute_head()) {
             let count = if pool.is_deleted() { 1 } else { usize::MAX };
             let operations = pool.create_deletions(pool_id).into_iter().take(count);
-            deletions.extend(
-                operations.map(|part| self.create_record(&Operation::SoftDeletePool(part))),
+            // The head changes only with the latest timestamp.
+            let min_time_ms = pool.lifecycle.get_deletion_time_ms().map(|it| it.saturating_add(1));
+            let unix_ms = self.unix_ms.max(min_time_ms.unwrap_or(0));
+            new_records.extend(
+                operations.map(|part| Record::new(unix_ms, &Operation::SoftDeletePool(part))),
             );
         }
         // The writes of a record that is left out are kept until the purge.
-        let records = limit_record_size(deletions.into_iter()).chain([creation.clone()]).collect();
+        let deletions = new_records.into_iter().chain(existing.iter().cloned());
+        let records = limit_record_size(deletions).chain([creation.clone()]).collect();
         Ok(Plan {
             records,
             subject_id: pool_id,
@@ -171,6 +180,7 @@ impl Planner<'_> {
         pool_id: Hash,
         revision: u32,
         purge_count: u32,
+        head: Option<Hash>,
         skipped_blobs: &BTreeSet<Hash>,
         pinned_ids: &BTreeSet<Hash>,
     ) -> Result<Plan, WriteError> {
@@ -183,6 +193,9 @@ impl Planner<'_> {
         if pool.is_deleted() {
             check_revision(pool, revision)?;
             check_purge_count(pool, purge_count)?;
+            if head.is_some_and(|head| head != pool.lifecycle.compute_head()) {
+                return Err(PoolError::HeadMismatch.into());
+            }
             let mut existing = self.pools.iter_existing().map(|(_, other, _)| other);
             if let Some(other) = existing.find(|other| other.name == definition.name) {
                 let (name, recipe_hash) = (other.name.clone(), other.compute_recipe_hash());
@@ -190,10 +203,14 @@ impl Planner<'_> {
                 return Err(PoolError::NameConflict { name, recipe_hash, generation }.into());
             }
             records.push(self.create_record(&Operation::RestorePool { pool_id, revision }));
-        } else if revision < pool.lifecycle.get_revision() {
-            records.extend(pool.lifecycle.get_deciding_record().cloned());
-        } else {
+        } else if revision >= pool.lifecycle.get_revision() {
             return Err(PoolError::NotDeleted.into());
+        } else if head == Some(pool.lifecycle.compute_head()) {
+            // A delayed deletion or purge may name the current revision.
+            let revision = pool.lifecycle.get_revision();
+            records.push(self.create_record(&Operation::RestorePool { pool_id, revision }));
+        } else {
+            records.extend(pool.lifecycle.get_deciding_record().cloned());
         }
         records.push(creation.clone());
         // A replica keeps a leased blob only if it has the record that names it. The heads of the
@@ -242,13 +259,19 @@ mod tests {
                 records.apply_record(&record);
             }
         }
-        for record in Planner::new(&records, 0).plan_deletion(pool_id, 0).unwrap().records {
+        for record in Planner::new(&records, 0).plan_deletion(pool_id, 0, None).unwrap().records {
             records.apply_record(&record);
         }
         let pinned_ids = [pinned, live].map(|it| derive_contribution_id(&it.hash, 0)).into();
         let list_leased = |skipped_blobs| {
-            let plan =
-                Planner::new(&records, 0).plan_restore(pool_id, 0, 0, &skipped_blobs, &pinned_ids);
+            let plan = Planner::new(&records, 0).plan_restore(
+                pool_id,
+                0,
+                0,
+                None,
+                &skipped_blobs,
+                &pinned_ids,
+            );
             Vec::from_iter(plan.unwrap().blobs.iter().map(|leased| leased.blob))
         };
         assert_eq!(list_leased([].into()), [base, live, pinned]);

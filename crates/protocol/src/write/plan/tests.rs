@@ -20,6 +20,7 @@ mod attribution;
 mod concurrency;
 mod governance;
 mod overlap;
+mod repetitions;
 
 const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
 
@@ -101,7 +102,7 @@ fn a_replica_of_a_push_learns_that_the_earlier_pool_of_the_name_was_deleted() {
     for (recipe, is_purge) in [(0, false), (0, true), (1, false), (1, true)] {
         let mut node = create_node(&[]);
         let (pool_id, stale_records) = create_pool(&mut node, 0);
-        let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+        let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None };
         let purge = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
         commit_write(&mut node, if is_purge { purge } else { deletion });
         let (new_id, _) = create_pool(&mut node, recipe);
@@ -120,7 +121,7 @@ fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
     let mut node = create_node(&[]);
     let (pool_id, _) = create_pool(&mut node, 0);
     let (_, stale_records) =
-        commit_write(&mut node, WriteRequest::SoftDeletePool { pool_id, revision: 0 });
+        commit_write(&mut node, WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None });
     let skipped_blobs = BTreeSet::new();
     commit_write(
         &mut node,
@@ -131,6 +132,7 @@ fn a_replica_of_a_retraction_learns_of_the_restore_and_of_the_owner() {
             skipped_blobs,
             pinned_ids: Default::default(),
             manifest_hashes: Default::default(),
+            head: None,
         },
     );
     let (id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
@@ -186,7 +188,7 @@ fn a_repeated_deletion_does_not_observe_a_write_that_arrived_since() {
     let mut node = create_node(&[]);
     let (pool_id, creation) = create_pool(&mut node, 0);
     let (_, push) = commit_write(&mut create_node(&[&creation]), create_push(pool_id, 0, "vision"));
-    let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+    let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None };
     commit_write(&mut node, deletion.clone());
     node.records.restore_records(&push);
     commit_write(&mut node, deletion);
@@ -222,7 +224,7 @@ fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
     for request in [
         create_push(pool_id, 0, "vision"),
         create_retraction(pool_id, id, "admin"),
-        WriteRequest::SoftDeletePool { pool_id, revision: 0 },
+        WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None },
         WriteRequest::PurgePool { pool_id, revision: None, purge_count: None },
     ] {
         assert_eq!(node.plan_write(&request).err(), Some(WriteError::RequiresUpgrade));

@@ -36,7 +36,13 @@ fn create_unpin(node: &mut Node) -> WriteRequest {
         team: "t".into(),
     };
     _ = node.records.apply_record(&Record::new(1, &Operation::Pin(pin)));
-    WriteRequest::Unpin { pool_id, name, set_digest: Some(set_digest), revision: Some(0) }
+    WriteRequest::Unpin {
+        pool_id,
+        name,
+        set_digest: Some(set_digest),
+        revision: Some(0),
+        head: None,
+    }
 }
 
 /// Starts a write, to which node 0 answers `local_status` and nodes 1 to 3 `peer_status` for

@@ -44,6 +44,7 @@ fn create_pin(pool_id: Hash) -> WriteRequest {
         is_digest_explicit: true,
         requester: create_requester(),
         contributions: Default::default(),
+        head: None,
     }
 }
 
@@ -80,7 +81,7 @@ fn list_stale_requests() -> Vec<(WriteRequest, Vec<Record>)> {
         WriteRequest::SetPolicy { pool_id, head, request_id: None, team, policy }
     };
     let block = plan_records(&node, &set_policy(policy));
-    let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+    let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None };
     let restore = Record::new(9, &Operation::RestorePool { pool_id, revision: 0 });
     let replacement =
         create_slot_records(node.records.get_pools(), pool_id, &[("run", create_payload(3))]);
@@ -323,7 +324,8 @@ fn a_restore_does_not_commit_without_the_payloads_of_a_late_pin_or_push() {
     ];
     for (earlier, later, manifest_hashes, is_committed) in cases {
         let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
-        let deletion = plan_records(&node, &WriteRequest::SoftDeletePool { pool_id, revision: 0 });
+        let deletion =
+            plan_records(&node, &WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None });
         node.records.restore_records(&[&deletion, earlier].concat());
         let request = WriteRequest::RestorePool {
             pool_id,
@@ -332,6 +334,7 @@ fn a_restore_does_not_commit_without_the_payloads_of_a_late_pin_or_push() {
             skipped_blobs: BTreeSet::new(),
             pinned_ids: BTreeSet::new(),
             manifest_hashes,
+            head: None,
         };
         let coordinator = &mut Coordinator::default();
         start_write(&node, coordinator, context, WRITE_ID, request);

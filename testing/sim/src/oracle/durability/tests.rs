@@ -25,6 +25,7 @@ fn check_late_deletion(is_repaired: bool) -> Result<(), Check> {
     disk.files.get_mut(&file_id).unwrap().is_being_deleted = true;
 
     let ack = WriteAck {
+        unstored_ids: Vec::new(),
         replicas: std::array::from_fn(|node| world.hosts[node].disk.node_id),
         replica_regions: Vec::new(),
         subject_id: pool_id,

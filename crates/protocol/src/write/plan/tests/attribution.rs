@@ -39,7 +39,7 @@ fn one_record_of_a_write_has_its_author_and_a_retry_adds_none() {
         WriteRequest::Promote(create_promotion(&node, pool_id, 2, "serving").into()),
         deactivation,
         create_retraction(pool_id, contribution_id, "admin"),
-        WriteRequest::SoftDeletePool { pool_id, revision: 0 },
+        WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None },
     ] {
         let plain = node.plan_write(&request).unwrap().records;
         let records = attribute_plan(&node, &request, &create_author()).unwrap();

@@ -40,6 +40,7 @@ fn create_restore(pool_id: Hash, purge_count: u32) -> WriteRequest {
         skipped_blobs: BTreeSet::new(),
         pinned_ids: BTreeSet::new(),
         manifest_hashes: BTreeSet::new(),
+        head: None,
     }
 }
 
@@ -107,7 +108,7 @@ fn a_purge_that_spares_a_push_frees_the_replaced_payloads_that_it_has_observed()
 fn a_restore_undoes_a_concurrent_purge() {
     let (mut left, mut right, pool_id, shared) = create_partition();
     let (_, deletion) =
-        commit_write(&mut left, WriteRequest::SoftDeletePool { pool_id, revision: 0 });
+        commit_write(&mut left, WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None });
     right.records.restore_records(&deletion);
     let (_, purge) = commit_write(&mut left, create_purge(pool_id, 0));
     let (_, restore) = commit_write(&mut right, create_restore(pool_id, 0));
@@ -122,12 +123,12 @@ fn a_purge_confirms_no_deletion_that_follows_a_concurrent_restore() {
     commit_write(&mut node, create_purge(pool_id, 0));
     let mismatch = PoolError::RevisionMismatch { revision: 1, current_revision: 0 };
     for request in [
-        WriteRequest::SoftDeletePool { pool_id, revision: 1 },
+        WriteRequest::SoftDeletePool { pool_id, revision: 1, head: None },
         WriteRequest::PurgePool { pool_id, revision: Some(1), purge_count: Some(0) },
     ] {
         assert_eq!(node.plan_write(&request).err(), Some(mismatch.clone().into()));
     }
-    let retry = WriteRequest::SoftDeletePool { pool_id, revision: 0 };
+    let retry = WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None };
     assert!(node.plan_write(&retry).unwrap().is_duplicate);
 }
 
@@ -272,11 +273,11 @@ fn an_unpin_spares_the_concurrent_pin_of_another_team() {
         let pin =
             mergemesh_crdt::Pin { pool_id, name, set_digest, revision: 0, model, manifest, team };
         let contributions = Default::default();
-        WriteRequest::Pin { pin, is_digest_explicit: true, requester, contributions }
+        WriteRequest::Pin { pin, is_digest_explicit: true, requester, contributions, head: None }
     };
     let create_unpin = |revision| {
         let (name, set_digest, revision) = (name.clone(), Some(set_digest), Some(revision));
-        WriteRequest::Unpin { pool_id, name, set_digest, revision }
+        WriteRequest::Unpin { pool_id, name, set_digest, revision, head: None }
     };
     let get_live_revision =
         |node: &Node| get_pool(node, &pool_id).pins.iter_live().next().map(|pin| pin.revision);

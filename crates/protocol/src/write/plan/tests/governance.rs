@@ -185,7 +185,7 @@ fn every_removal_but_a_retraction_leases_the_base_unless_it_is_lost() {
         create_retraction(pool_id, id, "admin"),
         create_deactivation(pool_id, id, "admin", SlotGuard::default()),
         create_team_deactivation(pool_id, id),
-        WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None },
+        WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None, head: None },
     ] {
         let plan = node.plan_write(&request).unwrap();
         if matches!(request, WriteRequest::Retract { .. }) {

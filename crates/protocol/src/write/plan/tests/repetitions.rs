@@ -1,0 +1,140 @@
+//! Pins, unpins, deletions and restores that change nothing, beside delayed requests.
+
+use mergemesh_crdt::{Pin, PinElement, Pool};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+use crate::test_support::create_payload;
+
+const NAME: &str = "paper";
+
+fn get_pool<'a>(node: &'a Node, pool_id: &Hash) -> &'a Pool {
+    node.records.get_pools().get_pool(pool_id).unwrap()
+}
+
+/// Returns the request of `pin --repin` or `unpin` for the version `number`.
+fn create_pin_write(node: &Node, pool_id: Hash, number: u8, team: Option<&str>) -> WriteRequest {
+    let (pins, model) = (&get_pool(node, &pool_id).pins, create_payload(number));
+    let (name, set_digest, head) = (NAME.to_owned(), model.hash, Some(pins.compute_head(NAME)));
+    let element = pins.get_element(NAME, set_digest);
+    let Some(team) = team else {
+        let revision = element.and_then(|it| it.pin.as_ref()).map_or(0, |(_, pin)| pin.revision);
+        let head = head.filter(|_| element.and_then(PinElement::get_live).is_none());
+        let (set_digest, revision) = (Some(set_digest), Some(revision));
+        return WriteRequest::Unpin { pool_id, name, set_digest, revision, head };
+    };
+    let revision = element.map_or(0, PinElement::get_open_revision);
+    let pin =
+        Pin { pool_id, name, set_digest, revision, model, manifest: model, team: team.into() };
+    let (requester, contributions) = (create_requester(team), Default::default());
+    WriteRequest::Pin { pin, is_digest_explicit: true, head, requester, contributions }
+}
+
+/// Returns the request of `pool delete` or `pool restore`.
+fn create_pool_write(node: &Node, pool_id: Hash, is_deletion: bool) -> WriteRequest {
+    let lifecycle = &get_pool(node, &pool_id).lifecycle;
+    let (revision, head) = (lifecycle.get_revision(), Some(lifecycle.compute_head()));
+    if is_deletion {
+        return WriteRequest::SoftDeletePool { pool_id, revision, head };
+    }
+    WriteRequest::RestorePool {
+        pool_id,
+        revision: revision.saturating_sub(u32::from(!lifecycle.is_deleted())),
+        purge_count: 0,
+        head,
+        skipped_blobs: BTreeSet::new(),
+        pinned_ids: BTreeSet::new(),
+        manifest_hashes: BTreeSet::new(),
+    }
+}
+
+/// Delays a third of the requests. After each acknowledged one, no earlier request may change the result
+/// of `read_state`, and its own retry must succeed without a new record.
+fn check_delayed_requests<State: PartialEq + std::fmt::Debug>(
+    draw_request: impl Fn(&Node, Hash, &mut StdRng) -> WriteRequest,
+    read_state: impl Fn(&Pool) -> State,
+) {
+    let mut unchanged_count = 0;
+    for seed in 0..100 {
+        let (rng, mut node) = (&mut StdRng::seed_from_u64(seed), create_node(&[]));
+        let (pool_id, mut requests) = (create_pool(&mut node, 0).0, Vec::new());
+        for _ in 0..12 {
+            node.unix_ms = rng.random_range(0..4);
+            let request = draw_request(&node, pool_id, rng);
+            requests.push(request.clone());
+            let plan = node.plan_write(&request).ok();
+            let Some(plan) = plan.filter(|_| rng.random_ratio(2, 3)) else { continue };
+            unchanged_count += usize::from(plan.is_duplicate);
+            node.records.restore_records(&plan.records);
+            let retry = node.plan_write(&request).unwrap();
+            let stored = node.records.get_stored();
+            assert!(retry.records.iter().all(|it| stored.has_record(it.get_id())), "seed {seed}");
+            let expected_state = read_state(get_pool(&node, &pool_id));
+            for delayed in &requests {
+                let records = node.plan_write(delayed).map(|plan| plan.records);
+                node.records.restore_records(&records.unwrap_or_default());
+                let state = read_state(get_pool(&node, &pool_id));
+                assert_eq!(state, expected_state, "seed {seed}: {delayed:?}");
+            }
+        }
+    }
+    assert!(unchanged_count > 100, "only {unchanged_count} writes have changed nothing");
+}
+
+#[test]
+fn no_delayed_request_undoes_a_pin() {
+    let draw_request = |node: &Node, pool_id, rng: &mut StdRng| {
+        let team = [None, None, Some("vision"), Some("speech")][rng.random_range(0..4)];
+        // The unpin of one version asserts nothing about another that is live.
+        let live = get_pool(node, &pool_id).pins.iter_live().next().filter(|_| team.is_none());
+        let number = live.map(|pin| u8::from(pin.model != create_payload(8)));
+        create_pin_write(node, pool_id, 8 + number.unwrap_or(rng.random_range(0..2)), team)
+    };
+    let list_digests = |pool: &Pool| Vec::from_iter(pool.pins.iter_live().map(|it| it.set_digest));
+    check_delayed_requests(draw_request, list_digests);
+}
+
+#[test]
+fn no_delayed_request_undoes_a_deletion_or_a_restore() {
+    let draw_request =
+        |node: &Node, pool_id, rng: &mut StdRng| create_pool_write(node, pool_id, rng.random());
+    check_delayed_requests(draw_request, Pool::is_deleted);
+}
+
+#[test]
+fn a_pin_survives_a_concurrent_unpin_and_a_restore_a_concurrent_deletion() {
+    let mut node = create_node(&[]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    let create_request = |node: &Node, index| match index {
+        0 => create_pin_write(node, pool_id, 8, Some("vision")),
+        1 => create_pin_write(node, pool_id, 8, None),
+        _ => create_pool_write(node, pool_id, index == 2),
+    };
+    // Each step has the requests that the sides of a partition plan from the same records.
+    for indexes in [&[0][..], &[0, 1], &[1], &[0, 1], &[2], &[2, 3], &[2, 3]] {
+        let plans = indexes.iter().map(|index| node.plan_write(&create_request(&node, *index)));
+        let records = Vec::from_iter(plans.flat_map(|plan| plan.unwrap().records));
+        node.records.restore_records(&records);
+        let pool = get_pool(&node, &pool_id);
+        assert_eq!(pool.pins.iter_live().count(), usize::from(indexes != [1]), "{indexes:?}");
+        assert_eq!(pool.is_deleted(), indexes == [2], "{indexes:?}");
+    }
+}
+
+#[test]
+fn refuses_to_promote_a_revision_that_only_its_successor_shows_as_retracted() {
+    let mut node = create_node(&[]);
+    let (pool_id, creation) = create_pool(&mut node, 0);
+    let (contribution_id, _) = commit_write(&mut node, create_push(pool_id, 0, "vision"));
+    commit_write(&mut node, create_retraction(pool_id, contribution_id, "vision"));
+    let (_, mut records) = commit_write(&mut node, create_push(pool_id, 1, "vision"));
+    records.retain(|it| matches!(it.decode_operation(), Some(Operation::Add(_))));
+    let node = create_node(&[&creation, &records]);
+    assert!(get_pool(&node, &pool_id).contributions.get_tag(&contribution_id).is_none());
+
+    let mut request = create_promotion(&node, pool_id, 5, "serving");
+    let entry = Contribution { contribution_id, payload_hash: BLOB.hash, weight: Weight::ONE };
+    request.contributions = [entry].into_iter().collect();
+    let error = ChannelError::Retracted { set_digest: request.version.set_digest, contribution_id };
+    assert_eq!(node.plan_write(&WriteRequest::Promote(request.into())).err(), Some(error.into()));
+}
