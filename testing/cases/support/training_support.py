@@ -67,3 +67,20 @@ def run_trainer(model, output_directory, callbacks, step_count, data_seed, is_re
     trainer.remove_callback(transformers.PrinterCallback)
     trainer.train(resume_from_checkpoint=is_resumed or None)
     return model
+
+
+def load_vector(directory):
+    import torch
+    from safetensors.torch import load_file
+
+    tensors = load_file(f"{directory}/model.safetensors")
+    return torch.cat([tensors[name].flatten().double() for name in sorted(tensors)])
+
+
+def fit_coefficients(client, pool, *directories):
+    """Regresses the served model's delta on the deltas of the models in `directories`."""
+    import torch
+
+    client.pull(pool, "served")
+    served, *deltas = (load_vector(it) - load_vector("original") for it in ("served", *directories))
+    return torch.linalg.lstsq(torch.stack(deltas, 1), served[:, None]).solution.flatten().tolist()
