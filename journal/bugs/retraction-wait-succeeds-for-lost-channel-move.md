@@ -5,4 +5,4 @@
 - **Cause:** The wait only required each channel's current version, whichever that was.
 - **Fix:** It gives `conflict` if a channel's current version has the retracted contribution, or for `--team` any retracted one of that team.
 - **Test:** `a_retraction_that_updates_channels_is_lost_if_one_keeps_the_contribution` in `crates/protocol/src/outcome/tests.rs`.
-- **Cost:** Each node must have read the manifests of the current versions. If the winning promotion lacks the contribution too, the wait succeeds, and `moved_channels` names the version that has lost.
+- **Cost:** Each node must have read the manifests of the current versions. If the winning promotion lacks the contribution too, the wait succeeds, and `moved_channels` [names that version](moved-channels-names-losing-version.md).

@@ -31,12 +31,13 @@ impl Client {
     }
 
     /// Retracts or deactivates the contributions that `team` has now, in as many writes as they need.
+    /// Also returns the write ids of the plans after the first. A wait needs them and the response's.
     pub async fn write_team(
         &self,
         pool: &PoolAddress,
         team: &str,
         action: TeamAction,
-    ) -> Result<TeamResponse, ClientError> {
+    ) -> Result<(TeamResponse, Vec<Hash>), ClientError> {
         validate_team_name(team)?;
         let segments = ["pools", &pool.to_string(), "teams", team, &action.to_string()];
         let mut plan: TeamPlan = self.get_json(&segments).await?;
@@ -56,14 +57,17 @@ impl Client {
             );
             ApiError::new(ErrorCode::OutcomeUnknown, message)
         };
+        let mut next_write_ids = Vec::new();
         for next_plan in &next_plans {
-            response.append_response(send_plan(next_plan).await.map_err(describe_partial_write)?);
+            let next_response = send_plan(next_plan).await.map_err(describe_partial_write)?;
+            next_write_ids.extend(next_response.write_id);
+            response.append_response(next_response);
         }
         if !next_plans.is_empty() {
-            // The first plan has the slot writes. The id of its repetition also covers the later records.
+            // The id of the first plan's repetition covers its slot writes, and the later records.
             response.write_id = send_plan(&plan).await.map_err(describe_partial_write)?.write_id;
         }
-        Ok(response)
+        Ok((response, next_write_ids))
     }
 
     /// Returns the version with other teams' contributions from which a checkpoint was trained.

@@ -415,7 +415,8 @@ async fn a_team_write_sends_every_plan_or_fails() {
         let client = create_client(&[&server.url], Duration::ZERO);
         client.write_team(&get_pool(), "a", TeamAction::Retract).await
     };
-    let response = write_team(create_response(2, 0, 8)).await.unwrap();
+    let (response, next_write_ids) = write_team(create_response(2, 0, 8)).await.unwrap();
+    assert_eq!(next_write_ids, [Hash([8; 32])]);
     assert_eq!(response.contribution_ids, [Hash([1; 32]), Hash([2; 32])]);
     assert_eq!((response.omitted_count, response.write_id), (0, Some(Hash([9; 32]))));
     let error = write_team(create_error_response(ErrorCode::Refused)).await.unwrap_err();

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{
     variant::derive_without,
-    wait::{WaitArguments, format_wait},
+    wait::{WaitArguments, format_wait, print_write},
 };
 use crate::output::{Output, SavedWrite, format_fields, join_values};
 
@@ -137,18 +137,33 @@ pub async fn finish_retraction(
     (response, mut rows): (impl Serialize, Vec<Vec<String>>),
     output: Output,
 ) -> Result<()> {
-    let Some(ChannelUpdates { moves, failures }) = updates else {
+    let Some(ChannelUpdates { mut moves, failures }) = updates else {
         return wait.finish_write(client, pool, parameters, (response, rows), output).await;
     };
-    let (mut value, mut lines) = (json!(response), vec!["the retraction is saved".to_owned()]);
-    value["moved_channels"] = json!(moves);
-    rows.extend(moves.iter().flat_map(|entry| format_fields!("moved" => entry.describe_move())));
+    let mut lines = vec!["the retraction is saved".to_owned()];
     lines.extend(moves.iter().map(|entry| format!("moved {}", entry.describe_move())));
+    let mut result = None;
     if failures.is_empty() {
         // Also without `moves`, since a repeated command must wait for those of the first.
         let parameters = WaitParameters { channels: true, ..parameters };
-        let result = wait.finish_write(client, pool, parameters, (value, rows), output).await;
-        return result.with_context(|| SavedWrite(lines.join("\n")));
+        let describe_write = || SavedWrite(lines.join("\n"));
+        result = wait
+            .wait_for_saved_write(client, pool, parameters)
+            .await
+            .with_context(describe_write)?;
+        // The wait also succeeds if a concurrent promotion without the contributions has won.
+        for entry in moves.iter_mut().filter(|_| result.is_some()) {
+            let client = client.with_freshness(Freshness::Required);
+            let channel =
+                client.find_channel(pool, &entry.name).await.with_context(describe_write)?;
+            entry.set_digest = channel.map_or(entry.set_digest, |channel| channel.set_digest);
+        }
+    }
+    let mut value = json!(response);
+    value["moved_channels"] = json!(moves);
+    rows.extend(moves.iter().flat_map(|entry| format_fields!("moved" => entry.describe_move())));
+    if failures.is_empty() {
+        return print_write((value, rows), result, output);
     }
     lines.extend(failures);
     // A channel that has not moved would fail a wait with `channels` at once.

@@ -65,7 +65,8 @@ pub async fn write_team(
     output: Output,
 ) -> Result<()> {
     let pool = resolve_generation(client, pool).await?;
-    let mut response = client.write_team(&pool, team, action).await?;
+    let (mut response, next_write_ids) = client.write_team(&pool, team, action).await?;
+    let wait = wait.with_additional_writes(next_write_ids);
     let mut updates = None;
     if updates_channels {
         let retraction = Retraction { ids: &response.contribution_ids, team: Some(team) };

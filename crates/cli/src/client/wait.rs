@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use mergemesh_api::{NodeIdentity, PoolAddress, WaitParameters, WaitResult, WaitScope};
 use mergemesh_client::Client;
+use mergemesh_types::Hash;
 use serde::Serialize;
 use serde_json::json;
 
@@ -40,6 +41,8 @@ pub struct WaitArguments {
     /// Let `--wait fleet` succeed without the nodes that are marked down, which may serve an earlier version
     #[arg(long, requires = "wait")]
     allow_unreachable: bool,
+    #[arg(skip)]
+    additional_write_ids: Vec<Hash>,
 }
 
 fn format_nodes(nodes: &[NodeIdentity]) -> String {
@@ -78,14 +81,20 @@ async fn print_removal_notice(
 }
 
 impl WaitArguments {
+    /// Makes the wait of a command with several writes also cover these, within the same timeout.
+    pub fn with_additional_writes(self, additional_write_ids: Vec<Hash>) -> Self {
+        Self { additional_write_ids, ..self }
+    }
+
     async fn wait_for_write(
         &self,
         client: &Client,
         pool: &PoolAddress,
         parameters: WaitParameters,
+        start_time: Instant,
     ) -> Result<WaitResult> {
-        let start_time = Instant::now();
-        let first_timeout = self.wait_timeout.min(NOTICE_DELAY);
+        let first_timeout =
+            self.wait_timeout.saturating_sub(start_time.elapsed()).min(NOTICE_DELAY);
         let awaits_replaced = parameters.scope == Some(WaitScope::Fleet) && !self.allow_unreachable;
         let mut result = tokio::select! {
             result = client.wait_for_write(pool, parameters, first_timeout) => result?,
@@ -141,7 +150,15 @@ impl WaitArguments {
         })?;
         parameters.allow_unreachable = self.allow_unreachable;
         parameters.scope = (scope == Scope::Fleet).then_some(WaitScope::Fleet);
-        (self.wait_for_write(client, pool, parameters).await.map(Some))
+        let start_time = Instant::now();
+        let wait_for_all = async {
+            for &write_id in &self.additional_write_ids {
+                let parameters = WaitParameters { write: Some(write_id), ..parameters };
+                self.wait_for_write(client, pool, parameters, start_time).await?;
+            }
+            self.wait_for_write(client, pool, parameters, start_time).await
+        };
+        (wait_for_all.await.map(Some))
             .with_context(|| SavedWrite(format!("{subject} is saved, but the wait failed")))
     }
 
@@ -151,17 +168,24 @@ impl WaitArguments {
         client: &Client,
         pool: &PoolAddress,
         parameters: WaitParameters,
-        (response, mut rows): (impl Serialize, Vec<Vec<String>>),
+        write: (impl Serialize, Vec<Vec<String>>),
         output: Output,
     ) -> Result<()> {
-        let Some(result) = self.wait_for_saved_write(client, pool, parameters).await? else {
-            return output.print_result(&response, rows);
-        };
-        rows.extend(format_wait(&result));
-        let mut value = json!(response);
-        value["wait"] = json!(result);
-        output.print_result(&value, rows)
+        print_write(write, self.wait_for_saved_write(client, pool, parameters).await?, output)
     }
+}
+
+/// Prints an acknowledged write, with the `result` of its wait if it has had one.
+pub fn print_write(
+    (response, mut rows): (impl Serialize, Vec<Vec<String>>),
+    result: Option<WaitResult>,
+    output: Output,
+) -> Result<()> {
+    let Some(result) = result else { return output.print_result(&response, rows) };
+    rows.extend(format_wait(&result));
+    let mut value = json!(response);
+    value["wait"] = json!(result);
+    output.print_result(&value, rows)
 }
 
 pub fn format_wait(result: &WaitResult) -> Vec<Vec<String>> {
