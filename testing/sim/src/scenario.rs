@@ -166,6 +166,8 @@ pub enum Defect {
     RefuseForFullPeer,
     /// Answers an activation with an error that the records contradict.
     ReturnFalseSlotError,
+    /// Refuses a team's push for a removal that no ancestor has.
+    ReturnFalseAncestorError,
     /// Sends a team's activation as a deactivation.
     DeactivateOnActivation,
     /// Records no slots for a version.

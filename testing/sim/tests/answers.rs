@@ -34,6 +34,8 @@ fn the_oracle_reports_each_deliberate_defect_of_answers() {
         (Defect::DeactivateOnActivation, Check::CorrectResponse, "is not live", &[]),
         (Defect::OmitVersionSlots, Check::OnePerSlot, "records the slots", &[]),
         (Defect::OmitPinnedIds, Check::ThreeReplicas, "of Push", &[]),
+        (Defect::ReturnFalseAncestorError, Check::CorrectResponse, "RetractedInAncestor", &[]),
+        (Defect::ReturnFalseAncestorError, Check::CorrectResponse, "DeactivatedInAncestor", &[]),
     ];
     let slot_errors = [
         "DeactivatedByAdmin",

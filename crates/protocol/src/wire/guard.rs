@@ -29,6 +29,8 @@ pub enum Topic {
     Annotations(Hash),
     /// The ancestry records of the pool's base, and the retractions in it. It needs a finalized fleet.
     Ancestry,
+    /// `Removals` of this payload hash in every ancestor of the pool. It needs wire version 7.
+    AncestorRemovals(Hash),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

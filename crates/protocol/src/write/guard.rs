@@ -38,6 +38,9 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
     match topic {
         Topic::PoolName(_) => Vec::new(),
         Topic::Ancestry => pools.list_ancestry_records(pool_id),
+        Topic::AncestorRemovals(payload_hash) => (pools.list_ancestor_ids(pool_id).iter())
+            .flat_map(|id| list_deciding_records(pools, id, &Topic::Removals(*payload_hash)))
+            .collect(),
         Topic::Policy => pool.policy.list_deciding_records(),
         Topic::Annotations(set_digest) => {
             pool.annotations.iter_writes(set_digest).map(|(record, _)| record).collect()
@@ -144,7 +147,14 @@ impl Guard {
             {
                 return true;
             }
-            _ if pool_id != self.pool_id => return false,
+            _ if pool_id != self.pool_id => {
+                let is_guarded = |topic: &Topic| {
+                    matches!(topic, Topic::Removals(hash)
+                        if self.topics.contains(&Topic::AncestorRemovals(*hash)))
+                };
+                return list_changed_topics(record, operation).iter().any(is_guarded)
+                    && pools.list_ancestor_ids(&self.pool_id).contains(&pool_id);
+            }
             _ => {
                 let topics = list_changed_topics(record, operation);
                 return topics.iter().any(|topic| self.topics.contains(topic));

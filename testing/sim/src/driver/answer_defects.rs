@@ -1,6 +1,7 @@
 //! The deliberate defects that answer a write with an error that has no cause.
 
 use mergemesh_protocol::{SlotError, WriteError, WriteRequest};
+use mergemesh_types::derive_contribution_id;
 
 use crate::{Defect, clients::Attempt, world::World};
 
@@ -24,6 +25,16 @@ impl World {
                     3 => SlotError::SlotNotObserved { contribution_id },
                     _ => SlotError::AmbiguousSlot { contribution_id },
                 }))
+            }
+            (Defect::ReturnFalseAncestorError, WriteRequest::Push { payload, requester, .. })
+                if !requester.is_admin =>
+            {
+                let (payload_hash, pool_name) = (payload.hash, "ancestor".to_owned());
+                let contribution_id = derive_contribution_id(&payload_hash, 0);
+                Some(match self.scenario.seed % 2 {
+                    0 => WriteError::RetractedInAncestor { contribution_id, pool_name },
+                    _ => WriteError::DeactivatedInAncestor { payload_hash, pool_name },
+                })
             }
             _ => None,
         }

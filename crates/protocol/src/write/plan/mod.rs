@@ -197,7 +197,7 @@ impl<'a> Planner<'a> {
                 })?,
         };
         self.check_policy(request, &mut plan)?;
-        self.check_overlap(request, &plan)?;
+        let ancestor_payload_hashes = self.check_overlap(request, &plan)?;
         self.lease_inactive_payloads(request, &mut plan)?;
         sizes::check_record_sizes(&plan.records)?;
         plan.blobs.extend(request.list_uploaded_blobs().into_iter().map(|blob| LeasedBlob {
@@ -205,7 +205,7 @@ impl<'a> Planner<'a> {
             must_reverify: true,
             is_awaited: true,
         }));
-        plan.guard = self.create_guard(request, &plan);
+        plan.guard = self.create_guard(request, &plan, ancestor_payload_hashes);
         Ok(plan)
     }
 

@@ -105,12 +105,12 @@ fn get_named_set(request: &WriteRequest) -> Option<(&Requester, &ContributionSet
 
 impl Planner<'_> {
     /// Checks the plan's new records, so that it covers every request that adds, selects or names a
-    /// contribution, and refuses no retry.
+    /// contribution, and refuses no retry. Returns the payload hashes that it has checked in the ancestors.
     pub(super) fn check_overlap(
         &self,
         request: &WriteRequest,
         plan: &Plan,
-    ) -> Result<(), WriteError> {
+    ) -> Result<BTreeSet<Hash>, WriteError> {
         let stored = self.records.get_stored();
         let new_records = plan.records.iter().filter(|it| !stored.has_record(it.get_id()));
         let (pool_id, base) = match (request, request.get_pool_id()) {
@@ -124,7 +124,7 @@ impl Planner<'_> {
             (_, Some(pool_id)) if self.pools.iter_origins(&pool_id).next().is_some() => {
                 (pool_id, self.pools.get_base_contents(&pool_id))
             }
-            _ => return Ok(()),
+            _ => return Ok(BTreeSet::new()),
         };
         let set = self.pools.get_pool(&pool_id).map(|pool| &pool.contributions);
         let (mut new_parents, mut selections) = (HashMap::new(), Vec::new());
@@ -164,9 +164,11 @@ impl Planner<'_> {
         if let Some(requester) = requester.filter(|it| !it.is_admin) {
             // A retraction in the ancestor has named this pool if the payload is live here.
             payload_hashes.retain(|hash| set.is_none_or(|set| set.get_live(hash).is_none()));
-            for payload_hash in payload_hashes {
+            for &payload_hash in &payload_hashes {
                 check_ancestor_restrictions(self.pools, &pool_id, payload_hash, requester)?;
             }
+        } else {
+            payload_hashes.clear();
         }
         for (id, slot) in selections {
             let get_stored_parent = || set?.get_tag(&id)?.decode_details().parent;
@@ -175,6 +177,6 @@ impl Planner<'_> {
                 check_run(self.pools, &base, &slot, parent)?;
             }
         }
-        Ok(())
+        Ok(payload_hashes)
     }
 }

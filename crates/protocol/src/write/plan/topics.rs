@@ -115,7 +115,13 @@ impl Planner<'_> {
         topics
     }
 
-    pub(super) fn create_guard(&self, request: &WriteRequest, plan: &Plan) -> Guard {
+    /// `ancestor_payload_hashes` are the payloads whose removal in an ancestor would refuse the plan.
+    pub(super) fn create_guard(
+        &self,
+        request: &WriteRequest,
+        plan: &Plan,
+        ancestor_payload_hashes: BTreeSet<Hash>,
+    ) -> Guard {
         let pool_id = request.get_pool_id().unwrap_or(plan.subject_id);
         let (pool, empty_set) = (self.pools.get_pool(&pool_id), OrSet::default());
         let set = pool.map_or(&empty_set, |pool| &pool.contributions);
@@ -134,6 +140,9 @@ impl Planner<'_> {
             topics.insert(Topic::Slot(SlotKey::for_rollbacks()));
         }
         topics.extend(self.list_written_topics(&pool_id, set, plan));
+        if self.records.get_fleet_facts().is_finalized(7) {
+            topics.extend(ancestor_payload_hashes.into_iter().map(Topic::AncestorRemovals));
+        }
         let creation = pool.and_then(|pool| pool.get_any_creation());
         topics.extend(creation.map(|(_, definition)| Topic::PoolName(definition.name.clone())));
         if classify_request(request).is_some_and(|(_, requester, _)| !requester.is_admin) {

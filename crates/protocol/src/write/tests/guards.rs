@@ -208,6 +208,43 @@ fn a_write_is_planned_again_with_the_records_that_a_replica_has_or_is_storing() 
 }
 
 #[test]
+fn a_push_is_planned_again_with_the_removals_in_an_ancestor_that_only_a_replica_has() {
+    use mergemesh_crdt::{Ancestry, BaseOrigin, FleetFact};
+    let (pool_id, source_id) = (Node::new(&[]).pool_id, Hash([5; 32]));
+    let create_node = |peer_indexes| {
+        let (mut node, base_origin) = (Node::new(peer_indexes), BaseOrigin::Fold);
+        let ancestry =
+            Ancestry { pool_id, source_id, set_digest: source_id, base_origin, folded: Vec::new() };
+        let finalization = FleetFact::Finalized { wire_version: 7 }.into_operation();
+        for operation in [finalization, Operation::SetAncestry(ancestry)] {
+            node.records.apply_record(&Record::new(1, &operation));
+        }
+        node
+    };
+    let payload_hash = create_payload(2).hash;
+    let [deactivation, restriction] = [
+        Operation::RestrictActivation { pool_id: source_id, payload_hash, sequence: 1 },
+        Operation::RestrictResubmission { pool_id: source_id, payload_hash, revision: 0 },
+    ]
+    .map(|operation| Record::new(9, &operation));
+    let retraction = create_retraction_record(source_id, create_payload(2));
+    for records in [vec![deactivation], vec![restriction, retraction]] {
+        for is_stored in [false, true] {
+            let (context, node) = (&mut create_context(), create_node(&[1, 2]));
+            let (coordinator, mut replica) = (&mut Coordinator::default(), create_node(&[1]));
+            replica.records.store_records(context, records.clone());
+            for record in records.iter().filter(|_| is_stored) {
+                replica.records.apply_record(record);
+            }
+            start_write(&node, coordinator, context, WRITE_ID, create_slot_push(pool_id));
+            let reported = answer_prepare(&replica, context);
+            coordinator.add_reported_records(WRITE_ID, &reported);
+            assert_write_fails(node, coordinator, context, &reported);
+        }
+    }
+}
+
+#[test]
 fn max_live_counts_the_slots_that_only_a_replica_has() {
     let (context, mut node, mut replica) =
         (&mut create_context(), Node::new(&[1, 2]), Node::new(&[1]));
