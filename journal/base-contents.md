@@ -36,3 +36,10 @@ One contribution can be pushed to two rounds. A retraction in the earlier one ma
 | **Count those that the fold has not observed** | The retraction lists the open round under `live_in` before the fold, and the next one under `folded_into` after it |
 
 That needs one bit for each folded contribution, so the fold splits them between two record kinds. Both only add, so their order does not matter.
+
+## Open
+
+Each has an `xfail` test in `test_rounds.py`.
+
+- A checkpoint with running statistics has another payload in each round, so a retraction in one does not list the other. The push's `earlier_payloads` would link them, but no record stores those. That needs a new record kind.
+- An unnamed base is compared only with the served versions. The histories have no samples, so each earlier version would need a merge or a pass over the upload.

@@ -58,3 +58,12 @@ A rollback asserts every slot.
 A rollback must name the head of that slot, even if it changes nothing. Otherwise a node that lags would write below the head, and advance nothing; the simulation's seed 970000234 showed that.
 
 The cost is a `conflict` for each guarded write that runs during a rollback of its pool. A push across a partition to a slot that the rollback leaves unchanged counts as following it, and fails no wait.
+
+### Open
+
+**That push should fail the rollback's wait** (`a_rollback_is_lost_after_a_concurrent_push_to_any_slot`). A slot write names only its slot's head, so the push has the same record before and after the rollback.
+Comparing the version with the rollback's target would fail the wait for every later push, and timestamps would let clocks decide. A fix needs a record kind in which each slot write also names the rollback head.
+
+**A delayed removal undoes an unchanged activation without `head` and `request_id`** (`a_delayed_removal_undoes_no_unchanged_activation_without_a_guard`). Only HTTP clients send one.
+Storing a write for each would make every retry a new write, which a policy could refuse after the first attempt has succeeded.
+A repeated push has no such bug: it does not take its slot back, so it has the same result before and after the removal. Two tests beside that one show it.

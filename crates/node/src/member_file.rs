@@ -269,6 +269,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the snapshot is not recognized as a copy")]
+    fn a_block_level_snapshot_at_a_new_address_is_a_copy() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        let own_id = read_lock_id(&directory).unwrap().unwrap();
+        let lock_id = Some(LockId { boot_id: "other".into(), device: own_id.device + 1, ..own_id });
+        let history = AddressHistory { lock_id, addresses: vec!["a:1".into()] };
+        directory.write_checked_file(FILE_NAME, &encode_file(&[], history).unwrap()).unwrap();
+        let is_copy = is_copy_at_new_address(&directory, "b:1").unwrap();
+        assert!(is_copy, "the snapshot is not recognized as a copy");
+    }
+
+    #[test]
     fn a_directory_on_another_kernel_or_device_has_no_former_addresses() {
         let root = tempfile::tempdir().unwrap();
         let directory = DataDirectory::open(root.path()).unwrap();

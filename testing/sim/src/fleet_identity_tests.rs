@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use mergemesh_crdt::FleetFact;
-use mergemesh_protocol::{Core, NotReady, WriteRequest};
+use mergemesh_protocol::{Core, NotReady, WriteRequest, plan_union};
 use mergemesh_types::{BlobRef, Hash};
 use rand::RngExt;
 
@@ -206,6 +206,40 @@ fn a_wiped_and_cut_off_region_with_a_write_is_a_second_fleet_until_a_union() {
         world.assert_two_fleets([&Vec::from_iter(FIRST_NODES), &Vec::from_iter(SECOND_NODES)]);
         world.unite_separate_fleets();
         world.wait_for_one_fleet(2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "node 0 serves without its fleet's last write (has_union: true)")]
+fn a_minority_does_not_start_from_a_united_fleet_that_has_never_linked_with_its_own() {
+    for has_union in [false, true] {
+        let mut world = World::start_with_wiped_group(0);
+        world.create_pool_at(5);
+        world.run_for(2 * PHASE_DURATION).unwrap();
+        let contacts =
+            Vec::from_iter(FIRST_NODES.flat_map(|it| world.get_core(it).list_foreign_contacts()));
+        world.partition_groups(2 * PHASE_DURATION);
+        if has_union {
+            world.upgrade.has_requested_union = true;
+            let facts = plan_union(contacts[0].fleet.fleet_id, &contacts);
+            world.send_request(0, WriteRequest::AddFleetFacts(facts), 0);
+        }
+        world.run_for(PHASE_DURATION / 2).unwrap();
+        world.stop_process(0, false);
+        world.create_pool_at(1);
+        world.run_for(PHASE_DURATION).unwrap();
+        let pools = world.get_core(1).get_pools().iter_existing();
+        let (&pool_id, ..) = pools.into_iter().find(|(_, it, _)| it.name == "pool1").unwrap();
+        FIRST_NODES.skip(1).for_each(|node| world.stop_process(node, false));
+        // The oracle assumes one fleet, so the assertion below replaces its check of a catch-up.
+        world.clear_saved_writes();
+        world.start_process(0);
+        world.run_for(3 * PHASE_DURATION).unwrap();
+        let core = world.get_core(0);
+        assert!(
+            !core.is_caught_up() || core.get_pools().get_pool(&pool_id).is_some(),
+            "node 0 serves without its fleet's last write (has_union: {has_union})"
+        );
     }
 }
 

@@ -1192,3 +1192,49 @@ fn an_equal_push_succeeds_after_one_that_has_left_the_value_unchanged() {
     node.push(node.guard_push(create_run_push(1), 3)).unwrap();
     assert!(node.push(slow).unwrap().is_duplicate);
 }
+
+/// Asserts that a delayed removal of payload 1 has the same result before and after `repeat_write`.
+fn assert_removal_order_is_irrelevant(target: SlotTarget, repeat_write: fn(&mut Node)) {
+    for is_replacement in [false, true] {
+        let mut node = Node::new();
+        match &target {
+            SlotTarget::Implicit => _ = node.push_plain(1, "a"),
+            target => _ = node.push(create_push(1, "a", target.clone())).unwrap(),
+        }
+        let (set, id) = (node.get_set(), get_id(1));
+        let head = Some(set.create_client_head(set.get_contribution_head(&id)));
+        let guard = SlotGuard { head, request_id: Some(Hash([1; 32])) };
+        let remove_payload = |node: &mut Node| match is_replacement {
+            true => node.push(SlotPush { guard, ..create_push(2, "a", SlotTarget::Replaces(id)) }),
+            false => node.write(|it| it.plan_deactivation(id, &create_requester("a"), guard)),
+        };
+        let mut delayed = node.clone();
+        remove_payload(&mut node).unwrap();
+        repeat_write(&mut node);
+        repeat_write(&mut delayed);
+        let _result = remove_payload(&mut delayed);
+        assert_eq!(
+            delayed.get_live_set(),
+            node.get_live_set(),
+            "the delayed removal has undone a later write (is_replacement: {is_replacement})"
+        );
+    }
+}
+
+#[test]
+fn a_repeated_plain_push_has_the_same_result_with_a_delayed_removal() {
+    assert_removal_order_is_irrelevant(SlotTarget::Implicit, |node| _ = node.push_plain(1, "a"));
+}
+
+#[test]
+fn a_repeated_slot_push_without_a_guard_has_the_same_result_with_a_delayed_removal() {
+    let repeat_push = |node: &mut Node| _ = node.push(create_run_push(1)).unwrap();
+    assert_removal_order_is_irrelevant(create_run_push(1).target, repeat_push);
+}
+
+#[test]
+#[should_panic(expected = "the delayed removal has undone a later write")]
+fn a_delayed_removal_undoes_no_unchanged_activation_without_a_guard() {
+    let activate = |node: &mut Node| _ = node.activate(1, "a", None).unwrap();
+    assert_removal_order_is_irrelevant(create_run_push(1).target, activate);
+}

@@ -687,3 +687,43 @@ fn no_wait_succeeds_unless_every_node_serves_its_write_or_a_descendant() {
     };
     assert!(counts.len() == 11 && counts.iter().all(has_both_results), "{counts:?}");
 }
+
+/// Returns the outcome of a rollback that changes only the slot "changed", beside a push to `slot_name`.
+fn compute_rollback_outcome(slot_name: &str) -> Outcome {
+    let mut replica = Replica::new();
+    let plan_push = |replica: &Replica, payload, name: &str| {
+        let push = create_push(payload, "a", SlotTarget::Named(name.into()));
+        replica.node.clone().push(push).unwrap()
+    };
+    let store_plan = |replica: &mut Replica, plan: Plan| {
+        plan.records.iter().for_each(|record| replica.store_record(record));
+        (0..4).for_each(|_| replica.advance_merge());
+    };
+    (1..=4).for_each(|payload| replica.hold_payload(payload));
+    let mut version = ContributionSet::default();
+    for (payload, name) in [(1, "unchanged"), (2, "changed"), (3, "changed")] {
+        version = replica.node.get_live_set();
+        let plan = plan_push(&replica, payload, name);
+        store_plan(&mut replica, plan);
+    }
+    let concurrent_push = plan_push(&replica, 4, slot_name);
+    let heads = list_rollback_heads(&replica.node, &version);
+    let rollback = write_rollback(&mut replica.node.clone(), &version, &heads).unwrap();
+    let (batch_id, pool_id) = (rollback.slots.write_id, &get_pool_id());
+    store_plan(&mut replica, rollback);
+    let id = WaitTarget::encode_pool_write(&replica.records, pool_id, 0, batch_id, None, [].iter());
+    store_plan(&mut replica, concurrent_push);
+    assert!(replica.served.contains_id(&get_id(4)));
+    let write = WaitTarget::resolve_id(&replica.records, replica.node.get_set(), id).unwrap();
+    Condition { write, ..Condition::default() }.get_outcome(&replica.get_served_pool())
+}
+
+#[test]
+#[should_panic(expected = "the push to the slot unchanged gives Served")]
+fn a_rollback_is_lost_after_a_concurrent_push_to_any_slot() {
+    for slot_name in ["changed", "unchanged"] {
+        let outcome = compute_rollback_outcome(slot_name);
+        let is_lost = matches!(outcome, Outcome::Lost(_));
+        assert!(is_lost, "the push to the slot {slot_name} gives {outcome:?}");
+    }
+}
