@@ -6,3 +6,5 @@
 - **Fix:** An acknowledgement lists the records that the entry node has not stored, and `Node::wait_for_result`, through which every write passes, waits for them.
 - **Test:** `testing/cases/bugs/entry_node_lacks_own_write.py`.
 - **Cost:** A response waits for the entry node's fsync. If that takes over 10 s, the answer is `outcome_unknown`, and the client repeats the write at another node.
+- **What failed:** The first fix also withheld the acknowledgement if the entry node's disk had refused the records, which scenario `fsync-errors-one-node` rejected. Such a node is not ready, and
+  now acknowledges unless the response is read from its state.

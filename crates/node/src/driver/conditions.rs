@@ -36,6 +36,8 @@ pub(crate) enum StateCondition {
     /// The pool has a readable version, or none is about to be published.
     PoolServedOrStopped(Hash),
     RecordStored(Hash),
+    /// Or the disk has refused it, which makes the node unready.
+    RecordStoredOrRefused(Hash),
     /// See [`Core::has_records_of`]. It also holds on a full disk, which still stores a retraction.
     ReplicaRecordsStored {
         replicas: [Hash; REPLICA_COUNT],
@@ -72,6 +74,9 @@ impl StateCondition {
                     || core.get_refresh_outcome(*previous_probe_number).lacks_space
             }
             Self::RecordStored(id) => core.get_records().has_record(id),
+            Self::RecordStoredOrRefused(id) => {
+                core.get_records().has_record(id) || core.is_record_refused(id)
+            }
             Self::PoolServedOrStopped(pool_id) => {
                 let versions = pools.get(pool_id);
                 let served = versions.and_then(PoolVersions::get_served);

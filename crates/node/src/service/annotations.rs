@@ -93,6 +93,7 @@ impl Node {
         let (observed_sequence, requester) = (sequence, create_requester(principal));
         let request = AnnotateRequest { pool_id, set_digest, observed_sequence, values, requester };
         let ack = self.write(WriteRequest::Annotate(request)).await?;
+        self.wait_for_local_copy(&ack).await?;
         Ok(AnnotateResponse {
             version: self.read_annotations(&pool_id, set_digest),
             duplicate: ack.is_duplicate,

@@ -73,20 +73,30 @@ impl Node {
     }
 
     /// Returns an acknowledgement once this node has stored the write, since three other nodes may
-    /// have given it. So the response, and the client's next read here, reflect the write.
+    /// have given it. So the client's next read here reflects the write. A disk that refuses the records
+    /// does not withhold the acknowledgement of the other nodes.
     pub(super) async fn wait_for_result(
         &self,
         result: WriteResult,
     ) -> Result<WriteAck, WriteError> {
         // The sender is dropped at shutdown, in either phase.
         let ack = result.await.unwrap_or(Err(WriteError::OutcomeUnknown { committed_count: 0 }))?;
-        self.refresh_until(ack.unstored_ids.iter().copied().map(StateCondition::RecordStored))
-            .await?;
+        self.refresh_until(
+            ack.unstored_ids.iter().copied().map(StateCondition::RecordStoredOrRefused),
+        )
+        .await?;
         Ok(ack)
     }
 
     pub(super) async fn wait_for_ack(&self, result: WriteResult) -> Result<WriteAck, ApiError> {
         self.wait_for_result(result).await.map_err(convert_write_error)
+    }
+
+    /// Fails unless this node stores the write of `ack`, even if its disk has refused that once. A response
+    /// that is read from the node's state must follow this.
+    pub(crate) async fn wait_for_local_copy(&self, ack: &WriteAck) -> Result<(), ApiError> {
+        let conditions = ack.unstored_ids.iter().copied().map(StateCondition::RecordStored);
+        self.refresh_until(conditions).await.map_err(convert_write_error)
     }
 
     /// Awaits `write`, and the records that its replicas had before it. A response that describes other

@@ -87,6 +87,11 @@ impl Core {
         self.peers.get_membership().plan_removal(members)
     }
 
+    /// Returns whether this node has received the record, and its disk has failed to store it.
+    pub fn is_record_refused(&self, id: &Hash) -> bool {
+        self.records.get_backlog().contains(id)
+    }
+
     /// Returns whether this node has stored the records that each linked peer of `node_ids` had when
     /// it answered a probe after `previous_probe_number`.
     pub fn has_records_of(&self, node_ids: &[Hash], previous_probe_number: u64) -> bool {

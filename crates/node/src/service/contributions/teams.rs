@@ -181,6 +181,7 @@ impl Node {
             }
         };
         let ack = self.synchronize_with_replicas(write).await?;
+        self.wait_for_local_copy(&ack).await?;
         let ((contribution_ids, mut kept_ids), live_count) =
             self.read_set(address, &pool_id, |set| {
                 let is_removed = |id: &Hash| match action {

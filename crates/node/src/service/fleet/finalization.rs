@@ -62,6 +62,7 @@ impl Node {
             _ => None,
         }));
         let ack = self.write(WriteRequest::AddFleetFacts(facts)).await?;
+        self.wait_for_local_copy(&ack).await?;
         Ok(FinalizeResponse {
             wire_version: PROTOCOL_VERSION,
             removed,

@@ -65,6 +65,7 @@ impl Node {
         }
         let facts = self.read_state().core.plan_removal(&members);
         let ack = self.write(WriteRequest::AddFleetFacts(facts)).await?;
+        self.wait_for_local_copy(&ack).await?;
         Ok(RemoveMembersResponse {
             removed: members
                 .iter()

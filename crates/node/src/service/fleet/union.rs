@@ -81,6 +81,7 @@ impl Node {
         let fleet_id = self.read_state().core.resolve_united_fleet(&reported, &request.fleet_id);
         let fleet_id = fleet_id.map_err(convert_union_error)?;
         let ack = self.write(WriteRequest::AddFleetFacts(plan_union(fleet_id, &reported))).await?;
+        self.wait_for_local_copy(&ack).await?;
         if timeout(MEMBER_EXCHANGE_TIMEOUT, self.wait_for_united_members(fleet_id)).await.is_err() {
             let message = format!(
                 "the union is saved, but fleet {fleet_id:.12} has not linked yet; `--wait fleet` fails until it has, or until its members are removed"

@@ -59,6 +59,7 @@ impl Node {
             base_versions,
         };
         let ack = self.write_upload(upload, request).await?;
+        self.wait_for_local_copy(&ack).await?;
         Ok(PoolCreated {
             generation: self.get_generation(&ack.subject_id),
             pool: name.to_owned(),

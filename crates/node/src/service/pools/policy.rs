@@ -77,6 +77,7 @@ impl Node {
         let request_id = request_id.map(|text| Hash::hash_bytes(text.as_bytes()));
         let ack =
             self.write(WriteRequest::SetPolicy { pool_id, head, request_id, team, policy }).await?;
+        self.wait_for_local_copy(&ack).await?;
         let entry = self.read_policy(address, &pool_id)?;
         tracing::info!(pool = %address, team = principal.team, policy = ?entry.policy, "set a policy");
         Ok(PolicyResponse {
