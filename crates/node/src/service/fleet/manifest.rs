@@ -6,6 +6,7 @@ use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_protocol::{QueryResult, QueryScope};
 use mergemesh_types::{Contribution, Hash, Weight};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use super::{Question, decode_rows};
 use crate::{Node, VersionDescription};
@@ -13,6 +14,10 @@ use crate::{Node, VersionDescription};
 /// 36 bytes each. The control connection carries a page, and records wait behind it.
 const PAGE_ENTRY_COUNT: usize = 8192;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// The delay before each flood of one search. A node's rate limit admits another flood every 100 ms.
+const FLOOD_DELAYS_MS: [u64; 5] = [0, 100, 200, 400, 800];
+/// A search sends this many queries even after `SEARCH_TIMEOUT`.
+const MIN_QUERY_COUNT: usize = 3;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Payload hashes are left out: the digest does not cover them, and the records have them.
@@ -64,7 +69,17 @@ impl Node {
         use_answer: impl Fn(QueryResult) -> F,
     ) -> Result<T, ApiError> {
         // Most digests are published by many nodes, so the peers are asked before the fleet.
-        for scope in [QueryScope::AnyPeer, QueryScope::AnyNode, QueryScope::AnyNode] {
+        let floods = FLOOD_DELAYS_MS.map(|delay_ms| (QueryScope::AnyNode, delay_ms));
+        let start_time = Instant::now();
+        for (index, (scope, delay_ms)) in
+            [(QueryScope::AnyPeer, 0)].into_iter().chain(floods).enumerate()
+        {
+            // A rate limit refuses at once, unlike a failed node.
+            if index >= MIN_QUERY_COUNT && start_time.elapsed() >= SEARCH_TIMEOUT {
+                break;
+            } else if delay_ms > 0 {
+                sleep(Duration::from_millis(delay_ms)).await;
+            }
             let is_flood = scope == QueryScope::AnyNode;
             let result = self.query_fleet(scope, question, SEARCH_TIMEOUT).await;
             if !result.rows.is_empty() {
