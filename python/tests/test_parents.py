@@ -610,3 +610,38 @@ def test_accepts_the_next_checkpoint_after_a_retraction(
     with pytest.raises(mergemesh.InvalidInputError, match="may have been trained from version"):
         client.push(pool, continued, checkpoint=True, slot="run")
     push_checkpoint(23)
+
+
+def test_a_pool_created_from_a_pull_accepts_inputs_with_that_mark(admin, client, pool):
+    second = admin.create_pool(f"{pool}-2", "start", strategy="average").pool
+    path = save_checkpoint()
+    first_id = client.push(second, path, checkpoint=True, slot="run").contribution_id
+    assert client.push(second, path, checkpoint=True, parent="start").contribution_id == first_id
+    adapter = peft.get_peft_model(load_model("start"), peft.LoraConfig(target_modules=["q_proj"]))
+    client.push(second, perturb_parameters(adapter), slot="adapter", wait="fleet")
+
+    # The next round has the same config, so there the mark is that of an earlier base.
+    third = admin.fork_pool(second, f"{pool}-3", fold=True, wait="fleet").pool
+    with pytest.raises(mergemesh.InvalidInputError, match="may cancel"):
+        client.push(third, save_checkpoint(), checkpoint=True)
+
+
+def test_an_equal_sample_is_a_duplicate_only_with_an_equal_payload(admin, client):
+    torch.manual_seed(0)
+    base = {"weight": torch.randn(256, 256), "bias": torch.randn(256)}
+    name = admin.create_pool("equal-sample", base, strategy="average").pool
+    state = {key: it + torch.randn_like(it) * 0.01 for key, it in base.items()}
+    first_id = admin.push(name, state, checkpoint=True, wait="fleet").contribution_id
+    # The sample omits small tensors.
+    continuation = state | {"bias": state["bias"] + 0.01}
+    with pytest.raises(mergemesh.InvalidInputError, match="may have been trained from version"):
+        client.push(name, continuation, checkpoint=True)
+    assert client.push(name, state, checkpoint=True).contribution_id == first_id
+
+
+def test_a_search_for_a_version_waits_for_the_rate_limit(cluster, pool):
+    # A node starts 30 fleet-wide queries at once for one account, and then 10 a second.
+    for index in range(45):
+        query = {"version": f"{index:064x}"}
+        response = cluster.nodes[0].http.get(f"/v1/pools/{pool}/manifest", params=query)
+        assert response.json()["error"]["code"] == "version_not_found"

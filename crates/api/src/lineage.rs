@@ -27,6 +27,11 @@ pub struct ParentResponse {
     /// start. The true parent may be a similar version.
     #[schema(value_type = Option<String>)]
     pub parent: Option<Hash>,
+    /// Like `parent`, for a sample that equals one of that version's contributions. It applies unless
+    /// the whole payload is equal too.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub parent_unless_duplicate: Option<Hash>,
     /// Whether another team has a retracted contribution, whose versions no sample can exclude, and
     /// the slot has no run that has started from the base.
     #[serde(default)]

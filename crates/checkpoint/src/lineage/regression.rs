@@ -172,7 +172,7 @@ impl Comparison {
         })
     }
 
-    /// Returns whether the delta is one of `others`, and so the same contribution.
+    /// Returns whether the delta equals one of `others` at the sampled positions.
     pub fn is_duplicate(&self, others: &[Sample]) -> bool {
         others.iter().any(|it| self.select_values(it) == self.delta)
     }

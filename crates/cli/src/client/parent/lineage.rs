@@ -68,7 +68,7 @@ pub struct Evidence<'a> {
     mark: Option<Hash>,
     /// The mark in the config of the pool's base.
     base_mark: Option<Hash>,
-    /// The mark in the input's config, even if it equals `base_mark`.
+    /// The mark in the input's config, even if it equals `base_mark`, unless an earlier round has it too.
     config_mark: Option<Hash>,
     /// The version in the input's header, which an unmodified pulled model has.
     header_version: Option<Hash>,
@@ -152,13 +152,16 @@ impl<'a> Evidence<'a> {
     ) -> Result<Self> {
         let config = read_config(path).unwrap_or_default();
         let (mut mark, mut base_mark) = (find_mark(&config), find_mark(base_config));
-        // Every round has the same config, so its own mark does not tell the rounds apart.
+        let mut config_mark = mark;
         if let Some(folded_digest) = bases.find_folded_digest() {
-            mark.take_if(|it| Some(*it) == base_mark);
+            // Every version has the base's config, and so has every round since the one that its mark names.
+            if mark.take_if(|it| Some(*it) == base_mark).is_some_and(|it| it != folded_digest) {
+                config_mark = None;
+            }
             base_mark = Some(folded_digest);
         }
         let (base_digest, normalize) = (bases.base_digest, |it| bases.normalize_digest(it));
-        let mark = mark.map(normalize);
+        let (mark, config_mark) = (mark.map(normalize), config_mark.map(normalize));
         // If the pool's base is another pool's version, every checkpoint of the base has its mark.
         let is_version =
             |set_digest: &Hash| Some(*set_digest) != base_mark || *set_digest == base_digest;
@@ -178,7 +181,7 @@ impl<'a> Evidence<'a> {
             may_repeat_folded_run: has_only_factors
                 && has_slot
                 && bases.has_folded_training()
-                && mark.filter(is_version).is_none()
+                && config_mark.filter(is_version).is_none()
                 && !has_commit,
             client,
             pool,
@@ -186,12 +189,12 @@ impl<'a> Evidence<'a> {
             base_digest,
             mark: mark.filter(is_version),
             base_mark,
-            config_mark: mark,
+            config_mark,
             header_version: find_pulled_model(path).map(|(it, _)| normalize(it)).filter(is_version),
             adapted_version,
             // The config of a submodel is a part of the base's, and may lack its mark.
             missing_base_mark: base_mark.filter(|_| {
-                !is_adapter && mark.is_none() && has_same_model_type(&config, base_config)
+                !is_adapter && config_mark.is_none() && has_same_model_type(&config, base_config)
             }),
             has_only_factors,
             has_unmarked_values: is_adapter
@@ -229,7 +232,7 @@ impl<'a> Evidence<'a> {
         {
             self.mark = None;
         }
-        if selection.is_copy_of_base(client, pool).await? {
+        if selection.set_digest == base_digest || selection.is_copy_of_base(client, pool).await? {
             if self.config_mark == Some(selection.set_digest) {
                 self.mark = Some(base_digest);
             }
@@ -289,7 +292,10 @@ impl<'a> Evidence<'a> {
                 "the pool's base is version {base_mark} of another pool, but the checkpoint's config lacks that {VERSION_KEY}, so its delta may cancel that version's contributions; push it to the pool of the model that it was trained from, or name an earlier round with --parent. If it started from this pool's base, pass --parent base"
             );
             bail!(ApiError::new(ErrorCode::InvalidPayload, message));
-        } else if mark.or(self.header_version).is_none() && self.bases.has_earlier_base() {
+        } else if mark.or(self.header_version).is_none()
+            && self.config_mark != Some(base_digest)
+            && self.bases.has_earlier_base()
+        {
             let message = "the input has no record of the version that its training started from, and an ancestor of the pool has another base, so its delta may undo the changes since; give --parent that ancestor's name or the digest of the start. If it started from this pool's base, pass --parent base";
             bail!(ApiError::new(ErrorCode::InvalidPayload, message.to_owned()));
         }
@@ -369,13 +375,19 @@ pub async fn push_unless_inherited(
     let mut sender = Some(sender);
     let check_lineage = async {
         let response = client.find_parent(pool, &query).await?;
-        if let Some(parent) = response.parent {
+        let may_have_retracted = response.may_have_retracted && !is_marked;
+        let is_new = (may_have_retracted || response.parent_unless_duplicate.is_some())
+            && response.parent.is_none()
+            && !is_repetition(client, pool, delta).await?;
+        if let Some(parent) =
+            response.parent.or(response.parent_unless_duplicate.filter(|_| is_new))
+        {
             bail!(describe_inheritance(&match set_digest == Some(parent) {
                 true => format!("was trained from version {parent}"),
                 false => format!("may have been trained from version {parent} or a similar one"),
             }));
         }
-        if response.may_have_retracted && !is_marked && !is_repetition(client, pool, delta).await? {
+        if may_have_retracted && is_new {
             bail!(describe_inheritance(
                 "has no record of its start, which may be a version with a retracted contribution"
             ));

@@ -53,6 +53,14 @@ impl InputKind {
     }
 }
 
+/// Why a version may be the parent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ParentMatch {
+    Continuation,
+    /// The input may be one of its contributions, or differ from that only outside the sample.
+    EqualSample,
+}
+
 /// The samples that one search has read, by payload hash.
 type SampleCache = HashMap<Hash, Option<Sample>>;
 
@@ -167,7 +175,7 @@ impl Node {
 
     /// `own` are the team's payloads that the checkpoint may continue, and `others` the version's
     /// other ones. `model` is the version's sample.
-    async fn is_parent(
+    async fn match_parent(
         &self,
         pool_id: Hash,
         checkpoint: &Arc<SampledCheckpoint>,
@@ -175,7 +183,7 @@ impl Node {
         (own, others): (&[Hash], &[Hash]),
         kind: InputKind,
         cache: &mut SampleCache,
-    ) -> bool {
+    ) -> Option<ParentMatch> {
         let own_samples = self.sample_payloads(pool_id, (checkpoint, &model), own, cache).await;
         let is_own_complete = own_samples.len() == own.len();
         let (shared, shared_model) = (checkpoint.clone(), model.clone());
@@ -186,22 +194,23 @@ impl Node {
             kind.is_candidate(&comparison).then_some((comparison, may_be_parent))
         };
         // Unless the runs are similar, this decides, and no other payload is read.
-        let Some((mut comparison, may_be_parent)) = run_and_wait(compare_model).await else {
-            return false;
-        };
+        let (mut comparison, may_be_parent) = run_and_wait(compare_model).await?;
         if kind == InputKind::Checkpoint && !may_be_parent {
             let hashes = &others[..others.len().min(INSTRUMENT_COUNT)];
             let samples = self.sample_payloads(pool_id, (checkpoint, &model), hashes, cache).await;
             let compare = move || comparison.has_contributions(&samples).then_some(comparison);
-            let Some(similar) = run_and_wait(compare).await else { return false };
-            comparison = similar;
+            comparison = run_and_wait(compare).await?;
         }
         let samples = self.sample_payloads(pool_id, (checkpoint, &model), others, cache).await;
         let is_complete = samples.len() == others.len();
         run_and_wait(move || match kind {
-            InputKind::Checkpoint => !comparison.is_duplicate(&samples),
+            InputKind::Checkpoint if comparison.is_duplicate(&samples) => {
+                Some(ParentMatch::EqualSample)
+            }
+            InputKind::Checkpoint => Some(ParentMatch::Continuation),
             InputKind::Delta => {
-                is_complete && is_own_complete && comparison.has_merge_noise(&samples)
+                (is_complete && is_own_complete && comparison.has_merge_noise(&samples))
+                    .then_some(ParentMatch::Continuation)
             }
         })
         .await
@@ -252,20 +261,24 @@ impl Node {
             // Otherwise the sample decides, since `load_state_dict` leaves a stale `set_digest`.
             if !others.is_empty() {
                 let parent = Some(set_digest);
-                return Ok(ParentResponse {
-                    parent,
-                    may_have_retracted: false,
-                    downloaded_versions,
-                });
+                return Ok(ParentResponse { parent, downloaded_versions, ..Default::default() });
             }
         }
         let delta = Sample::from_iter(query.tensors);
-        let parent =
+        let result =
             self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
+        let [parent, parent_unless_duplicate] =
+            [ParentMatch::Continuation, ParentMatch::EqualSample]
+                .map(|kind| result.filter(|it| it.1 == kind).map(|it| it.0));
         let target =
             PushParameters { slot: query.slot, replaces: query.replaces, ..Default::default() };
         let may_have_retracted = self.may_have_retracted(address, pool_id, team, &target).await?;
-        Ok(ParentResponse { parent, may_have_retracted, downloaded_versions })
+        Ok(ParentResponse {
+            parent,
+            parent_unless_duplicate,
+            may_have_retracted,
+            downloaded_versions,
+        })
     }
 
     /// Fails if the uploaded delta evidently contains a version that was downloaded.
@@ -286,7 +299,7 @@ impl Node {
             Sample::read(&*delta, &Layout::read(&*delta).ok()?).ok()
         };
         let Some(delta) = run_and_wait(read_sample).await else { return Ok(()) };
-        let Some(parent) =
+        let Some((parent, _)) =
             self.search_parent(address, pool_id, team, &delta, InputKind::Delta).await?
         else {
             return Ok(());
@@ -304,11 +317,11 @@ impl Node {
         team: &str,
         delta: &Sample,
         kind: InputKind,
-    ) -> Result<Option<Hash>, ApiError> {
+    ) -> Result<Option<(Hash, ParentMatch)>, ApiError> {
         let layout = self.load_base_layout(address, pool_id).await?;
         let base = sample_model(self.open_base(address).await?, layout.clone()).await;
         let checkpoint = Arc::new(SampledCheckpoint::new(base, delta));
-        let (mut compared_count, mut cache) = (0, SampleCache::new());
+        let (mut compared_count, mut cache, mut result) = (0, SampleCache::new(), None);
         for (version, model) in
             self.list_candidates(pool_id, layout, checkpoint.clone(), kind).await
         {
@@ -320,14 +333,17 @@ impl Node {
             recent.retain(|hash| !own.contains(hash));
             own.splice(0..0, recent);
             compared_count += 1;
-            if self.is_parent(pool_id, &checkpoint, model, (&own, &others), kind, &mut cache).await
+            let parent_match = self
+                .match_parent(pool_id, &checkpoint, model, (&own, &others), kind, &mut cache)
+                .await;
+            result = parent_match.map(|it| (version.set_digest, it)).or(result);
+            if parent_match == Some(ParentMatch::Continuation)
+                || kind == InputKind::Delta && compared_count == CANDIDATE_COUNT
             {
-                return Ok(Some(version.set_digest));
-            } else if kind == InputKind::Delta && compared_count == CANDIDATE_COUNT {
                 break;
             }
         }
-        Ok(None)
+        Ok(result)
     }
 
     /// Fails if a fork would carry a contribution of `version` onto a base that contains it, or
