@@ -366,3 +366,23 @@ def test_keeps_the_version_of_a_model_that_has_transformed_its_tensor(create_mod
         with follower.hold_version() as last_version:
             assert last_version == version
             assert torch.equal(model(INPUTS), expected)
+
+
+def test_an_update_discards_the_prefix_cache_of_generate_batch(create_pool, tmp_path_factory):
+    base = tmp_path_factory.mktemp("base")
+    config = transformers.LlamaConfig(vocab_size=64, num_attention_heads=2, **SIZES)
+    transformers.LlamaForCausalLM(config).save_pretrained(base)
+    pool = create_pool(base, transformers.AutoModelForCausalLM.from_pretrained)
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        with follower.hold_version():
+            model.generate_batch(
+                [list(range(3, 30))],
+                transformers.GenerationConfig(max_new_tokens=2, eos_token_id=-1, pad_token_id=0),
+                transformers.ContinuousBatchingConfig(num_blocks=8, max_batch_tokens=64),
+                persistent_manager=True,
+                progress_bar=False,
+            )
+        assert hasattr(model, "_cached_continuous_batching_manager")
+        pool.push_delta(follower)
+        assert not hasattr(model, "_cached_continuous_batching_manager")

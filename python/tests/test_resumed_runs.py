@@ -268,3 +268,31 @@ def test_a_run_that_starts_in_an_outage_records_its_base_at_its_first_push(clien
         trainer.train("run/checkpoint-2")
     trainer.train("run/checkpoint-4")
     assert 6 in callback.results
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_orthogonal_factors_are_untrained_until_their_product_changes(dtype, client, pool):
+    push_other_delta(client, pool)
+    next_pool = fold_pool(client, pool)
+    client.pull(next_pool, "start")
+
+    def train_adapter(model):
+        callback = PushCallback(next_pool, "run", client=client)
+        create_trainer(model, callback, max_steps=2, learning_rate=1e-2).train()
+
+    train_adapter(create_adapter(load_model("start", dtype=dtype), init_lora_weights="orthogonal"))
+    model = load_model("start", dtype=dtype)
+    with pytest.raises(mergemesh.InvalidInputError, match="already trained"):
+        train_adapter(peft.PeftModel.from_pretrained(model, STATE_PATH.parent, is_trainable=True))
+
+
+def test_a_new_adapter_on_a_hub_revision_needs_no_cached_main(client, pool, monkeypatch):
+    push_other_delta(client, pool)
+    next_pool = fold_pool(client, pool)
+    model = create_adapter(
+        test_training.cache_hub_revision(client, next_pool, "a" * 40, monkeypatch)
+    )
+    Path("hub/models--mergemesh--chat/refs/main").unlink()
+    callback = PushCallback(next_pool, "run", client=client)
+    create_trainer(model, callback, max_steps=2).train()
+    assert list(callback.results) == [2]

@@ -179,6 +179,10 @@ class DerivedState:
         """Repeat the change to evaluation mode, at which modules discard or rebuild caches."""
         modules = list(_list_python_modules(self._model).values())
         _clear_method_caches(modules)
+        for module in modules:
+            # `generate_batch(persistent_manager=True)` keeps the keys and values of prompts there.
+            if "_cached_continuous_batching_manager" in vars(module):
+                module.destroy_cached_continuous_batching_manager()
         modes = [(module, module.training) for module in self._model.modules()]
         try:
             with torch.inference_mode(False), torch.no_grad(), _WriteGuard(self._check_write):

@@ -10,6 +10,8 @@ from mergemesh._rescaling import list_divisors, restore_scale
 
 _ADAPTER_NAME_FRAGMENTS = (".lora_", ".modules_to_save.", ".trainable_tokens_")
 _WRAPPER_PATTERN = re.compile(r"\b(_orig_mod|_(fsdp|checkpoint)_wrapped_module|token_adapter)\.")
+# The error of an orthogonal matrix that was computed in F32.
+_MIN_PRODUCT_TOLERANCE = 1e-6
 _FLOAT_DTYPES = ("torch.float64", "torch.float32", "torch.float16", "torch.bfloat16")
 
 
@@ -60,8 +62,39 @@ def _is_trained(model: Any, adapter: str) -> bool:
     return any(not it.is_meta and get_local_value(it).any() for it in factors)
 
 
+def _has_zero_product(layer: Any, adapter: str) -> bool:
+    """Allow for the rounding of both factors to the dtype of the adapted weight."""
+    import torch
+
+    factors = layer.lora_B[adapter].weight, layer.lora_A[adapter].weight
+    dtype = layer.get_base_layer().weight.dtype
+    if not dtype.is_floating_point or any(it.is_meta or is_sharded(it) for it in factors):
+        return False
+    left, right = (get_local_value(it).flatten(1).cpu().double() for it in factors)
+    # The two Gram matrices give the product's norm without a matrix of the weight's size.
+    square_norm = ((left.T @ left) * (right @ right.T)).sum()
+    tolerance = max(torch.finfo(dtype).eps, _MIN_PRODUCT_TOLERANCE)
+    return bool(square_norm <= (tolerance * left.norm() * right.norm()) ** 2 / len(right))
+
+
+def _has_initial_orthogonal_factors(model: Any, adapter: str) -> bool:
+    """That initialization sets both factors to nonzero values whose product is zero."""
+    if getattr(model.peft_config[adapter], "init_lora_weights", None) != "orthogonal":
+        return False
+    names = (name for name, _ in _list_adapter_parameters(model, adapter))
+    layers = (it for it in model.modules() if adapter in getattr(it, "lora_B", ()))
+    return (
+        not _has_absolute_values(model, adapter)
+        and all(re.search(r"\.lora_[AB]\..*weight$", name) for name in names)
+        and all(_has_zero_product(layer, adapter) for layer in layers)
+    )
+
+
 def has_trained_factors(model: Any) -> bool:
-    return any(_is_trained(model, adapter) for adapter in list_active_adapters(model))
+    return any(
+        _is_trained(model, adapter) and not _has_initial_orthogonal_factors(model, adapter)
+        for adapter in list_active_adapters(model)
+    )
 
 
 def has_trained_absolute_values(model: Any) -> bool:

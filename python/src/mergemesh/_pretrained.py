@@ -49,10 +49,22 @@ def is_pool_snapshot(directory: Path) -> bool:
     return directory.parent.parent.name.startswith("models--mergemesh--")
 
 
+def _list_pool_snapshots(model: Any) -> list[Path]:
+    """Return the cached revisions of the pool that `model` names, of which none may be `main`."""
+    name = str(getattr(getattr(model, "config", None), "_name_or_path", ""))
+    if name.startswith("mergemesh/"):
+        with suppress(ImportError, OSError):
+            from huggingface_hub import constants
+
+            repository = Path(constants.HF_HUB_CACHE, f"models--{name.replace('/', '--')}")
+            return sorted((repository / "snapshots").iterdir())
+    return []
+
+
 def list_source_directories(model: Any) -> list[Path]:
     """Return the directory that `model` names, and the other revisions in the Hub's cache."""
     if (directory := find_source_directory(model)) is None:
-        return []
+        return _list_pool_snapshots(model)
     revisions = sorted(directory.parent.iterdir()) if is_hub_snapshot(directory) else []
     return [directory, *(path for path in revisions if path != directory)]
 
