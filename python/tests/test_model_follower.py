@@ -332,7 +332,6 @@ def start_truncating_proxy(node_url):
             server.shutdown()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the patch is requested again")
 def test_downloads_the_whole_model_after_an_aborted_patch(create_pool, cluster):
     pool = create_pool()
     model = pool.load_model()

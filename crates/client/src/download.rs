@@ -24,7 +24,7 @@ use crate::{
     endpoint::Endpoint,
     is_transient,
     output::{hash_file, open_source, read_set_digest},
-    patch::{PatchReference, build_model_request, stage_patched_model},
+    patch::{PatchReference, build_model_request, run_with_patch_fallback, stage_patched_model},
     transfer::{Transfer, parse_header, persist_download},
 };
 
@@ -146,23 +146,15 @@ impl<'a> ModelDownload<'a> {
     }
 
     async fn run_attempt(&self, endpoint: &Endpoint) -> Result<StagedModel, ClientError> {
-        let mut patch_failure = None;
-        loop {
-            let (transfer, version) = match self.start_version(endpoint).await {
-                // A connection error alone would be taken for a wrong URL, and not be retried.
-                Err(error @ ClientError::Connect { .. }) => {
-                    return Err(patch_failure.unwrap_or(error));
-                }
-                result => result?,
-            };
-            let is_patch = transfer.response.status() == StatusCode::IM_USED;
-            match self.save_response(endpoint, transfer, version).await {
-                Err(error) if is_patch && self.patch_error.set(error.to_string()).is_ok() => {
-                    patch_failure = Some(error).filter(is_transient);
-                }
-                result => return result,
-            }
-        }
+        let start = || async move {
+            let (transfer, version) = self.start_version(endpoint).await?;
+            Ok::<_, ClientError>((
+                transfer.response.status() == StatusCode::IM_USED,
+                (transfer, version),
+            ))
+        };
+        let read = |(transfer, version)| self.save_response(endpoint, transfer, version);
+        run_with_patch_fallback(&self.patch_error, start, read).await
     }
 
     async fn save_response(

@@ -34,7 +34,7 @@ use crate::{
     Client, ClientError, DownloadedModel,
     endpoint::Endpoint,
     failover::Operation,
-    patch::{PatchReference, build_model_request, read_body},
+    patch::{PatchReference, build_model_request, read_body, run_with_patch_fallback},
     transfer::parse_header,
 };
 
@@ -287,41 +287,35 @@ impl Client {
 
 impl MemoryDownload<'_> {
     async fn run_attempt(&self, endpoint: &Endpoint) -> Result<StagedUpdate, ClientError> {
-        loop {
-            let reference = PatchReference {
-                model_hash: self.reference_hash,
-                set_digest: Some(self.reference_digest),
-                proof: None,
-            };
-            let reference = Some(reference).filter(|_| self.patch_error.get().is_none());
-            let parameters = VersionParameters::for_digest(self.set_digest);
-            let send = |reference| {
-                endpoint.send_request(build_model_request(
-                    endpoint,
-                    &self.pool,
-                    &parameters,
-                    reference,
-                ))
-            };
-            let mut response = send(reference).await?;
-            let (model, reference_digest) = (self.model.clone(), self.reference_digest);
-            let prove = move |nonce| {
-                let proofs =
-                    model.hash_chunks(reference_digest, |_, chunk| prove_chunk(&nonce, chunk))?;
-                Ok(combine_chunk_proofs(&proofs))
-            };
-            if let Some(reference) = reference
-                && let answer @ Some(_) = reference.answer_challenge(&response, prove).await
-            {
-                response = send(answer).await?;
-            }
-            let is_whole = response.status() == StatusCode::OK;
-            match self.read_response(endpoint, response).await {
-                Err(error @ (ClientError::Patch { .. } | ClientError::HashMismatch { .. }))
-                    if !is_whole && self.patch_error.set(error.to_string()).is_ok() => {}
-                result => return result,
-            }
+        let read = |response| self.read_response(endpoint, response);
+        run_with_patch_fallback(&self.patch_error, || self.request_model(endpoint), read).await
+    }
+
+    /// Returns whether the response depends on the tensors, and the response.
+    async fn request_model(&self, endpoint: &Endpoint) -> Result<(bool, Response), ClientError> {
+        let reference = PatchReference {
+            model_hash: self.reference_hash,
+            set_digest: Some(self.reference_digest),
+            proof: None,
+        };
+        let reference = Some(reference).filter(|_| self.patch_error.get().is_none());
+        let parameters = VersionParameters::for_digest(self.set_digest);
+        let send = |reference| {
+            endpoint.send_request(build_model_request(endpoint, &self.pool, &parameters, reference))
+        };
+        let mut response = send(reference).await?;
+        let (model, reference_digest) = (self.model.clone(), self.reference_digest);
+        let prove = move |nonce| {
+            let proofs =
+                model.hash_chunks(reference_digest, |_, chunk| prove_chunk(&nonce, chunk))?;
+            Ok(combine_chunk_proofs(&proofs))
+        };
+        if let Some(reference) = reference
+            && let answer @ Some(_) = reference.answer_challenge(&response, prove).await
+        {
+            response = send(answer).await?;
         }
+        Ok((response.status() != StatusCode::OK, response))
     }
 
     async fn read_response(

@@ -4,7 +4,7 @@ use std::{
     io::{self, Read},
     num::NonZero,
     path::Path,
-    sync::atomic::AtomicU64,
+    sync::{OnceLock, atomic::AtomicU64},
     thread,
 };
 
@@ -24,6 +24,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use crate::{
     ClientError, StagedFile,
     endpoint::Endpoint,
+    is_transient,
     output::open_source,
     partial::{PartialFile, read_stamp},
     transfer::{forward_body, parse_header},
@@ -117,6 +118,33 @@ pub(crate) async fn read_body<T: Send + 'static>(
     // A failed transfer explains why the body is truncated.
     let result = reader.await.expect("the reader panicked");
     result.map_err(|error| transfer_result.err().unwrap_or(error))
+}
+
+/// Calls `read` with the response of `start`, which also returns whether that is a patch. After any
+/// failure of a patch it sets `patch_error`, and repeats both. `start` must then request the whole model.
+pub(crate) async fn run_with_patch_fallback<R, T, S, F>(
+    patch_error: &OnceLock<String>,
+    start: impl Fn() -> S,
+    read: impl Fn(R) -> F,
+) -> Result<T, ClientError>
+where
+    S: Future<Output = Result<(bool, R), ClientError>>,
+    F: Future<Output = Result<T, ClientError>>,
+{
+    let mut patch_failure = None;
+    loop {
+        let (is_patch, response) = match start().await {
+            // A connection error alone would be taken for a wrong URL, and not be retried.
+            Err(error @ ClientError::Connect { .. }) => return Err(patch_failure.unwrap_or(error)),
+            result => result?,
+        };
+        match read(response).await {
+            Err(error) if is_patch && patch_error.set(error.to_string()).is_ok() => {
+                patch_failure = Some(error).filter(is_transient);
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Saves the patched model beside `output_path`, and fails unless it has the `expected` hash.
