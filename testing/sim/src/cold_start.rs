@@ -225,10 +225,13 @@ impl World {
             && self
                 .iter_fleet_cores(node)
                 .any(|core| matches!(core.check_readiness(), Err(NotReady::NoMajority { .. })));
+        // No disk remembers the members, and one has adopted the fleet without a catch-up.
+        let has_only_adopted_disks =
+            directories.is_empty() && self.hosts.iter().any(|host| host.disk.members.len() == 1);
         (destroyed_count >= node_ids.len()
             || has_only_minorities
             || is_joint_minority
-            || destroyed_count > 0 && has_only_new_nodes)
+            || (destroyed_count > 0 || has_only_adopted_disks) && has_only_new_nodes)
             && !self.iter_fleet_cores(node).any(Core::is_caught_up)
     }
 }

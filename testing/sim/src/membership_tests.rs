@@ -287,6 +287,18 @@ fn empty_nodes_that_remember_each_other_are_no_majority_of_the_fleet_that_they_a
 }
 
 #[test]
+fn empty_nodes_that_restart_before_an_old_disk_start_no_fleet_from_its_records() {
+    let world = &mut start_empty_nodes_before_old_disk(7..10);
+    start_nodes(world, 6..7);
+    world.run_for(TIMEOUT).unwrap();
+    (6..10).for_each(|node| world.stop_process(node, true));
+    start_nodes(world, 7..10);
+    world.run_for(TIMEOUT).unwrap();
+    start_nodes(world, 6..7);
+    assert_catch_ups_need_heal(world);
+}
+
+#[test]
 fn empty_nodes_start_no_fleet_from_the_disk_of_an_ephemeral_node() {
     let scenario = Scenario { ephemeral_share: 0.1, ..Scenario::create_scale_test(0, 14) };
     let world = &mut World::new(scenario, None);

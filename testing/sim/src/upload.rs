@@ -59,9 +59,11 @@ impl World {
             Duration::ZERO
         };
         // A run cannot begin without its founding write, and no client repeats an aborted upload.
+        // A slow one could outlast the wait for it.
         let is_founding = matches!(&attempt.request,
             WriteRequest::CreatePool { name, .. } if name == FOUNDING_POOL_NAME);
         let abort_at_count = abort_at_count.filter(|_| !is_founding);
+        let duration = if is_founding { Duration::ZERO } else { duration };
         let batch_delay = duration / chunk_count.div_ceil(CHUNKS_PER_BATCH) as u32;
         self.receive_batch(Upload {
             attempt,

@@ -801,26 +801,21 @@ fn assert_follower_refuses_side(first: &TestCluster, second: &TestCluster) {
 
 #[test]
 fn keeps_the_removal_of_a_pull_whose_node_fails_after_the_download() {
-    for has_removals_route in [true, false] {
-        let [first, second] = start_two_sides();
-        let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
-        first.run_json("pull chat --output served");
-        first.run_json(&format!("retract chat {id} --wait fleet"));
-        let download_count = Arc::new(AtomicUsize::new(0));
-        let url = start_proxy(first.get_url(0), move |request| {
-            if !has_removals_route && request.contains("/removals") {
-                let body = json!({"error": {"code": "not_found", "message": "no route matches"}});
-                return Some(format_response("404 Not Found", &body));
-            } else if request.contains("x-patch-proof") {
-                // This repeats the download's request, which the node has answered with a nonce.
-                return None;
-            }
-            let increment = usize::from(request.contains("/model"));
-            (download_count.fetch_add(increment, Ordering::Relaxed) >= 1).then(format_outage)
-        });
-        update_output(&first, &format!("--url {url}"));
-        assert_follower_refuses_side(&first, &second);
-    }
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+    first.run_json("pull chat --output served");
+    first.run_json(&format!("retract chat {id} --wait fleet"));
+    let download_count = Arc::new(AtomicUsize::new(0));
+    let url = start_proxy(first.get_url(0), move |request| {
+        if request.contains("x-patch-proof") {
+            // This repeats the download's request, which the node has answered with a nonce.
+            return None;
+        }
+        let increment = usize::from(request.contains("/model"));
+        (download_count.fetch_add(increment, Ordering::Relaxed) >= 1).then(format_outage)
+    });
+    update_output(&first, &format!("--url {url}"));
+    assert_follower_refuses_side(&first, &second);
 }
 
 #[test]

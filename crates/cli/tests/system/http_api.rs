@@ -229,6 +229,7 @@ fn describes_itself_in_metrics_and_openapi() {
             "request_id",
             "duplicate_of",
             "parent",
+            "earlier_payloads",
             "norm",
             "upload_id",
             "message"

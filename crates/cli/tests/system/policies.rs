@@ -24,6 +24,13 @@ fn assert_refused(cluster: &TestCluster, team: &str, arguments: &str, expected_t
 fn limits_weights_also_when_they_are_inherited_or_activated() {
     let cluster = TestCluster::start_with_pool();
     let heavy_id = cluster.push_as_team("a", 2.0, "--slot run --weight 1000");
+    let send_heavy_push = || {
+        let path = "/v1/pools/chat/contributions?slot=run&weight=1000&request_id=first";
+        let request = cluster.build_anonymous_request(0, &format!("POST {path}"));
+        let token = cluster.create_token("a", "write");
+        send_request(request.bearer_auth(token).body(create_checkpoint(2.0)))
+    };
+    assert_eq!(send_heavy_push().1["contribution_id"], heavy_id);
     let digest = cluster.run_json("pool show chat")["version"]["set_digest"].clone();
     assert_eq!(cluster.run_json("pool policy chat --max-weight 2")["policy"]["max_weight"], 2.0);
     assert_eq!(cluster.run_json("pool show chat")["version"]["set_digest"], digest);
@@ -40,8 +47,9 @@ fn limits_weights_also_when_they_are_inherited_or_activated() {
             expected_text,
         );
     }
-    // The retry of a push that was saved before the policy is no new write.
-    cluster.push_as_team("a", 2.0, "--slot run --weight 1000");
+    // The retry of a push that was saved before the policy is no new write. Another command is one.
+    assert_eq!(send_heavy_push().1["contribution_id"], heavy_id);
+    assert_refused(&cluster, "a", "push chat delta.safetensors --slot run", expected_text);
     run_command(&mut cluster.build_team_command("a", &format!("deactivate chat {heavy_id}")));
     assert_refused(&cluster, "a", &format!("activate chat {heavy_id}"), expected_text);
     run_command(

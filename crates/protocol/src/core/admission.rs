@@ -76,7 +76,8 @@ impl Core {
         }
         if decision.is_none()
             && hello.identity.get_fleet_id().is_some_and(|id| !self.has_fleet_id(&id))
-            && self.catch_up.check_majority(self.context.now, &self.peers).is_err()
+            && (self.catch_up.check_majority(self.context.now, &self.peers).is_err()
+                || self.peers.get_identity().is_ephemeral() && !self.catch_up.is_complete())
         {
             self.context.emit_effect(Effect::Send { link, message: Message::MajorityMissing });
         }

@@ -48,7 +48,7 @@ pub struct SilentMember {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SaveScope {
     Nothing,
-    /// The disk lists the members that this node had before it adopted its fleet.
+    /// This node has adopted a fleet, and has not caught up with it.
     OwnEntry,
     AllEntries,
 }
@@ -60,6 +60,8 @@ pub(crate) struct Membership {
     directory: Directory,
     /// The members that the disk listed at the start, this node included. It is empty on a new node.
     remembered: Vec<Arc<Member>>,
+    /// Whether an earlier process has adopted a fleet and not caught up with it, so that the disk lists only this node.
+    pub has_unfinished_adoption: bool,
     /// Members that are marked down but still within [`SUSPICION_TIMEOUT`], with its end.
     suspects: BTreeMap<EntryKey, Duration>,
     /// Changes to flood, with the links that each has arrived on.
@@ -97,6 +99,7 @@ impl Membership {
             own_key: own_key.address_key,
             directory: Directory::new(own_key),
             remembered: if remembered.len() > 1 { remembered } else { Vec::new() },
+            has_unfinished_adoption: restored.len() == 1,
             suspects: BTreeMap::new(),
             updates: BTreeMap::new(),
             refuted_incarnation: None,
@@ -285,11 +288,9 @@ impl Membership {
     /// Makes this a new node, also after a restart. The nodes that it has met while it was empty are no
     /// majority of the fleet that it adopts.
     pub(super) fn discard_saved_members(&mut self, context: &mut Context) {
-        if self.save_scope == SaveScope::AllEntries || !self.remembered.is_empty() {
-            self.remembered.clear();
-            self.save_scope = SaveScope::OwnEntry;
-            self.save_members(context);
-        }
+        self.remembered.clear();
+        self.save_scope = SaveScope::OwnEntry;
+        self.save_members(context);
     }
 
     pub(super) fn handle_save_result(&mut self, is_durable: bool) {

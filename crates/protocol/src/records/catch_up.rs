@@ -69,6 +69,8 @@ impl CatchUp {
         let Self { completion_count, is_whole_fleet_start, has_unread_records, .. } = *self;
         *self =
             Self { completion_count, is_whole_fleet_start, has_unread_records, ..Self::new(peers) };
+        // The fleet's records may arrive before the next tick.
+        self.cold_start.observe_record_count(0);
     }
 
     pub fn is_complete(&self) -> bool {
@@ -127,7 +129,7 @@ impl CatchUp {
         if self.is_complete {
             return None;
         }
-        self.cold_start.has_records = record_count > 0;
+        self.cold_start.observe_record_count(record_count);
         let are_all_links_synced = self.record_synced_links(peers, anti_entropy);
         if self.synced_nodes.len() >= REPLICA_COUNT - 1 {
             if !self.check_wait(now, peers, anti_entropy, record_count, are_all_links_synced) {

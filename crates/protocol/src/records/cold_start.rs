@@ -37,8 +37,12 @@ pub(super) struct ColdStart {
     /// See [`StartReport::remembering_ids`].
     remembering_ids: BTreeSet<u64>,
     is_new: bool,
-    /// Records show a new node that a fleet exists, also if they come from an ephemeral or a wiped node.
-    pub has_records: bool,
+    /// Whether this node reports itself in `remembering_ids`.
+    has_fleet: bool,
+    /// Whether this node has ever been without records, unlike one with a restored backup.
+    was_empty: bool,
+    /// Received records show a new node that a fleet exists, also if an ephemeral or a wiped node sends them.
+    has_received_records: bool,
     /// The address keys at which a new node has heard an earlier release, which cannot report its members.
     outdated_keys: BTreeSet<u64>,
     /// Prefixes of the node ids that this process has heard from, directly or not.
@@ -53,19 +57,27 @@ pub(super) struct ColdStart {
 impl ColdStart {
     pub fn new(peers: &Peers) -> Self {
         let is_new = peers.get_membership().get_remembered_members().is_empty();
+        // After an adoption, the disk may have the records of a stale member, and none of its members.
+        let has_fleet = !is_new || peers.get_membership().has_unfinished_adoption;
         let own_id = peers.get_identity().node_id.get_prefix();
         Self {
             is_new,
-            remembering_ids: BTreeSet::from_iter((!is_new).then_some(own_id)),
+            has_fleet,
+            remembering_ids: BTreeSet::from_iter(has_fleet.then_some(own_id)),
             ..Self::default()
         }
     }
 
     /// An earlier process may have reported members, which this one's disk has lost.
     pub fn correct_own_report(&mut self, own: &Member) {
-        if self.is_new && self.remembering_ids.contains(&own.identity.node_id.get_prefix()) {
+        if !self.has_fleet && self.remembering_ids.contains(&own.identity.node_id.get_prefix()) {
             self.has_changed |= self.remembering_ids.insert(compute_withdrawal(own));
         }
+    }
+
+    pub fn observe_record_count(&mut self, record_count: usize) {
+        self.was_empty |= record_count == 0;
+        self.has_received_records = self.was_empty && record_count > 0;
     }
 
     pub fn add_heard_node(&mut self, node_id: Hash) {
@@ -154,7 +166,7 @@ impl ColdStart {
             // One that was not heard may have later records of the same fleet.
             let is_new = |member: &Member| {
                 let node_id = member.identity.node_id;
-                (!self.has_records || self.has_heard_node(node_id))
+                (!self.has_received_records || self.has_heard_node(node_id))
                     && (!self.remembering_ids.contains(&node_id.get_prefix())
                         || self.remembering_ids.contains(&compute_withdrawal(member)))
             };
@@ -263,8 +275,12 @@ mod tests {
         let mut cold_start = ColdStart::new(&peers);
         (1..7).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
         (0..4).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
-        assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
-        cold_start.has_records = true;
+        // A restored backup has records from the start.
+        for record_count in [5, 0] {
+            cold_start.observe_record_count(record_count);
+            assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+        }
+        cold_start.observe_record_count(5);
         assert_eq!(
             cold_start.check_majority(peers.get_membership()),
             Err(NotReady::NewInStoppedFleet)

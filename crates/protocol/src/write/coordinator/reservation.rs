@@ -3,8 +3,9 @@
 //! It asks once its replicas are prepared, so that it holds the key for about one round trip. If the arbiter
 //! does not answer, the fleet is not connected, and the write goes on as in any partition.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use mergemesh_crdt::{Pools, SlotKey};
 use mergemesh_types::Hash;
 
 use super::{Phase, Write};
@@ -23,6 +24,7 @@ use crate::{
 pub(super) struct Reservation {
     key: Hash,
     arbiter_id: Hash,
+    arbiter_region: Arc<str>,
     is_due: bool,
     /// The link of the last request.
     link: Option<LinkId>,
@@ -37,10 +39,14 @@ pub(super) struct Reservation {
 
 /// Returns what the request's condition concerns. A push to a slot by its name has none, since it must not
 /// wait for a distant node: two that are simultaneous are concurrent, and the loser is listed.
-fn compute_key(request: &WriteRequest) -> Option<Hash> {
+fn compute_key(request: &WriteRequest, pools: &Pools) -> Option<Hash> {
     let topic = match request {
         WriteRequest::CreatePool { name, .. } => Topic::PoolName(name.clone()),
         WriteRequest::Fork(fork) => Topic::PoolName(fork.definition.name.clone()),
+        WriteRequest::RestorePool { pool_id, .. } => {
+            Topic::PoolName(pools.get_pool(pool_id)?.get_any_creation()?.1.name.clone())
+        }
+        WriteRequest::Rollback { .. } => Topic::Slot(SlotKey::for_rollbacks()),
         WriteRequest::Pin { pin, .. } => Topic::VersionName(pin.name.clone()),
         WriteRequest::Promote(promotion) => Topic::VersionName(promotion.name.clone()),
         WriteRequest::Annotate(annotation) => Topic::Annotations(annotation.set_digest),
@@ -59,15 +65,16 @@ fn compute_key(request: &WriteRequest) -> Option<Hash> {
 impl Reservation {
     /// Selects the arbiter by rendezvous hashing. Returns `None` if the request has no condition.
     pub fn for_request(request: &WriteRequest, view: WriteView) -> Option<Self> {
-        let key = compute_key(request)?;
+        let key = compute_key(request, view.records.get_pools())?;
         let members = view.peers.get_membership().iter_live_entries().map(|(_, member)| member);
         let candidates =
             members.filter(|it| it.is_up() && it.wire_version >= 7 && !it.identity.is_ephemeral());
-        let node_ids = candidates.map(|member| member.identity.node_id);
-        let arbiter_id = node_ids.max_by_key(|node_id| Hash::hash_parts(&[&key.0, &node_id.0]))?;
+        let arbiter = (candidates.map(|member| &member.identity))
+            .max_by_key(|it| Hash::hash_parts(&[&key.0, &it.node_id.0]))?;
         Some(Self {
             key,
-            arbiter_id,
+            arbiter_id: arbiter.node_id,
+            arbiter_region: arbiter.region.clone(),
             is_due: false,
             link: None,
             next_poll: Duration::ZERO,
@@ -89,10 +96,12 @@ impl Reservation {
     }
 
     /// Returns whether the write may be validated. An answer to a poll before `min_poll_time` does not count.
-    pub fn check_grant(&mut self, now: Duration, min_poll_time: Duration) -> bool {
+    pub fn check_grant(&mut self, now: Duration, view: WriteView, min_poll_time: Duration) -> bool {
         self.is_due = true;
         self.granted_poll >= Some(min_poll_time.max(now.saturating_sub(GRANT_VALIDITY)))
             || self.unanswered_poll_count > MAX_UNANSWERED_POLL_COUNT
+            || self.arbiter_region != view.peers.get_identity().region
+                && view.peers.is_region_isolated(now)
     }
 
     pub fn record_status(&mut self, link: LinkId, poll_ms: u64, is_granted: bool) {

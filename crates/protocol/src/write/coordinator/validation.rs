@@ -86,7 +86,10 @@ impl Write {
             return Ok(false);
         }
         let min_poll_time = self.validation.min_poll_time;
-        if !self.reservation.as_mut().is_none_or(|it| it.check_grant(context.now, min_poll_time))
+        if !self
+            .reservation
+            .as_mut()
+            .is_none_or(|it| it.check_grant(context.now, view, min_poll_time))
             || !self.wait_for_records(context.now, view, commits)?
         {
             return Ok(false);
