@@ -120,6 +120,12 @@ fn has_sent_commit(context: &mut Context) -> bool {
     take_messages(context).iter().any(|(_, message)| matches!(message, Message::Commit { .. }))
 }
 
+fn grant_reservation(coordinator: &mut Coordinator, write_id: RequestId) {
+    for &link in ALL_LINKS {
+        coordinator.record_reservation_status(LinkId(link), write_id, 0, true);
+    }
+}
+
 /// Answers for the replicas and the arbiter, and asserts that the write goes on.
 fn prepare_write(
     node: &Node,
@@ -134,9 +140,7 @@ fn prepare_write(
     let output = coordinator.advance_write(context, view, write_id);
     assert!(matches!(output, Some(WriteOutput::Running { .. })), "{output:?}");
     coordinator.poll_replicas(context, view, write_id);
-    for &link in ALL_LINKS {
-        coordinator.record_reservation_status(LinkId(link), write_id, 0, true);
-    }
+    grant_reservation(coordinator, write_id);
     let output = coordinator.advance_write(context, view, write_id);
     assert!(matches!(output, Some(WriteOutput::Running { .. })), "{output:?}");
     coordinator.poll_replicas(context, view, write_id);
@@ -376,7 +380,9 @@ fn a_restore_does_not_commit_without_the_payloads_of_a_late_pin_or_push() {
         let coordinator = &mut Coordinator::default();
         start_write(&node, coordinator, context, WRITE_ID, request);
         node.records.restore_records(later);
-        let finished = node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
+        node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
+        grant_reservation(coordinator, WRITE_ID);
+        let finished = node.advance_write(coordinator, context, &[], ReplicaStatus::Prepared);
         let expected = (!is_committed).then_some(Err(crate::SlotError::PayloadsChanged.into()));
         assert_eq!(finished.map(|it| it.result), expected);
         assert_eq!(has_sent_commit(context), is_committed);
