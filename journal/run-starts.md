@@ -25,3 +25,15 @@ A record of 3e43869e has no base hash. It can only contradict a declared digest,
 if the next round has taken the name, and the run had started from the base or had only factors.
 
 A run that starts while no node answers takes the base that its first push finds.
+
+## Open: weights that are restored under a fresh mark
+
+A job can pull the next round, and then restore its folded weights or factors itself: `restored_weights_cancel_previous_round` and
+`reloaded_peft_model_repeats_folded_training`. These options were rejected by reasoning, and none was implemented.
+
+| Option | Why not |
+|---|---|
+| Require a declared parent for a folded slot's first push in a round | Refuses the ordinary loop, which pulls, trains and pushes to one slot in every round |
+| Let the callback refuse weights that differ from the base that their mark names | Refuses a run that continues from its own checkpoint of this round |
+| Lower the slope at which a delta reverts the fold | For an average of two independent runs of equal norm, the restored run's slope is 0 |
+| Ask a `PeftModel` whether its factors were loaded | No reliable attribute is known. Only the callback sees them before the training |

@@ -645,3 +645,11 @@ def test_a_search_for_a_version_waits_for_the_rate_limit(cluster, pool):
         query = {"version": f"{index:064x}"}
         response = cluster.nodes[0].http.get(f"/v1/pools/{pool}/manifest", params=query)
         assert response.json()["error"]["code"] == "version_not_found"
+
+
+def test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version(admin, pool):
+    tuned = admin.create_pool(f"{pool}-2", save_checkpoint(), strategy="average").pool
+    with pytest.raises(mergemesh.ConflictError, match="or was trained from it"):
+        admin.fork_pool(pool, f"{pool}-3", base_pool=tuned)
+    empty = admin.fork_pool(pool, f"{pool}-4", fold=True).pool
+    admin.fork_pool(empty, f"{pool}-5", base_pool=tuned)

@@ -34,7 +34,7 @@ use crate::{
 };
 
 pub(super) const BASE_DIRECTORY: &str = "bases";
-const FILE_DIRECTORY: &str = "files";
+pub(super) const FILE_DIRECTORY: &str = "files";
 const SLOT_DIRECTORY: &str = "slots";
 /// For a delta this much smaller than the base, verifying the base takes longer than it saves.
 const MAX_BASE_RATIO: u64 = 4;

@@ -1,22 +1,25 @@
 //! `pool fork`.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
 use mergemesh_api::{ForkParameters, ForkPlan, PoolAddress, WaitParameters};
-use mergemesh_checkpoint::Source;
+use mergemesh_checkpoint::{CONFIG_NAME, Source};
 use mergemesh_client::Client;
+use mergemesh_types::Hash;
 
 use super::{read_version_digest, store_pool_files};
 use crate::{
     client::{
         parent::find_origin_digest,
         prefix::{resolve_generation, resolve_version},
+        upload::FILE_DIRECTORY,
+        version_mark::find_mark,
         wait::WaitArguments,
     },
     output::{Output, format_fields, join_values},
-    prepare::PayloadFile,
+    prepare::{PayloadFile, create_cache_directory},
     recipe::RecipeArguments,
 };
 
@@ -44,27 +47,45 @@ pub struct ForkArguments {
     wait: WaitArguments,
 }
 
+/// Returns the version that the base of `pool` is or was trained from, by the mark in its config.
+async fn fetch_base_mark(client: &Client, pool: &PoolAddress) -> Result<Option<Hash>> {
+    // A fork may have the config of another base.
+    if !client.get_pool(pool).await?.ancestors.is_empty() {
+        return Ok(None);
+    }
+    let mut files = client.list_local_files(pool).await?;
+    files.retain(|file| file.name == CONFIG_NAME);
+    if files.is_empty() {
+        return Ok(None);
+    }
+    let directory = create_cache_directory()?.join(FILE_DIRECTORY);
+    let paths = client.fetch_files(pool, &files, &BTreeMap::new(), &directory).await?;
+    Ok(find_mark(&fs::read(&paths[CONFIG_NAME])?))
+}
+
 pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output) -> Result<()> {
     let ForkArguments { pool, new: name, version, fold, base, base_pool, recipe, wait } = arguments;
     let base = base.as_deref().map(Source::open_base).transpose()?;
     let file_paths = base.as_ref().map(Source::list_pool_files).transpose()?.unwrap_or_default();
     let base_pool = match base_pool {
-        Some(text) => Some(resolve_generation(client, &text).await?.to_string()),
+        Some(text) => Some(resolve_generation(client, &text).await?),
         None => None,
     };
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
-    let base_version = match &base {
-        Some(base) => (find_origin_digest(client, &source, &base.list_shard_paths()[0]).await?)
+    let base_version = match (&base, &base_pool) {
+        (Some(base), _) => (find_origin_digest(client, &source, &base.list_shard_paths()[0])
+            .await?)
             .or_else(|| read_version_digest(base)),
-        None => None,
+        (None, Some(pool)) => fetch_base_mark(client, pool).await?,
+        (None, None) => None,
     };
     let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;
     let parameters = ForkParameters {
         name,
         version,
         fold: fold.then_some(true),
-        base_pool,
+        base_pool: base_pool.map(|it| it.to_string()),
         base_version,
         omit_files: (!file_paths.is_empty()).then_some(true),
         recipe: recipe.into(),
