@@ -87,7 +87,7 @@ pub struct Copier<'a> {
     max_open_count: usize,
     /// The objects that the manifest may name, by stored hash.
     pub stored: BTreeMap<Hash, BlobObject>,
-    /// The read error of each of those that `--verify-all` could not read. It is replaced, but never dropped.
+    /// The read error of each of those that this run could not read. It is replaced, but never dropped.
     unreadable: HashMap<ObjectName, anyhow::Error>,
     /// The objects that interrupted runs have written for this generation, by stored hash.
     leftovers: HashMap<Hash, ObjectName>,
@@ -109,9 +109,14 @@ impl<'a> Copier<'a> {
         let (mut stored, mut unreadable, mut warnings) =
             (BTreeMap::new(), HashMap::new(), Vec::new());
         for &object in &reader.previous.objects {
-            let mut is_intact = snapshot.listing.get(&object.name) == Some(&object.blob.size)
+            let listed_size = snapshot.listing.get(&object.name);
+            let mut is_intact = listed_size.is_none_or(|size| *size == object.blob.size)
                 && progress.verified.get(&object.name) != Some(&false);
-            if is_intact && verify_all {
+            // A directory's listing omits an entry whose `lstat` fails, so only a read shows an absence.
+            if is_intact && listed_size.is_none() {
+                progress.verified.remove(&object.name);
+            }
+            if is_intact && (verify_all || listed_size.is_none()) {
                 match progress.verify_object(repository, object).await {
                     Ok(is_verified) => is_intact = is_verified,
                     Err(error) => _ = unreadable.insert(object.name, error),
