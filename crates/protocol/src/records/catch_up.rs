@@ -180,7 +180,9 @@ impl CatchUp {
     fn record_synced_links(&mut self, peers: &Peers, anti_entropy: &AntiEntropy) -> bool {
         let mut are_all_links_synced = true;
         self.cold_start.add_heard_node(peers.get_identity().node_id);
-        self.cold_start.correct_own_report(&peers.get_membership().get_own_member());
+        let own_member = peers.get_membership().get_own_member();
+        self.cold_start.correct_own_report(&own_member);
+        self.cold_start.report_unread_records(&own_member, self.has_unread_records);
         for (id, link) in peers.get_links().iter() {
             self.cold_start.add_heard_node(link.get_peer().node_id);
             let coverage = anti_entropy.get_coverage(*id);

@@ -32,6 +32,12 @@ fn compute_withdrawal(member: &Member) -> u64 {
     mix_bits(member.identity.node_id.get_prefix() ^ member.incarnation)
 }
 
+/// Returns the values of [`StartReport::remembering_ids`] by which one incarnation reports that it has unread
+/// records, and that it has read them.
+fn compute_read_markers(member: &Member) -> [u64; 2] {
+    [1, 2].map(|index| mix_bits(compute_withdrawal(member) ^ index))
+}
+
 #[derive(Default)]
 pub(super) struct ColdStart {
     /// See [`StartReport::remembering_ids`].
@@ -78,6 +84,20 @@ impl ColdStart {
     pub fn observe_record_count(&mut self, record_count: usize) {
         self.was_empty |= record_count == 0;
         self.has_received_records = self.was_empty && record_count > 0;
+    }
+
+    /// Keeps the peers from counting this node toward their majority while `has_unread_records`.
+    pub fn report_unread_records(&mut self, own: &Member, has_unread_records: bool) {
+        let [unread_marker, read_marker] = compute_read_markers(own);
+        if has_unread_records {
+            self.has_changed |= self.remembering_ids.insert(unread_marker);
+        } else if self.remembering_ids.contains(&unread_marker) {
+            self.has_changed |= self.remembering_ids.insert(read_marker);
+        }
+    }
+
+    fn has_unread_records(&self, member: &Member) -> bool {
+        compute_read_markers(member).map(|it| self.remembering_ids.contains(&it)) == [true, false]
     }
 
     pub fn add_heard_node(&mut self, node_id: Hash) {
@@ -151,7 +171,7 @@ impl ColdStart {
         // A node that was heard may have stopped since.
         let live = membership
             .iter_live_entries()
-            .filter(|(_, it)| !it.identity.is_ephemeral())
+            .filter(|(_, it)| !it.identity.is_ephemeral() && !self.has_unread_records(it))
             .map(|(key, it)| (key, it.identity.node_id));
         let running = Vec::from_iter(live.filter(|(_, node_id)| self.has_heard_node(*node_id)));
         let running_ids = BTreeSet::from_iter(running.iter().map(|(_, node_id)| node_id));
@@ -224,6 +244,22 @@ mod tests {
         assert_eq!(cold_start.check_majority(peers.get_membership()), minority(5));
         merge_member(&mut peers, Member::new(create_identity(5), 1));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+    }
+
+    #[test]
+    fn a_majority_counts_no_member_with_unread_records() {
+        let ((mut cold_start, mut peers), mut sender) = (start_node(), ColdStart::default());
+        (3..6).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+        (1..6).for_each(|index| merge_member(&mut peers, Member::new(create_identity(index), 1)));
+        let minority = Err(NotReady::NoMajority { heard_count: 5, known_count: 10 });
+        for (incarnation, has_unread_records) in [(1, true), (1, false), (2, true), (3, false)] {
+            let member = Member::new(create_identity(5), incarnation);
+            merge_member(&mut peers, member.clone());
+            sender.report_unread_records(&member, has_unread_records);
+            cold_start.merge_report(&sender.create_report(0, Duration::ZERO), Duration::ZERO);
+            let expected = if has_unread_records { minority.clone() } else { Ok(()) };
+            assert_eq!(cold_start.check_majority(peers.get_membership()), expected);
+        }
     }
 
     #[test]

@@ -47,7 +47,8 @@ pub struct StartReport {
     pub max_record_count: u64,
     pub count_age_ms: u32,
     /// Those of `running_ids` whose disks list other members. The set only grows, so a later process
-    /// withdraws its id by adding a hash of the id and its incarnation.
+    /// withdraws its id by adding a hash of the id and its incarnation. Two further such hashes report
+    /// that a process has unread records, and that it has read them.
     pub remembering_ids: Vec<u64>,
     /// The keys of the addresses that have answered a new node with an outdated wire version.
     pub outdated_keys: Vec<u64>,
