@@ -22,4 +22,4 @@ A backfill used to drop a blob once no *reachable* node held it, or the disk had
 - A listed file that its holder has evicted stays pending while any member is down, at most for its period.
 - A resumed copy starts from its first chunk.
 - A new node saves no ages while it has deferred copies, so that a restart repeats its search. Such a restart also restarts the periods of its files.
-- A node that had saved ages before forgets its deferred copies at a restart, and again copies only what its linked peers list.
+- A node that had saved ages [discards them](bugs/restart-forgets-deferred-copies.md) when it defers a copy, with the same effect.

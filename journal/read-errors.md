@@ -14,8 +14,8 @@ The node cannot tell a bad sector from storage that is away for a moment, and mu
 
 Keeping the file was not enough. A node without its records is like one with an old disk, and two further things relied on the log:
 
-- **The cold start.** Three nodes on one storage system all start without records, form a majority, and are ready without the pool, or with a push whose retraction is unread. Such a node now needs a peer that has caught up.
-- **Orphans.** A payload that no record names is deleted 60 s after a start. It now has the hold `UnreadRecords`.
+- **The cold start.** Three nodes on one storage system all start without records, form a majority, and are ready without the pool, or with a push whose retraction is unread. Such a node now needs a peer that has caught up, and [counts toward no peer's majority](bugs/unread-log-counts-in-majority.md).
+- **Orphans.** A payload that no record names is deleted 60 s after a start. It now has the hold `UnreadRecords`, as has [one that the known records remove](bugs/unread-block-deletes-payloads-of-survivor.md).
 
 Both last for as long as a kept file has an unread block, also across restarts. A mark that ends them after one catch-up was rejected: the peers may have been empty nodes.
 

@@ -35,7 +35,8 @@ pub use or_set::{
 pub use pins::{PinElement, PinOwner, PinSet};
 pub use policy::PolicyRegister;
 pub use pools::{
-    BaseContents, BaseRetraction, Change, Origin, Overlap, Pool, Pools, PoolsSnapshot, UnknownRun,
+    BaseContents, BaseRetraction, Change, FoldUse, Origin, Overlap, Pool, Pools, PoolsSnapshot,
+    UnknownRun,
 };
 pub use record::{
     ADMIN_SEQUENCE, Add, AddDetails, Ancestry, Annotation, Attribution, Author, BaseOrigin,

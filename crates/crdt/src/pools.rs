@@ -10,7 +10,7 @@ use mergemesh_types::{BlobRef, Hash};
 pub(crate) use self::storage::Uncompared;
 use self::{ancestry::Ancestries, storage::Storage};
 pub use self::{
-    ancestry::{BaseContents, BaseRetraction, Origin, Overlap, UnknownRun},
+    ancestry::{BaseContents, BaseRetraction, FoldUse, Origin, Overlap, UnknownRun},
     storage::PoolsSnapshot,
 };
 use crate::{

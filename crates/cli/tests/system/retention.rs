@@ -102,12 +102,20 @@ fn the_payloads_of_a_folded_version_stay_while_both_pools_exist() {
     wait_until_equal(|| count_holders(&cluster, &later), 0);
     assert_eq!(count_holders(&cluster, &folded), NODE_COUNT);
 
+    // The eviction of `later` shows that a collection has run since the deletion.
+    cluster.run_json("pool delete round-2");
+    let later = push_delta(&cluster, 7.0, "--slot run");
+    push_delta(&cluster, 8.0, "--slot run");
+    wait_until_equal(|| count_holders(&cluster, &later), 0);
+    cluster.run_json("pool restore round-2");
+    assert_eq!(count_holders(&cluster, &folded), NODE_COUNT);
+
     let harmful_id = get_text(&harmful["contribution_id"]);
     cluster.run_json(&format!("retract chat {harmful_id} --wait fleet"));
     cluster.run_json(&format!(
         "pull chat --version {digest} --without {harmful_id} --output repaired.safetensors"
     ));
-    cluster.run_json("pool delete round-2");
+    cluster.run_json("pool delete round-2 --purge");
     wait_until_equal(|| count_holders(&cluster, &folded), 0);
 }
 

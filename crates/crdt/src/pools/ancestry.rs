@@ -206,6 +206,13 @@ impl Ancestries {
     }
 }
 
+/// The state of the pools whose bases contain a contribution. An existing one prevails, and then the latest deletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FoldUse {
+    Deleted { deletion_time_ms: u64 },
+    Existing,
+}
+
 impl Pools {
     pub fn iter_origins(&self, pool_id: &Hash) -> impl Iterator<Item = &Origin> {
         self.ancestries.0.get(pool_id).into_iter().flat_map(BTreeMap::keys)
@@ -229,17 +236,29 @@ impl Pools {
         folds.map(|(id, origin, _)| (*id, *origin)).collect()
     }
 
-    /// Lists, by the pool whose version was folded, the contribution ids in the bases of the existing
+    /// Lists, by the pool whose version was folded, the contribution ids in the bases of the unpurged
     /// pools. The repair of such a base merges them again.
-    pub fn list_folded_ids(&self) -> BTreeMap<Hash, BTreeSet<Hash>> {
-        let origins =
-            self.iter_existing().flat_map(|(id, ..)| self.ancestries.list_base_origins(id));
-        let states = BTreeMap::from_iter(origins.map(|(id, origin, state)| ((id, origin), state)));
-        let mut folded_ids = BTreeMap::<_, BTreeSet<_>>::new();
-        for ((_, origin), state) in states {
-            let ids =
-                state.folded.iter().map(|(hash, revision)| derive_contribution_id(hash, *revision));
-            folded_ids.entry(origin.source_id).or_default().extend(ids);
+    pub fn list_folded_ids(&self) -> BTreeMap<Hash, BTreeMap<Hash, FoldUse>> {
+        let mut states = BTreeMap::new();
+        for (pool_id, _, pool) in self.iter_created().filter(|(id, ..)| !self.is_purged(id)) {
+            let fold_use = match pool.lifecycle.get_deletion_time_ms() {
+                _ if !pool.is_deleted() => FoldUse::Existing,
+                Some(deletion_time_ms) => FoldUse::Deleted { deletion_time_ms },
+                None => continue,
+            };
+            for (id, origin, state) in self.ancestries.list_base_origins(pool_id) {
+                let (_, max_use) = states.entry((id, origin)).or_insert((state, fold_use));
+                *max_use = fold_use.max(*max_use);
+            }
+        }
+        let mut folded_ids = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for ((_, origin), (state, fold_use)) in states {
+            let uses = folded_ids.entry(origin.source_id).or_default();
+            for (hash, revision) in &state.folded {
+                let max_use =
+                    uses.entry(derive_contribution_id(hash, *revision)).or_insert(fold_use);
+                *max_use = fold_use.max(*max_use);
+            }
         }
         folded_ids
     }

@@ -136,7 +136,7 @@ impl Collector {
         let mut candidates = std::mem::take(&mut self.candidates);
         candidates.retain(|payload_id, _| !self.update_retention(view, *payload_id));
         self.unexplained_ids
-            .retain(|payload_id| view.pools.get_blob_use(payload_id) == BlobUse::Unused);
+            .retain(|payload_id| view.pools.get_blob_use(payload_id) < BlobUse::Kept);
         self.candidates = candidates;
         self.retention.clear_restored_ages();
         self.rebases.schedule_review();
@@ -415,6 +415,10 @@ impl Collector {
     }
 
     fn save_ages(&mut self, context: &mut Context) {
+        // Only a start without saved ages searches for the deferred copies again.
+        if self.has_deferred_copies() && std::mem::take(&mut self.may_save_ages) {
+            context.emit_effect(Effect::SaveRetentionAges(Vec::new()));
+        }
         let period = self.config.replaced_period.min(self.config.deleted_pool_period);
         let (min_interval, max_interval) = AGE_SAVE_INTERVALS;
         let interval = (period / AGE_SAVES_PER_PERIOD).clamp(min_interval, max_interval);
@@ -472,6 +476,9 @@ impl Collector {
             (true, _) => replaced_period,
             (false, _) => deleted_pool_period,
         };
+        // The deletion of a pool whose base contains the payload is a further removal.
+        let removal_id =
+            removal_id ^ self.pins.find_fold_deletion_time_ms(view.pools, payload_id).unwrap_or(0);
         Some(RetainedBlob { size: 0, rank, removal_id, period })
     }
 

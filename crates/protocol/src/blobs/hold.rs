@@ -6,7 +6,7 @@ use mergemesh_crdt::{BlobUse, Membership, Pool, Pools, RecordSet};
 use mergemesh_types::{Hash, PayloadId, StoredBlob};
 use strum::IntoEnumIterator;
 
-use super::{Blobs, Collector, collector::is_known_blob};
+use super::{Blobs, Collector};
 
 /// The variants are in ascending strength, and a blob with several holds has the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
@@ -42,7 +42,7 @@ pub(crate) enum Hold {
     Offer,
     /// A write has uploaded or leased it.
     Lease,
-    /// No known record names it, and an unread one may.
+    /// No known record needed it at the catch-up, and an unread one may, as a pin or a resubmission does.
     UnreadRecords,
     /// The records need it: [`BlobUse::Required`] or [`BlobUse::Kept`].
     Record,
@@ -173,9 +173,7 @@ impl Collector {
             let is_used = || view.users.has_hold(hold, id);
             match hold {
                 Hold::Record => blob_use >= BlobUse::Kept,
-                Hold::UnreadRecords => {
-                    self.unexplained_ids.contains(id) && !is_known_blob(view.pools, id)
-                }
+                Hold::UnreadRecords => self.unexplained_ids.contains(id),
                 Hold::Lease | Hold::Offer | Hold::ServedChannel | Hold::Publisher => is_used(),
                 Hold::Read => is_restorable && (self.is_requested(id) || is_used()),
                 Hold::Version => is_retained && is_used(),

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{OrSet, Pool, Pools};
+use mergemesh_crdt::{FoldUse, OrSet, Pool, Pools};
 use mergemesh_types::{Hash, PayloadId, derive_contribution_id};
 use roaring::RoaringBitmap;
 
@@ -38,8 +38,8 @@ struct PoolPins {
     next_index: u32,
     versions: BTreeMap<PayloadId, RoaringBitmap>,
     unread_manifests: BTreeSet<PayloadId>,
-    /// The contributions of its versions that are the base of an existing pool, or a part of that.
-    folded_ids: BTreeSet<Hash>,
+    /// The contributions of its versions that are the base of an unpurged pool, or a part of that.
+    folded_ids: BTreeMap<Hash, FoldUse>,
     is_deleted: bool,
 }
 
@@ -47,13 +47,23 @@ fn get_payload_id(set: &OrSet, contribution_id: &Hash) -> Option<PayloadId> {
     set.get_tag(contribution_id).map(|tag| PayloadId(tag.payload_hash))
 }
 
+fn derive_open_id(set: &OrSet, payload_id: &PayloadId) -> Hash {
+    derive_contribution_id(payload_id, set.get_open_revision(payload_id))
+}
+
 impl PoolPins {
     fn iter_ids(&self) -> impl Iterator<Item = &Hash> {
-        self.indexes.keys().chain(&self.folded_ids)
+        self.indexes.keys().chain(self.folded_ids.keys())
     }
 
     /// Returns the contributions whose rank may have changed.
-    fn update_versions(&mut self, pool: &Pool, folded_ids: BTreeSet<Hash>) -> Vec<Hash> {
+    fn update_versions(
+        &mut self,
+        pool: &Pool,
+        mut folded_ids: BTreeMap<Hash, FoldUse>,
+    ) -> Vec<Hash> {
+        // A deleted pool's payloads have the period of its own deletion.
+        folded_ids.retain(|_, fold_use| !pool.is_deleted() || *fold_use == FoldUse::Existing);
         let manifests: BTreeSet<_> = pool
             .iter_unpurged_versions()
             .map(|version| version.manifest.get_payload_id())
@@ -67,7 +77,8 @@ impl PoolPins {
             std::mem::replace(&mut self.is_deleted, pool.is_deleted()) != self.is_deleted;
         let mut changed_ids =
             if is_toggled { self.iter_ids().copied().collect() } else { Vec::new() };
-        changed_ids.extend(self.folded_ids.symmetric_difference(&folded_ids));
+        let all_ids = self.folded_ids.keys().chain(folded_ids.keys());
+        changed_ids.extend(all_ids.filter(|id| self.folded_ids.get(id) != folded_ids.get(id)));
         self.folded_ids = folded_ids;
         if self.versions.len() < version_count {
             let pinned = self.versions.values().fold(RoaringBitmap::new(), |all, next| all | next);
@@ -92,12 +103,16 @@ impl PoolPins {
     }
 
     fn find_rank(&self, set: &OrSet, payload_id: &PayloadId, includes_folds: bool) -> Option<Rank> {
-        let contribution_id = derive_contribution_id(payload_id, set.get_open_revision(payload_id));
-        let is_folded = includes_folds && self.folded_ids.contains(&contribution_id);
-        (is_folded || self.indexes.contains_key(&contribution_id)).then_some(())?;
+        let contribution_id = derive_open_id(set, payload_id);
+        let rank = match self.folded_ids.get(&contribution_id).filter(|_| includes_folds) {
+            _ if self.indexes.contains_key(&contribution_id) => self.get_rank(),
+            Some(FoldUse::Existing) => self.get_rank(),
+            Some(FoldUse::Deleted { .. }) => Rank::DeletedPin,
+            None => return None,
+        };
         // Without its add, the node knows neither the payload's size nor that it is still saved.
         set.get_saved(payload_id)?;
-        Some(self.get_rank())
+        Some(rank)
     }
 
     fn get_rank(&self) -> Rank {
@@ -114,7 +129,7 @@ impl PinIndex {
                 self.pools
                     .remove(pool_id)
                     .into_iter()
-                    .flat_map(|pins| pins.indexes.into_keys().chain(pins.folded_ids))
+                    .flat_map(|pins| pins.indexes.into_keys().chain(pins.folded_ids.into_keys()))
                     .collect()
             } else {
                 let folded_ids = folded_ids.remove(pool_id).unwrap_or_default();
@@ -198,6 +213,19 @@ impl PinIndex {
         let pinning =
             self.iter_with_sets(pools).filter(|(pins, _)| pins.iter_ids().next().is_some());
         pinning.filter_map(|(pins, set)| pins.find_rank(set, payload_id, true)).max()
+    }
+
+    /// Returns the latest deletion time of the pools whose bases contain the payload, if all of them are deleted.
+    pub fn find_fold_deletion_time_ms(&self, pools: &Pools, payload_id: &PayloadId) -> Option<u64> {
+        let folded = self.iter_with_sets(pools).filter(|(pins, _)| !pins.folded_ids.is_empty());
+        let uses = folded.filter_map(|(pins, set)| {
+            set.get_saved(payload_id)?;
+            pins.folded_ids.get(&derive_open_id(set, payload_id))
+        });
+        match uses.max()? {
+            FoldUse::Deleted { deletion_time_ms } => Some(*deletion_time_ms),
+            FoldUse::Existing => None,
+        }
     }
 
     /// Returns whether a pin, a channel or a fold of an existing pool has the payload.

@@ -1,6 +1,6 @@
 //! A node gives up no retained blob on incomplete evidence.
 
-use mergemesh_crdt::BlobUse;
+use mergemesh_crdt::{Ancestry, BaseOrigin, BlobUse};
 
 use super::*;
 use crate::{
@@ -185,4 +185,71 @@ fn a_node_that_stops_before_its_catch_up_owes_the_payloads_that_a_manifest_may_h
         });
         assert_eq!(Vec::from_iter(owed_ids.unwrap().iter().map(get_number)), expected);
     }
+}
+
+#[test]
+fn a_node_with_saved_ages_searches_for_a_deferred_copy_after_a_restart() {
+    let mut fixture = Fixture::with_deferred_copy(Deferral::NoHolder);
+    fixture.collector.may_save_ages = true;
+    take_effects(&mut fixture.context);
+    // The collection ends the failed transfer.
+    assert_eq!(fixture.collect_after(RECHECK_INTERVAL), [1]);
+    let saved_ages = take_effects(&mut fixture.context).into_iter().find_map(|it| match it {
+        Effect::SaveRetentionAges(ages) => Some(ages),
+        _ => None,
+    });
+    fixture.restart(saved_ages.expect("the earlier ages must be replaced"));
+    fixture.answer_search(&[DOWN_ID], false);
+    assert!(fixture.collector.has_deferred_copies());
+}
+
+#[test]
+fn a_first_selection_omits_a_file_that_does_not_fit_beside_the_headroom() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.select_payload(1);
+    fixture.push_payloads(&[2]);
+    assert_eq!(fixture.measure_disk(12, 10), NOTHING);
+    fixture.list_blobs(&[1], Duration::ZERO);
+    assert!(fixture.collector.is_backfill_complete());
+    assert_eq!(fixture.list_pending_copies(), NOTHING);
+}
+
+#[test]
+fn a_folded_payload_stays_for_the_period_of_the_deleted_pool_whose_base_contains_it() {
+    let mut fixture = Fixture::new(u64::MAX);
+    let (name, base) = ("round-2".to_owned(), create_payload(BASE));
+    let definition = PoolDefinition { name, recipe: Vec::new(), base, generation: 0 };
+    let ancestry = Ancestry {
+        pool_id: definition.compute_pool_id(),
+        source_id: fixture.pool_id,
+        set_digest: Hash([1; 32]),
+        base_origin: BaseOrigin::Fold,
+        folded: vec![(get_id(1).0, 0)],
+    };
+    fixture.push_payloads(&[1]);
+    let round_id = ancestry.pool_id;
+    let operations = [Operation::SetAncestry(ancestry), Operation::CreatePool(definition)];
+    fixture.store_records(&operations.map(|operation| Record::new(4, &operation)));
+    assert_eq!(fixture.push_payloads(&[2]), NOTHING);
+    assert_eq!(fixture.collect_after(10 * PERIOD), NOTHING);
+
+    fixture.pool_id = round_id;
+    fixture.delete_pool();
+    assert_eq!(fixture.collect_after(6 * PERIOD), NOTHING);
+    assert_eq!(fixture.collect_after(PERIOD), [1]);
+}
+
+#[test]
+fn a_replaced_or_retracted_payload_stays_while_records_are_unread() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.push_payloads(&[1, 2, 3]);
+    fixture.store_records(&[create_retraction_record(fixture.pool_id, create_payload(2))]);
+    fixture.start_process(Vec::new());
+    fixture.collector.unexplained_ids = fixture.blobs.iter_payload_ids().collect();
+    let view = create_view!(fixture);
+    fixture.collector.handle_catch_up(&mut fixture.context, view);
+    assert_eq!(fixture.collect_after(2 * PERIOD), NOTHING);
+    assert_eq!(fixture.evict_blobs(2, false), NOTHING);
+    fixture.collector.unexplained_ids.clear();
+    assert_eq!(fixture.collect_after(PERIOD), [2, 1]);
 }

@@ -239,7 +239,10 @@ fn an_upload_that_equals_a_version_has_its_contributions() {
     let (pool_id, records) = commit_write(&mut node, creation.clone());
     let push = WriteRequest::SlotPush(create_slot_push(pool_id, 10, "other", None));
     assert_eq!(node.plan_write(&push).err(), expected);
-    assert_eq!(node.records.get_pools().list_folded_ids()[&first_id], [folded_id].into());
+    assert_eq!(
+        node.records.get_pools().list_folded_ids()[&first_id],
+        [(folded_id, mergemesh_crdt::FoldUse::Existing)].into()
+    );
     assert_eq!(node.records.get_pools().list_base_retractions(&pool_id).len(), 1);
     let repeated = node.plan_write(&creation).unwrap().records;
     assert!(records.iter().all(|record| repeated.contains(record)));
