@@ -1,0 +1,7 @@
+# A backup of 3e43869e from an undone rotation does not start (open)
+
+- **Found by:** reading the code of key histories.
+- **Symptom:** The restored directory refuses the fleet's key, also with `--previous-key-fingerprint`.
+- **Cause:** Format 1 lists the keys without the rotations. A rotation and a test of a copy both give the list `old, new`.
+- **Options:** Taking each change in format 1 for a rotation would let a backup of a test copy enter the original fleet. Only the operator knows which it was, and can delete `key-fingerprints` from the restored directory.
+- **Test:** `previous_backup_of_undone_rotation_does_not_start`, an expected failure. Its control uses that workaround.
