@@ -26,14 +26,17 @@ if the next round has taken the name, and the run had started from the base or h
 
 A run that starts while no node answers takes the base that its first push finds.
 
-## Open: weights that are restored under a fresh mark
+## Weights that are restored under a fresh mark
 
-A job can pull the next round, and then restore its folded weights or factors itself: `restored_weights_cancel_previous_round` and
-`reloaded_peft_model_repeats_folded_training`. These options were rejected by reasoning, and none was implemented.
+A job can pull the next round, and then restore its folded weights or factors itself. For weights, `push` [regresses on the fold without the slot's folded payload](bugs/restored-weights-cancel-previous-round.md).
+On a small Llama, that refused none of 72 pushes of two teams in three ordinary rounds, of which 48 went to a folded slot: `average` and `task_arithmetic`, 4 to 100 steps, similar and conflicting data. No real model was measured.
+
+Factors are open: `reloaded_peft_model_repeats_folded_training`. These options were rejected by reasoning, and none was implemented.
 
 | Option | Why not |
 |---|---|
 | Require a declared parent for a folded slot's first push in a round | Refuses the ordinary loop, which pulls, trains and pushes to one slot in every round |
 | Let the callback refuse weights that differ from the base that their mark names | Refuses a run that continues from its own checkpoint of this round |
 | Lower the slope at which a delta reverts the fold | For an average of two independent runs of equal norm, the restored run's slope is 0 |
+| Regress the factors' delta on the slot's folded payload | A new adapter with the same seed and data [can equal a continued one](lineage.md#open-a-saved-lora-adapter-of-a-hub-loaded-run) |
 | Ask a `PeftModel` whether its factors were loaded | No reliable attribute is known. Only the callback sees them before the training |

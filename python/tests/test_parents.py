@@ -387,6 +387,29 @@ def test_accepts_lora_of_a_gone_download_unless_it_is_modified(admin, client, po
         client.push(pool, save_adapter("download"))
 
 
+@pytest.mark.parametrize("strategy", ["task_arithmetic", "average"])
+def test_refuses_restored_weights_under_the_mark_of_the_next_round(strategy, admin, client, pool):
+    config, pool = load_model("base").config, f"restored-{strategy}"
+    config.vocab_size = 1024
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    admin.create_pool(pool, "large", strategy=strategy)
+    admin.push(pool, {"lm_head.weight": torch.randn(1024, 16) * 1e-3}, wait="fleet")
+
+    def push_checkpoint(pool, start, weight, deviation, **options):
+        model = load_model(start)
+        model.lm_head.weight.data = weight + torch.randn(1024, 16) * deviation
+        model.save_pretrained("step")
+        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet", **options)
+        return model.lm_head.weight.data
+
+    folded = push_checkpoint(pool, "large", load_model("large").lm_head.weight, 3e-3, parent="base")
+    admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet")
+    admin.pull(f"{pool}-2", "next")
+    with pytest.raises(mergemesh.InvalidInputError, match="would cancel that version's"):
+        push_checkpoint(f"{pool}-2", "next", folded, 2e-4)
+    push_checkpoint(f"{pool}-2", "next", load_model("next").lm_head.weight, 3e-3)
+
+
 def test_a_stale_mark_does_not_skip_the_sample(admin, client, pool):
     config = load_model("base").config
     config.vocab_size = 1024
@@ -546,6 +569,18 @@ def test_a_new_run_needs_a_parent_after_a_retraction(admin, client, tmp_path):
     push_trained(client, pool, checkpoint, slot="run")
     checkpoint = push_trained(client, pool, base, slot="new", parent="base")
     push_trained(client, pool, checkpoint, slot="new")
+
+
+def test_a_new_run_needs_a_parent_beside_a_change_of_unsampled_rows(admin, client, tmp_path):
+    pool, base, delta = "unsampled-rows", torch.randn(256, 256), torch.zeros(256, 256)
+    admin.create_pool(pool, {"weight": base}, strategy="task_arithmetic")
+    delta[-8:] = torch.randn(8, 256) * 0.01
+    admin.push(pool, {"weight": delta}, wait="fleet")
+    merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
+    with pytest.raises(mergemesh.InvalidInputError, match="change is outside the sample"):
+        push_trained(client, pool, merged)
+    checkpoint = push_trained(client, pool, base, slot="run", parent="base")
+    push_trained(client, pool, checkpoint, slot="run")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the node has no sample")

@@ -21,7 +21,7 @@ pub struct ParentQuery {
     pub replaces: Option<Hash>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ParentResponse {
     /// A version with other teams' contributions that the sample does not exclude as the checkpoint's
     /// start. The true parent may be a similar version.
@@ -36,6 +36,13 @@ pub struct ParentResponse {
     /// the slot has no run that has started from the base.
     #[serde(default)]
     pub may_have_retracted: bool,
+    /// A version with other teams' contributions that equals the base at every sampled position, so
+    /// no sample can exclude it. It is absent if the slot has a run that has started from the base.
+    #[schema(value_type = Option<String>)]
+    pub unsampled_version: Option<Hash>,
+    /// The sample of the slot's last contribution that the base contains, if this node holds it.
+    #[serde(default)]
+    pub folded_tensors: Vec<TensorSample>,
     /// The versions that the team has last downloaded from this node, the latest first.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

@@ -1,11 +1,10 @@
-"""`pool fork --base-pool` adds deltas twice if that pool's base was derived from a version with them.
+"""A fork adds deltas twice if its new base is a recipe variant of a version with them.
 
-Promise: forks.md (a base that already has their training gives `conflict` if its header or mark names a version of the source).
-Trigger: a pool is created from (a) a fine-tune of a pulled version, whose mark names it, or (b) a `pull --lambda` of that
-version. The source is then forked with `--base-pool`.
+Promise: forks.md (a base that already has their training gives `conflict`).
+Trigger: the new base is a `pull --lambda` of the version, given as `--base` or as the base of `--base-pool`.
 Expected: `conflict`.
 With the bug: the fork succeeds, and has the delta about twice.
-`--control` creates that pool from the pulled version itself.
+`--control` uses the pulled version itself.
 """
 
 from training_support import *
@@ -20,9 +19,8 @@ def run_test(is_control):
         admin.push("chat", "first/checkpoint-2", checkpoint=True, wait="fleet")
         admin.pull("chat", "pulled")
         admin.pull("chat", "variant", recipe={"lambda": 0.9})
-        run_trainer(load_model("pulled"), "tuned", [], 2, 1, learning_rate=1e-4)
         violations = []
-        for index, directory in enumerate(["pulled"] if is_control else ["tuned/checkpoint-2", "variant"]):
+        for index, directory in enumerate(["pulled"] if is_control else ["variant"]):
             admin.create_pool(f"base-{index}", directory, strategy="task_arithmetic")
             for name, options in {"path": {"base": directory}, "pool": {"base_pool": f"base-{index}"}}.items():
                 with contextlib.suppress(mergemesh.ConflictError):

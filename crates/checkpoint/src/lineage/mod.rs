@@ -155,6 +155,11 @@ impl SampledCheckpoint {
         &self.delta
     }
 
+    /// Returns whether `model` has the base's value at each of at least one sampled position.
+    pub fn equals_base(&self, model: &Sample) -> bool {
+        !self.base.0.is_empty() && *model == self.base
+    }
+
     /// Compares the checkpoint with a version's `model`, as a training in its type would load it.
     pub fn compare_with(&self, model: &Sample) -> Comparison {
         let merged =

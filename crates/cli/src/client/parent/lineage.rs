@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use mergemesh_api::{ApiError, ErrorCode, ParentQuery, PoolAddress, PushParameters, PushResponse};
+use mergemesh_api::{
+    ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters, PushResponse,
+};
 use mergemesh_checkpoint::{CheckpointError, Sample, Source, find_named_base_path};
 use mergemesh_client::{Client, Upload};
 use mergemesh_codec::{PayloadSource, compute_payload_hash};
@@ -356,6 +358,14 @@ async fn is_repetition(
     Ok(client.find_revision_state(pool, &hash.map_err(CheckpointError::from)?, 0).await?.is_some())
 }
 
+/// Describes a version that no sample can exclude as the start of an unmarked input.
+fn describe_unexcluded_start(response: &ParentResponse) -> Option<String> {
+    if response.may_have_retracted {
+        return Some("a version with a retracted contribution".to_owned());
+    }
+    Some(format!("version {}, whose change is outside the sample", response.unsampled_version?))
+}
+
 /// Pushes an `upload` that is relative to the base, unless it repeats or cancels other teams' contributions.
 /// `set_digest` is the input's mark. The node searches for its parent during the upload.
 pub async fn push_unless_inherited(
@@ -375,8 +385,8 @@ pub async fn push_unless_inherited(
     let mut sender = Some(sender);
     let check_lineage = async {
         let response = client.find_parent(pool, &query).await?;
-        let may_have_retracted = response.may_have_retracted && !is_marked;
-        let is_new = (may_have_retracted || response.parent_unless_duplicate.is_some())
+        let unexcluded_start = describe_unexcluded_start(&response).filter(|_| !is_marked);
+        let is_new = (unexcluded_start.is_some() || response.parent_unless_duplicate.is_some())
             && response.parent.is_none()
             && !is_repetition(client, pool, delta).await?;
         if let Some(parent) =
@@ -387,13 +397,14 @@ pub async fn push_unless_inherited(
                 false => format!("may have been trained from version {parent} or a similar one"),
             }));
         }
-        if may_have_retracted && is_new {
-            bail!(describe_inheritance(
-                "has no record of its start, which may be a version with a retracted contribution"
-            ));
+        if let Some(start) = unexcluded_start.filter(|_| is_new) {
+            bail!(describe_inheritance(&format!(
+                "has no record of its start, which may be {start}"
+            )));
         }
         if let Some(base) = &base {
-            base.check_previous_base(client, &sample).await?;
+            let folded_delta = Sample::from_iter(response.folded_tensors);
+            base.check_previous_base(client, &sample, &[folded_delta]).await?;
         }
         let _ = sender.take().map(|sender| sender.send(()));
         Ok(())

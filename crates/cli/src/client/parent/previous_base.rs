@@ -103,14 +103,24 @@ impl PoolBase {
     }
 
     /// Fails if this base is a version of another pool, and `delta` reverts it to that pool's base.
-    pub(super) async fn check_previous_base(&self, client: &Client, delta: &Sample) -> Result<()> {
+    /// A checkpoint that continues `folded_deltas` reverts only the version's other contributions.
+    pub(super) async fn check_previous_base(
+        &self,
+        client: &Client,
+        delta: &Sample,
+        folded_deltas: &[Sample],
+    ) -> Result<()> {
         let base_sample = Sample::read(&*self.reader, self.reader.get_layout())?;
         let checkpoint = SampledCheckpoint::new(base_sample, delta);
         let find_reverted_version = async |pool: PoolAddress| {
             // An error of another pool only weakens the check.
             let request = self.fetch_other_sample(client, &pool, delta);
             let sample = timeout(SAMPLE_TIMEOUT, request).await.ok()?.ok()?;
-            sample.filter(|it| checkpoint.compare_with(it).contains_model_once())?;
+            let mut comparison = checkpoint.compare_with(&sample?);
+            if !comparison.contains_model_once() {
+                comparison.exclude_deltas(folded_deltas);
+                comparison.contains_model_once().then_some(())?;
+            }
             self.find_version(client, &pool).await.ok()?
         };
         let mut pools = client.list_pools().await?.pools;

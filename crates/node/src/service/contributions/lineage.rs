@@ -10,7 +10,7 @@ use mergemesh_api::{
     VersionParameters,
 };
 use mergemesh_checkpoint::{Comparison, Sample, SampledCheckpoint};
-use mergemesh_crdt::OrSet;
+use mergemesh_crdt::{OrSet, SlotKey};
 use mergemesh_protocol::Core;
 use mergemesh_tensor::Layout;
 use mergemesh_types::{Contribution, Hash};
@@ -54,11 +54,13 @@ impl InputKind {
 }
 
 /// Why a version may be the parent.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ParentMatch {
     Continuation,
     /// The input may be one of its contributions, or differ from that only outside the sample.
     EqualSample,
+    /// It changes no sampled position.
+    UnsampledChange,
 }
 
 /// The samples that one search has read, by payload hash.
@@ -165,7 +167,9 @@ impl Node {
                 let model = version.sample.get()?;
                 let comparison = checkpoint.compare_with(model);
                 let correlation = comparison.find_correlation().unwrap_or_default();
-                kind.is_candidate(&comparison).then_some((correlation, &version.description, model))
+                let is_unsampled = kind == InputKind::Checkpoint && checkpoint.equals_base(model);
+                let is_candidate = is_unsampled || kind.is_candidate(&comparison);
+                is_candidate.then_some((correlation, &version.description, model))
             }));
             candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
             Vec::from_iter(candidates.into_iter().map(|(_, it, model)| (it.clone(), model.clone())))
@@ -184,6 +188,9 @@ impl Node {
         kind: InputKind,
         cache: &mut SampleCache,
     ) -> Option<ParentMatch> {
+        if checkpoint.equals_base(&model) {
+            return Some(ParentMatch::UnsampledChange);
+        }
         let own_samples = self.sample_payloads(pool_id, (checkpoint, &model), own, cache).await;
         let is_own_complete = own_samples.len() == own.len();
         let (shared, shared_model) = (checkpoint.clone(), model.clone());
@@ -216,21 +223,14 @@ impl Node {
         .await
     }
 
-    /// Returns whether a push to the slot of `target` may have a retracted contribution of another
-    /// team. Any node may have served that, and this one has deleted its payload.
-    async fn may_have_retracted(
+    /// Returns whether the slot of `target` has a run that has started from the base.
+    async fn has_run_from_base(
         &self,
         address: &PoolAddress,
         pool_id: Hash,
         team: &str,
         target: &PushParameters,
     ) -> Result<bool, ApiError> {
-        let has_retraction = self.read_set(address, &pool_id, |set| {
-            set.iter_teams().any(|(name, it)| name != team && it.counts.retracted > 0)
-        })?;
-        if !has_retraction {
-            return Ok(false);
-        }
         let continues_run = |set: &OrSet| {
             let head =
                 find_target_slot(set, team, target).and_then(|it| set.get_head_contribution(&it));
@@ -242,7 +242,16 @@ impl Node {
         if has_slot && !self.read_set(address, &pool_id, continues_run)? {
             self.refresh_heads().await?;
         }
-        Ok(!self.read_set(address, &pool_id, continues_run)?)
+        self.read_set(address, &pool_id, continues_run)
+    }
+
+    /// Returns the payload hash of the last contribution of `slot` that the pool's base contains.
+    fn find_folded_payload(&self, pool_id: &Hash, slot: &SlotKey) -> Option<Hash> {
+        let state = self.read_state();
+        let pools = state.core.get_pools();
+        let overlap = pools.get_base_contents(pool_id).find_slot(slot).ok()??;
+        let set = &pools.get_pool(&overlap.source_id)?.contributions;
+        Some(set.get_tag(&overlap.contribution_id)?.payload_hash)
     }
 
     /// Finds a version with other teams' contributions from which `team` may have trained the checkpoint.
@@ -264,19 +273,32 @@ impl Node {
                 return Ok(ParentResponse { parent, downloaded_versions, ..Default::default() });
             }
         }
-        let delta = Sample::from_iter(query.tensors);
-        let result =
+        let delta = Arc::new(Sample::from_iter(query.tensors));
+        let mut versions =
             self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
-        let [parent, parent_unless_duplicate] =
-            [ParentMatch::Continuation, ParentMatch::EqualSample]
-                .map(|kind| result.filter(|it| it.1 == kind).map(|it| it.0));
         let target =
             PushParameters { slot: query.slot, replaces: query.replaces, ..Default::default() };
-        let may_have_retracted = self.may_have_retracted(address, pool_id, team, &target).await?;
+        // Any node may have served a retracted contribution, and this one has deleted its payload.
+        let mut may_have_retracted = self.read_set(address, &pool_id, |set| {
+            set.iter_teams().any(|(name, it)| name != team && it.counts.retracted > 0)
+        })?;
+        let mut unsampled_version = versions.remove(&ParentMatch::UnsampledChange);
+        if (may_have_retracted || unsampled_version.is_some())
+            && self.has_run_from_base(address, pool_id, team, &target).await?
+        {
+            (may_have_retracted, unsampled_version) = (false, None);
+        }
+        let slot = self.read_set(address, &pool_id, |set| find_target_slot(set, team, &target))?;
+        let folded_sample = match slot.and_then(|it| self.find_folded_payload(&pool_id, &it)) {
+            Some(payload_hash) => self.sample_payload(payload_hash, &delta).await,
+            None => None,
+        };
         Ok(ParentResponse {
-            parent,
-            parent_unless_duplicate,
+            parent: versions.remove(&ParentMatch::Continuation),
             may_have_retracted,
+            parent_unless_duplicate: versions.remove(&ParentMatch::EqualSample),
+            unsampled_version,
+            folded_tensors: folded_sample.unwrap_or_default().into_tensors(),
             downloaded_versions,
         })
     }
@@ -299,17 +321,15 @@ impl Node {
             Sample::read(&*delta, &Layout::read(&*delta).ok()?).ok()
         };
         let Some(delta) = run_and_wait(read_sample).await else { return Ok(()) };
-        let Some((parent, _)) =
-            self.search_parent(address, pool_id, team, &delta, InputKind::Delta).await?
-        else {
-            return Ok(());
-        };
+        let versions = self.search_parent(address, pool_id, team, &delta, InputKind::Delta).await?;
+        let Some(parent) = versions.get(&ParentMatch::Continuation) else { return Ok(()) };
         let message = format!(
             "the delta contains version {parent} or a similar one, so it would repeat other teams' contributions, even after their retraction; subtract the version that the training started from instead of the base, or pass --force {FORCE_HINT}"
         );
         Err(ApiError::new(ErrorCode::InvalidPayload, message))
     }
 
+    /// Returns the most similar version for each kind of match. A continuation ends the search.
     async fn search_parent(
         &self,
         address: &PoolAddress,
@@ -317,11 +337,12 @@ impl Node {
         team: &str,
         delta: &Sample,
         kind: InputKind,
-    ) -> Result<Option<(Hash, ParentMatch)>, ApiError> {
+    ) -> Result<BTreeMap<ParentMatch, Hash>, ApiError> {
         let layout = self.load_base_layout(address, pool_id).await?;
         let base = sample_model(self.open_base(address).await?, layout.clone()).await;
         let checkpoint = Arc::new(SampledCheckpoint::new(base, delta));
-        let (mut compared_count, mut cache, mut result) = (0, SampleCache::new(), None);
+        let (mut compared_count, mut cache) = (0, SampleCache::new());
+        let mut versions = BTreeMap::new();
         for (version, model) in
             self.list_candidates(pool_id, layout, checkpoint.clone(), kind).await
         {
@@ -336,14 +357,16 @@ impl Node {
             let parent_match = self
                 .match_parent(pool_id, &checkpoint, model, (&own, &others), kind, &mut cache)
                 .await;
-            result = parent_match.map(|it| (version.set_digest, it)).or(result);
+            if let Some(parent_match) = parent_match {
+                versions.entry(parent_match).or_insert(version.set_digest);
+            }
             if parent_match == Some(ParentMatch::Continuation)
-                || kind == InputKind::Delta && compared_count == CANDIDATE_COUNT
+                || (kind == InputKind::Delta && compared_count == CANDIDATE_COUNT)
             {
                 break;
             }
         }
-        Ok(result)
+        Ok(versions)
     }
 
     /// Fails if a fork would carry a contribution of `version` onto a base that contains it, or
