@@ -683,7 +683,9 @@ def test_a_search_for_a_version_waits_for_the_rate_limit(cluster, pool):
 
 
 def test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version(admin, pool):
-    tuned = admin.create_pool(f"{pool}-2", save_checkpoint(), strategy="average").pool
+    # After one update, the base would equal a version that another test's pool serves.
+    perturb_parameters(load_model(save_checkpoint()), 0.03).save_pretrained("tuned")
+    tuned = admin.create_pool(f"{pool}-2", "tuned", strategy="average").pool
     with pytest.raises(mergemesh.ConflictError, match="or was trained from it"):
         admin.fork_pool(pool, f"{pool}-3", base_pool=tuned)
     empty = admin.fork_pool(pool, f"{pool}-4", fold=True).pool
