@@ -55,6 +55,14 @@ fn create_push(pool_id: Hash, number: usize, target: SlotTarget) -> WriteRequest
 }
 
 impl World {
+    /// Ignores violations, since the oracle does not model the revision that a pin with a `head` writes.
+    fn run_without_oracle(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        while self.advance_time(end_time - self.now).is_err() {
+            self.violation = None;
+        }
+    }
+
     /// Returns how many of the requests are acknowledged.
     fn send_simultaneously(
         &mut self,
@@ -132,4 +140,42 @@ fn one_of_several_simultaneous_pushes_with_one_head_succeeds() {
         world.send_simultaneously(&ENTRY_NODES, push) <= 1,
         "several pushes with one head succeed"
     );
+}
+
+/// An open bug: an unpin takes no reservation. In either serial order the second request fails.
+#[test]
+#[should_panic(expected = "the unpin and the repeated pin both succeed")]
+fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
+    let ((mut world, pool_id), set_digest) = (start_fleet(0), Hash([1; 32]));
+    // The pin waits for its arbiter, so the unpin must start later to commit at the same time.
+    for delay_ms in (0..1000).step_by(20) {
+        let name = format!("paper{delay_ms}");
+        let create_pin = |head| WriteRequest::Pin {
+            pin: mergemesh_crdt::Pin {
+                pool_id,
+                name: name.clone(),
+                set_digest,
+                revision: 0,
+                model: create_blob(200),
+                manifest: create_blob(201),
+                team: create_requester().team,
+            },
+            is_digest_explicit: true,
+            head,
+            requester: create_requester(),
+            contributions: Default::default(),
+        };
+        assert_eq!(world.send_simultaneously(&[7], |_| create_pin(None)), 1);
+        let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+        let (head, previous_count) = (pool.pins.compute_head(&name), world.report.ack_count);
+        world.send_request(0, create_pin(Some(head)), 0);
+        world.run_without_oracle(Duration::from_millis(delay_ms));
+        let (set_digest, revision) = (Some(set_digest), Some(0));
+        let unpin = WriteRequest::Unpin { pool_id, name, set_digest, revision, head: None };
+        world.send_request(59, unpin, 0);
+        world.run_without_oracle(WRITE_TIME);
+        let ack_count = world.report.ack_count - previous_count;
+        assert!(ack_count <= 1, "the unpin and the repeated pin both succeed at {delay_ms} ms");
+        assert_eq!(ack_count, 1, "both requests fail at {delay_ms} ms");
+    }
 }
