@@ -327,6 +327,26 @@ fn the_oracle_reports_a_sent_retracted_link_that_no_file_needs() {
 }
 
 #[test]
+fn the_oracle_reports_a_removed_link_whose_damaged_dependent_is_removed() {
+    let mut fleet = Fleet::start_with_chain(0, 3);
+    fleet.world.observe_disturbance();
+    fleet.world.scenario.defect = Some(Defect::FailRebases);
+    (0..2).for_each(|step| fleet.retract_step(step));
+    fleet.run_for(5);
+    // Node 5 misses the last retraction, and so keeps the whole chain.
+    let sides = fleet.world.list_nodes().map(|node| Some(usize::from(node == 5))).collect();
+    fleet.world.partition_nodes(sides, false, TIMEOUT);
+    fleet.retract_step(2);
+    fleet.damage_chunk(5, 2, 0);
+    let check_chains =
+        |world: &World| world.check_final_chains(5, world.hosts[5].process.as_ref().unwrap());
+    assert_eq!(check_chains(&fleet.world), Ok(()));
+    let ledger = fleet.world.get_process(0).unwrap().observation.ledger.clone();
+    fleet.world.get_process(5).unwrap().observation.ledger = ledger;
+    assert!(check_chains(&fleet.world).unwrap_err().starts_with("keeps the removed link"));
+}
+
+#[test]
 fn a_node_whose_retracted_link_is_damaged_gets_the_rebased_file_of_a_peer() {
     let mut fleet = Fleet::start_with_chain(0, 3);
     fleet.run_for(10);

@@ -98,9 +98,9 @@ impl World {
         }
     }
 
-    /// Fails if the idle node keeps a retracted or purged link, or a long chain. A payload without an intact copy
-    /// on the node cannot be rebased, so its links stay, also a removed one below another.
-    pub(super) fn check_final_chains(&self, node: usize, process: &Process) -> Result<(), String> {
+    /// Fails if the idle node keeps a retracted or purged link, or a long chain. An unremoved payload without an intact
+    /// copy on the node cannot be rebased, so its links stay, also a removed one below another.
+    pub fn check_final_chains(&self, node: usize, process: &Process) -> Result<(), String> {
         let (disk, ledger) = (&self.hosts[node].disk, &process.observation.ledger);
         for file in process.core.iter_held_files() {
             let hash = file.get_payload_id().0;
@@ -112,7 +112,11 @@ impl World {
                 let damaged = disk.files.values().filter(|it| it.was_damaged && !it.is_intact());
                 let mut hashes = damaged.filter_map(File::get_payload_hash);
                 self.is_finally_removed(ledger, hash)
-                    && hashes.any(|it| disk.list_needed_hashes(it).contains(&hash))
+                    && hashes.any(|it| {
+                        !self.is_finally_removed(ledger, it)
+                            && !disk.has_intact_copy(it)
+                            && disk.list_needed_hashes(it).contains(&hash)
+                    })
             };
             if links.is_empty() || !disk.has_intact_copy(hash) || is_link_of_damaged_file() {
                 continue;

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::{WriteAck, WriteRequest};
 use mergemesh_types::{BlobFile, Hash, PayloadId};
 
@@ -60,6 +61,8 @@ pub(super) struct StartState {
     deleted_pools: Vec<(Hash, u32)>,
     /// For a restore, the pool's content.
     content: Vec<Subject>,
+    /// For a purge, the id prefixes of the pool's creation records.
+    creation_prefixes: BTreeSet<[u8; 8]>,
 }
 
 /// The blobs of deleted pools and replaced contributions that a node may still have in the end.
@@ -426,7 +429,32 @@ impl World {
             WriteRequest::RestorePool { pool_id, .. } => self.list_pool_content(ledger, *pool_id),
             _ => Default::default(),
         };
-        StartState { time: self.now, deleted_pools, content }
+        let creation_prefixes = match request {
+            WriteRequest::PurgePool { pool_id, .. } => ledger.list_creation_prefixes(pool_id),
+            _ => Default::default(),
+        };
+        StartState { time: self.now, deleted_pools, content, creation_prefixes }
+    }
+
+    /// Returns whether `record` is a purge that omits a creation of `start` which no stored purge covers.
+    pub(super) fn has_omitted_creation(
+        &self,
+        node: usize,
+        start: &StartState,
+        record: &Record,
+    ) -> bool {
+        let (Some(process), Some(Operation::PurgeObserved(purge)), Some(prefixes)) = (
+            &self.hosts[node].process,
+            record.decode_operation(),
+            record.decode_purged_creations(),
+        ) else {
+            return false;
+        };
+        let (ledger, deletion) = (&process.observation.ledger, purge.deletion);
+        start.creation_prefixes.iter().any(|prefix| {
+            !prefixes.contains(prefix)
+                && !ledger.is_creation_purged(&deletion.pool_id, deletion.revision, prefix)
+        })
     }
 
     /// A sole survivor must not have a second pool of the name whose deletion the entry node knew.

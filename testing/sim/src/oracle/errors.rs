@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use mergemesh_crdt::SlotName;
-use mergemesh_protocol::{REPLICA_COUNT, SlotError, WriteError, WriteRequest};
+use mergemesh_crdt::{SlotKey, SlotName};
+use mergemesh_protocol::{REPLICA_COUNT, SlotError, SlotPush, WriteError, WriteRequest};
 use mergemesh_types::Hash;
 
 use super::{governance::get_limited_requester, versions::RECOVERY_TIME};
@@ -11,6 +11,8 @@ use crate::{clients::Attempt, world::World};
 
 /// Bounds the time in which the announcement of a new copy is on its way.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(1);
+/// The offset in a guard's head from which its bytes are those of the last rollback's write id.
+const ROLLBACK_OFFSET: usize = 28;
 
 impl World {
     /// Returns whether the node can supply the blob, and had completed its copy by `time`.
@@ -111,7 +113,25 @@ impl World {
             })
     }
 
-    /// Returns whether the request is a team's, and an ancestor has the restriction that `error` states.
+    /// Returns whether `request` pushes, activates, pins or promotes the payload `payload_hash`.
+    fn is_payload_in_request(&self, request: &WriteRequest, payload_hash: Hash) -> bool {
+        let contributions = match request {
+            WriteRequest::Push { payload, .. }
+            | WriteRequest::SlotPush(SlotPush { payload, .. }) => {
+                return payload.hash == payload_hash;
+            }
+            WriteRequest::Activate { pool_id, contribution_id, .. } => {
+                let tag = self.oracle.get_tag(*pool_id, contribution_id);
+                return tag.is_some_and(|tag| tag.payload_hash == payload_hash);
+            }
+            WriteRequest::Pin { contributions, .. } => contributions,
+            WriteRequest::Promote(promotion) => &promotion.contributions,
+            _ => return false,
+        };
+        contributions.iter().any(|entry| entry.payload_hash == payload_hash)
+    }
+
+    /// Returns whether the request is a team's and has the payload of `error`, which an ancestor restricts.
     pub(super) fn is_ancestor_error_true(
         &self,
         node: usize,
@@ -124,11 +144,15 @@ impl World {
         };
         let ledger = &process.observation.ledger;
         let has_restriction = |ancestor_id: Hash| match error {
-            WriteError::RetractedInAncestor { contribution_id, .. } => (self.oracle)
-                .get_tag(ancestor_id, contribution_id)
-                .is_some_and(|tag| ledger.is_retracted_by_admin(&tag)),
+            WriteError::RetractedInAncestor { contribution_id, .. } => {
+                (self.oracle).get_tag(ancestor_id, contribution_id).is_some_and(|tag| {
+                    ledger.is_retracted_by_admin(&tag)
+                        && self.is_payload_in_request(request, tag.payload_hash)
+                })
+            }
             WriteError::DeactivatedInAncestor { payload_hash, .. } => {
                 ledger.is_deactivated_by_admin(&ancestor_id, payload_hash)
+                    && self.is_payload_in_request(request, *payload_hash)
             }
             _ => false,
         };
@@ -179,6 +203,26 @@ impl World {
             }
             SlotError::AmbiguousSlot { contribution_id: id } => {
                 list_version_slots(id).is_some_and(|prefixes| prefixes.is_empty())
+            }
+            SlotError::UnobservedRollback => {
+                let slot = SlotKey::for_rollbacks();
+                let last_id = slots.and_then(|slots| slots.get_head(&slot)).map(|write| write.id);
+                match request {
+                    // Its client may also have read a rollback that the node lacks.
+                    WriteRequest::Rollback { heads, .. } => {
+                        !heads.contains(&last_id.unwrap_or_else(|| slot.compute_initial_head()))
+                    }
+                    WriteRequest::DeactivateTeam(team) => {
+                        last_id.is_some_and(|id| !team.heads.contains(&id))
+                    }
+                    WriteRequest::SlotPush(SlotPush { guard, .. })
+                    | WriteRequest::Activate { guard, .. }
+                    | WriteRequest::Deactivate { guard, .. } => (last_id.zip(guard.head))
+                        .is_some_and(|(id, head)| {
+                            id.0[ROLLBACK_OFFSET..] != head.0[ROLLBACK_OFFSET..]
+                        }),
+                    _ => false,
+                }
             }
             _ => true,
         }

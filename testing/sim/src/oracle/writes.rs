@@ -275,8 +275,24 @@ impl World {
             self.check_observed_sequence(node, &origins, record);
             self.check_observations(node, record);
             self.check_unleased_batch(node, &origins, record);
+            self.check_purged_creations(node, &origins, record);
         }
         self.oracle.writes.unconfirmed_records.push((record.clone(), origins));
+    }
+
+    /// A creation that a purge omits keeps the pool's base, and exempts it from the checks of a purged pool.
+    fn check_purged_creations(
+        &mut self,
+        node: usize,
+        origins: &BTreeSet<RequestId>,
+        record: &Record,
+    ) {
+        let mut starts = origins.iter().map(|id| &self.oracle.writes.pending[id].start_state);
+        if !origins.is_empty() && starts.all(|start| self.has_omitted_creation(node, start, record))
+        {
+            let message = format!("{record:?} omits a creation that node{node} had stored");
+            self.report_violation(Check::CorrectResponse, message);
+        }
     }
 
     /// The ledger requires no copy of what an unleased batch deselects. So only a rollback may write one,

@@ -1,5 +1,9 @@
+use mergemesh_crdt::{Operation, Record};
+use mergemesh_protocol::SlotGuard;
+use mergemesh_types::BlobRef;
+
 use super::*;
-use crate::Scenario;
+use crate::{Scenario, workload::create_requester};
 
 /// Returns a fleet without faults, and the hash of a base that its nodes have just fetched.
 pub fn create_fleet() -> (World, Hash) {
@@ -90,4 +94,46 @@ fn an_intact_payload_must_be_fetched_only_during_the_repair_after_a_failed_read(
     assert!(world.must_fetch_payload(0, hash) && !world.lacks_payload(0, hash));
     world.run_for(Duration::from_secs(5)).unwrap();
     assert!(!world.must_fetch_payload(0, hash));
+}
+
+#[test]
+fn an_unobserved_rollback_is_false_in_a_pool_without_a_rollback() {
+    let (world, hash) = create_fleet();
+    let request = WriteRequest::Deactivate {
+        pool_id: world.workload.pool_ids[0],
+        contribution_id: hash,
+        requester: create_requester(1),
+        guard: SlotGuard { head: Some(hash), request_id: None },
+    };
+    assert!(!world.is_slot_error_true(0, &request, &SlotError::UnobservedRollback));
+}
+
+#[test]
+fn a_push_has_only_its_own_payload() {
+    let (world, hash) = create_fleet();
+    let request = WriteRequest::Push {
+        pool_id: world.workload.pool_ids[0],
+        payload: BlobRef { hash: Hash([1; 32]), size: 1000 },
+        revision: None,
+        weight: None,
+        label: None,
+        details: Default::default(),
+        requester: create_requester(1),
+    };
+    assert!(world.is_payload_in_request(&request, Hash([1; 32])));
+    assert!(!world.is_payload_in_request(&request, hash));
+}
+
+#[test]
+fn a_purge_must_list_the_creations_that_its_node_had_stored() {
+    let (mut world, _) = create_fleet();
+    let pool_id = world.workload.pool_ids[0];
+    let request = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
+    let start = world.read_start_state(0, &request);
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let (purge, prefixes) = (pool.create_purges(pool_id).remove(0), pool.list_unpurged_creations());
+    for (prefixes, expected) in [(prefixes, false), (Vec::new(), true)] {
+        let record = Record::new(0, &Operation::PurgeObservedCreations(purge.clone(), prefixes));
+        assert_eq!(world.has_omitted_creation(0, &start, &record), expected);
+    }
 }

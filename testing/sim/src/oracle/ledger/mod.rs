@@ -371,17 +371,26 @@ impl Ledger {
         self.pools.get(pool_id).is_some_and(|pool| prefixes.is_subset(&pool.observed_prefixes))
     }
 
+    /// Returns the id prefixes of the pool's creation records.
+    pub fn list_creation_prefixes(&self, pool_id: &Hash) -> BTreeSet<[u8; 8]> {
+        self.pools.get(pool_id).map(|pool| pool.creation_prefixes.clone()).unwrap_or_default()
+    }
+
+    /// Returns whether a purge of `revision` covers the creation with the id prefix `prefix`.
+    pub fn is_creation_purged(&self, pool_id: &Hash, revision: u32, prefix: &[u8; 8]) -> bool {
+        let purges = self.pools.get(pool_id).into_iter().flat_map(|pool| &pool.purged_creations);
+        (purges.filter(|it| it.0 == revision))
+            .any(|(_, list)| list.as_ref().is_none_or(|it| it.contains(prefix)))
+    }
+
     /// Returns whether a purge is in effect, and none lists one of the pool's creations.
     pub fn has_unpurged_creation(&self, pool_id: &Hash) -> bool {
         self.pools.get(pool_id).filter(|pool| pool.lifecycle.get_purge_count() > 0).is_some_and(
             |pool| {
-                let purges =
-                    pool.purged_creations.iter().filter(|it| it.0 == pool.lifecycle.get_revision());
-                pool.creation_prefixes.iter().any(|prefix| {
-                    purges
-                        .clone()
-                        .all(|(_, list)| list.as_ref().is_some_and(|it| !it.contains(prefix)))
-                })
+                let revision = pool.lifecycle.get_revision();
+                pool.creation_prefixes
+                    .iter()
+                    .any(|it| !self.is_creation_purged(pool_id, revision, it))
             },
         )
     }
