@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicBool, AtomicI64, Ordering},
     },
     time::Duration,
 };
@@ -141,6 +141,8 @@ pub struct Client {
     pub(crate) hosts: Arc<Hosts>,
     /// One for each slot.
     pub(crate) run_locks: Vec<tokio::sync::Mutex<()>>,
+    /// Whether a retraction may precede the parent search of the next push.
+    pub may_have_retraction: AtomicBool,
     node_by_id: Mutex<HashMap<ShortHash, usize>>,
     states: Mutex<HashMap<Hash, WriteState>>,
     /// The slot of each contribution that this client has prepared.
@@ -160,6 +162,9 @@ impl Client {
         let model = LlamaModel::generate(&workload)?;
         let inputs = model.map(|model| InputStore::create(model, &options)).transpose()?;
         let run_locks = (0..workload.slot_count).map(|_| Default::default()).collect();
+        // In a timed load, a retraction may start while a push runs.
+        let may_have_retraction =
+            AtomicBool::new(workload.serial_write_count == 0 || workload.slot_count > 0);
         let (node_by_id, states, slot_by_id, last_write_ids) = Default::default();
         Ok(Self {
             fleet,
@@ -170,6 +175,7 @@ impl Client {
             inputs,
             hosts: Arc::default(),
             run_locks,
+            may_have_retraction,
             node_by_id,
             states,
             slot_by_id,
@@ -349,6 +355,8 @@ impl Client {
         let send_time = Arc::new(AtomicI64::new(start));
         if write.kind == WriteKind::Push {
             request = attach_body(request, write.body.clone(), send_time.clone());
+        } else {
+            self.may_have_retraction.store(true, Ordering::Relaxed);
         }
         let inputs = self.find_command_inputs(write);
         let pushed_inputs = inputs.filter(|_| write.kind == WriteKind::Push);

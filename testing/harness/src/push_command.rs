@@ -235,7 +235,9 @@ impl Client {
             command.arg("--checkpoint").arg(inputs.get_path(delta));
             command.args(["--weight", &self.workload.get_weight(delta).to_string()]);
             // After another team's retraction, only a run's next checkpoint needs no parent.
-            if training_slot.is_none() || matches!(delta, DeltaKey::Slot(_, 0)) {
+            if self.may_have_retraction.load(Ordering::Relaxed)
+                && (training_slot.is_none() || matches!(delta, DeltaKey::Slot(_, 0)))
+            {
                 command.args(["--parent", "base"]);
             }
             if let DeltaKey::Slot(slot, _) = delta {

@@ -77,7 +77,11 @@ impl WriterArguments {
         let nodes = read_node_list(&self.fleet.node_list)?;
         let tokens = self.fleet.product.get_tokens(self.workload.team_count)?;
         self.client.binary = self.fleet.product.get_binary()?;
-        create_client(nodes, tokens, self.workload, self.client, self.output.create_recorder(role)?)
+        let recorder = self.output.create_recorder(role)?;
+        let client = create_client(nodes, tokens, self.workload, self.client, recorder)?;
+        // The process of another role may have sent one.
+        client.may_have_retraction.store(true, std::sync::atomic::Ordering::Relaxed);
+        Ok(client)
     }
 }
 
