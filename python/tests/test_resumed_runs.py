@@ -205,6 +205,30 @@ def test_a_running_job_pushes_nothing_to_a_pool_that_has_taken_the_name(is_lora,
     assert client.list_contributions(pool) == []
 
 
+@FULL_AND_LORA
+def test_a_running_job_adds_no_other_training_to_a_pool_that_is_created_again(
+    is_lora, client, pool
+):
+    def create_pool_again():
+        push_other_delta(client, pool)
+        client.delete_pool(pool)
+        client.create_pool(pool, "start", strategy="task_arithmetic")
+
+    model = create_adapter() if is_lora else load_model()
+    callback = PushCallback(pool, "run", client=client)
+    trainer = create_trainer(model, callback, StepCallback(1, create_pool_again), max_steps=2)
+    if is_lora:
+        with pytest.raises(mergemesh.InvalidInputError, match="no record of the round"):
+            trainer.train()
+        assert client.list_contributions(pool) == []
+        return
+    trainer.train()
+    pulled = client.pull(pool, "out.safetensors", includes=callback.results[2].contribution_id)
+    expected = model.state_dict()
+    expected[HEAD_NAME] += OTHER_VALUE
+    torch.testing.assert_close(load_file(pulled.path), expected, rtol=0, atol=1e-6)
+
+
 def test_an_adapter_of_an_earlier_round_needs_its_parent(client, pool):
     Job(client, pool, True, False)
     next_pool = fold_pool(client, pool)
