@@ -252,7 +252,7 @@ pub(super) mod tests {
     fn excludes_a_version_that_the_checkpoint_has_little_of() {
         let zeros = vec![0.0; LENGTH];
         for (run_count, shared, step) in
-            [(2, 0.0, 1.0), (3, 0.5, 1.0), (3, 0.0, 0.0), (40, 0.1, 0.0)]
+            [(2, 0.0, 1.0), (3, 0.5, 1.0), (3, 1.0, 1.0), (3, 0.0, 0.0), (40, 0.1, 0.0)]
         {
             let runs = train_runs(run_count, shared);
             let case = format!("{run_count} runs, {shared} shared, step {step}");
@@ -265,6 +265,25 @@ pub(super) mod tests {
                 "next; {case}"
             );
         }
+    }
+
+    /// An open bug: among similar runs, an unmarked checkpoint that has started from the base needs `--parent`.
+    #[test]
+    #[should_panic(expected = "checkpoints from the base are ambiguous")]
+    fn excludes_a_version_however_similar_the_runs_are() {
+        let mut ambiguous_cases = Vec::new();
+        for (run_count, shared, step) in [(40, 2.0, 1.0), (40, 1.0, 0.0)] {
+            let runs = train_runs(run_count, shared);
+            for (start, own_count) in [(&vec![0.0; LENGTH], 0), (&runs[0], 1)] {
+                if may_be_parent(&train_run(start, shared, 100), &runs, own_count, step) {
+                    ambiguous_cases.push((run_count, shared, own_count));
+                }
+            }
+        }
+        assert!(
+            ambiguous_cases.is_empty(),
+            "checkpoints from the base are ambiguous: {ambiguous_cases:?}"
+        );
     }
 
     #[test]
