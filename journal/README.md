@@ -175,6 +175,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Checking slots and channels from outside](checking-slots.md)
 - [The checks of publishing](checks-of-publishing.md)
 - [Review of replaced checks](review-of-replaced-checks.md)
+- [Review of replaced checks for wire 7](review-of-replaced-checks-for-wire-7.md)
 - [The baseline](baseline.md)
 - [Benchmarks on hundreds of machines](large-benchmarks.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
