@@ -1,6 +1,6 @@
 # Failing seeds of 740d9087
 
-Of the 10,000 seeds from 945000000, 2 fail. Of the 10,000 from 945500000 with `--sharing`, 6 fail. Seed 944501774 fails with `--sharing` at `f1f9b5fd`. All are open, and none has a directed test.
+Of the 10,000 seeds from 945000000, 2 fail. Of the 10,000 from 945500000 with `--sharing`, 6 fail. Seed 944501774 fails with `--sharing` at `f1f9b5fd`. The causes of 945506799, 944501774 and 945004867 [are fixed](new-fleet-splits-in-two.md); the others are open.
 Any change of the protocol reshuffles them, so replay them at those commits. The causes are model-read from traces and source, and no fix has been tried.
 
 | Seed | Check | Cause | Likely fix |
