@@ -108,9 +108,14 @@ class ModelWeights:
                     compared_ids.add(id(value))
 
         def is_generated(value: Any) -> bool:
-            """An adapter's push omits the frozen tensors that the loader has generated."""
-            is_shard = value.is_sharded if isinstance(value, RemoteShard) else is_sharded(value)
-            return is_adapted and not value.requires_grad and not is_shard
+            """Return whether the loader has added a frozen tensor that no version's values are in.
+
+            An adapter's push omits it. In a full model it must be zero, as Bart's logits bias is.
+            """
+            is_remote = isinstance(value, RemoteShard)
+            if value.requires_grad or (value.is_sharded if is_remote else is_sharded(value)):
+                return False
+            return is_adapted or not (is_remote or value.is_meta or value.any())
 
         is_complete = all(
             id(value) in compared_ids or name.endswith(unsaved_names) or is_generated(value)
