@@ -36,6 +36,7 @@ def run_ranks(directory, cases, url, token):
     command = [sys.executable, Path(__file__).with_name("rank_program.py"), url, token]
     environment = os.environ | {"WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "2", "HF_HUB_OFFLINE": "1"}
     environment |= {"MASTER_ADDR": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    environment["PYTHONPATH"] = str(Path(__file__).parents[1] / "src")
     processes = [
         subprocess.Popen(command, cwd=directory, env=environment | {"RANK": it, "LOCAL_RANK": it})
         for it in "01"

@@ -1,6 +1,6 @@
 """A flipped bit in a node's base fails each `backup create` that has a new payload, although the backup has that base.
 
-Promise: docs/operations/backups.md: a backup is made from a running node.
+Promise: docs/reference/backups.md: a backup is made from a running node.
 Trigger: after the first backup and another push, a bit of node 0's base flips, before the node's next scrub.
 Expected: the backup succeeds, since it has an intact base, and the node's file of the new payload is intact.
 With the bug: `create` decodes only against the node's base, and fails. It cannot make the node repair that file.

@@ -1,6 +1,6 @@
 """One failed `stat` in a backup's directory makes `backup create` delete the last copy of a purged pool's payload.
 
-Promise: docs/operations/backups.md: a backup "keeps the files of deleted and purged pools".
+Promise: docs/reference/backups.md: a backup "keeps the files of deleted and purged pools".
 Trigger: a pool is purged by mistake. During the `backup create` of the recovery, the first `stat` of each thread for one
 intact object gives EIO, as on a network file system. No stored byte changes, and the next run has no fault.
 Expected: the run retries or fails, and `restore --restore-pool` then recovers the contribution.
