@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
 use crate::{
+    activity::Activity,
     clock::{FOREVER, Micros},
     faults::{DownCause, Fault, FaultIndex, FaultKind},
     governance::{FinalPool, GovernedWrite},
@@ -54,6 +55,7 @@ pub struct NodeHistory {
     pub disconnects: Vec<Micros>,
     pub samples: Vec<Timed<Sample>>,
     pub progress: Vec<Timed<Progress>>,
+    pub activity: Vec<Timed<Activity>>,
     /// The set digests that the node's follower had in its output.
     pub follower_updates: Vec<Timed<ShortHash>>,
     pub is_slowed: bool,
@@ -209,6 +211,9 @@ impl History {
             Record::TorrentComparison(comparison) => self.torrent_comparisons.push(comparison),
             Record::Progress(node, value) => {
                 self.get_node(node)?.progress.push(Timed { time, value })
+            }
+            Record::Activity(node, value) => {
+                self.get_node(node)?.activity.push(Timed { time, value })
             }
             Record::Write(value) => self.writes.push(Timed { time, value }),
             Record::GuardedWrite(value) => self.guarded_writes.push(Timed { time, value }),

@@ -5,6 +5,7 @@
 //! [`recorder::Recorder`]. [`history::History`] merges the files, [`check::check_history`] checks
 //! the promises, and [`report::build_report`] computes time to fleet.
 
+pub mod activity;
 pub mod benchmarks;
 pub mod check;
 pub mod client;

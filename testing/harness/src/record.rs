@@ -6,6 +6,7 @@ use mergemesh_types::{Hash, derive_contribution_id};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    activity::Activity,
     clock::Micros,
     config::Workload,
     deltas::DeltaKey,
@@ -84,6 +85,7 @@ pub enum Record {
     /// The node was slowed on purpose, so time to fleet leaves it out.
     SlowNode(usize),
     TorrentComparison(TorrentComparison),
+    Activity(usize, Activity),
 }
 
 /// The costs of one `mergemesh push` or `retract`.

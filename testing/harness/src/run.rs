@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::{
+    activity::ActivitySource,
     check::CONVERGENCE_LIMIT,
     client::{Client, ClientOptions},
     clock::{Micros, get_time, sleep_until},
@@ -219,12 +220,18 @@ impl Run {
         for node in nodes {
             // A weak reference, so that dropping the run ends the cluster at once.
             let cluster = self.cluster.as_ref().map(Arc::downgrade).unwrap_or_default();
+            let get_pid = Box::new(move || cluster.upgrade()?.get_pid(node));
+            if self.client.workload.training.is_enabled {
+                let source = ActivitySource::Process(get_pid.clone());
+                self.observer_tasks
+                    .spawn(source.record_activity(self.client.recorder.clone(), node));
+            }
             let observer = Arc::new(Observer::new(
                 self.client.fleet.clone(),
                 self.client.recorder.clone(),
                 node,
                 self.options.observer.clone(),
-                Box::new(move || cluster.upgrade()?.get_pid(node)),
+                get_pid,
             ));
             self.observers.push(observer.clone());
             self.observer_tasks.spawn(async move { observer.observe_node().await });

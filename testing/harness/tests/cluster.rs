@@ -280,6 +280,15 @@ fn read_report(directory: &Path) -> Result<serde_json::Value> {
     Ok(serde_json::from_slice(&fs::read(directory.join("report.json"))?)?)
 }
 
+/// Checks that all 20 writes have phases, and that the nodes' activity was sampled.
+fn check_breakdown(report: &serde_json::Value) {
+    let (breakdown, training) = (&report["breakdown"], &report["training"]);
+    assert_eq!(breakdown["long_tail"]["count"], 20, "{breakdown}");
+    let last_seconds = breakdown["phases"][2][1][2]["max"].as_f64().unwrap();
+    assert!((last_seconds - training["time_to_fleet"]["max"].as_f64().unwrap()).abs() < 1e-3);
+    assert!(breakdown["usage"]["busy_share"].as_f64().unwrap() > 0.0, "{breakdown}");
+}
+
 #[test]
 fn the_training_load_passes_every_check_on_an_emulated_network() -> Result<()> {
     let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
@@ -295,6 +304,7 @@ fn the_training_load_passes_every_check_on_an_emulated_network() -> Result<()> {
     let counts = ["time_to_fleet", "floor", "followers", "retractions"];
     assert_eq!(counts.map(|name| &training[name]["count"]), [20, 20, 20, 2], "{training}");
     assert!(training["client_sent_size"].as_u64() > training["entropy_size"].as_u64());
+    check_breakdown(&report);
     // Other load on the machine can only lower a rate and raise a round trip.
     assert!(floor_model["link"].as_f64().unwrap() < 10.5e6, "{floor_model}");
     let round_trips: [f64; 2] =
@@ -308,7 +318,7 @@ fn the_training_load_passes_every_check_on_an_emulated_network() -> Result<()> {
 fn split_mode_plays_the_storm_with_sharded_drivers_and_a_follower() -> Result<()> {
     let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
     let directory = directory.path();
-    let _cluster = start_cluster(&binary, directory, 4)?;
+    let cluster = start_cluster(&binary, directory, 4)?;
     let start_role = |arguments: String| Role::start(&binary, directory, &arguments);
     let fleet = "--node-list nodes.txt --cluster-key-file key --seed 2";
     let files = format!("{fleet} --output-directory files");
@@ -323,8 +333,12 @@ fn split_mode_plays_the_storm_with_sharded_drivers_and_a_follower() -> Result<()
         start_role(format!("wait {fleet}"))?.wait_for_success()
     };
     run_drivers("setup")?;
-    let observe = format!("observe {files} --follower-count 1");
-    let observers = (0..4).map(|node| start_role(format!("{observe} --node-index {node}")));
+    let observe = format!("observe {files} --follower-count 1 --trace-interval 50ms");
+    let observers = (0..4).map(|node| {
+        let pid = cluster.get_pid(node).expect("the node runs");
+        fs::write(directory.join(format!("{node}.pid")), pid.to_string())?;
+        start_role(format!("{observe} --node-index {node} --pid-file {node}.pid"))
+    });
     let mut observers: Vec<Role> = observers.collect::<Result<_>>()?;
     for observer in &mut observers {
         assert_eq!(observer.read_line()?, "ready");
@@ -333,7 +347,9 @@ fn split_mode_plays_the_storm_with_sharded_drivers_and_a_follower() -> Result<()
     observers.iter_mut().try_for_each(Role::terminate_process)?;
 
     start_role("report files --json report.json".into())?.wait_for_success()?;
-    let training = &read_report(directory)?["training"];
+    let report = read_report(directory)?;
+    check_breakdown(&report);
+    let training = &report["training"];
     let counts = ["time_to_fleet", "followers"].map(|name| &training[name]["count"]);
     assert_eq!(counts, [20, 20], "{training}");
     Ok(())

@@ -10,13 +10,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use mergemesh_harness::{
+    activity::ActivitySource,
     client::{Client, ClientOptions},
     clock::{FOREVER, convert_seconds_to_micros, get_time, sleep_until, to_seconds},
     cluster::raise_open_file_limit,
     command::run_command,
     config::{Workload, format_pool_name},
     faults::{DownCause, FaultKind},
-    fleet::{Fleet, read_node_list},
+    fleet::{Fleet, count_nodes_per_machine, read_node_list},
     follower::Follower,
     hosts::Hosts,
     load::{PreloadOptions, PreparedLoad, preload_pool, wait_until},
@@ -218,10 +219,16 @@ pub async fn observe_node(arguments: ObserveArguments) -> Result<ExitCode> {
         follower =
             Some(Follower::start(&binary, fleet.clone(), recorder.clone(), &hosts, node).await?);
     }
+    let source = match count_nodes_per_machine(&fleet.nodes) {
+        1 => ActivitySource::Machine,
+        _ => ActivitySource::Process(get_pid.clone()),
+    };
+    let is_traced = arguments.observer.trace_interval.is_some();
     let observer = Observer::new(fleet, recorder.clone(), node, arguments.observer, get_pid);
     println!("ready");
     tokio::select! {
         () = observer.observe_node() => {}
+        () = source.record_activity(recorder.clone(), node), if is_traced => {}
         () = sleep_until(arguments.until.map_or(FOREVER, convert_seconds_to_micros)) => {}
         () = termination => {}
     }

@@ -1,7 +1,10 @@
 //! Time to fleet: from the first byte of a request until the slowest reachable node serves a
 //! version that reflects the write.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use mergemesh_statistics::get_percentile;
 use mergemesh_types::Hash;
@@ -10,7 +13,7 @@ use serde::Serialize;
 
 use super::{Stages, Summary};
 use crate::{
-    clock::{FOREVER, Micros, to_seconds},
+    clock::{FOREVER, Micros, convert_seconds_to_micros, to_seconds},
     config::Workload,
     deltas::DeltaKey,
     faults::FaultIndex,
@@ -111,13 +114,24 @@ pub struct WriteTiming {
     pub slowest: NodeTiming,
     /// Until the slowest follower of a reachable node has the write, or its observation ends.
     pub follower_seconds: Option<f64>,
+    /// The share of its CPU time that the slowest node lost during the write, if it was sampled.
+    pub stolen_share: Option<f64>,
     pub regions: BTreeMap<String, RegionTiming>,
+    #[serde(skip)]
+    pub nodes: Vec<NodeTiming>,
 }
 
 impl WriteTiming {
     /// Returns when the slowest node's time ends, in seconds since the start of the load.
     pub fn get_end_seconds(&self) -> f64 {
         self.start_seconds + self.slowest.seconds
+    }
+
+    /// Returns the time from the write's start to the end of `timing`, on the history's clock.
+    pub(super) fn get_interval(&self, load_start: Micros, timing: &NodeTiming) -> Range<Micros> {
+        let [start, end] = [self.start_seconds, self.start_seconds + timing.seconds]
+            .map(|seconds| load_start + convert_seconds_to_micros(seconds));
+        start..end
     }
 }
 
@@ -214,7 +228,8 @@ pub(super) fn measure_write(
         let timing = NodeTiming { node, seconds: to_seconds((end - start).max(0)), outcome };
         by_region.entry(&history.run.regions[node]).or_default().push(timing);
     }
-    let nodes: Summary = by_region.values().flatten().map(|timing| timing.seconds).collect();
+    let nodes: Vec<_> = by_region.values().flatten().copied().collect();
+    let summary: Summary = nodes.iter().map(|timing| timing.seconds).collect();
     let regions =
         by_region.into_iter().map(|(region, timings)| (region.clone(), summarize_region(timings)));
     let regions: BTreeMap<_, _> = regions.collect();
@@ -232,14 +247,16 @@ pub(super) fn measure_write(
         phase: Phase::Steady,
         overlap_count: 0,
         stages: None,
-        median_node_seconds: nodes.p50,
-        p99_node_seconds: nodes.p99,
+        median_node_seconds: summary.p50,
+        p99_node_seconds: summary.p99,
         follower_seconds: follower_end.map(|end| to_seconds((end - start).max(0))),
         slowest: regions
             .values()
             .map(|region| region.slowest)
             .max_by(|a, b| a.seconds.total_cmp(&b.seconds))?,
+        stolen_share: None,
         regions,
+        nodes,
     })
 }
 

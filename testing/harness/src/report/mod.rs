@@ -1,5 +1,6 @@
 //! The figures of a run. Times are in seconds and sizes in bytes.
 
+mod breakdown;
 mod floor;
 mod latency;
 mod operations;
@@ -16,6 +17,7 @@ mod write_table;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use breakdown::Breakdown;
 pub use floor::FloorModel;
 pub use latency::{NodeTiming, Outcome, Phase, RegionTiming, TimedKind, WriteTiming};
 use mergemesh_types::Hash;
@@ -67,6 +69,8 @@ pub struct Report {
     pub adapters: KindReport,
     pub checkpoints: KindReport,
     pub training: Option<TrainingReport>,
+    /// Present for a training load whose nodes were traced.
+    pub breakdown: Option<Breakdown>,
     pub operations: OperationReport,
     /// The hash of the last download, which `reference-fold` verifies.
     pub final_model_hash: Option<Hash>,
@@ -116,6 +120,7 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     phases::classify_writes(history, &mut writes);
     for index in 0..writes.len() {
         writes[index].stages = stages::measure_stages(history, &timelines, &writes, &writes[index]);
+        writes[index].stolen_share = breakdown::measure_stolen_share(history, &writes[index]);
     }
     let summarize_kind = |kind| {
         let writes = || writes.iter().filter(move |write| write.kind == kind);
@@ -154,7 +159,11 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
     let missing_size = compute_missing_size(history, &faults, &timelines, &writes);
     let nodes = resources::measure_resources(history, load_start, load_end);
     let is_training = history.run.workload.training.is_enabled;
+    let link_rate = floor_model.as_ref().map(|model| model.link);
     Report {
+        breakdown: is_training
+            .then(|| Breakdown::new(history, &timelines, &writes, link_rate))
+            .flatten(),
         training: is_training.then(|| TrainingReport::new(history, &writes, &nodes)),
         workload: history.run.workload.clone(),
         node_count: history.nodes.len(),

@@ -4,9 +4,11 @@
 //! acknowledged push is the n-th new contribution, and the n-th push that the node serves is the
 //! n-th payload that it verified. Two writes that arrive in the other order swap those times.
 
+use std::ops::Range;
+
 use serde::Serialize;
 
-use super::{Outcome, TimedKind, WriteTiming};
+use super::{NodeTiming, Outcome, TimedKind, WriteTiming};
 use crate::{
     clock::{FOREVER, Micros, convert_seconds_to_micros, to_seconds},
     history::{History, Timed},
@@ -85,23 +87,36 @@ impl Trace<'_> {
     }
 }
 
-/// Returns `None` unless the slowest node of `write`, which is one of `writes`, was traced.
-pub fn measure_stages(
+/// When a write started, and when one node had its record, held its payload and served it.
+pub struct Arrival {
+    pub node: usize,
+    pub start: Micros,
+    record: Micros,
+    held: Micros,
+    end: Micros,
+    /// The first and the last payload byte.
+    transfer: Option<(Micros, Micros)>,
+}
+
+impl Arrival {
+    pub fn list_times(&self) -> [Micros; 4] {
+        [self.start, self.record, self.held, self.end]
+    }
+}
+
+/// Returns `None` unless the node of `timing` was traced. `write` is one of `writes`.
+pub fn find_arrival(
     history: &History,
     timelines: &[Timeline],
     writes: &[WriteTiming],
     write: &WriteTiming,
-) -> Option<Stages> {
-    let (node, load_start) = (write.slowest.node, history.load_start?);
-    let node_history = &history.nodes[node];
-    let index = node_history.progress.partition_point(|change| change.time <= load_start);
-    let (earlier, changes) = node_history.progress.split_at(index);
+    timing: &NodeTiming,
+) -> Option<Arrival> {
+    let (node, load_start) = (timing.node, history.load_start?);
+    let progress = &history.nodes[node].progress;
+    let (earlier, changes) = progress.split_at(progress.partition_point(|p| p.time <= load_start));
     let trace = Trace { initial: earlier.last()?.value, changes };
-    if write.slowest.outcome != Outcome::Served {
-        return None;
-    }
-    let [start, end] = [write.start_seconds, write.get_end_seconds()]
-        .map(|seconds| load_start + convert_seconds_to_micros(seconds));
+    let Range { start, end } = write.get_interval(load_start, timing);
 
     let has_payload = write.kind.has_payload();
     let is_same_kind =
@@ -130,6 +145,22 @@ pub fn measure_stages(
         // The entry node gets the payload from the client, which its counter leaves out.
         transfer = trace.find_transfer(start, held).or(Some((record, record)));
     }
+    Some(Arrival { node, start, record, held, end, transfer })
+}
+
+/// Returns `None` unless the slowest node of `write`, which is one of `writes`, was traced and served it.
+pub fn measure_stages(
+    history: &History,
+    timelines: &[Timeline],
+    writes: &[WriteTiming],
+    write: &WriteTiming,
+) -> Option<Stages> {
+    if write.slowest.outcome != Outcome::Served {
+        return None;
+    }
+    let Arrival { node, start, record, held, end, transfer } =
+        find_arrival(history, timelines, writes, write, &write.slowest)?;
+    let (node_history, has_payload) = (&history.nodes[node], write.kind.has_payload());
     let (first_byte, last_byte) = transfer.unwrap_or((start, start));
     // `end` comes from seconds, so it may be 1 microsecond off the time of the write's own version.
     let previous_version = node_history.versions.iter().rfind(|version| version.time < end - 2);

@@ -1,5 +1,6 @@
 use super::*;
 use crate::{
+    activity::Activity,
     check::tests::{Builder, START, build_acknowledgement, build_error},
     clock::SECOND,
     faults::{DownCause, FaultKind},
@@ -249,6 +250,58 @@ fn splits_the_times_of_overlapping_writes_into_stages() {
         (report.writes[0].median_node_seconds, report.writes[0].p99_node_seconds),
         (0.3, 8.0)
     );
+}
+
+#[test]
+fn breaks_a_write_down_into_phases_and_into_the_states_of_its_nodes() {
+    // The push of delta 2 starts at 20 s. Node n has the record after 1 s, holds the payload after
+    // 2 + n s, and serves it after 10 s.
+    let build_breakdown = |has_activity: bool| {
+        let mut builder = Builder::new();
+        builder.add_write(WriteKind::Push, 2, 20.0, build_acknowledgement(&[0, 1, 2]));
+        builder.publish_everywhere(30.0, &[1, 2]);
+        let mut history = builder.finish();
+        history.load_start = Some(START + 19 * SECOND);
+        for (node, index) in history.nodes.iter_mut().zip(0..) {
+            node.progress = [(0, 0, 0), (21, 1, 1), (22 + index, 1, 0)]
+                .map(|(seconds, contribution_count, pending_count)| Timed {
+                    time: START + seconds * SECOND,
+                    value: Progress { contribution_count, pending_count, ..Progress::default() },
+                })
+                .into();
+            let idle = Activity { duration: SECOND, ..Activity::default() };
+            let build_sample = |seconds| Timed {
+                time: START + seconds * SECOND,
+                value: match seconds {
+                    25 => Activity { busy_share: 0.5, received_size: 100, ..idle },
+                    26 => Activity { sent_size: 50, disk_share: 1.0, ..idle },
+                    27 => Activity { disk_share: 0.5, stolen_share: 0.5, ..idle },
+                    28 => Activity { stolen_share: 1.0, ..idle },
+                    _ => idle,
+                },
+            };
+            node.activity = (0..40).filter(|_| has_activity).map(build_sample).collect();
+        }
+        let writes = build_report(&history, Verdict(Vec::new())).writes;
+        let breakdown = Breakdown::new(&history, &build_timelines(&history), &writes, Some(100.0));
+        (breakdown.unwrap().to_string(), writes[0].stolen_share)
+    };
+    let (text, stolen_share) = build_breakdown(true);
+    for expected in [
+        "has the record: 1.0 / 1.0; 1.0 / 1.0; 1.0 / 1.0",
+        "holds the payload: 3.0 / 3.0; 5.0 / 5.0; 5.0 / 5.0",
+        "serves the write: 10.0 / 10.0; 10.0 / 10.0; 10.0 / 10.0",
+        "computing 10%; sending 10%; on disk 10%; without CPU from the host 10%",
+        "the commit 10%; for the payload 25%; for the version 25%",
+        "busy cores 5%",
+    ] {
+        assert!(text.contains(expected), "{expected:?} is missing from\n{text}");
+    }
+    assert_eq!(stolen_share, Some(0.15));
+
+    let (text, stolen_share) = build_breakdown(false);
+    assert!(text.contains("holds the payload: 3.0") && !text.contains("computing"), "{text}");
+    assert_eq!(stolen_share, None);
 }
 
 #[test]

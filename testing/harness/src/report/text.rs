@@ -223,6 +223,7 @@ impl Report {
         for (name, _, report) in kinds {
             writeln!(formatter, "{name} time to fleet (s): {}", report.time_to_fleet)?;
         }
+        self.breakdown.iter().try_for_each(|breakdown| write!(formatter, "{breakdown}"))?;
         self.training.iter().try_for_each(|training| write!(formatter, "{training}"))
     }
 }

@@ -23,7 +23,11 @@ pub fn write_slowest_writes(formatter: &mut Formatter<'_>, writes: &[WriteTiming
         "the slowest {} writes, with the stages of their last node (s):",
         rows.len()
     )?;
-    writeln!(formatter, "  start kind            MB overlaps entry  last {}", columns.join(" "))?;
+    writeln!(
+        formatter,
+        "  start kind            MB overlaps entry  last {} stolen",
+        columns.join(" ")
+    )?;
     for (write, stages) in rows {
         let (kind, megabytes) = (format!("{:?}", write.kind), write.size as f64 / 1e6);
         write!(
@@ -40,7 +44,10 @@ pub fn write_slowest_writes(formatter: &mut Formatter<'_>, writes: &[WriteTiming
         for (seconds, column) in times.into_iter().chain(stages.list_durations()).zip(&columns) {
             write!(formatter, " {seconds:0$.2}", column.len())?;
         }
-        writeln!(formatter)?;
+        match write.stolen_share {
+            Some(share) => writeln!(formatter, " {:5.0}%", 100.0 * share)?,
+            None => writeln!(formatter)?,
+        }
     }
     Ok(())
 }
