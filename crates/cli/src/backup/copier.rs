@@ -4,12 +4,13 @@
 //! the copy. The records are read again only for a payload that the node will never fetch.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, hash_map::Entry},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
 use mergemesh_crdt::{BlobUse, Pools};
+use mergemesh_store::BlobReader;
 use mergemesh_types::{Hash, PayloadId, StoredBlob};
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
     manifest::{BlobObject, ObjectName},
     needs::{Need, VersionManifests, describe_payload},
     node_files::{CopyTask, NodeFiles, keep_files_open, raise_descriptor_limit},
+    object_source::{ObjectSource, ObjectSources},
     records::{Reading, RecordReader},
     repository::{Repository, Snapshot, SourceError},
 };
@@ -228,9 +230,40 @@ impl<'a> Copier<'a> {
         matches!(result, Ok(true)).then_some(object)
     }
 
+    /// Returns the stored objects of the base and the links of `blob`.
+    fn list_dependency_sources(&self, blob: StoredBlob) -> ObjectSources {
+        let (mut sources, mut pending) = (ObjectSources::new(), vec![blob]);
+        while let Some(blob) = pending.pop() {
+            for dependency in blob.iter_dependencies() {
+                let objects = self.stored.values().filter(|it| it.blob.get_payload() == dependency);
+                if let Some(&object) = objects.min_by_key(|it| it.blob.iter_dependencies().count())
+                    && let Entry::Vacant(entry) = sources.entry(dependency.hash)
+                {
+                    entry.insert(ObjectSource::new(self.repository, object));
+                    pending.push(object.blob);
+                }
+            }
+        }
+        sources
+    }
+
+    /// Decodes the blob against the node's files, and if that fails, against the backup's objects.
+    async fn open_verified_reader(&self, task: &CopyTask) -> Result<BlobReader> {
+        let error = match task.open_verified_reader(&ObjectSources::new()) {
+            Ok(reader) => return Ok(reader),
+            Err(error) => error,
+        };
+        let (task, sources) = (task.clone(), self.list_dependency_sources(task.blob));
+        if sources.is_empty() {
+            return Err(error);
+        }
+        let result = tokio::task::spawn_blocking(move || task.open_verified_reader(&sources));
+        result.await?.map_err(|_| error)
+    }
+
     /// The outer error is that of the location, and the inner one that of the node's files.
     async fn write_blob(&mut self, task: &CopyTask) -> Result<Result<BlobObject>> {
-        let reader = match task.open_verified_reader() {
+        let reader = match self.open_verified_reader(task).await {
             Ok(reader) => reader,
             Err(error) => return Ok(Err(error)),
         };

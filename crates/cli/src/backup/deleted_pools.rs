@@ -19,6 +19,19 @@ pub fn iter_purged_pools(pools: &Pools) -> impl Iterator<Item = (Hash, u32)> {
     purged.map(|(pool_id, pool)| (*pool_id, pool.lifecycle.get_revision()))
 }
 
+/// Returns whether the base of `pool_id` contains the payload, and its `source_ids` still have it. A
+/// deleted source keeps its payloads itself.
+fn is_folded_payload(pools: &Pools, pool_id: &Hash, source_ids: &[Hash], hash: &Hash) -> bool {
+    source_ids.iter().any(|source_id| {
+        pools.get_pool(source_id).is_some_and(|source| {
+            let set = &source.contributions;
+            !source.is_deleted()
+                && set.get_saved(hash).is_some()
+                && pools.is_folded(pool_id, source_id, &(*hash, set.get_open_revision(hash)))
+        })
+    })
+}
+
 /// Adds to `selection` those of the `previous` blobs that a restored pool would use, unless it is one of
 /// `pruned_pools`. A retraction in another pool does not concern it. Returns the warnings.
 pub fn keep_deleted_pools(
@@ -40,10 +53,12 @@ pub fn keep_deleted_pools(
         }
         let (set, required) =
             (&pool.contributions, HashSet::<_>::from_iter(pool.iter_blobs().map(|it| it.hash)));
+        let source_ids = Vec::from_iter(pools.list_folds(pool_id).iter().map(|it| it.1.source_id));
         kept_hashes.extend(hashes.iter().filter(|hash| {
             required.contains(hash)
                 || set.has_spared_push(hash)
                 || matches!(set.get_payload_status(hash), Some(Status::Replaced { .. }))
+                || is_folded_payload(pools, pool_id, &source_ids, hash)
         }));
     }
     // A lost base or link may return, as when another pool is created on that base.

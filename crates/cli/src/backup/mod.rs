@@ -8,6 +8,7 @@ mod lease;
 mod manifest;
 mod needs;
 mod node_files;
+mod object_source;
 mod records;
 mod repository;
 mod restore;

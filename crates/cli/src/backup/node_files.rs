@@ -14,6 +14,8 @@ use mergemesh_tensor::ChunkSource;
 use mergemesh_types::{Hash, StoredBlob, count_chunks};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::object_source::ObjectSources;
+
 /// For the readers of one chain, the location's connections and the runtime.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 /// Decoding takes one in this many cores, and leaves the others to the node.
@@ -37,6 +39,7 @@ pub struct NodeFiles {
 }
 
 /// A blob to copy, and the files that decoding it needs. They stay open as long as it exists.
+#[derive(Clone)]
 pub struct CopyTask {
     pub blob: StoredBlob,
     /// By payload hash, including the blob's own.
@@ -120,21 +123,37 @@ pub fn keep_files_open(tasks: &[CopyTask], max_count: usize) -> io::Result<()> {
 
 /// A payload that is open for reading.
 enum Content {
-    Canonical(Arc<BlobReader>),
+    Canonical(Arc<dyn ChunkSource>),
     Encoded(Arc<Decoder>),
 }
 
 impl CopyTask {
+    /// Opens the payload's object among `objects`, or else the node's file.
+    fn open_source(
+        &self,
+        hash: Hash,
+        objects: &ObjectSources,
+    ) -> Result<(Arc<dyn ChunkSource>, StoredBlob)> {
+        let file = self.files.get(&hash);
+        if let Some(object) = objects.get(&hash).filter(|_| hash != self.blob.get_payload().hash) {
+            let blob = object.get_blob();
+            let reader = file.filter(|it| it.blob == blob).and_then(|it| it.open_reader().ok());
+            return Ok((Arc::new(object.with_local_copy(reader)), blob));
+        }
+        let file = file.with_context(|| format!("the node has no usable file of {hash}"))?;
+        Ok((Arc::new(file.open_reader()?), file.blob))
+    }
+
     /// `dependents` has the payloads that are being opened, which ends a cycle.
     fn open_payload(
         &self,
         hash: Hash,
         dependents: &[Hash],
+        objects: &ObjectSources,
         bases: &mut HashMap<Hash, Arc<Base>>,
     ) -> Result<Content> {
-        let file = self.files.get(&hash).filter(|_| !dependents.contains(&hash));
-        let file = file.with_context(|| format!("the node has no usable file of {hash}"))?;
-        let (reader, blob) = (Arc::new(file.open_reader()?), file.blob);
+        ensure!(!dependents.contains(&hash), "the file of {hash} depends on itself");
+        let (reader, blob) = self.open_source(hash, objects)?;
         if blob.is_canonical() {
             return Ok(Content::Canonical(reader));
         }
@@ -143,14 +162,14 @@ impl CopyTask {
         let base_hash = blob.get_base().map(|base| base.hash);
         if let Some(base_hash) = base_hash.filter(|hash| !bases.contains_key(hash)) {
             let source: Arc<dyn ChunkSource> =
-                match self.open_payload(base_hash, dependents, bases)? {
+                match self.open_payload(base_hash, dependents, objects, bases)? {
                     Content::Canonical(reader) => reader,
                     Content::Encoded(decoder) => Arc::new(CanonicalSource(decoder)),
                 };
             bases.insert(base_hash, Base::open(base_hash, source)?);
         }
         let reference = match blob.get_reference() {
-            Some(link) => Some(match self.open_payload(link.hash, dependents, bases)? {
+            Some(link) => Some(match self.open_payload(link.hash, dependents, objects, bases)? {
                 Content::Canonical(reader) => Reference::from_canonical(link.hash, reader)?,
                 Content::Encoded(decoder) => Reference::from_decoder(link.hash, decoder),
             }),
@@ -161,11 +180,12 @@ impl CopyTask {
     }
 
     /// Opens the blob, after checking that an encoded one decodes to its payload. Its stored hash does
-    /// not prove that, if the node has encoded it against a damaged file. It blocks.
-    pub fn open_verified_reader(&self) -> Result<BlobReader> {
+    /// not prove that, if the node has encoded it against a damaged file. It takes its base and its links from
+    /// `objects`, as far as that has them. It blocks.
+    pub fn open_verified_reader(&self, objects: &ObjectSources) -> Result<BlobReader> {
         let payload = self.blob.get_payload();
         if let Content::Encoded(decoder) =
-            self.open_payload(payload.hash, &[], &mut HashMap::new())?
+            self.open_payload(payload.hash, &[], objects, &mut HashMap::new())?
         {
             let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             let thread_count = core_count.div_ceil(CORES_PER_DECODING_THREAD);

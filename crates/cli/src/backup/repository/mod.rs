@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File, Permissions},
     io::{self, Write},
+    ops::Range,
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::PathBuf,
     sync::{
@@ -44,6 +45,7 @@ const PART_SIZE: u64 = 32 * CHUNK_SIZE as u64;
 /// S3 allows 10,000 parts for each object.
 const MAX_PART_COUNT: u64 = 9_000;
 
+#[derive(Clone)]
 pub struct Repository {
     pub(super) store: Arc<dyn ObjectStore>,
     directory: Option<PathBuf>,
@@ -371,6 +373,15 @@ impl Repository {
             }
         }
         Ok(combine_chunk_hashes(&chunk_hashes) == hash)
+    }
+
+    /// Returns bytes of the object without verifying them.
+    pub async fn read_range(&self, object: BlobObject, range: Range<u64>) -> Result<Vec<u8>> {
+        let (path, size) = (get_path(OBJECTS, &object.name), range.end - range.start);
+        let bytes = self.store.get_range(&path, range).await?;
+        ensure!(bytes.len() as u64 == size, "{path} of the backup is truncated");
+        self.chunk_count.fetch_add(1, Relaxed);
+        Ok(bytes.into())
     }
 
     /// Returns whether the object is intact.

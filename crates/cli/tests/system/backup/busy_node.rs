@@ -134,3 +134,27 @@ fn the_replaced_payload_of_a_fold_is_kept_but_awaited_only_once() {
     new_backup.run_json(root, CREATE);
     assert_eq!(new_backup.restore_payloads().0, expected);
 }
+
+#[test]
+fn the_folded_payloads_of_a_purged_round_stay_until_their_retraction_or_its_pruning() {
+    let mut cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    let push_checkpoints = |cluster: &TestCluster| {
+        ["--slot first", "--slot second"].map(|flags| push_random_delta(cluster, "chat", flags))
+    };
+    let folded = push_checkpoints(&cluster);
+    cluster.run_json("pool fork chat round-2 --fold --wait fleet");
+    push_checkpoints(&cluster);
+    backup.create_from(&cluster);
+    let hashes = folded.each_ref().map(|file| file.blob.get_payload().hash);
+    let retracted_id = mergemesh_types::derive_contribution_id(&hashes[1], 0);
+    cluster.run_json("pool delete round-2 --purge");
+    cluster.run_json(&format!("retract chat {retracted_id} --wait fleet"));
+    cluster.process.stop(Signal::TERM);
+    folded[0].hide_file();
+    for (flags, expected) in [("", [true, false]), ("--prune-deleted-pools", [false, false])] {
+        backup.run_json(root, &format!("{CREATE} {flags}"));
+        let (payloads, _) = backup.restore_payloads();
+        assert_eq!(hashes.map(|hash| payloads.contains(&hash)), expected, "{flags}");
+    }
+}

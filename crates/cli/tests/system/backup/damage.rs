@@ -122,6 +122,31 @@ fn a_damaged_or_undecodable_file_of_the_node_is_not_copied_and_replaces_nothing(
 }
 
 #[test]
+fn a_new_payload_is_decoded_against_the_stored_base_if_the_nodes_is_damaged_or_missing() {
+    let mut cluster = TestCluster::start_with_pool();
+    let root = &cluster.get_path("");
+    let backups = ["first", "second"].map(|name| Backup::for_directory(&root.join(name)));
+    backups.iter().for_each(|backup| _ = backup.create_from(&cluster));
+    let weights = Vec::from_iter((0..WEIGHT_SHAPE.iter().product()).map(|_| rand::random::<f32>()));
+    let checkpoint = serialize_tensors(&[("weight", &WEIGHT_SHAPE, &weights)]);
+    fs::write(root.join("checkpoint.safetensors"), checkpoint).unwrap();
+    let pushed =
+        cluster.run_json("push chat checkpoint.safetensors --checkpoint --force --wait fleet");
+    let file =
+        PayloadFile::find_file(&cluster, 0, &get_text(&pushed["payload_hash"]).parse().unwrap());
+    let base = PayloadFile::find_file(&cluster, 0, &file.blob.get_base().unwrap().hash);
+    cluster.process.stop(Signal::TERM);
+    let expected = list_payloads(&root.join("data/node-0"));
+    let damages: [fn(&PayloadFile); 2] = [|file| flip_bit(&file.path), PayloadFile::hide_file];
+    for (backup, damage_file) in backups.iter().zip(damages) {
+        damage_file(&base);
+        let result = backup.run_json(root, &format!("{CREATE} --retry-timeout 0s"));
+        assert_eq!(result["copied_bytes"], file.blob.size);
+        assert_eq!(backup.restore_payloads().0, expected);
+    }
+}
+
+#[test]
 fn a_backup_neither_deletes_nor_replaces_a_file_of_another_program() {
     let cluster = TestCluster::start_with_pool();
     let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
