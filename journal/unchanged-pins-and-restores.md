@@ -8,14 +8,14 @@ then still named the current revision, and [undid them](bugs/delayed-write-undoe
 | The client names the next revision | Rejected. If that pin is delayed past an `unpin`, it equals a repin. The same holds for a restore and a deletion |
 | A repeated pin stores an `Unpin` that spares every team | Rejected. A delayed unpin still removes the pin at a node that lacks this record |
 | A repeated deletion stores the next revision | Rejected. It would beat a concurrent restore, and end the purges of its revision |
-| A new record kind | Not needed |
+| A new record kind | Not needed against delayed requests |
 | The request names a head, which is derived from the records | Chosen |
 
 The head of a pin's name covers the revision and the state of each of its digests. A pool's covers its revision and the time of its latest deletion. With the current head:
 
 | Request | Stores |
 |---|---|
-| A pin of a live pin | A `Pin` of the next revision |
+| A pin of a live pin | A `RepeatPin` of the next revision |
 | An unpin of a removed pin | An `Unpin` of the next revision. It lists each team with its earlier revision, so a concurrent repin survives |
 | A restore of an existing pool | A `RestorePool` of the current revision |
 | A deletion of a deleted pool | A later `SoftDeletePool` that observes nothing. The retention starts again |
@@ -24,3 +24,15 @@ With another head, a request is a duplicate if the state is what it asks for, an
 3e43869e refuses unknown parameters, so nodes list heads only in a finalized fleet.
 
 A duplicate `pool create` raises no revision, so a delayed deletion still follows it. `pool restore` undoes that.
+
+## Concurrent repetitions
+
+A repetition first was a `Pin` of its team. An unpin of its revision then [also removed](bugs/unpin-removes-concurrent-repin.md) that team's pin of the same revision on the other side of a partition.
+
+| Option | Result |
+|---|---|
+| A repin skips many revisions | Rejected. Two concurrent repetitions still have one revision |
+| An unpin names the records that it has observed | Rejected. Two attempts of one request can have two records, and the unobserved one would undo the unpin |
+| A repetition names its request, and counts as a team of its own | Chosen. `Unpin` keeps its format |
+
+An unpin must name every repetition, and a job may repeat a pin for years. So a pin's state has only the repetitions of its last 128 revisions.

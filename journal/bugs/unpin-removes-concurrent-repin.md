@@ -1,7 +1,8 @@
-# An unpin removes a concurrent repin (open)
+# An unpin removed a concurrent repin
 
 - **Found by:** an independent model-run test of the fixes for writes.
-- **Symptom:** One side of a partition repeats a pin and unpins. That also removes a repin on the other side, with its model. It is a regression of d2848965.
-- **Cause:** A repetition and a repin both take the next revision, so the unpin names both.
-- **Options:** They need distinct identities. No fix has been tried. The earlier fix stays, since its bug lost a pin to one delayed request.
-- **Test:** `unpin_removes_concurrent_repin`, an expected failure.
+- **Symptom:** One side of a partition repeated a pin and unpinned. That also removed a repin or a repeated pin on the other side, with its model. It was a regression of d2848965.
+- **Cause:** A repetition and a repin of one team both took the next revision, so the unpin named both.
+- **Fix:** A repetition is a record of its own kind with its request's id, and an unpin names it separately. See [the design](../unchanged-pins-and-restores.md#concurrent-repetitions).
+- **Cost:** Record kind 26, and the parameter `request_id`. A repetition does not survive an unpin that is more than 128 revisions ahead of it.
+- **Test:** `an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team`.

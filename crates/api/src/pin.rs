@@ -17,6 +17,8 @@ pub struct PinParameters {
     /// The name's entry in the listing's `heads`, or 64 zeros, so that no delayed request undoes another.
     #[param(value_type = Option<String>)]
     pub head: Option<Hash>,
+    /// With `head`: any text that all attempts of this request share, and no other request has.
+    pub request_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -32,7 +32,7 @@ pub use or_set::{
     Membership, OrSet, RollbackPrerequisite, SlotChange, Staging, Status, Tag, TeamSummary,
     clear_deactivation_digest, is_same_head,
 };
-pub use pins::{PinElement, PinOwner, PinSet};
+pub use pins::{PinElement, PinOwner, PinSet, format_repetition_name};
 pub use policy::PolicyRegister;
 pub use pools::{
     BaseContents, BaseRetraction, Change, FoldUse, Origin, Overlap, Pool, Pools, PoolsSnapshot,

@@ -7,6 +7,21 @@ use crate::{Operation, Pin, Record};
 /// Keeps an unpin within one record.
 const MAX_OBSERVED_TEAM_COUNT: usize = 512;
 
+/// A repetition is forgotten after this many further revisions, so that an unpin can name all others.
+const REPETITION_REVISION_COUNT: u32 = 128;
+
+/// No team's name has it.
+const REPETITION_SEPARATOR: char = '/';
+
+/// Returns the name under which a [`Operation::RepeatPin`] counts as a team of its own.
+pub fn format_repetition_name(team: &str, request_id: u64) -> String {
+    format!("{team}{REPETITION_SEPARATOR}{request_id:016x}")
+}
+
+fn is_repetition_name(name: &str) -> bool {
+    name.contains(REPETITION_SEPARATOR)
+}
+
 type ObservedTeams = (Vec<String>, Vec<(String, u32)>);
 
 /// The name that pins a version.
@@ -20,7 +35,8 @@ pub enum PinOwner<'a> {
 /// are revisions. So pins of one name that were made concurrently all keep their bytes.
 ///
 /// An unpin spares the pins of teams that it has not observed. A concurrent pin of an observed team
-/// cannot be told from a retry, so it is removed.
+/// cannot be told from a retry, so it is removed. The repetition of a live pin names its request, and so
+/// counts as the pin of a further team.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PinSet {
     elements: BTreeMap<(String, Hash), PinElement>,
@@ -54,11 +70,15 @@ impl PinElement {
     }
 
     /// Returns the teams that an unpin of `revision` names after its operation, unless there are too
-    /// many. The second list has those that an earlier unpin has removed, with its revision.
+    /// many. The second list has those whose pins it removes only up to an earlier revision, with that one.
     pub fn list_observed_teams(&self, revision: u32) -> Option<ObservedTeams> {
         let (mut teams, mut earlier_teams) = (Vec::new(), Vec::new());
-        for team in self.team_pins.keys().cloned() {
-            match self.get_removal_revision(&team).filter(|earlier| *earlier < revision) {
+        let has_repetitions = self.team_pins.keys().any(|name| is_repetition_name(name));
+        for (team, pin) in self.team_pins.iter().map(|(team, pin)| (team.clone(), pin)) {
+            // A repetition has taken the revision that a concurrent repin of the team may have.
+            let observed = pin.as_ref().filter(|_| has_repetitions && !is_repetition_name(&team));
+            let earlier = self.get_removal_revision(&team).or(observed.map(|(it, _)| *it));
+            match earlier.filter(|earlier| *earlier < revision) {
                 Some(earlier) => earlier_teams.push((team, earlier)),
                 None => teams.push(team),
             }
@@ -82,7 +102,8 @@ impl PinElement {
     pub fn find_earliest_live_record(&self) -> Option<(&str, &Record)> {
         let teams = self.team_pins.keys();
         let records = teams.filter_map(|team| Some((team.as_str(), self.get_team_record(team)?)));
-        records.min_by_key(|(_, record)| record.get_sort_key())
+        let (name, record) = records.min_by_key(|(_, record)| record.get_sort_key())?;
+        Some((name.split(REPETITION_SEPARATOR).next()?, record))
     }
 
     fn get_unpinned_revision(&self, team: &str) -> Option<u32> {
@@ -95,7 +116,9 @@ impl PinElement {
     }
 
     pub(crate) fn apply_pin(&mut self, record: &Record, pin: Pin) {
-        record.replace_if_prevailing(pin.revision, self.team_pins.entry(pin.team).or_default());
+        let request_id = record.decode_repetition_id();
+        let name = request_id.map(|id| format_repetition_name(&pin.team, id)).unwrap_or(pin.team);
+        record.replace_if_prevailing(pin.revision, self.team_pins.entry(name).or_default());
         self.select_pin();
     }
 
@@ -113,7 +136,17 @@ impl PinElement {
         self.select_pin();
     }
 
+    /// A later pin keeps the version in their place, or a later unpin removes them.
+    fn forget_old_repetitions(&mut self) {
+        let revisions = self.team_pins.values().chain([&self.unpin]).flatten().map(|(it, _)| *it);
+        let min_revision = revisions.max().unwrap_or(0).saturating_sub(REPETITION_REVISION_COUNT);
+        self.team_pins.retain(|name, pin| {
+            !is_repetition_name(name) || pin.as_ref().is_some_and(|(it, _)| *it >= min_revision)
+        });
+    }
+
     fn select_pin(&mut self) {
+        self.forget_old_repetitions();
         let candidates = self.team_pins.iter().filter_map(|(team, pin)| {
             let (revision, record) = pin.as_ref()?;
             Some((self.is_team_pin_live(team, *revision), *revision, record))

@@ -180,7 +180,7 @@ impl Pool {
                 return Some(Change::Channel(pool_id));
             }
             Operation::SetFiles(files) => return self.apply_files(record, files),
-            Operation::Pin(pin) => {
+            Operation::Pin(pin) | Operation::RepeatPin(pin, _) => {
                 let key = (pin.name.clone(), pin.set_digest);
                 return self.update_pin(key, |element| element.apply_pin(record, pin));
             }

@@ -86,6 +86,11 @@ fn create_pin(name: u8, digest: u8, revision: u32) -> Operation {
     })
 }
 
+fn create_repeated_pin(revision: u32, request_id: u64) -> Operation {
+    let Operation::Pin(pin) = create_pin(0, 0, revision) else { unreachable!() };
+    Operation::RepeatPin(pin, request_id)
+}
+
 fn create_unpin(name: u8, digest: u8, revision: u32) -> Operation {
     let pool_id = create_definition(0).compute_pool_id();
     Operation::Unpin { pool_id, name: name.to_string(), set_digest: Hash([digest; 32]), revision }
@@ -97,6 +102,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         8 => (0..4u8, 0..3u32, 1..3u8, 0..2u8).prop_map(|(payload, revision, weight, team)| create_add(payload, revision, weight, team)),
         4 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| create_retraction(payload, revision)),
         4 => (0..2u8, 0..2u8, 0..2u32).prop_map(|(name, digest, revision)| create_pin(name, digest, revision)),
+        2 => (0..3u32, 0..2u64).prop_map(|(revision, request_id)| create_repeated_pin(revision * 100, request_id)),
         2 => (0..2u8, 0..2u8, 0..2u32).prop_map(|(name, digest, revision)| create_unpin(name, digest, revision)),
         2 => (0..3u32).prop_map(|generation| Operation::CreatePool(create_definition(generation))),
         2 => (0..3u8).prop_map(|byte| Operation::SetFiles(PoolFiles { pool_id: create_definition(0).compute_pool_id(), bundle: BlobRef { hash: Hash([byte; 32]), size: 8 }, files: Vec::new() })),

@@ -161,6 +161,7 @@ fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
                 team: create_requester().team,
             },
             is_digest_explicit: true,
+            request_id: 0,
             head,
             requester: create_requester(),
             contributions: Default::default(),

@@ -194,7 +194,8 @@ async fn pin_version(
     let revision = (earlier.filter(|_| is_repin))
         .map(|pin| pin.revision + u32::from(pin.state == PinState::Unpinned));
     let (version, head) = (Some(set_digest.to_string()), list.get_head(name));
-    let parameters = PinParameters { version, revision, slots_from, head };
+    let request_id = head.map(|_| Hash(rand::random()).to_string());
+    let parameters = PinParameters { version, revision, slots_from, head, request_id };
     let pinned = client.pin_version(pool, name, &parameters).await?;
     let rows = format_fields!(
         "pin" => pinned.name,

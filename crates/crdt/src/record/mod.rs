@@ -138,6 +138,9 @@ pub enum Operation {
     /// A `SetAncestry` whose folded contributions also count as retracted once any ancestor retracts
     /// them. It needs wire version 7.
     SetTransitiveAncestry(Ancestry),
+    /// A `Pin` of a live pin, as which [`Record::decode_operation`] returns it, and the id of its request.
+    /// An `Unpin` names it separately from its team's other pins. It needs wire version 7.
+    RepeatPin(Pin, u64),
 }
 
 impl Operation {
@@ -175,6 +178,7 @@ impl Operation {
             | Self::Retract { pool_id, .. }
             | Self::SetFiles(PoolFiles { pool_id, .. })
             | Self::Pin(Pin { pool_id, .. })
+            | Self::RepeatPin(Pin { pool_id, .. }, _)
             | Self::Unpin { pool_id, .. }
             | Self::SoftDeletePool(Deletion { pool_id, .. })
             | Self::PurgeObserved(Purge { deletion: Deletion { pool_id, .. }, .. })
@@ -350,6 +354,7 @@ impl Record {
             (Operation::PurgeObservedCreations(purge, _), details) => {
                 (Operation::PurgeObserved(purge), details)
             }
+            (Operation::RepeatPin(pin, _), details) => (Operation::Pin(pin), details),
             (Operation::Attributed { .. }, _) => return None,
             decoded => decoded,
         })
@@ -445,6 +450,14 @@ impl Record {
     pub fn decode_purged_creations(&self) -> Option<Vec<[u8; 8]>> {
         match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
             Ok(Operation::PurgeObservedCreations(_, prefixes)) => Some(prefixes),
+            _ => None,
+        }
+    }
+
+    /// Returns the request id of a [`Operation::RepeatPin`].
+    pub(crate) fn decode_repetition_id(&self) -> Option<u64> {
+        match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
+            Ok(Operation::RepeatPin(_, request_id)) => Some(request_id),
             _ => None,
         }
     }

@@ -28,6 +28,7 @@ impl World {
                     contributions: self.workload.pinned_sets[&pin.set_digest].clone(),
                     pin,
                     is_digest_explicit: true,
+                    request_id: 0,
                     requester: create_requester(ADMIN_TEAM),
                     head: None,
                 })
@@ -84,7 +85,14 @@ impl World {
         let contributions: ContributionSet = version.contributions.iter().copied().collect();
         self.workload.pinned_sets.insert(set_digest, contributions.clone());
         let is_digest_explicit = self.draw_bool(0.8);
-        Some(WriteRequest::Pin { pin, is_digest_explicit, requester, contributions, head: None })
+        Some(WriteRequest::Pin {
+            pin,
+            is_digest_explicit,
+            requester,
+            contributions,
+            head: None,
+            request_id: 0,
+        })
     }
 
     fn draw_unpin(&mut self, pin: Pin) -> WriteRequest {

@@ -206,6 +206,8 @@ impl Node {
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
         let version = self.select_written_version(address, parameters.version.clone()).await?;
         let revision = parameters.revision.unwrap_or(0);
+        let request_id = parameters.request_id.as_deref().unwrap_or_default();
+        let request_id = Hash::hash_bytes(request_id.as_bytes()).get_prefix();
         let create_request = |description: &VersionDescription, version: PinnedVersion| {
             let PinnedVersion { set_digest, model, manifest } = version;
             let (pool_id, team) = (description.pool_id, principal.team.clone());
@@ -214,7 +216,14 @@ impl Node {
             let requester = create_requester(principal);
             let contributions = description.contributions.clone();
             let head = parameters.head;
-            WriteRequest::Pin { pin, is_digest_explicit, head, requester, contributions }
+            WriteRequest::Pin {
+                pin,
+                is_digest_explicit,
+                head,
+                request_id,
+                requester,
+                contributions,
+            }
         };
         let resolved = self.resolve_written_version(address, &version, create_request).await?;
         let description = resolved.description.clone();

@@ -170,8 +170,10 @@ impl<'a> Planner<'a> {
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_rollback(contributions, slots, heads, *request_id)
                 })?,
-            WriteRequest::Pin { pin, is_digest_explicit, head, contributions, .. } => {
-                let mut plan = self.plan_pin(pin, *is_digest_explicit, *head)?;
+            WriteRequest::Pin {
+                pin, is_digest_explicit, head, request_id, contributions, ..
+            } => {
+                let mut plan = self.plan_pin(pin, *is_digest_explicit, *head, *request_id)?;
                 let version = pin.get_version();
                 self.lease_pinned_payloads(&mut plan, &pin.pool_id, &version, contributions)?;
                 plan

@@ -69,6 +69,7 @@ mod tests {
             requester: Requester { team: team.clone(), is_admin: false },
             pin: Pin { pool_id, name, set_digest, revision: 0, model, manifest, team },
             is_digest_explicit: true,
+            request_id: 0,
             contributions: contributions.into_iter().collect(),
             head: None,
         };

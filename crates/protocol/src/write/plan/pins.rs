@@ -3,7 +3,7 @@
 //! A request that names the current head is no retry. If it leaves its pin as it is, it stores the next
 //! revision, so that no delayed request for an earlier one takes effect.
 
-use mergemesh_crdt::{Operation, Pin, PinElement, PinSet, Record};
+use mergemesh_crdt::{Operation, Pin, PinElement, PinSet, Record, format_repetition_name};
 use mergemesh_types::Hash;
 
 use super::{Plan, Planner};
@@ -28,6 +28,7 @@ impl Planner<'_> {
         pin: &Pin,
         is_digest_explicit: bool,
         head: Option<Hash>,
+        request_id: u64,
     ) -> Result<Plan, WriteError> {
         let (mut plan, pins) = self.plan_pin_write(&pin.pool_id)?;
         let (name, set_digest) = (pin.name.clone(), pin.set_digest);
@@ -52,22 +53,27 @@ impl Planner<'_> {
                 )?;
                 plan.records.push(record.clone());
                 // The later timestamp leaves the first team in the listing.
-                let create_own_record = |revision| {
+                let create_own_record = |revision, is_repetition| {
                     let unix_ms = self.unix_ms.max(record.get_timestamp_ms().saturating_add(1));
                     let pin = Pin { team: pin.team.clone(), revision, ..other.clone() };
-                    Record::new(unix_ms, &Operation::Pin(pin))
+                    match is_repetition && self.records.get_fleet_facts().is_finalized(7) {
+                        true => Record::new(unix_ms, &Operation::RepeatPin(pin, request_id)),
+                        false => Record::new(unix_ms, &Operation::Pin(pin)),
+                    }
                 };
                 if is_head_current == Some(true) {
                     let revision = other.revision.saturating_add(1);
-                    plan.records.push(create_own_record(revision));
+                    plan.records.push(create_own_record(revision, true));
                     return Ok(Plan { is_duplicate: true, revision, ..plan });
                 }
                 // Only a record of its own protects a team's pin from an unpin that has not observed
                 // it.
-                let own = element.and_then(|it| it.get_team_record(&pin.team)).cloned();
-                let own = own.unwrap_or_else(|| create_own_record(other.revision));
+                let names = [format_repetition_name(&pin.team, request_id), pin.team.clone()];
+                let own = names.iter().find_map(|name| element?.get_team_record(name)).cloned();
+                let own = own.unwrap_or_else(|| create_own_record(other.revision, false));
                 // A request for a removed revision may be a delayed retry, which no unpin may spare.
-                let removal_revision = element.and_then(|it| it.get_removal_revision(&pin.team));
+                let removal_revision =
+                    names.iter().filter_map(|name| element?.get_removal_revision(name)).max();
                 let is_new = own != *record && removal_revision < Some(pin.revision);
                 plan.records.extend(is_new.then_some(own));
                 return Ok(Plan { is_duplicate: true, revision: other.revision, ..plan });

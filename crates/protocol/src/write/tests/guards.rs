@@ -42,6 +42,7 @@ fn create_pin(pool_id: Hash) -> WriteRequest {
     WriteRequest::Pin {
         pin,
         is_digest_explicit: true,
+        request_id: 0,
         requester: create_requester(),
         contributions: Default::default(),
         head: None,

@@ -216,7 +216,7 @@ impl Ledger {
                 // Only the fuzzer, which ignores the oracle's verdict, sends records without details.
                 policies.apply_write(write, record.decode_policy_details().unwrap_or_default());
             }
-            Some(Operation::Pin(pin)) => self.pins.apply_pin(&pin),
+            Some(Operation::Pin(pin) | Operation::RepeatPin(pin, _)) => self.pins.apply_pin(&pin),
             Some(Operation::Unpin { pool_id, name, set_digest, revision }) => {
                 let teams = record.decode_unpinned_teams().unwrap_or_default();
                 self.pins.apply_unpin(PinTag::new(pool_id, &name, set_digest, revision), teams);

@@ -273,7 +273,14 @@ fn an_unpin_spares_the_concurrent_pin_of_another_team() {
         let pin =
             mergemesh_crdt::Pin { pool_id, name, set_digest, revision: 0, model, manifest, team };
         let contributions = Default::default();
-        WriteRequest::Pin { pin, is_digest_explicit: true, requester, contributions, head: None }
+        WriteRequest::Pin {
+            pin,
+            is_digest_explicit: true,
+            request_id: 0,
+            requester,
+            contributions,
+            head: None,
+        }
     };
     let create_unpin = |revision| {
         let (name, set_digest, revision) = (name.clone(), Some(set_digest), Some(revision));

@@ -1,12 +1,18 @@
 //! Pins, unpins, deletions and restores that change nothing, beside delayed requests.
 
-use mergemesh_crdt::{Pin, PinElement, Pool};
+use std::cell::Cell;
+
+use mergemesh_crdt::{FleetFact, Pin, PinElement, Pool};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 use crate::test_support::create_payload;
 
 const NAME: &str = "paper";
+
+thread_local! {
+    static NEXT_REQUEST_ID: Cell<u64> = const { Cell::new(0) };
+}
 
 fn get_pool<'a>(node: &'a Node, pool_id: &Hash) -> &'a Pool {
     node.records.get_pools().get_pool(pool_id).unwrap()
@@ -27,7 +33,27 @@ fn create_pin_write(node: &Node, pool_id: Hash, number: u8, team: Option<&str>) 
     let pin =
         Pin { pool_id, name, set_digest, revision, model, manifest: model, team: team.into() };
     let (requester, contributions) = (create_requester(team), Default::default());
-    WriteRequest::Pin { pin, is_digest_explicit: true, head, requester, contributions }
+    let request_id = NEXT_REQUEST_ID.replace(NEXT_REQUEST_ID.get() + 1);
+    WriteRequest::Pin { pin, is_digest_explicit: true, head, request_id, requester, contributions }
+}
+
+/// Returns a node of a finalized fleet, the id of its pool and its records.
+fn create_finalized_node() -> (Node, Hash, Vec<Record>) {
+    let finalization = Record::new(0, &FleetFact::Finalized { wire_version: 7 }.into_operation());
+    let mut node = create_node(&[std::slice::from_ref(&finalization)]);
+    let (pool_id, mut records) = create_pool(&mut node, 0);
+    records.push(finalization);
+    (node, pool_id, records)
+}
+
+/// Runs a pin for each team of `teams`, and an unpin for each `None`. Returns their records.
+fn commit_pin_writes(node: &mut Node, pool_id: Hash, teams: &[Option<&str>]) -> Vec<Record> {
+    let commit_request = |team: &Option<&str>| {
+        node.unix_ms += 1;
+        let request = create_pin_write(node, pool_id, 8, *team);
+        commit_write(node, request).1
+    };
+    teams.iter().flat_map(commit_request).collect()
 }
 
 /// Returns the request of `pool delete` or `pool restore`.
@@ -56,8 +82,8 @@ fn check_delayed_requests<State: PartialEq + std::fmt::Debug>(
 ) {
     let mut unchanged_count = 0;
     for seed in 0..100 {
-        let (rng, mut node) = (&mut StdRng::seed_from_u64(seed), create_node(&[]));
-        let (pool_id, mut requests) = (create_pool(&mut node, 0).0, Vec::new());
+        let (rng, mut requests) = (&mut StdRng::seed_from_u64(seed), Vec::new());
+        let (mut node, pool_id, _) = create_finalized_node();
         for _ in 0..12 {
             node.unix_ms = rng.random_range(0..4);
             let request = draw_request(&node, pool_id, rng);
@@ -132,6 +158,44 @@ fn a_pin_survives_a_concurrent_unpin_and_a_restore_a_concurrent_deletion() {
         let pool = get_pool(&node, &pool_id);
         assert_eq!(pool.pins.iter_live().count(), usize::from(indexes != [1]), "{indexes:?}");
         assert_eq!(pool.is_deleted(), indexes == [2], "{indexes:?}");
+    }
+}
+
+#[test]
+fn an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team() {
+    const PIN: Option<&str> = Some("vision");
+    let cases: [(usize, &[_], usize); 6] = [
+        (1, &[], 0),
+        (600, &[], 0),
+        (1, &[None, PIN], 1),
+        (3, &[None, PIN], 1),
+        (1, &[PIN], 1),
+        (3, &[PIN, None], 0),
+    ];
+    for (repetition_count, other_writes, expected_count) in cases {
+        for earlier_count in [1, 600] {
+            let (mut node, pool_id, mut common) = create_finalized_node();
+            common.extend(commit_pin_writes(&mut node, pool_id, &vec![PIN; earlier_count]));
+            let writes = [vec![PIN; repetition_count], vec![None]].concat();
+            let first = commit_pin_writes(&mut node, pool_id, &writes);
+            let second = commit_pin_writes(&mut create_node(&[&common]), pool_id, other_writes);
+            let mut healed = create_node(&[&second, &first, &common]);
+            let count_pins = |node: &Node| get_pool(node, &pool_id).pins.iter_live().count();
+            assert_eq!(count_pins(&healed), expected_count, "{repetition_count}, {other_writes:?}");
+            commit_pin_writes(&mut healed, pool_id, &[None]);
+            assert_eq!(count_pins(&healed), 0);
+        }
+    }
+}
+
+#[test]
+fn repetitions_keep_the_first_team_and_time_of_a_pin() {
+    let (mut node, pool_id, _) = create_finalized_node();
+    for team in ["vision", "speech"].repeat(100) {
+        commit_pin_writes(&mut node, pool_id, &[Some(team)]);
+        let element = get_pool(&node, &pool_id).pins.iter_elements().next().unwrap();
+        let (listed_team, record) = element.find_earliest_live_record().unwrap();
+        assert_eq!((listed_team, record.get_timestamp_ms()), ("vision", 1));
     }
 }
 
