@@ -119,14 +119,22 @@ fn the_payloads_of_a_folded_version_stay_while_both_pools_exist() {
     wait_until_equal(|| count_holders(&cluster, &folded), 0);
 }
 
-#[test]
-fn a_folded_version_can_be_repaired_without_any_history() {
+/// `weights` are those that a folded contribution gets before the fold and after it.
+fn check_repair_without_history(weights: [&[u32]; 2]) {
     let cluster = start_cluster();
-    push_delta(&cluster, 2.0, "--slot run --weight 3");
+    let pushed = push_delta(&cluster, 2.0, "--slot run --weight 3");
+    let set_weights = |weights: &[u32]| {
+        for weight in weights {
+            let id = get_text(&pushed["contribution_id"]);
+            cluster.run_json(&format!("activate chat {id} --weight {weight} --wait fleet"));
+        }
+    };
+    set_weights(weights[0]);
     let harmful_id =
         get_text(&push_delta(&cluster, 6.0, "--slot other")["contribution_id"]).to_owned();
     let digest = get_text(&cluster.get_json(0, "/v1/pools/chat/version")["set_digest"]).to_owned();
     cluster.run_json("pool fork chat round-2 --fold --wait fleet");
+    set_weights(weights[1]);
     push_delta(&cluster, 3.0, "--slot run");
     cluster.run_json(&format!("retract chat {harmful_id} --wait fleet"));
     let repair_version = |cluster: &TestCluster| {
@@ -143,6 +151,16 @@ fn a_folded_version_can_be_repaired_without_any_history() {
         fs::remove_dir_all(payloads.with_file_name("history")).unwrap()
     });
     assert_eq!(repair_version(&cluster), expected);
+}
+
+#[test]
+fn a_folded_version_can_be_repaired_without_any_history() {
+    check_repair_without_history([&[], &[]]);
+}
+
+#[test]
+fn a_folded_version_can_be_repaired_without_any_history_after_changes_of_a_weight() {
+    check_repair_without_history([&[2, 4], &[5]]);
 }
 
 #[test]

@@ -1,12 +1,18 @@
 //! Rebuilds the set of a folded version from the records, so that its base can be repaired after every
 //! history has lost the version.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
 
-use mergemesh_crdt::{BaseOrigin, FoldedContribution, Pools};
+use mergemesh_crdt::{BaseOrigin, FoldedContribution, Operation, Pools, SlotAction, SlotWrite};
 use mergemesh_types::{Contribution, ContributionSet, Hash, derive_contribution_id};
 
-use crate::{Node, VersionDescription};
+use crate::{Node, VersionDescription, threads::run_and_wait};
+
+/// How many records are read under the lock at a time.
+const RECORD_BATCH_SIZE: usize = 256;
 
 /// Returns `None` if no fold has the version.
 fn list_folded_contributions(
@@ -44,7 +50,49 @@ fn list_candidate_sets(
     Some([added, written].map(ContributionSet::from_iter))
 }
 
+/// Iterates over the weights that the contributions of `added` have had, after each record of `selections` that changes one.
+fn iter_weighted_sets(
+    added: &ContributionSet,
+    selections: Vec<Vec<SlotWrite>>,
+) -> impl Iterator<Item = ContributionSet> + use<> {
+    let mut entries = BTreeMap::from_iter(added.iter().map(|it| (it.contribution_id, *it)));
+    selections.into_iter().filter_map(move |writes| {
+        let mut has_changed = false;
+        for write in writes {
+            let entry = entries.get_mut(&write.contribution_id)?;
+            has_changed |= std::mem::replace(&mut entry.weight, write.weight) != write.weight;
+        }
+        has_changed.then(|| entries.values().copied().collect())
+    })
+}
+
 impl Node {
+    /// Lists the writes that have selected a contribution of `set`, by record, the earliest first.
+    async fn list_selections(&self, pool_id: Hash, set: &ContributionSet) -> Vec<Vec<SlotWrite>> {
+        let ids = BTreeSet::from_iter(set.iter().map(|it| it.contribution_id));
+        let (mut selections, mut start) = (Vec::new(), Bound::Unbounded);
+        loop {
+            let read_batch = || {
+                let core = &self.read_state().core;
+                let records =
+                    core.get_records().iter_pool_records(&pool_id, (start, Bound::Unbounded));
+                Vec::from_iter(records.take(RECORD_BATCH_SIZE))
+            };
+            let records = self.run_bulk_read(read_batch).await;
+            let Some(last) = records.last() else { return selections };
+            start = Bound::Excluded(last.get_sort_key());
+            selections.extend(records.iter().filter_map(|record| {
+                let Operation::WriteSlots(mut part) = record.decode_operation()? else {
+                    return None;
+                };
+                part.writes.retain(|it| {
+                    it.action == SlotAction::Select && ids.contains(&it.contribution_id)
+                });
+                (!part.writes.is_empty()).then_some(part.writes)
+            }));
+        }
+    }
+
     /// Returns a description that matches `set_digest`. Its model hash is unknown, so it can only be
     /// the origin of a variant.
     pub(super) async fn rebuild_folded_version(
@@ -54,7 +102,13 @@ impl Node {
     ) -> Option<VersionDescription> {
         let list_sets =
             || list_candidate_sets(self.read_state().core.get_pools(), pool_id, set_digest);
-        let mut sets = self.run_bulk_read(list_sets).await?.into_iter();
-        sets.find_map(|set| self.verify_description(pool_id, set_digest, Hash::default(), set))
+        let ([added, written], node) = (self.run_bulk_read(list_sets).await?, self.clone());
+        let verify_set =
+            move |set| node.verify_description(pool_id, set_digest, Hash::default(), set);
+        if let Some(description) = verify_set(added.clone()).or_else(|| verify_set(written)) {
+            return Some(description);
+        }
+        let selections = self.list_selections(pool_id, &added).await;
+        run_and_wait(move || iter_weighted_sets(&added, selections).find_map(verify_set)).await
     }
 }
