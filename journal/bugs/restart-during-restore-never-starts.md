@@ -1,7 +1,7 @@
-# A restart during a restore stalls the start (open)
+# A restart during a restore stalled the start
 
 - **Found by:** an independent model-run test of the fixes for cold starts.
-- **Symptom:** A restored node and two empty ones stay unready if one of those has restarted. `/readyz` names `--whole-fleet-start`. It is a regression of 269f895f.
-- **Cause:** [An unfinished adoption](restarted-empty-nodes-serve-stale-records.md) stops every start as a new fleet, also that of the restored node.
-- **Options:** The restored node could ignore such reports, since its records are its own. No fix has been tried. The earlier fix stays, since its bug served a retracted contribution.
-- **Test:** `restart_during_restore_never_starts`, an expected failure.
+- **Symptom:** A restored node and two empty ones stayed unready if one of those had restarted. It was a regression of 269f895f.
+- **Cause:** [An unfinished adoption](restarted-empty-nodes-serve-stale-records.md) stopped every start as a new fleet, also that of the restored node.
+- **Fix:** A node reports that it has only adopted its fleet. A restored node counts it as new, since it could start with empty nodes anyway. The others follow the restored node.
+- **Test:** `only_a_restored_node_starts_with_a_node_that_has_restarted_during_its_adoption`, and the script `restart_during_restore_never_starts`.

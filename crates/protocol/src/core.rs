@@ -126,6 +126,9 @@ impl Core {
             core.collector.unexplained_ids = files.map(|file| file.get_payload_id()).collect();
         }
         core.records.restore_records(&restored.records);
+        core.admission.is_fleet_withheld = core.get_identity().is_ephemeral()
+            && core.peers.get_membership().has_unfinished_adoption
+            && core.get_fleet_id().is_some();
         core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
         core.peers.supersede_former_processes(&restored.former_addresses, now);
         core.mark_undecoded_files(&restored.durable_files, &restored.decoded_file_ids);

@@ -8,6 +8,8 @@
 //! | Of a fleet | Of a fleet | Is admitted if either has an id, or the members, that the other names, and else raises an alarm |
 //!
 //! A link with an ephemeral node waits until the fleet has an id, which its first finalization gives it.
+//! One that has restarted during an adoption may have stale records and none of their members. Until it has caught
+//! up, it names its fleet to no empty node.
 
 mod foreign_fleets;
 mod seeds;
@@ -44,6 +46,8 @@ pub(crate) struct PendingLink {
     pub peer: Identity,
     pub dialed_address: Option<Arc<str>>,
     lacks_majority: bool,
+    /// Whether the peer has named a fleet.
+    has_fleet: bool,
     next_hello: Duration,
     deadline: Duration,
 }
@@ -62,6 +66,8 @@ pub(crate) struct Admission {
     foreign_fleets: ForeignFleets,
     deferral_end: Duration,
     has_refused_adoption: bool,
+    /// Whether this node sends its hello only to peers that have a fleet.
+    pub is_fleet_withheld: bool,
 }
 
 /// Before the finalization, two sides of a partition that each have a first write share only their members.
@@ -160,6 +166,7 @@ impl Admission {
             foreign_fleets: ForeignFleets::default(),
             deferral_end: Duration::ZERO,
             has_refused_adoption: false,
+            is_fleet_withheld: false,
         }
     }
 
@@ -195,7 +202,14 @@ impl Admission {
         }
         self.pending_links.insert(
             link,
-            PendingLink { peer, dialed_address, lacks_majority: false, next_hello, deadline },
+            PendingLink {
+                peer,
+                dialed_address,
+                lacks_majority: false,
+                has_fleet: false,
+                next_hello,
+                deadline,
+            },
         );
     }
 
@@ -215,6 +229,24 @@ impl Admission {
         self.pending_links.entry(link).and_modify(|pending| pending.lacks_majority = true);
     }
 
+    /// Must precede the handling of `hello`. It sends the hello that this node has withheld.
+    pub fn observe_hello(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        records: &Records,
+        link: LinkId,
+        hello: &FleetHello,
+    ) {
+        if let Some(pending) = self.pending_links.get_mut(&link)
+            && !hello.identity.is_empty()
+            && !std::mem::replace(&mut pending.has_fleet, true)
+            && self.is_fleet_withheld
+        {
+            self.send_hello(context, peers, records, link, None);
+        }
+    }
+
     pub fn handle_dial_failed(&mut self, address: &str) {
         self.seeds.record_status(address, SeedStatus::Unreachable);
     }
@@ -228,6 +260,11 @@ impl Admission {
         link: LinkId,
         received: Option<&FleetHello>,
     ) {
+        let has_peer_fleet = received.is_some_and(|hello| !hello.identity.is_empty())
+            || self.pending_links.get(&link).is_some_and(|pending| pending.has_fleet);
+        if self.is_fleet_withheld && !has_peer_fleet {
+            return;
+        }
         let shared_id = received.and_then(|hello| find_shared_id(peers, records, hello));
         // A refusal follows only a reply, so only a reply without a shared id needs every id.
         let may_be_foreign =

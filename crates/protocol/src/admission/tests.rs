@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use mergemesh_crdt::{FleetFact, Record};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, create_ephemeral_node_id};
 
 use super::{UnionError, plan_identity_records};
 use crate::{
-    Config, Core, Effect, Event, LinkId, Member, Now, PROTOCOL_VERSION, Release, RestoredState,
+    Config, Core, Effect, Event, Identity, LinkId, Member, Now, PROTOCOL_VERSION, Release,
+    RestoredState,
     peers::Peers,
     plan_union,
     test_support::{
@@ -49,9 +50,18 @@ impl Network {
     }
 
     fn restore_node(&mut self, seeds: &[usize], restored: RestoredState) -> usize {
+        self.start_node(create_identity(self.cores.len() as u64), seeds, restored)
+    }
+
+    fn start_node(
+        &mut self,
+        identity: Identity,
+        seeds: &[usize],
+        restored: RestoredState,
+    ) -> usize {
         let index = self.cores.len();
         let config = Config {
-            identity: create_identity(index as u64),
+            identity,
             seeds: seeds.iter().map(|seed| seed.to_string().into()).collect(),
             random_seed: index as u64,
             scrub_interval: std::time::Duration::from_secs(3600),
@@ -186,6 +196,30 @@ fn a_wiped_node_whose_seeds_offer_no_fleet_joins_the_fleet_that_lists_it_or_its_
         network.send_event(1, Event::DialFailed { address: "9".into() });
         assert!(network.dial_node(0, 1));
         assert_eq!(network.list_record_counts(), [3; 2]);
+    }
+}
+
+#[test]
+fn an_ephemeral_node_that_has_restarted_during_an_adoption_gives_no_empty_node_its_fleet() {
+    for is_dialer in [false, true] {
+        let mut network = Network::default();
+        let identity =
+            Identity { node_id: create_ephemeral_node_id(Hash([7; 32])), ..create_identity(0) };
+        let members = vec![Member::new(identity.clone(), 0).into()];
+        let restored =
+            RestoredState { records: create_fleet_records(1), members, ..Default::default() };
+        let ephemeral = network.start_node(identity, &[], restored);
+        let empty = network.add_node(&[ephemeral], Vec::new());
+        let member = network.add_node(&[], create_fleet_records(1));
+        let foreign = network.add_node(&[], create_fleet_records(2));
+        for other in [empty, member, foreign] {
+            let (dialer, acceptor) =
+                if is_dialer { (ephemeral, other) } else { (other, ephemeral) };
+            network.dial_node(dialer, acceptor);
+        }
+        assert_eq!(network.cores[empty].get_fleet_id(), None);
+        assert!(network.cores[ephemeral].is_fleet_member(network.cores[member].get_identity()));
+        assert_eq!(network.list_foreign_ids(ephemeral), [Hash([2; 32])]);
     }
 }
 

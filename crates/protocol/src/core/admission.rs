@@ -51,6 +51,7 @@ impl Core {
 
     pub(super) fn handle_hello(&mut self, link: LinkId, hello: &FleetHello) {
         let is_committing = self.coordinator.is_committing();
+        self.admission.observe_hello(&mut self.context, &self.peers, &self.records, link, hello);
         let decision = self.admission.handle_hello(
             &self.context,
             &self.peers,

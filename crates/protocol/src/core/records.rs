@@ -225,6 +225,7 @@ impl Core {
                 if !self.is_finalized(6) {
                     self.blobs.mark_all_decoded();
                 }
+                self.admission.is_fleet_withheld = false;
                 self.peers.start_saving_members();
                 self.broadcast_summary();
                 self.start_existing_pools();

@@ -38,6 +38,12 @@ fn compute_read_markers(member: &Member) -> [u64; 2] {
     [1, 2].map(|index| mix_bits(compute_withdrawal(member) ^ index))
 }
 
+/// Returns the value of [`StartReport::remembering_ids`] by which one incarnation reports that it has only
+/// adopted its fleet, and remembers no member.
+fn compute_adoption_marker(member: &Member) -> u64 {
+    mix_bits(compute_withdrawal(member) ^ 3)
+}
+
 #[derive(Default)]
 pub(super) struct ColdStart {
     /// See [`StartReport::remembering_ids`].
@@ -78,6 +84,8 @@ impl ColdStart {
     pub fn correct_own_report(&mut self, own: &Member) {
         if !self.has_fleet && self.remembering_ids.contains(&own.identity.node_id.get_prefix()) {
             self.has_changed |= self.remembering_ids.insert(compute_withdrawal(own));
+        } else if self.has_fleet && self.is_new {
+            self.has_changed |= self.remembering_ids.insert(compute_adoption_marker(own));
         }
     }
 
@@ -184,11 +192,15 @@ impl ColdStart {
         if self.is_new {
             // One that is down may have handed over stale records. One that was wiped is not listed.
             // One that was not heard may have later records of the same fleet.
+            // A restored backup may start with empty nodes, so also with those that have adopted its fleet.
+            let is_restored = !self.has_fleet && !self.was_empty;
             let is_new = |member: &Member| {
                 let node_id = member.identity.node_id;
                 (!self.has_received_records || self.has_heard_node(node_id))
                     && (!self.remembering_ids.contains(&node_id.get_prefix())
-                        || self.remembering_ids.contains(&compute_withdrawal(member)))
+                        || self.remembering_ids.contains(&compute_withdrawal(member))
+                        || is_restored
+                            && self.remembering_ids.contains(&compute_adoption_marker(member)))
             };
             // An outdated peer may belong to a fleet of any size, until this release runs at its address.
             let are_all_new = membership.iter_persistent_entries().all(is_new)
@@ -323,6 +335,25 @@ mod tests {
         );
         (4..7).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
         assert_eq!(cold_start.check_majority(peers.get_membership()), Ok(()));
+    }
+
+    #[test]
+    fn only_a_restored_node_starts_with_a_node_that_has_restarted_during_its_adoption() {
+        let create_member = |index| Member::new(create_identity(index), 1);
+        // Node 1 has saved only itself after an adoption, and else its fleet.
+        for (saved_count, record_count, expected) in [(1, 5, true), (1, 0, false), (3, 5, false)] {
+            let saved = (1..=saved_count).map(|it| Arc::new(create_member(it))).collect();
+            let sender_peers = Peers::new(&create_identity(1), Vec::new(), saved, Now::default());
+            let mut sender = ColdStart::new(&sender_peers);
+            sender.correct_own_report(&create_member(1));
+            let mut peers = Peers::new(&create_identity(0), Vec::new(), Vec::new(), Now::default());
+            let mut cold_start = ColdStart::new(&peers);
+            (1..3).for_each(|index| merge_member(&mut peers, create_member(index)));
+            (0..3).for_each(|index| cold_start.add_heard_node(create_identity(index).node_id));
+            [record_count, 5].into_iter().for_each(|it| cold_start.observe_record_count(it));
+            cold_start.merge_report(&sender.create_report(5, Duration::ZERO), Duration::ZERO);
+            assert_eq!(cold_start.check_majority(peers.get_membership()).is_ok(), expected);
+        }
     }
 
     #[test]
