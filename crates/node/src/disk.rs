@@ -15,6 +15,7 @@ use crate::{
 };
 
 pub(crate) const RETENTION_FILE: &str = "retention";
+pub(crate) const VERIFIED_REBASES_FILE: &str = "rebases-verified";
 pub(crate) const HISTORY_DIRECTORY: &str = "history";
 const SUBDIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -104,6 +105,7 @@ pub(crate) fn open_disk(
             .and_then(|bytes| postcard::from_bytes(&bytes).ok())
             .unwrap_or_default(),
         decoded_file_ids: disk.list_decoded_files(&files.durable),
+        has_unverified_rebases: !disk.directory.get_path(VERIFIED_REBASES_FILE).exists(),
         durable_files: files.durable,
         damaged_files: files.damaged,
         partial_files: files.partial,

@@ -40,6 +40,8 @@ pub struct RestoredState {
     pub damaged_files: Vec<BlobFile>,
     /// The ids of the files whose [`StoredBinding`](crate::StoredBinding) has `is_decoded`.
     pub decoded_file_ids: BTreeSet<u64>,
+    /// Whether the disk lacks the mark of [`Effect::MarkRebasesVerified`](crate::Effect::MarkRebasesVerified).
+    pub has_unverified_rebases: bool,
     /// Files of interrupted transfers, with unknown content.
     pub partial_files: Vec<BlobFile>,
     /// By pool id, the set of the last published version that the disk has recorded.

@@ -132,6 +132,10 @@ impl Core {
         core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
         core.peers.supersede_former_processes(&restored.former_addresses, now);
         core.mark_undecoded_files(&restored.durable_files, &restored.decoded_file_ids);
+        if restored.has_unverified_rebases {
+            let files = restored.durable_files.iter().chain(&restored.partial_files);
+            core.blobs.add_unverified_rebases(files);
+        }
         core.restore_files(restored.durable_files, restored.partial_files);
         restored.damaged_files.into_iter().for_each(|file| core.handle_file_unreadable(file));
         core.handle_event(now, Event::Timeout);

@@ -46,6 +46,8 @@ pub enum Effect {
     SaveMembers(Vec<Arc<Member>>),
     /// Replace the stored ages, which the next start reads. A failure only prolongs retention.
     SaveRetentionAges(Vec<RetentionAge>),
+    /// Notes on the disk that it has no wrong rebase of an earlier release. A failure only repeats the decodings.
+    MarkRebasesVerified,
 
     /// Create an empty partial file: `FileCreated` or `FileUnwritable`.
     CreateFile(BlobFile),

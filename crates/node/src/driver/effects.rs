@@ -38,6 +38,7 @@ impl Driver {
             Effect::StoreRecords(records) => storage.store_records(records),
             Effect::SaveMembers(members) => storage.save_members(members),
             Effect::SaveRetentionAges(ages) => storage.save_retention_ages(ages),
+            Effect::MarkRebasesVerified => storage.mark_rebases_verified(),
             Effect::ReadManifest(manifest_id) => storage.read_manifest(manifest_id),
             Effect::CreateFile(file) => state.immediate_events.extend(storage.create_file(file)),
             Effect::CheckFile(file) => state.immediate_events.extend(storage.check_file(file)),

@@ -38,7 +38,7 @@ pub(crate) use self::{
 use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::MetadataCache};
 use crate::{
     blob::OpenBlob,
-    disk::{Disk, RETENTION_FILE},
+    disk::{Disk, RETENTION_FILE, VERIFIED_REBASES_FILE},
     events::EventSink,
     space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_and_wait, run_wakeup},
@@ -201,6 +201,14 @@ impl Storage {
                 disk.reserve.allocate_space(Purpose::Payload, bytes.len() as u64, write_file)
             });
             report_result("save the ages of retained payloads", result);
+        });
+    }
+
+    pub fn mark_rebases_verified(&self) {
+        self.tasks.run_blocking(&self.disk, |disk| {
+            let write_file = || disk.directory.write_checked_file(VERIFIED_REBASES_FILE, &[]);
+            let result = disk.reserve.allocate_space(Purpose::Payload, 1, write_file);
+            report_result("mark the rebased payloads as verified", result);
         });
     }
 

@@ -11,7 +11,6 @@ use std::{
 };
 
 use mergemesh_types::{Hash, PayloadId, StoredBlob};
-use roaring::RoaringBitmap;
 
 use super::{
     Collector, RetentionAge,
@@ -19,7 +18,7 @@ use super::{
     hold::{BlobUsers, CollectorView},
     tuning::{PEER_CATCH_UP_TIMEOUT, RETENTION_PAGE_LENGTH, RETENTION_REQUEST_TIMEOUT},
 };
-use crate::{LinkId, Message, QueryId, context::Context, peers::Links};
+use crate::{LinkId, Message, QueryId, context::Context, peers::Links, transfer::BackfillAnswers};
 
 pub(super) type Entry = (StoredBlob, RetentionAge);
 
@@ -102,11 +101,12 @@ impl Collector {
             return None;
         } else if cursor.is_none() {
             // The blobs of the latest removals are not in the index yet.
-            let held_ids = self.iter_candidates().filter(|id| view.blobs.is_held(id));
+            let held_ids = self.iter_candidates().filter(|id| view.get_saved_blob(id).is_some());
             Vec::from_iter(held_ids).into_iter().for_each(|id| _ = self.update_retention(view, id));
         }
+        // A file under repair may only be unreadable.
         let entries = (self.retention.iter_ages(view.now, cursor))
-            .filter_map(|age| Some((view.blobs.get_file(&age.payload_id)?.blob, age)));
+            .filter_map(|age| Some((view.get_saved_blob(&age.payload_id)?, age)));
         let entries = entries.take(RETENTION_PAGE_LENGTH).collect();
         Some(Message::RetentionPage { cursor, entries })
     }
@@ -213,15 +213,15 @@ impl Collector {
     }
 
     /// Lists or copies the blobs for which the backfill's query has found a holder. The others stay
-    /// deferred while a member is down. `is_complete` is whether all but `down_ids` have answered.
+    /// deferred while a member is down or cannot read its file. A complete search lacks only `down_ids`.
     pub fn finish_backfill_query(
         &mut self,
         view: &CollectorView<impl BlobUsers>,
-        held_indexes: &RoaringBitmap,
-        is_complete: bool,
+        answers: &BackfillAnswers,
         down_ids: &BTreeSet<Hash>,
     ) {
-        let (held, absent) = self.backfill_search.finish_query(view.now, held_indexes, is_complete);
+        let [held, unreadable, absent] = self.backfill_search.finish_query(view.now, answers);
+        self.copies.defer_unreadable(view.now, unreadable);
         if down_ids.is_empty() {
             absent.iter().for_each(|(_, age)| self.copies.remove_deferred(&age.payload_id));
         } else if !absent.is_empty() {

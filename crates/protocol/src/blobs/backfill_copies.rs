@@ -2,7 +2,8 @@
 //!
 //! A copy ends when its blob is durable, has expired, or has no holder in a search that every member
 //! has answered. One whose transfer fails is deferred: it has no transfer and does not delay the
-//! readiness, so a dead member costs nothing. It resumes when a holder returns, or the disk has space.
+//! readiness, so a dead member costs nothing. It resumes when a holder returns or can read its file again,
+//! or the disk has space.
 
 use std::{
     cmp::Reverse,
@@ -19,7 +20,7 @@ use super::{
     backfill_search::BackfillSearch,
     hold::{BlobUsers, CollectorView},
     retention::Rank,
-    tuning::DEFERRED_COPY_INTERVAL,
+    tuning::{DEFERRED_COPY_INTERVAL, MAX_UNREADABLE_SEARCH_INTERVAL},
 };
 
 /// Why a copy has no transfer.
@@ -55,6 +56,9 @@ pub(super) struct BackfillCopies {
     pub unanswered_ids: BTreeSet<Hash>,
     pub is_search_due: bool,
     next_check: Duration,
+    /// When to search again for the blobs that a member could not read, and the interval before that.
+    unreadable_search_time: Option<Duration>,
+    unreadable_search_interval: Duration,
 }
 
 impl BackfillCopies {
@@ -70,6 +74,20 @@ impl BackfillCopies {
         for entry in entries {
             let copy = PendingCopy { entry, entry_time: now };
             self.deferred.entry(entry.1.payload_id).or_insert((copy, Deferral::Unlisted));
+        }
+    }
+
+    /// No event shows the end of a member's read error, so the search repeats at growing intervals.
+    pub fn defer_unreadable(&mut self, now: Duration, entries: Vec<Entry>) {
+        for entry in entries {
+            let copy = (PendingCopy { entry, entry_time: now }, Deferral::NoHolder);
+            self.deferred.entry(entry.1.payload_id).or_insert(copy).1 = Deferral::NoHolder;
+            self.unreadable_search_time.get_or_insert_with(|| {
+                let interval = &mut self.unreadable_search_interval;
+                *interval =
+                    (*interval * 2).clamp(DEFERRED_COPY_INTERVAL, MAX_UNREADABLE_SEARCH_INTERVAL);
+                now + *interval
+            });
         }
     }
 
@@ -206,17 +224,19 @@ impl Collector {
         }
     }
 
-    /// Starts a search for the deferred blobs if a transfer has found no holder, or if a member that
-    /// the last search has missed is no longer among `down_ids`.
+    /// Starts a search for the deferred blobs if a transfer has found no holder, if a member that the last
+    /// search has missed is no longer among `down_ids`, or if one may have become able to read its file.
     pub(super) fn restart_search(&mut self, now: Duration, down_ids: &BTreeSet<Hash>) {
         let copies = &mut self.copies;
         let has_member_returned = !copies.unanswered_ids.is_subset(down_ids);
-        if (copies.is_search_due || has_member_returned)
+        let is_retry_due = copies.unreadable_search_time.is_some_and(|time| now >= time);
+        if (copies.is_search_due || has_member_returned || is_retry_due)
             && !matches!(self.backfill_search, BackfillSearch::Running { .. })
         {
             // A failed transfer must have ended before its blob is fetched again.
             let retry_time = now + DEFERRED_COPY_INTERVAL * u32::from(copies.is_search_due);
             (copies.is_search_due, copies.unanswered_ids) = Default::default();
+            copies.unreadable_search_time = None;
             let candidates = copies.list_deferred(now, |it| it != Deferral::DiskRefusal);
             self.backfill_search =
                 BackfillSearch::Running { candidates, query_id: None, retry_time };

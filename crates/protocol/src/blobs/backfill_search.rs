@@ -13,14 +13,13 @@ use std::{
 use mergemesh_crdt::{BlobUse, Operation, Pool, Pools, RecordSet, Status};
 use mergemesh_types::{BlobRef, Hash, PayloadId, StoredBlob};
 use rand::RngExt;
-use roaring::RoaringBitmap;
 
 use super::{
     RetentionAge, RetentionConfig,
     backfill::Entry,
     tuning::{BACKFILL_SEARCH_LENGTH, RETENTION_REQUEST_TIMEOUT},
 };
-use crate::{QueryId, context::Context};
+use crate::{QueryId, context::Context, transfer::BackfillAnswers};
 
 #[derive(Default)]
 pub(super) enum BackfillSearch {
@@ -125,28 +124,27 @@ impl BackfillSearch {
         matches!(self, Self::Running { query_id, .. } if *query_id == Some(id))
     }
 
-    /// Ends the running query, and returns its blobs that have a holder, and those that have none.
-    /// Unless it `is_complete`, the latter are searched again instead, since a silent member may hold them.
-    pub fn finish_query(
-        &mut self,
-        now: Duration,
-        held_indexes: &RoaringBitmap,
-        is_complete: bool,
-    ) -> (Vec<Entry>, Vec<Entry>) {
+    /// Ends the running query, and returns its blobs that have a holder, those with only an unreadable file,
+    /// and the absent ones. Unless it is complete, the last are searched again instead, since a silent member may hold them.
+    pub fn finish_query(&mut self, now: Duration, answers: &BackfillAnswers) -> [Vec<Entry>; 3] {
         let Self::Running { candidates, query_id, retry_time } = self else {
             return Default::default();
         };
         *query_id = None;
-        let (mut held, mut absent) = (Vec::new(), Vec::new());
+        let [mut held, mut unreadable, mut absent] = [const { Vec::new() }; 3];
         let batch = candidates.drain(..candidates.len().min(BACKFILL_SEARCH_LENGTH));
         for (index, entry) in (0..).zip(batch) {
-            if held_indexes.contains(index) { &mut held } else { &mut absent }.push(entry);
+            match index {
+                _ if answers.held_indexes.contains(index) => held.push(entry),
+                _ if answers.unreadable_indexes.contains(index) => unreadable.push(entry),
+                _ => absent.push(entry),
+            }
         }
-        if !is_complete {
+        if !answers.is_complete {
             candidates.append(&mut absent);
             *retry_time = now + RETENTION_REQUEST_TIMEOUT;
         }
-        (held, absent)
+        [held, unreadable, absent]
     }
 }
 

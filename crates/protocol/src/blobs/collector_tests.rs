@@ -19,6 +19,7 @@ use crate::{
         create_pool_record, create_records, create_retraction_record, create_slot_records,
         take_effects,
     },
+    transfer::BackfillAnswers,
 };
 
 const PERIOD: Duration = Duration::from_secs(1000);
@@ -726,7 +727,9 @@ fn a_new_node_copies_the_retained_payloads_that_only_unlinked_nodes_hold() {
     assert_eq!(payload_ids, [1, 2].map(get_id));
     assert!(advance_listing(&mut fixture.collector).is_none());
     assert!(fixture.collector.is_backfill_query(query_id));
-    fixture.collector.finish_backfill_query(view, &[1].into(), true, &BTreeSet::new());
+    let answers =
+        BackfillAnswers { held_indexes: [1].into(), is_complete: true, ..Default::default() };
+    fixture.collector.finish_backfill_query(view, &answers, &BTreeSet::new());
     assert!(advance_listing(&mut fixture.collector).is_none());
     assert!(!fixture.collector.is_backfill_complete());
     assert_eq!(fixture.collector.poll_prefetches(view), [create_payload(2)]);
@@ -745,7 +748,8 @@ fn the_search_for_retained_payloads_is_repeated_after_a_restart_and_for_a_silent
         let query =
             collector.advance_listing(&mut fixture.context, view, peers.get_links(), &LIVE_MEMBERS);
         assert_eq!(query.unwrap().1, [get_id(2)]);
-        collector.finish_backfill_query(view, &held_indexes, false, &BTreeSet::new());
+        let answers = BackfillAnswers { held_indexes, ..Default::default() };
+        collector.finish_backfill_query(view, &answers, &BTreeSet::new());
         assert_eq!(fixture.collect_after(PERIOD / 10), NOTHING);
         let effects = take_effects(&mut fixture.context);
         assert!(!effects.iter().any(|effect| matches!(effect, Effect::SaveRetentionAges(_))));

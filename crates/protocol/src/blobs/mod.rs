@@ -190,6 +190,11 @@ impl Blobs {
         true
     }
 
+    /// Notes that the partial `file` of an earlier process is unreadable. That process may have been repairing it.
+    pub fn keep_unreadable_file(&mut self, file: BlobFile) {
+        self.repaired_files.entry(file.get_payload_id()).or_insert(file.file_id);
+    }
+
     /// Deletes the held file, or else `partial_file`.
     pub fn delete_blob(
         &mut self,
@@ -203,6 +208,7 @@ impl Blobs {
         );
         self.end_repair_and_recovery(payload_id);
         self.undecoded.remove_payload(*payload_id);
+        self.scrub.remove_unverified_rebase(payload_id);
         if let Some(file) = self.remove_held(payload_id).or(partial_file) {
             context.delete_file(file, DeletionEvidence::Unneeded);
         }

@@ -91,3 +91,5 @@ pub const REBASE_RETRY_DELAYS: (Duration, Duration) =
     (Duration::from_secs(2), Duration::from_secs(60));
 /// A retracted or purged link that is still stored after this time raises the alarm.
 pub const LINK_DELETION_TIMEOUT: Duration = Duration::from_secs(300);
+/// The searches for a blob that a member cannot read have intervals that double up to this one.
+pub const MAX_UNREADABLE_SEARCH_INTERVAL: Duration = Duration::from_secs(300);

@@ -84,6 +84,7 @@ impl Blobs {
         }
         if is_success {
             self.undecoded.0.remove(&get_key(blob));
+            self.scrub.remove_unverified_rebase(&blob.get_payload_id());
         } else {
             self.undecoded.0.entry(get_key(blob)).and_modify(|start| *start = None);
         }

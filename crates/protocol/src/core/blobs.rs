@@ -163,6 +163,9 @@ impl Core {
         let output =
             self.transfers.handle_file_scanned(&mut self.context, file, valid_chunks, has_io_error);
         self.route_transfer_output(output);
+        if has_io_error && self.transfers.is_unreadable(&file.get_payload_id()) {
+            self.blobs.keep_unreadable_file(file);
+        }
         self.advance_scrub();
     }
 
@@ -280,9 +283,12 @@ impl Core {
         self.blobs.start_background_syncs(&mut self.context, is_urgent, self.transfers.is_busy());
     }
 
-    fn advance_scrub(&mut self) {
+    pub(super) fn advance_scrub(&mut self) {
         let has_published_initial_pools = self.has_published_initial_pools();
         self.blobs.advance_scrub(&mut self.context, has_published_initial_pools);
+        if self.is_finalized(7) {
+            self.blobs.mark_verified_rebases(&mut self.context);
+        }
     }
 
     pub(super) fn schedule_transfers(&mut self) {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use mergemesh_crdt::Record;
+use mergemesh_crdt::{FleetFact, Operation, Record};
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, StoredForm};
 
 use super::staleness_tests::Fixture;
 use crate::{
     ChunkSet, DecodeFailure, Effect, Event, LinkId, Message, RebaseCause, ReplicaStatus,
     RestoredState,
-    test_support::{create_add_record, create_pool_record, create_retraction_record},
+    test_support::{self, create_add_record, create_pool_record, create_retraction_record},
     wire::{Availability, LeasedBlob},
 };
 
@@ -273,6 +273,58 @@ fn a_file_that_was_unreadable_at_the_start_is_held_once_it_can_be_read() {
             (node.get_held_file(), node.take_deleted_files()),
             (Some(CANONICAL_FILE), vec![])
         );
+    }
+}
+
+#[test]
+fn an_unreadable_file_of_a_deleted_pool_is_kept_and_listed() {
+    let mut records = create_records(&[PAYLOAD]);
+    let (pool_id, known) = (create_pool_record(BASE).0, test_support::create_records(&records));
+    let deletions = known.get_pools().get_pool(&pool_id).unwrap().create_deletions(pool_id);
+    records.extend(deletions.into_iter().map(|it| Record::new(0, &Operation::SoftDeletePool(it))));
+    // A restart has interrupted the repair of a partial file.
+    for is_partial in [false, true] {
+        let mut restored = RestoredState { records: records.clone(), ..Default::default() };
+        restored.durable_files.push(BASE_FILE);
+        let files =
+            if is_partial { &mut restored.partial_files } else { &mut restored.durable_files };
+        files.push(CANONICAL_FILE);
+        let mut node = Node::new(restored);
+        node.unreadable_files.push(CANONICAL_FILE);
+        node.send_event(Event::FileUnreadable(CANONICAL_FILE));
+        node.run_for(90);
+        assert_eq!((node.get_held_file(), node.take_deleted_files()), (None, vec![]));
+        node.fixture.receive_message(1, Message::RetentionRequest { cursor: None });
+        node.run_step();
+        let is_listed = |effect: &Effect| {
+            matches!(effect, Effect::Send { message: Message::RetentionPage { entries, .. }, .. }
+                if entries.iter().any(|(blob, _)| *blob == CANONICAL_FILE.blob))
+        };
+        assert!(node.effects.iter().any(is_listed), "is_partial: {is_partial}");
+        node.unreadable_files.clear();
+        node.run_for(40);
+        assert_eq!(node.get_held_file(), Some(CANONICAL_FILE));
+    }
+}
+
+#[test]
+fn the_first_scrub_after_an_upgrade_decodes_each_file_that_may_be_a_wrong_rebase() {
+    for (is_upgrade, is_malformed, is_finalized) in
+        [(false, true, true), (true, true, true), (true, false, false), (true, false, true)]
+    {
+        let mut records = create_records(&[PAYLOAD]);
+        let finalization = FleetFact::Finalized { wire_version: 7 }.into_operation();
+        records.extend(is_finalized.then(|| Record::new(0, &finalization)));
+        let durable_files = vec![BASE_FILE, REBASED_FILE];
+        let restored = RestoredState { records, durable_files, ..Default::default() };
+        let mut node = Node::new(RestoredState { has_unverified_rebases: is_upgrade, ..restored });
+        node.malformed_files.extend(is_malformed.then_some(REBASED_FILE));
+        node.run_for(10);
+        node.send_event(Event::FileUnreadable(BASE_FILE));
+        node.run_for(20);
+        assert_eq!(node.get_held_file().is_none(), is_upgrade && is_malformed);
+        let save_count = node.effects.iter().filter(|it| matches!(it, Effect::MarkRebasesVerified));
+        assert_eq!(save_count.count(), usize::from(is_upgrade && !is_malformed && is_finalized));
     }
 }
 

@@ -96,6 +96,7 @@ impl Core {
             }
             _ => {}
         }
+        self.advance_scrub();
     }
 
     /// Stops holding a file whose binding was wrong. Its transfer then handles the failed decoding.

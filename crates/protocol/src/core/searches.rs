@@ -33,16 +33,10 @@ impl Core {
                 SearchOutput::Finished { query_id, rows }
                     if self.collector.is_backfill_query(query_id) =>
                 {
-                    let (held_indexes, is_complete) =
-                        self.transfers.finish_backfill_search(context.now, view, &rows);
+                    let answers = self.transfers.finish_backfill_search(context.now, view, &rows);
                     let (view, down_ids) =
                         (collector_view!(self), self.find_unlinked_members().down_ids);
-                    self.collector.finish_backfill_query(
-                        view,
-                        &held_indexes,
-                        is_complete,
-                        &down_ids,
-                    );
+                    self.collector.finish_backfill_query(view, &answers, &down_ids);
                 }
                 SearchOutput::Finished { query_id, rows } => {
                     let actions = self.transfers.finish_search(context, view, query_id, &rows);

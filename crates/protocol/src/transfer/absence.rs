@@ -136,6 +136,15 @@ impl Transfers {
                     && !self.is_idle(blobs, now, payload_id, STALL_TIMEOUT))
     }
 
+    /// Returns whether a read error keeps this node from holding a blob whose file may be intact. The error
+    /// may be that of its base or of a link.
+    pub fn is_unreadable(&self, payload_id: &PayloadId) -> bool {
+        self.table.get_blocking_transfer(payload_id).is_some_and(|transfer| {
+            transfer.may_be_replica()
+                && transfer.unreadable_file_id == transfer.get_file().map(|file| file.file_id)
+        })
+    }
+
     fn is_searchable(
         &self,
         view: TransferView,

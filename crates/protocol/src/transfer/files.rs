@@ -224,6 +224,7 @@ impl Transfers {
         if transfer.has_origin(FileOrigin::Growing) && valid_chunks.is_none() {
             return self.handle_file_unwritable(context, file);
         }
+        transfer.unreadable_file_id = has_io_error.then_some(file.file_id);
         let is_empty = !has_io_error && valid_chunks.as_ref().is_none_or(ChunkSet::is_empty);
         if is_empty && (valid_chunks.is_none() || transfer.has_origin(FileOrigin::Restored)) {
             context.confirmed_files.remove_empty_file(file);

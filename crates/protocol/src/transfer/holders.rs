@@ -27,6 +27,18 @@ use super::{
 };
 use crate::{QueryId, QueryRow, REPLICA_COUNT, context::Context, peers::MemberFilter};
 
+/// It exceeds the length of every question.
+const UNREADABLE_INDEX_OFFSET: u32 = 1 << 31;
+
+/// The result of a backfill's search, by the indexes of its payloads.
+#[derive(Default)]
+pub(crate) struct BackfillAnswers {
+    pub held_indexes: RoaringBitmap,
+    /// Those of which a node has a file that it cannot read now.
+    pub unreadable_indexes: RoaringBitmap,
+    pub is_complete: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 enum SearchQuestion {
     /// Asks every node for a [`SearchAnswer`]. Only a background search ends with a report, so only
@@ -41,7 +53,8 @@ struct SearchAnswer {
     /// The sender's key in the directory. Clones share a node id, but not their files.
     member_key: u64,
     is_caught_up: bool,
-    /// The indexes of the question's payloads that the sender holds.
+    /// The indexes of the question's payloads that the sender holds. For one that it cannot read now, it has
+    /// the index plus [`UNREADABLE_INDEX_OFFSET`], which wire version 6 ignores.
     held_indexes: RoaringBitmap,
 }
 
@@ -193,12 +206,15 @@ impl Transfers {
                             now + BACKGROUND_SEARCH_INTERVAL;
                     }
                 }
-                let held =
-                    (0..).zip(&payload_ids).filter(|(_, id)| self.is_holder(view.blobs, now, id));
+                let held = (0..).zip(&payload_ids).filter_map(|(index, id)| {
+                    let unreadable =
+                        self.is_unreadable(id).then(|| index + UNREADABLE_INDEX_OFFSET);
+                    self.is_holder(view.blobs, now, id).then_some(index).or(unreadable)
+                });
                 let answer = SearchAnswer {
                     member_key: view.peers.get_own_key(),
                     is_caught_up: view.is_caught_up,
-                    held_indexes: held.map(|(index, _)| index).collect(),
+                    held_indexes: held.collect(),
                 };
                 postcard::to_stdvec(&answer).ok()
             }
@@ -232,16 +248,20 @@ impl Transfers {
         is_complete
     }
 
-    /// Returns the indexes of the question's payloads that have a holder, and whether the search is complete.
     pub fn finish_backfill_search(
         &mut self,
         now: Duration,
         view: TransferView,
         rows: &[QueryRow],
-    ) -> (RoaringBitmap, bool) {
+    ) -> BackfillAnswers {
         let answers = decode_answers(rows);
-        let held_indexes = answers.iter().flat_map(|(_, answer)| &answer.held_indexes).collect();
-        (held_indexes, self.record_silent_members(now, view, &answers))
+        let indexes = answers.iter().flat_map(|(_, answer)| &answer.held_indexes);
+        BackfillAnswers {
+            held_indexes: indexes.clone().filter(|it| *it < UNREADABLE_INDEX_OFFSET).collect(),
+            unreadable_indexes: (indexes.filter_map(|it| it.checked_sub(UNREADABLE_INDEX_OFFSET)))
+                .collect(),
+            is_complete: self.record_silent_members(now, view, &answers),
+        }
     }
 
     pub fn finish_search(

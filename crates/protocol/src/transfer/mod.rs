@@ -93,7 +93,7 @@ use self::{
 pub(crate) use self::{
     decoding::Verification,
     files::{TransferOutput, has_every_chunk},
-    holders::SearchAction,
+    holders::{BackfillAnswers, SearchAction},
     saturation::SlotBacklog,
     uploads::PeerLoads,
 };

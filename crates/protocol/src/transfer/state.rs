@@ -26,6 +26,8 @@ pub(super) struct Transfer {
     pub selected_at: Duration,
     /// Whether `blob` is known to decode to its payload.
     pub is_decoded: bool,
+    /// The id of the file whose last scan had an I/O error.
+    pub unreadable_file_id: Option<u64>,
     /// What its intact, encoded file waits for. It counts only in [`Phase::Verifying`].
     pub verification: Option<Verification>,
     pub naming: Naming,
@@ -161,6 +163,7 @@ impl Transfer {
             abandoned_hashes: Vec::new(),
             malformed_forms: MalformedForms::default(),
             is_decoded: false,
+            unreadable_file_id: None,
             verification: None,
             naming: Naming::Sealed,
             phase: Phase::Unallocated,

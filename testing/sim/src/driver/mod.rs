@@ -279,6 +279,7 @@ impl World {
             }
             Effect::SaveMembers(members) => self.save_members(node, members),
             Effect::SaveRetentionAges(ages) => self.save_retention_ages(node, ages),
+            Effect::MarkRebasesVerified => unreachable!("no simulated disk has a wrong rebase"),
             Effect::ReadManifest(manifest_id) => self.read_manifest(node, manifest_id),
             Effect::CreateFile(file) => self.create_file(node, file),
             Effect::CheckFile(file) => self.check_file(node, file),

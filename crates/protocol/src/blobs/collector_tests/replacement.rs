@@ -65,10 +65,15 @@ impl Fixture {
 
     /// Answers the search that is due while `down_ids` are down, and returns whether there was one.
     fn answer_search(&mut self, down_ids: &[Hash], has_holder: bool) -> bool {
+        let held_indexes = has_holder.then_some(0).into_iter().collect();
+        let answers = BackfillAnswers { held_indexes, is_complete: true, ..Default::default() };
+        self.send_answers(down_ids, &answers)
+    }
+
+    fn send_answers(&mut self, down_ids: &[Hash], answers: &BackfillAnswers) -> bool {
         let down_ids = BTreeSet::from_iter(down_ids.iter().copied());
         let (unlinked, peers) =
             (UnlinkedMembers { has_live_members: false, down_ids }, create_peers(&[]));
-        let held_indexes = has_holder.then_some(0).into_iter().collect();
         let mut has_searched = false;
         for _ in 0..3 {
             let (view, collector) = (create_view!(self), &mut self.collector);
@@ -76,7 +81,7 @@ impl Fixture {
                 .advance_listing(&mut self.context, view, peers.get_links(), &unlinked)
                 .is_some()
             {
-                collector.finish_backfill_query(view, &held_indexes, true, &unlinked.down_ids);
+                collector.finish_backfill_query(view, answers, &unlinked.down_ids);
                 has_searched = true;
             }
             self.context.now += DEFERRED_COPY_INTERVAL;
@@ -113,6 +118,17 @@ fn a_copy_without_a_reachable_holder_resumes_when_a_member_returns() {
     let mut fixture = Fixture::with_deferred_copy(Deferral::NoHolder);
     assert!(fixture.answer_search(&[DOWN_ID], false));
     assert!(!fixture.answer_search(&[DOWN_ID], false));
+    assert_eq!(fixture.list_pending_copies(), [1]);
+    assert!(fixture.answer_search(&[], true));
+    assert_eq!(fixture.collector.poll_prefetches(create_view!(fixture)), [create_payload(1)]);
+}
+
+#[test]
+fn a_copy_stays_pending_while_a_member_cannot_read_its_file() {
+    let mut fixture = Fixture::with_deferred_copy(Deferral::NoHolder);
+    let unreadable_indexes = [0].into();
+    let answers = BackfillAnswers { unreadable_indexes, is_complete: true, ..Default::default() };
+    assert!(fixture.send_answers(&[], &answers));
     assert_eq!(fixture.list_pending_copies(), [1]);
     assert!(fixture.answer_search(&[], true));
     assert_eq!(fixture.collector.poll_prefetches(create_view!(fixture)), [create_payload(1)]);
