@@ -14,6 +14,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [The bytes of patches between nodes](patch-bytes.md)
 - [The limits of the kernels](kernel-limits.md)
 - [Cuts: agreeing on the next set](cuts.md)
+- [Slow members of a cell](slow-members.md)
 - [Pipelined stripes](pipelined-stripes.md)
 - [Shared merges](shared-merges.md)
 - [The order of payloads on limited links](payload-order.md)

@@ -30,8 +30,8 @@ pub(crate) struct Meter {
     pub computed_sets: BTreeMap<usize, BTreeSet<Hash>>,
     /// The recipient of the last report of a cell's member.
     pub last_proposer: Option<usize>,
-    /// A node, and by what factor its shared merges and verifications take longer.
-    pub slow_processor: Option<(usize, u32)>,
+    /// By node, the factor by which its shared merges and verifications take longer.
+    pub slow_processors: BTreeMap<usize, u32>,
     nodes: Vec<NodeCounts>,
     start_time: Duration,
     min_live_count: usize,

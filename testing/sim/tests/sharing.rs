@@ -2,10 +2,11 @@
 
 use std::{ops::Range, time::Duration};
 
+use clap::{Args, Command, FromArgMatches};
 use mergemesh_sim::{
     Check, Defect, Fault, GroupReport, ProposerFault, Scenario, SharedFleetSettings, Sharing,
-    SharingReport, SlowResource, TrainingSettings, WriteGroup, measure_shared_fleet,
-    measure_training, run_scenario,
+    SharingReport, SlowResource, TrainingReport, TrainingSettings, WriteGroup,
+    measure_shared_fleet, measure_training, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -125,18 +126,15 @@ fn a_cell_computes_a_single_write_once_and_with_sums() {
 
 const WRITE_COUNT: usize = 14;
 
+/// Takes the arguments of `mergemesh-sim training`.
+fn parse_training(arguments: &str) -> TrainingSettings {
+    let command = TrainingSettings::augment_args(Command::new("training").no_binary_name(true));
+    TrainingSettings::from_arg_matches(&command.get_matches_from(arguments.split(' '))).unwrap()
+}
+
 fn run_training(without_cuts: bool, proposer_fault: Option<ProposerFault>) -> GroupReport {
-    let writes = WRITE_COUNT as u32;
-    let settings = TrainingSettings {
-        slow_resource: None,
-        nodes: 8,
-        writes,
-        model_factor: 1,
-        cost_factor: 1,
-        without_cuts,
-        proposer_fault,
-        seed: 1,
-    };
+    let arguments = format!("--nodes 8 --writes {WRITE_COUNT} --seed 1");
+    let settings = TrainingSettings { without_cuts, proposer_fault, ..parse_training(&arguments) };
     measure_training(&settings, None).unwrap_or_else(|violation| panic!("{violation}")).group
 }
 
@@ -165,19 +163,29 @@ fn a_dead_or_paused_proposer_costs_seconds() {
 fn a_link_that_is_not_yet_known_to_be_slow_delays_no_other_node() {
     [14, 16].into_par_iter().for_each(|nodes| {
         let [normal, slow] = [None, Some(SlowResource::Link)].map(|slow_resource| {
-            let settings = TrainingSettings {
-                slow_resource,
-                nodes,
-                writes: 3,
-                model_factor: 1,
-                cost_factor: 1,
-                without_cuts: false,
-                proposer_fault: None,
-                seed: 0,
-            };
+            let settings =
+                TrainingSettings { slow_resource, nodes, ..parse_training("--writes 3") };
             measure_training(&settings, None).unwrap().group
         });
         let max_time = normal.fleet_times.last().unwrap().mul_f64(1.5);
         assert!(slow.fleet_times.last() < Some(&max_time), "{nodes} nodes: {normal}\n{slow}");
     });
+}
+
+/// Asserts that `fault_arguments` make the other nodes' slowest push at most 1.2 times as slow, and returns that run.
+fn assert_others_are_not_delayed(load_arguments: &str, fault_arguments: &str) -> TrainingReport {
+    let measure = |arguments: &str| measure_training(&parse_training(arguments), None).unwrap();
+    let arguments = format!("{load_arguments} {fault_arguments}");
+    let (normal, faulty) = rayon::join(|| measure(load_arguments), || measure(&arguments));
+    let max_time = normal.group.fleet_times.last().unwrap().mul_f64(1.2);
+    assert!(faulty.group.fleet_times.last() < Some(&max_time), "{normal}\n{faulty}");
+    assert!(faulty.max_retraction_time < Duration::from_secs(4), "{faulty}");
+    faulty
+}
+
+#[test]
+fn a_slow_processor_delays_no_other_member_of_a_small_cell() {
+    let report =
+        assert_others_are_not_delayed("--nodes 7 --writes 8 --seed 1", "--slow-resource processor");
+    assert_eq!(report.group.sharing.fallback_count, 0, "{report}");
 }

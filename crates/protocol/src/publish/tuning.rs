@@ -47,8 +47,6 @@ pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 pub const REPORT_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 /// A poll visits every report, so other events than reports cause at most one in this time.
 pub const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(40);
-/// A cut waits for all members but this fraction: 2 of 16.
-pub const STRAGGLER_DIVISOR: usize = 8;
 /// Once half of the members have finished a cut, the next one waits this long for the others.
 pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every running member has reported a write this long after the first one.

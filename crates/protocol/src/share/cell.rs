@@ -10,7 +10,7 @@ use mergemesh_types::{CHUNK_SIZE, count_chunks};
 
 use super::tuning::{
     LARGE_CELL_SIZE, MAX_OWNED_SIZE, MAX_STRIPE_CHUNK_COUNT, MIN_CELL_SIZE, MIN_STRIPE_COUNT,
-    OWNER_COUNT,
+    OWNER_COUNT, STRAGGLER_DIVISOR,
 };
 use crate::{Identity, peers::mix_bits, wire::hash_address};
 
@@ -43,6 +43,12 @@ impl StripeLayout {
         let chunks = self.get_chunks(stripe_index);
         get_offset(chunks.end) - get_offset(chunks.start)
     }
+}
+
+/// Returns for how many of its last members a cell does not wait: 2 of 16, and at least 1 in every cell
+/// that is large enough to share its merges.
+pub(crate) fn count_max_stragglers(member_count: usize) -> usize {
+    (member_count / STRAGGLER_DIVISOR).max((member_count > 2 * OWNER_COUNT).into())
 }
 
 /// The nodes that divide a merge with this one. They have distinct node ids.

@@ -20,7 +20,7 @@ mod suspects;
 mod tests;
 mod tuning;
 
-pub(crate) use self::tuning::OWNER_COUNT;
+pub(crate) use self::{cell::count_max_stragglers, tuning::OWNER_COUNT};
 pub use self::{
     cell::{Cell, StripeLayout},
     cost::{MergeCosts, MergeMode, MergeSize},

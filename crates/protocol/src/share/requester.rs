@@ -13,12 +13,12 @@ use std::{
 use mergemesh_types::Hash;
 
 use super::{
-    Cell, StripeLayout, StripeQuery, StripeReply, StripeRequest,
+    Cell, StripeLayout, StripeQuery, StripeReply, StripeRequest, count_max_stragglers,
     stripe::{Candidate, Content, Fetch, Stripe},
     tuning::{
         FETCH_TIMEOUT, MAX_ASKED_COUNT, MIN_FALLBACK_DELAY, MIN_FETCH_LIMIT, MIN_HEDGE_DELAY,
         MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, MIN_SUSPECT_LIMIT, OPEN_TIMEOUT, OWNER_COUNT,
-        PATCH_SIZE_DIVISOR, STALL_TIMEOUT, STRAGGLER_DIVISOR,
+        PATCH_SIZE_DIVISOR, STALL_TIMEOUT,
     },
 };
 
@@ -35,10 +35,14 @@ struct Member {
     session: Session,
     /// Whether it was late or wrong in recent merges, so that its requests are late at once.
     is_suspect: bool,
+    /// Whether the wait for one of its hashes has timed out.
+    is_overdue: bool,
     /// When it last sent a hash, or reported that it is busy.
     answer_time: Duration,
-    /// Whether it was among the last few that had not answered.
-    is_straggler: bool,
+    /// When it was among the last few that had not answered, and how long it is waited for.
+    straggler_times: Option<(Duration, Duration)>,
+    /// Whether it has accepted the session. A later refusal concerns the set, and not the connection.
+    has_accepted: bool,
 }
 
 /// The sizes are bytes of the model, and add up to its size.
@@ -73,8 +77,6 @@ pub struct SharedMerge {
     priority_time: Duration,
     /// When half of the requests had been answered.
     median_time: Option<Duration>,
-    /// When the stragglers were found, and how long they are waited for.
-    straggler_times: Option<(Duration, Duration)>,
     /// How long the other members take to compute the stripes of one without their sums.
     replacement_time: Duration,
     /// When a peer last sent a hash or a patch, or reported that it is busy.
@@ -101,8 +103,10 @@ impl SharedMerge {
             address: identity.address.clone(),
             session: Session::NotOpened,
             is_suspect: suspects.contains(&identity.address),
+            is_overdue: false,
             answer_time: now,
-            is_straggler: false,
+            straggler_times: None,
+            has_accepted: false,
         });
         let patch_size = layout.get_size(0) / PATCH_SIZE_DIVISOR;
         let rankings = cell.rank_members(layout.count_stripes());
@@ -115,7 +119,6 @@ impl SharedMerge {
             deadline: Duration::MAX,
             priority_time: Duration::MAX,
             median_time: None,
-            straggler_times: None,
             replacement_time: Duration::ZERO,
             progress_time: now,
             patch_time: now,
@@ -146,10 +149,13 @@ impl SharedMerge {
         now > self.priority_time
     }
 
-    /// Returns true once, when the node must compute most stripes because no peer is left to ask. The
-    /// driver then sends [`Event::MergeRefused`](crate::Event::MergeRefused).
-    pub fn poll_refusal(&mut self) -> bool {
-        let missing = self.stripes.iter().filter(|it| it.is_fallback && !it.is_accepted());
+    /// Returns true once, when the node must compute most stripes because no peer is left to ask, or the
+    /// wait for them has ended. The driver then sends [`Event::MergeRefused`](crate::Event::MergeRefused).
+    pub fn poll_refusal(&mut self, now: Duration) -> bool {
+        let has_wait_ended = self.has_wait_ended(now);
+        let is_unanswered = |stripe: &Stripe| has_wait_ended && stripe.count_votes().is_none();
+        let missing = (self.stripes.iter())
+            .filter(|it| (it.is_fallback || is_unanswered(it)) && !it.is_accepted());
         2 * missing.count() > self.stripes.len().max(2)
             && !std::mem::replace(&mut self.is_refused, true)
     }
@@ -159,7 +165,8 @@ impl SharedMerge {
     pub fn handle_reply(&mut self, now: Duration, member: usize, reply: &StripeReply) -> bool {
         let (stripe_index, hash, patch_size) = match *reply {
             StripeReply::Accepted | StripeReply::Refused => {
-                let session = &mut self.members[member].session;
+                let Member { session, has_accepted, .. } = &mut self.members[member];
+                *has_accepted |= *reply == StripeReply::Accepted;
                 let is_open = *reply == StripeReply::Accepted && *session != Session::Refused;
                 *session = if is_open { Session::Open } else { Session::Refused };
                 return false;
@@ -224,9 +231,10 @@ impl SharedMerge {
         self.stripes.iter_mut().for_each(|stripe| accept_content(stripe, self.own_index));
         self.mark_overdue_candidates(now);
         self.find_stragglers(now);
-        if now > self.deadline.min(self.progress_time + STALL_TIMEOUT) {
+        if self.has_wait_ended(now) {
             self.start_fallback();
         }
+        let closed_members = self.close_refused_sessions();
         let mut queries = BTreeMap::<usize, BTreeMap<u32, bool>>::new();
         let mut free_count = self.count_free_fetches(now);
         for stripe_index in 0..self.stripes.len() {
@@ -252,7 +260,8 @@ impl SharedMerge {
             });
             (member, StripeRequest::Compute(queries))
         };
-        queries.into_iter().map(create_request).collect()
+        let closings = closed_members.into_iter().map(|member| (member, StripeRequest::Close));
+        closings.chain(queries.into_iter().map(create_request)).collect()
     }
 
     /// Returns whether a stripe is missing that neither a peer nor this node can still supply.
@@ -274,7 +283,7 @@ impl SharedMerge {
 
     /// Returns the outcome once every stripe is in the model file.
     pub fn get_outcome(&self, now: Duration) -> Option<ShareOutcome> {
-        let suspect_limit = MIN_SUSPECT_LIMIT.max(self.members.len() / STRAGGLER_DIVISOR);
+        let suspect_limit = MIN_SUSPECT_LIMIT.max(count_max_stragglers(self.members.len()));
         let mut outcome = ShareOutcome { suspect_limit, ..ShareOutcome::default() };
         for (stripe_index, stripe) in (0..).zip(&self.stripes) {
             let Content::Accepted(hash) = stripe.content else { return None };
@@ -284,7 +293,7 @@ impl SharedMerge {
                 false => &mut outcome.received_size,
             } += self.layout.get_size(stripe_index);
             let is_confirmed = stripe.count_votes().is_some_and(|(_, count)| count >= OWNER_COUNT);
-            for candidate in &stripe.candidates {
+            for (index, candidate) in stripe.candidates.iter().enumerate() {
                 let is_outvoted = is_confirmed && candidate.hash.is_some_and(|other| other != hash);
                 let address = || self.members[candidate.member].address.clone();
                 outcome.outvoted.extend(is_outvoted.then(address));
@@ -297,7 +306,10 @@ impl SharedMerge {
                 // The deadline is too short for a healthy member after discarded jobs, or for a replacement.
                 let is_slow =
                     is_late_by(self.deadline.max(candidate.request_time + MIN_FALLBACK_DELAY));
-                outcome.suspects.extend((is_outvoted || is_slow).then(address));
+                // A replacement lacks the stripe's sums, so a healthy one can be a straggler.
+                let lacks_sums = index >= OWNER_COUNT
+                    && self.members[candidate.member].straggler_times.is_some();
+                outcome.suspects.extend((is_outvoted || is_slow && !lacks_sums).then(address));
             }
         }
         // If more are late, the cause is the cell's load, which replacements would only add to.
@@ -307,6 +319,25 @@ impl SharedMerge {
             outcome.suspects.retain(|address| known.contains(address));
         }
         Some(outcome)
+    }
+
+    fn has_wait_ended(&self, now: Duration) -> bool {
+        now > self.deadline.min(self.progress_time + STALL_TIMEOUT)
+    }
+
+    /// Once most peers have refused the set, this node asks no other, and returns those with a session.
+    /// These few would compute every stripe twice, without sums and for this node alone.
+    fn close_refused_sessions(&mut self) -> Vec<usize> {
+        let has_refused = |it: &&Member| it.has_accepted && it.session == Session::Refused;
+        if 2 * self.members.iter().filter(has_refused).count() <= self.members.len() {
+            return Vec::new();
+        }
+        let peers = self.members.iter_mut().enumerate().filter(|it| it.0 != self.own_index);
+        let close_session = |(index, member): (usize, &mut Member)| {
+            let session = std::mem::replace(&mut member.session, Session::Refused);
+            matches!(session, Session::Opening(_) | Session::Open).then_some(index)
+        };
+        peers.filter_map(close_session).collect()
     }
 
     fn is_unreachable(&self, now: Duration, member: usize) -> bool {
@@ -326,14 +357,13 @@ impl SharedMerge {
     /// Returns whether the candidate's member is silent, or a straggler. That may be answering, or busy,
     /// but at a fraction of the others' rate.
     fn is_overdue(&self, now: Duration, candidate: &Candidate) -> bool {
-        let Member { answer_time, is_straggler, .. } = self.members[candidate.member];
+        let Member { answer_time, straggler_times, .. } = self.members[candidate.member];
         let has_passed = |(time, delay)| now > candidate.request_time.max(time) + delay;
         // While any patches arrive, this node's own link may be what delays the answer.
         let silence_times = self.median_time.map(|time| {
             (time.max(answer_time).max(self.patch_time), MIN_LATE_DELAY.max(time - self.start_time))
         });
-        silence_times.is_some_and(has_passed)
-            || is_straggler && self.straggler_times.is_some_and(has_passed)
+        silence_times.is_some_and(has_passed) || straggler_times.is_some_and(has_passed)
     }
 
     /// Returns the owner that the whole cell asks for the stripe's patch.
@@ -370,6 +400,7 @@ impl SharedMerge {
                     && !stripe.is_accepted()
                     && self.is_overdue(now, candidate)
                 {
+                    self.members[candidate.member].is_overdue = true;
                     self.stripes[stripe_index].candidates[index].is_overdue = true;
                 }
             }
@@ -381,19 +412,23 @@ impl SharedMerge {
         let candidates = waiting.flat_map(|stripe| &stripe.candidates);
         let pending = candidates.filter(|it| it.hash.is_none() && !self.is_late(now, it));
         let members = BTreeSet::from_iter(pending.map(|candidate| candidate.member));
-        let max_count = self.members.len() / STRAGGLER_DIVISOR;
-        if self.straggler_times.is_none() && (1..=max_count).contains(&members.len()) {
+        let max_count = count_max_stragglers(self.members.len());
+        if members.len() <= max_count {
             let delay = ((now - self.start_time) / 2).max(self.replacement_time);
-            self.straggler_times = Some((now, delay.max(MIN_STRAGGLER_DELAY)));
-            members.into_iter().for_each(|member| self.members[member].is_straggler = true);
+            for member in members {
+                let times = &mut self.members[member].straggler_times;
+                times.get_or_insert((now, delay.max(MIN_STRAGGLER_DELAY)));
+            }
         }
     }
 
     /// Takes over one stripe at a time, so that the peers' requests to this node are served between.
+    /// While patches wait for a thread, the node's own processor is the limit, and not its peers.
     fn start_fallback(&mut self) {
         let own_index = self.own_index;
         let is_computing = |stripe: &Stripe| {
             stripe.is_fallback && !stripe.is_accepted() && stripe.get_hash(own_index).is_none()
+                || matches!(stripe.content, Content::Applying(index) if stripe.candidates[index].member != own_index)
         };
         while !self.stripes.iter().any(is_computing) {
             let mut waiting = self.stripes.iter_mut().filter(|stripe| !stripe.is_accepted());
@@ -499,8 +534,15 @@ impl SharedMerge {
         let asked =
             stripe.candidates.iter().filter(|other| !self.is_unreachable(now, other.member));
         let is_exhausted = stripe.is_fallback || asked.count() >= MAX_ASKED_COUNT;
-        let next = (stripe.ranking.iter().copied().filter(is_new))
-            .find(|&member| !is_exhausted && !self.is_unreachable(now, member));
+        let reachable = (stripe.ranking.iter().copied().enumerate())
+            .filter(|(_, it)| !is_exhausted && is_new(it) && !self.is_unreachable(now, *it));
+        // A slow member is asked for its own stripes, but is the last choice of a replacement.
+        let is_preferred = |&(rank, member): &(usize, usize)| {
+            let Member { is_suspect, is_overdue, .. } = self.members[member];
+            rank < OWNER_COUNT || !is_suspect && !is_overdue
+        };
+        let next = reachable.clone().find(is_preferred).or(reachable.clone().next());
+        let next = next.map(|(_, member)| member);
         let member = next.or(Some(self.own_index).filter(is_new));
 
         let stripe = &mut self.stripes[stripe_index];

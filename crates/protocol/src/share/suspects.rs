@@ -49,7 +49,8 @@ impl Suspects {
         let mut addresses = Vec::from_iter(self.addresses.iter().filter(is_suspect).cloned());
         addresses.sort_by_key(|address| {
             let History { failure_count, late_time } = self.histories[address];
-            Reverse((failure_count, late_time))
+            // A member that is late now precedes one that has recovered.
+            Reverse((outcome.suspects.contains(address), failure_count, late_time))
         });
         addresses.truncate(outcome.suspect_limit);
         self.addresses = addresses.into_iter().chain(outcome.outvoted.iter().cloned()).collect();

@@ -127,6 +127,8 @@ fn shares_are_even_and_a_lost_member_moves_few_stripes() {
 enum Behavior {
     Correct,
     Refusing,
+    /// Accepts the session, and then refuses its set.
+    LacksPayload,
     Silent,
     /// Accepts the session, and never computes.
     Stalled,
@@ -144,6 +146,8 @@ struct Run {
     duration: Duration,
     computed_count: usize,
     fetched_count: usize,
+    /// When the merge reported its refusal.
+    refusal_time: Option<Duration>,
 }
 
 fn run_merge(behaviors: &[Behavior], suspects: &BTreeSet<Arc<str>>) -> Run {
@@ -168,15 +172,22 @@ fn run_limited_merge(
     let mut merge = SharedMerge::new(&cell, layout, suspects, Duration::ZERO)
         .limit_wait(local_time, discarded_time);
     let (mut file, mut computed) = (vec![None; layout.count_stripes() as usize], BTreeSet::new());
-    let mut run =
-        Run { outcome: None, duration: Duration::ZERO, computed_count: 0, fetched_count: 0 };
+    let mut run = Run {
+        outcome: None,
+        duration: Duration::ZERO,
+        computed_count: 0,
+        fetched_count: 0,
+        refusal_time: None,
+    };
     while run.outcome.is_none() && !merge.has_failed(run.duration) {
         assert!(run.duration < 10 * STALL_TIMEOUT, "the merge does not end");
         let mut replies = VecDeque::new();
         for (member, request) in merge.poll_requests(run.duration) {
             let behavior = get_behavior(member);
             match (request, behavior) {
-                (_, Behavior::Silent) => {}
+                (StripeRequest::Close, _) | (_, Behavior::Silent) => {}
+                (_, Behavior::LacksPayload) => replies
+                    .extend([StripeReply::Accepted, StripeReply::Refused].map(|it| (member, it))),
                 (_, Behavior::Refusing) => replies.push_back((member, StripeReply::Refused)),
                 (_, Behavior::Stalled | Behavior::Busy) => {
                     replies.push_back((member, StripeReply::Accepted))
@@ -202,6 +213,9 @@ fn run_limited_merge(
         }
         let busy_members = (0..fleet.len()).filter(|&it| get_behavior(it) == Behavior::Busy);
         replies.extend(busy_members.map(|member| (member, StripeReply::Busy)));
+        if merge.poll_refusal(run.duration) {
+            run.refusal_time = Some(run.duration);
+        }
         run.outcome = merge.get_outcome(run.duration);
         run.duration += TICK;
         for (member, reply) in replies {
@@ -447,14 +461,14 @@ fn outvoted_members_do_not_displace_a_late_one_from_the_suspects() {
 
 #[test]
 fn a_node_waits_for_its_peers_no_longer_than_a_local_merge_takes() {
-    // A larger cell would replace the owner as a straggler before that.
-    let mut behaviors = [Behavior::Correct; 7];
-    behaviors[3] = Behavior::Stalled;
+    // The cell would replace a single owner as a straggler before that.
+    let mut behaviors = [Behavior::Correct; 15];
+    behaviors[3..5].fill(Behavior::Stalled);
     let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::ZERO);
     let outcome = run.outcome.unwrap();
     assert!(run.duration < MIN_LATE_DELAY, "{:?}", run.duration);
     assert!(outcome.fallback_size > 0 && outcome.received_size >= MODEL_SIZE / 2, "{outcome:?}");
-    assert_eq!(outcome.suspects, ["host3:1".into()].into());
+    assert_eq!(outcome.suspects, ["host3:1".into(), "host4:1".into()].into());
 }
 
 #[test]
@@ -499,12 +513,12 @@ fn discarded_jobs_count_against_the_wait_for_peers() {
 
 #[test]
 fn an_owner_that_misses_a_shortened_deadline_is_late_but_not_suspect() {
-    let mut behaviors = [Behavior::Correct; 7];
-    behaviors[3] = Behavior::Stalled;
+    let mut behaviors = [Behavior::Correct; 15];
+    behaviors[3..5].fill(Behavior::Stalled);
     let run = run_limited_merge(&behaviors, &BTreeSet::new(), TICK, Duration::from_secs(1));
     let outcome = run.outcome.unwrap();
     assert!(outcome.fallback_size > 0 && outcome.suspects.is_empty(), "{outcome:?}");
-    assert_eq!(outcome.late, ["host3:1".into()].into());
+    assert_eq!(outcome.late, ["host3:1".into(), "host4:1".into()].into());
 }
 
 #[test]
@@ -564,6 +578,105 @@ fn others_replace_a_single_busy_owner_within_a_second() {
     assert!(run.duration < Duration::from_secs(1), "{:?}", run.duration);
     let outcome = run.outcome.unwrap();
     assert_eq!((outcome.fallback_size, outcome.suspects), (0, ["host3:1".into()].into()));
+}
+
+#[test]
+fn every_cell_that_shares_replaces_a_slow_owner() {
+    for member_count in 5..8 {
+        let mut behaviors = vec![Behavior::Correct; member_count];
+        behaviors[3] = Behavior::Busy;
+        let run = run_limited_merge(&behaviors, &BTreeSet::new(), MIN_LATE_DELAY, Duration::ZERO);
+        assert!(run.duration < Duration::from_secs(1), "{member_count}: {:?}", run.duration);
+        let outcome = run.outcome.unwrap();
+        assert_eq!((outcome.fallback_size, outcome.suspects), (0, ["host3:1".into()].into()));
+    }
+}
+
+#[test]
+fn a_slow_replacement_is_replaced_too() {
+    let fleet = create_fleet(&[16]);
+    let cell = Cell::new(&fleet[0], fleet.iter(), 1);
+    let ranking = cell.rank_members(1).remove(0);
+    let mut merge = SharedMerge::new(&cell, StripeLayout::new(1), &BTreeSet::new(), Duration::ZERO);
+    let mut asked_members = BTreeSet::new();
+    for now in (0..30).map(|index| TICK * index) {
+        for (member, _) in merge.poll_requests(now) {
+            asked_members.insert(member);
+            merge.handle_reply(now, member, &StripeReply::Accepted);
+        }
+        let reply = StripeReply::Computed { stripe_index: 0, hash: Hash::default() };
+        merge.handle_reply(now, ranking[0], &reply);
+    }
+    assert_eq!(asked_members, BTreeSet::from_iter(ranking[..4].iter().copied()));
+}
+
+#[test]
+fn a_suspect_replaces_no_other_owner() {
+    let (fleet, layout) = (create_fleet(&[16]), StripeLayout::new(4 * GB));
+    let cell = Cell::new(&fleet[0], fleet.iter(), 4 * GB);
+    let suspects = [3, 4].map(|member| cell.get_members()[member].address.clone()).into();
+    let rankings = cell.rank_members(layout.count_stripes());
+    let requests =
+        SharedMerge::new(&cell, layout, &suspects, Duration::ZERO).poll_requests(Duration::ZERO);
+    for (member, request) in requests.into_iter().filter(|(member, _)| [3, 4].contains(member)) {
+        let StripeRequest::Compute(queries) = request else { panic!("{request:?}") };
+        assert!(queries.iter().all(|it| rankings[it.stripe_index as usize][..2].contains(&member)));
+    }
+}
+
+#[test]
+fn a_node_that_most_peers_refuse_asks_the_others_only_for_their_own_stripes() {
+    let mut behaviors = [Behavior::LacksPayload; 16];
+    behaviors[..4].fill(Behavior::Correct);
+    let run = run_merge(&behaviors, &BTreeSet::new());
+    assert_eq!(run.refusal_time, Some(TICK));
+    assert!(run.computed_count <= 64 + 3 * 8, "{} stripes", run.computed_count);
+
+    // The members that remain after a failure of most others still divide the merge.
+    behaviors[4..].fill(Behavior::Refusing);
+    let run = run_merge(&behaviors, &BTreeSet::new());
+    assert_eq!((run.refusal_time, run.outcome.unwrap().fallback_size), (None, 0));
+}
+
+#[test]
+fn a_merge_that_no_peer_has_answered_at_its_deadline_counts_as_refused() {
+    let mut behaviors = [Behavior::Busy; 16];
+    behaviors[0] = Behavior::Correct;
+    let run = run_limited_merge(&behaviors, &BTreeSet::new(), MIN_LATE_DELAY, Duration::ZERO);
+    assert_eq!(run.refusal_time, Some(MIN_LATE_DELAY + TICK));
+}
+
+#[test]
+fn a_node_whose_patches_wait_for_its_processor_computes_no_further_stripes_at_the_deadline() {
+    let (fleet, layout) = (create_fleet(&[16]), StripeLayout::new(MODEL_SIZE));
+    let cell = Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE);
+    let mut merge = SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO)
+        .limit_wait(TICK, Duration::ZERO);
+    for (member, request) in merge.poll_requests(Duration::ZERO) {
+        let StripeRequest::Compute(queries) = request else { panic!("{request:?}") };
+        merge.handle_reply(TICK, member, &StripeReply::Accepted);
+        for StripeQuery { stripe_index, .. } in queries {
+            let reply =
+                StripeReply::Patch { stripe_index, hash: Hash::default(), patch: Arc::default() };
+            merge.handle_reply(TICK, member, &reply);
+        }
+    }
+    assert_eq!(merge.poll_requests(STALL_TIMEOUT), []);
+    assert!(!merge.poll_refusal(STALL_TIMEOUT));
+}
+
+#[test]
+fn a_member_that_is_late_now_displaces_a_suspect_that_has_recovered() {
+    let create_outcome = |addresses: &[&str]| ShareOutcome {
+        suspects: addresses.iter().map(|it| Arc::from(*it)).collect(),
+        suspect_limit: 2,
+        ..ShareOutcome::default()
+    };
+    let mut suspects = Suspects::default();
+    for addresses in [&["a", "b"][..], &[], &["a", "b"], &["c"]] {
+        suspects.record_outcome(TICK, &create_outcome(addresses));
+    }
+    assert!(suspects.get_addresses().contains("c"));
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub const MIN_LATE_DELAY: Duration = Duration::from_secs(4);
 /// Once all but an eighth of the cell have answered, the others are late after half as long again, after
 /// the time that their replacements need, and at least after this long. So few cannot overload a cell.
 pub const MIN_STRAGGLER_DELAY: Duration = Duration::from_millis(500);
+/// See [`count_max_stragglers`](super::count_max_stragglers).
 pub const STRAGGLER_DIVISOR: usize = 8;
 /// An owner serves a session that has waited this long before those of sets with more requesters.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);

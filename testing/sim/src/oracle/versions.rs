@@ -31,8 +31,10 @@ pub(crate) struct Versions {
     /// When each contribution id last entered, and last left, any node's served set.
     pub last_addition: HashMap<Hash, Duration>,
     pub last_removal: HashMap<Hash, Duration>,
-    /// A node that a measurement strikes with a fault, and whose versions these times omit.
-    pub unmeasured_node: Option<usize>,
+    /// The nodes that a measurement strikes with a fault, and whose versions these times omit.
+    pub faulty_nodes: Vec<usize>,
+    /// Like `last_addition`, for the `faulty_nodes`.
+    pub last_faulty_addition: HashMap<Hash, Duration>,
     /// Like `last_addition`, without the `slow_nodes`.
     pub last_fast_addition: HashMap<Hash, Duration>,
     pub slow_nodes: Vec<usize>,
@@ -256,8 +258,10 @@ impl World {
             let added = subtract_sets(set, previous_set);
             versions.last_fast_addition.extend(added.map(|entry| (entry.contribution_id, now)));
         }
-        if versions.unmeasured_node != Some(node) {
-            let add_time = |entry: &Contribution| (entry.contribution_id, now);
+        let add_time = |entry: &Contribution| (entry.contribution_id, now);
+        if versions.faulty_nodes.contains(&node) {
+            versions.last_faulty_addition.extend(subtract_sets(set, previous_set).map(add_time));
+        } else {
             versions.last_addition.extend(subtract_sets(set, previous_set).map(add_time));
             versions.last_removal.extend(subtract_sets(previous_set, set).map(add_time));
         }

@@ -2,6 +2,7 @@
 
 use std::{fmt, time::Duration};
 
+use mergemesh_statistics::get_percentile;
 use mergemesh_types::derive_contribution_id;
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -17,7 +18,6 @@ const RETRACTION_SHARE: f64 = 0.1;
 const PAYLOAD_SIZES: [f64; 2] = [1e6, 80e6];
 const LINK_RATE: f64 = 30e6;
 const MAX_CORE_COUNT: u32 = 8;
-const SLOW_FACTOR: u32 = 20;
 const PAUSE_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -32,6 +32,8 @@ pub enum ProposerFault {
 pub enum SlowResource {
     Link,
     Processor,
+    /// The process is paused. It needs `--slow-seconds`
+    Process,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -53,9 +55,20 @@ pub struct TrainingSettings {
     /// Strikes a cell's proposer in the middle of the load
     #[arg(long)]
     pub proposer_fault: Option<ProposerFault>,
-    /// Reduces this resource of the last node to a twentieth, and times only the others
+    /// Reduces this resource of the last nodes, which are timed separately
     #[arg(long, conflicts_with = "proposer_fault")]
     pub slow_resource: Option<SlowResource>,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=3))]
+    pub slow_node_count: u32,
+    /// Divides the slow resource
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    pub slow_factor: u32,
+    /// The nodes alternate between this many normal and slow seconds [default: they stay slow]
+    #[arg(long, required_if_eq("slow_resource", "process"), value_parser = clap::value_parser!(u64).range(1..))]
+    pub slow_seconds: Option<u64>,
+    /// Nodes delete a replaced payload at once, as on a full disk
+    #[arg(long)]
+    pub without_retention: bool,
     /// It selects the same writes for any number of nodes
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -65,6 +78,8 @@ pub struct TrainingReport {
     /// Its times are those of the pushes.
     pub group: GroupReport,
     pub max_retraction_time: Duration,
+    /// From each push until the last faulty node serves it. They are sorted.
+    pub faulty_times: Vec<Duration>,
 }
 
 pub fn measure_training(
@@ -85,7 +100,7 @@ pub fn measure_training(
         local_probability: 0.0,
         has_cuts: !settings.without_cuts,
     };
-    let scenario = Scenario {
+    let mut scenario = Scenario {
         has_uneven_regions: true,
         link_rates: link_rate..link_rate + 1.0,
         segment_size: (128 << 10) * u64::from(core_count),
@@ -95,6 +110,9 @@ pub fn measure_training(
         sharing: Some(sharing),
         ..Scenario::create_scale_test(settings.seed, settings.nodes as usize)
     };
+    if settings.without_retention {
+        scenario.retention.replaced_period = Duration::ZERO;
+    }
     World::new(scenario, trace).catch_panic(|world| world.run_training(settings))
 }
 
@@ -135,16 +153,36 @@ impl World {
         (interface.upload_rate, interface.download_rate) = (rate, rate);
     }
 
-    fn slow_down_last_node(&mut self, resource: SlowResource) -> usize {
-        let node = self.hosts.len() - 1;
-        match resource {
-            SlowResource::Link => {
-                self.set_link_rate(node, self.scenario.link_rates.start / f64::from(SLOW_FACTOR))
+    /// Divides `resource` of the faulty nodes by `factor`. A factor of 1 restores it.
+    fn set_slow_factor(&mut self, resource: SlowResource, factor: u32) {
+        for node in self.oracle.versions.faulty_nodes.clone() {
+            match resource {
+                SlowResource::Link => {
+                    self.set_link_rate(node, self.scenario.link_rates.start / f64::from(factor))
+                }
+                SlowResource::Processor => _ = self.meter.slow_processors.insert(node, factor),
+                SlowResource::Process if factor > 1 => self.pause_process(node),
+                SlowResource::Process => self.resume_process(node),
             }
-            SlowResource::Processor => self.meter.slow_processor = Some((node, SLOW_FACTOR)),
+            self.observe_slowdown(node, TIMEOUT);
         }
-        self.observe_slowdown(node, TIMEOUT);
-        node
+    }
+
+    fn run_with_slow_nodes(
+        &mut self,
+        settings: &TrainingSettings,
+        resource: SlowResource,
+        duration: Duration,
+    ) -> Result<(), Violation> {
+        let (end_time, interval) =
+            (self.now + duration, settings.slow_seconds.map(Duration::from_secs));
+        while self.now < end_time {
+            self.run_for(interval.unwrap_or_default())?;
+            self.set_slow_factor(resource, settings.slow_factor);
+            self.run_for(interval.unwrap_or(duration))?;
+            self.set_slow_factor(resource, 1);
+        }
+        Ok(())
     }
 
     fn run_training(&mut self, settings: &TrainingSettings) -> Result<TrainingReport, Violation> {
@@ -152,9 +190,10 @@ impl World {
         self.start_joined_fleet()?;
         let writer = &mut self.fill_slots(settings.seed, self.list_nodes().collect())?;
         let proposer = settings.proposer_fault.and(self.meter.last_proposer);
-        let faulty_node =
-            proposer.or(settings.slow_resource.map(|it| self.slow_down_last_node(it)));
-        writer.entry_nodes.retain(|node| Some(*node) != faulty_node);
+        let slow_count = settings.slow_resource.map_or(0, |_| settings.slow_node_count as usize);
+        let faulty_nodes =
+            Vec::from_iter((self.hosts.len() - slow_count..self.hosts.len()).chain(proposer));
+        writer.entry_nodes.retain(|node| !faulty_nodes.contains(node));
         self.report.sharing = SharingReport::default();
         self.workload.acks.clear();
 
@@ -171,22 +210,23 @@ impl World {
                 }
             });
         }
-        self.oracle.versions.unmeasured_node = faulty_node;
+        self.oracle.versions.faulty_nodes = faulty_nodes;
         let load_time = schedule.iter().map(|(delay, ..)| *delay).max().unwrap_or_default();
         for (delay, (request, contribution_id), is_retraction) in schedule {
             let node = *writer.entry_nodes.choose(&mut writer.rng).expect("most nodes run");
             starts.push((contribution_id, self.now + delay, is_retraction));
             self.schedule_task(delay, move |world| world.send_request(node, request, 0));
         }
-        self.run_for(load_time)?;
-        if settings.slow_resource.is_some() {
-            self.run_for(PAUSE_TIME)?;
-            self.meter.slow_processor = None;
-            self.set_link_rate(self.hosts.len() - 1, self.scenario.link_rates.start);
+        match settings.slow_resource {
+            Some(resource) => {
+                self.run_with_slow_nodes(settings, resource, load_time + PAUSE_TIME)?
+            }
+            None => self.run_for(load_time)?,
         }
         self.wait_until(Check::Convergence, TIMEOUT, |world| world.check_writes(starts.len()))?;
 
         let (mut group, mut max_retraction_time) = (GroupReport::default(), Duration::ZERO);
+        let mut faulty_times = Vec::new();
         for (id, start_time, is_retraction) in starts {
             let versions = &self.oracle.versions;
             if is_retraction {
@@ -195,25 +235,35 @@ impl World {
                 max_retraction_time = max_retraction_time.max(time);
             } else {
                 group.fleet_times.push(versions.last_addition[&id] - start_time);
+                faulty_times
+                    .extend(versions.last_faulty_addition.get(&id).map(|it| *it - start_time));
             }
         }
         group.fleet_times.sort_unstable();
+        faulty_times.sort_unstable();
         group.set_counts = self.take_set_counts();
         group.set_counts.sort_unstable();
         group.node_group_count = settings.nodes;
         group.sharing = self.report.sharing.clone();
-        Ok(TrainingReport { group, max_retraction_time })
+        Ok(TrainingReport { group, max_retraction_time, faulty_times })
     }
 }
 
 impl fmt::Display for TrainingReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { group, max_retraction_time } = self;
+        let Self { group, max_retraction_time, faulty_times } = self;
         write!(
             formatter,
             "{group}; retractions max {:.1} s; cut messages per node {}",
             max_retraction_time.as_secs_f64(),
             group.sharing.cut_message_count / u64::from(group.node_group_count),
-        )
+        )?;
+        let percentiles = [50, 90, 100].map(|percent| get_percentile(faulty_times, percent));
+        let [Some(p50), Some(p90), Some(max)] =
+            percentiles.map(|it| it.map(|time| time.as_secs_f64()))
+        else {
+            return Ok(());
+        };
+        write!(formatter, "; faulty nodes p50 {p50:.1} s, p90 {p90:.1} s, max {max:.1} s")
     }
 }

@@ -238,7 +238,7 @@ impl Merger {
                 for (member, request) in merge.poll_requests(now) {
                     sessions.send_request(member, request);
                 }
-                if merge.poll_refusal() {
+                if merge.poll_refusal(now) {
                     tracing::debug!(pool_id = %sessions.task.pool_id, "the owners have refused a shared merge");
                     self.host.send_event(Event::MergeRefused { pool_id: sessions.task.pool_id });
                 }

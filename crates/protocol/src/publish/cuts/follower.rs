@@ -31,6 +31,15 @@ struct ReadyGroup {
     keys: Vec<WriteKey>,
     /// Since when one of its slots or contributions has had a ready write.
     ready_time: Duration,
+    /// Since when it has waited because the member lacks a payload of its cut, or of an earlier one.
+    pause_time: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct HeardCut {
+    time: Duration,
+    /// Counts the proposer's messages, which may arrive at one time.
+    number: u64,
 }
 
 #[derive(Default)]
@@ -55,11 +64,15 @@ pub(in crate::publish) struct Follower {
     job_keys: BTreeSet<WriteKey>,
     /// Whether the owners have refused the running job.
     is_refused: bool,
-    /// Whether a job was abandoned since the last version. Only one is, so that versions cannot starve.
-    has_abandoned_job: bool,
+    /// The number of the newest cut in the last job, and in the published version.
+    job_cut_number: u64,
+    published_cut_number: u64,
+    /// When the first job since the last version was abandoned.
+    abandonment_time: Option<Duration>,
     proposed_keys: BTreeSet<WriteKey>,
-    /// When each write was first heard in a cut.
-    cut_times: BTreeMap<WriteKey, Duration>,
+    /// The cut in which each write was first heard.
+    cuts: BTreeMap<WriteKey, HeardCut>,
+    cut_count: u64,
 
     last_report: CutReport,
     has_changed: bool,
@@ -111,32 +124,42 @@ impl Follower {
     }
 
     /// Returns whether the running job must be cancelled. Owners refuse a set once they have deleted one of
-    /// its replaced payloads, and they have the stripes of the newest cut.
+    /// its replaced payloads, but have the stripes of their recent cuts. So the member needs every payload
+    /// up to a newer cut. It abandons further jobs only for a cut's timeout, so that versions cannot starve.
     pub fn poll_abandonment(&mut self, now: Duration) -> bool {
-        let mut new_keys = (self.groups.iter().flat_map(|group| &group.keys))
-            .filter(|key| !self.job_keys.contains(key));
-        let is_due = self.is_refused
-            && !self.has_abandoned_job
-            && new_keys.any(|key| self.is_in_cut(now, key))
-            && !self.lacks_cut_payload(now);
-        self.has_abandoned_job |= is_due;
+        let timeout = self.cut_timeout.unwrap_or_default();
+        if !self.is_refused || self.abandonment_time.is_some_and(|time| now >= time + timeout) {
+            return false;
+        }
+        let limit = self.find_cut_number(now, &self.pending_keys).unwrap_or(u64::MAX);
+        let keys = self.groups.iter().flat_map(|group| &group.keys);
+        let new_number = self.find_cut_number(now, keys.filter(|it| !self.job_keys.contains(it)));
+        let min_number = self.job_cut_number.max(self.published_cut_number);
+        let is_due = new_number.is_some_and(|number| number.max(min_number) < limit);
+        if is_due {
+            self.is_refused = false;
+            self.abandonment_time.get_or_insert(now);
+        }
         is_due
     }
 
-    fn is_in_cut(&self, now: Duration, key: &WriteKey) -> bool {
-        self.cut_times.get(key).is_some_and(|time| now < *time + APPROVAL_LIFETIME)
-    }
-
-    fn lacks_cut_payload(&self, now: Duration) -> bool {
-        self.pending_keys.iter().any(|key| self.is_in_cut(now, key))
+    /// Returns the number of the first cut that has one of `keys`.
+    fn find_cut_number<'a>(
+        &self,
+        now: Duration,
+        keys: impl IntoIterator<Item = &'a WriteKey>,
+    ) -> Option<u64> {
+        let cuts = keys.into_iter().filter_map(|key| self.cuts.get(key));
+        cuts.filter(|cut| now < cut.time + APPROVAL_LIFETIME).map(|cut| cut.number).min()
     }
 
     pub fn record_publication(&mut self) {
-        self.has_abandoned_job = false;
+        self.abandonment_time = None;
+        self.published_cut_number = self.published_cut_number.max(self.job_cut_number);
         let (job_items, start_time) = std::mem::take(&mut self.job);
         let published =
             self.groups.iter_mut().filter(|it| !it.writes.items.is_disjoint(&job_items));
-        published.for_each(|group| group.ready_time = start_time);
+        published.for_each(|group| (group.ready_time, group.pause_time) = (start_time, None));
     }
 
     /// Replaces the unpublished writes. Both are empty if the next job can follow no cut.
@@ -151,15 +174,16 @@ impl Follower {
             self.deferred_time = None;
         }
         let first_time = self.untracked_time.take().unwrap_or(now);
-        let ready_times = BTreeMap::from_iter(
+        let previous_groups = BTreeMap::from_iter(
             previous
                 .iter()
-                .flat_map(|group| group.writes.items.iter().map(|item| (item, group.ready_time))),
+                .flat_map(|group| group.writes.items.iter().map(move |item| (item, group))),
         );
         self.groups = Vec::from_iter(groups.into_iter().map(|writes| {
-            let times = writes.items.iter().filter_map(|item| ready_times.get(item).copied());
+            let previous = writes.items.iter().filter_map(|item| previous_groups.get(item));
             ReadyGroup {
-                ready_time: times.min().unwrap_or(first_time),
+                ready_time: previous.clone().map(|it| it.ready_time).min().unwrap_or(first_time),
+                pause_time: previous.filter_map(|it| it.pause_time).min(),
                 keys: list_keys(&writes),
                 writes,
             }
@@ -183,11 +207,10 @@ impl Follower {
         now: Duration,
         is_receiving: impl FnOnce() -> bool,
     ) -> Option<DeferredWrites> {
-        // Owners compute the sets of a member that lacks a payload of a cut for it alone, so it paces them.
-        let is_pacing = now < self.idle_time + MAX_PACING_INTERVAL && self.lacks_cut_payload(now);
+        let cut_limit = self.update_pauses(now);
         let is_due = |group: &ReadyGroup| {
             group.writes.is_mandatory
-                || !is_pacing && group.keys.iter().any(|key| self.is_in_cut(now, key))
+                || self.find_cut_number(now, &group.keys).is_some_and(|number| number < cut_limit)
         };
         let is_overdue = |group: &ReadyGroup| {
             self.cut_timeout.is_none_or(|timeout| now >= group.ready_time + timeout)
@@ -210,8 +233,34 @@ impl Follower {
             self.proposed_keys.extend(&group.keys);
         }
         self.job_keys = included.iter().flat_map(|group| &group.keys).copied().collect();
+        let cut_numbers = included.iter().filter_map(|it| self.find_cut_number(now, &it.keys));
+        self.job_cut_number = cut_numbers.max().unwrap_or(0);
         self.job = (included.iter().flat_map(|it| it.writes.items.iter().cloned()).collect(), now);
         Some(DeferredWrites::new(deferred.iter().map(|group| &group.writes)))
+    }
+
+    /// Returns the number of the first cut whose writes the next job defers.
+    ///
+    /// The cell has computed the set after each cut. Owners compute any other one for this member alone,
+    /// or refuse it. So the writes from the first incomplete cut on wait for one pause.
+    fn update_pauses(&mut self, now: Duration) -> u64 {
+        let limit = self.find_cut_number(now, &self.pending_keys).unwrap_or(u64::MAX);
+        // A version with writes of that cut or a later one leads to no earlier set of the cell.
+        let limit = if limit > self.published_cut_number { limit } else { 0 };
+        let (mut has_pause_ended, mut has_complete_cut) = (false, false);
+        for index in 0..self.groups.len() {
+            let number = self.find_cut_number(now, &self.groups[index].keys);
+            let ReadyGroup { writes, ready_time, pause_time, .. } = &mut self.groups[index];
+            let start_time = pause_time.unwrap_or(self.idle_time.max(*ready_time));
+            *pause_time = number.is_some_and(|it| it >= limit).then_some(start_time);
+            has_pause_ended |= pause_time.is_some_and(|time| now >= time + MAX_PACING_INTERVAL);
+            has_complete_cut |= number.is_some_and(|it| it < limit);
+            if writes.is_mandatory {
+                return u64::MAX;
+            }
+        }
+        let follows_abandonment = has_complete_cut && self.abandonment_time.is_some();
+        if has_pause_ended && !follows_abandonment { u64::MAX } else { limit }
     }
 }
 
@@ -229,8 +278,10 @@ impl Follower {
         self.suspects.remove(sender);
         if self.get_proposer() == Some(sender) {
             self.unanswered_time = None;
-            self.cut_times.retain(|_, time| now < *time + APPROVAL_LIFETIME);
-            keys.iter().for_each(|key| _ = self.cut_times.entry(*key).or_insert(now));
+            self.cuts.retain(|_, cut| now < cut.time + APPROVAL_LIFETIME);
+            self.cut_count += 1;
+            let cut = HeardCut { time: now, number: self.cut_count };
+            keys.iter().for_each(|key| _ = self.cuts.entry(*key).or_insert(cut));
         }
     }
 

@@ -7,8 +7,9 @@ use crate::{
     publish::tuning::{
         APPROVAL_LIFETIME, LATE_MEMBER_LIFETIME, LATE_PAYLOAD_TIMEOUT, MAX_PACING_INTERVAL,
         MIN_CUT_WRITE_LIMIT, PROPOSER_POLL_INTERVAL, RECORD_SPREAD_TIME, REPORT_LIFETIME,
-        STRAGGLER_DIVISOR, STRAGGLER_TIMEOUT,
+        STRAGGLER_TIMEOUT,
     },
+    share::count_max_stragglers,
     wire::{CutReport, WriteKey},
 };
 
@@ -112,7 +113,7 @@ impl Proposer {
             report.is_merging
                 || report.ready_keys.iter().any(|key| self.cut_times.contains_key(key))
         });
-        let max_straggler_count = member_count / STRAGGLER_DIVISOR;
+        let max_straggler_count = count_max_stragglers(member_count);
         let has_stragglers = busy_count > max_straggler_count;
         self.majority_idle_time = (has_stragglers && 2 * busy_count <= member_count)
             .then(|| self.majority_idle_time.unwrap_or(now));
@@ -146,7 +147,7 @@ impl Proposer {
             } else {
                 count_reports(|report, key| report.pending_keys.contains(key))
             };
-            let has_quorum = ready_count > 0 && lacking_count <= member_count / STRAGGLER_DIVISOR;
+            let has_quorum = ready_count > 0 && lacking_count <= count_max_stragglers(member_count);
             write.quorum_time = has_quorum.then(|| write.quorum_time.unwrap_or(now));
         }
     }
@@ -180,7 +181,7 @@ impl Proposer {
                 && report.is_receiving
                 && !report.pending_keys.is_empty()
         });
-        ready_count <= member_count / STRAGGLER_DIVISOR && fetching_count == ready_count
+        ready_count <= count_max_stragglers(member_count) && fetching_count == ready_count
     }
 
     /// Returns the oldest writes that have a quorum. The cuts of a member that catches up are paced, or

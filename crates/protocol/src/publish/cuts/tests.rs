@@ -42,12 +42,21 @@ fn create_merging_report(ready: &[u8]) -> CutReport {
 impl Proposer {
     /// Consecutive members send `reports`, each as many as its count. Returns the cut.
     fn run_round(&mut self, now: Duration, reports: &[(usize, CutReport)]) -> Vec<WriteKey> {
+        self.run_round_of_cell(now, reports, MEMBER_COUNT)
+    }
+
+    fn run_round_of_cell(
+        &mut self,
+        now: Duration,
+        reports: &[(usize, CutReport)],
+        member_count: usize,
+    ) -> Vec<WriteKey> {
         let reports =
             reports.iter().flat_map(|(count, report)| std::iter::repeat_n(report, *count));
         for (index, report) in reports.enumerate() {
             self.handle_report(now, &index.to_string().into(), report.clone());
         }
-        self.poll_cut(now, MEMBER_COUNT).unwrap_or_default()
+        self.poll_cut(now, member_count).unwrap_or_default()
     }
 }
 
@@ -134,6 +143,20 @@ fn a_cut_waits_for_the_previous_one_but_not_for_slow_or_dead_members() {
 }
 
 #[test]
+fn a_cut_of_a_small_cell_does_not_wait_for_one_slow_member() {
+    for member_count in 5..8 {
+        let mut proposer = Proposer::default();
+        let reports =
+            [(member_count - 1, create_report(&[2], &[])), (1, create_merging_report(&[2]))];
+        assert_eq!(proposer.run_round_of_cell(START, &reports, member_count), list_keys(&[2]));
+        let reports = [(member_count - 1, create_report(&[3], &[])), (1, create_report(&[], &[3]))];
+        assert_eq!(proposer.run_round_of_cell(START, &reports, member_count), []);
+        let cut = proposer.run_round_of_cell(START + LATE_PAYLOAD_TIMEOUT, &reports, member_count);
+        assert_eq!(cut, list_keys(&[3]));
+    }
+}
+
+#[test]
 fn versions_are_paced_only_while_payloads_arrive() {
     for (is_receiving, delay) in [(false, Duration::ZERO), (true, MERGE_TIME)] {
         let mut proposer = Proposer::default();
@@ -193,6 +216,22 @@ impl Follower {
         self.set_writes(now, groups.collect(), &pending_ids);
     }
 
+    /// Returns an idle follower that has heard `cuts` at [`START`].
+    fn create_lagging(cuts: &[&[u8]], ready: &[u8], pending: &[u8]) -> Self {
+        let mut follower = Self::create_idle(Duration::ZERO);
+        follower.finish_job_with_local_time(Duration::ZERO, CUT_TIMEOUTS.end);
+        follower.set_pushes(Duration::ZERO, &[], &[]);
+        follower.set_pushes(START, ready, pending);
+        follower.send_report(START);
+        cuts.iter().for_each(|cut| follower.handle_cut(START, &"a".into(), &list_keys(cut)));
+        follower
+    }
+
+    fn publish_job(&mut self, end_time: Duration) {
+        self.finish_job_with_local_time(end_time, CUT_TIMEOUTS.end);
+        self.record_publication();
+    }
+
     /// Returns the pushes that the job defers, if one starts.
     fn list_deferred(&mut self, now: Duration, is_receiving: bool) -> Option<Vec<u8>> {
         let deferred = self.select_deferred_writes(now, || is_receiving)?;
@@ -225,15 +264,76 @@ fn only_an_isolated_write_starts_without_a_cut() {
 
 #[test]
 fn a_member_that_lacks_a_payload_of_a_cut_merges_all_other_cuts_after_one_pause() {
-    let mut follower = Follower::create_idle(START);
-    follower.set_pushes(START, &[1, 2, 4, 5], &[3]);
-    follower.send_report(START);
-    for (index, numbers) in [(0, &[1][..]), (1, &[2]), (2, &[3, 4])] {
-        follower.handle_cut(START + STEP * index, &"a".into(), &list_keys(numbers));
-    }
+    let mut follower = Follower::create_lagging(&[&[3, 4], &[1], &[2]], &[1, 2, 4, 5], &[3]);
     follower.handle_cut(START, &"b".into(), &list_keys(&[5]));
     assert_eq!(follower.list_deferred(START + MAX_PACING_INTERVAL - STEP, false), None);
     assert_eq!(follower.list_deferred(START + MAX_PACING_INTERVAL, false), Some(vec![5]));
+}
+
+#[test]
+fn a_member_that_is_behind_merges_its_complete_cuts_at_once_and_passes_over_a_write_once() {
+    let cuts: &[&[u8]] = &[&[1], &[2], &[3, 4], &[5], &[6]];
+    let mut follower = Follower::create_lagging(cuts, &[1, 2, 4, 6], &[3, 5]);
+    assert_eq!(follower.list_deferred(START, true), Some(vec![4, 6]));
+    let end_time = START + MAX_PACING_INTERVAL;
+    follower.publish_job(end_time);
+    follower.set_pushes(end_time, &[3, 4, 6], &[5]);
+    assert_eq!(follower.list_deferred(end_time, true), Some(vec![]));
+}
+
+#[test]
+fn a_resumed_member_does_not_start_with_the_first_payload_that_arrives() {
+    let mut follower = Follower::create_lagging(&[&[1, 2, 3]], &[], &[1, 2, 3]);
+    let arrival_time = START + CUT_TIMEOUTS.start;
+    follower.set_pushes(arrival_time, &[2], &[1, 3]);
+    assert_eq!(follower.list_deferred(arrival_time, true), None);
+    follower.set_pushes(arrival_time + STEP, &[1, 2, 3], &[]);
+    assert_eq!(follower.list_deferred(arrival_time + STEP, true), Some(vec![]));
+}
+
+#[test]
+fn a_version_with_a_later_cut_leads_to_no_earlier_set_of_the_cell() {
+    let mut follower = Follower::create_lagging(&[&[1], &[2], &[3]], &[3], &[1, 2]);
+    let now = START + MAX_PACING_INTERVAL;
+    assert_eq!(follower.list_deferred(now, true), Some(vec![]));
+    follower.publish_job(now);
+    follower.set_pushes(now, &[1], &[2]);
+    assert_eq!(follower.list_deferred(now, true), None);
+}
+
+#[test]
+fn a_retraction_of_a_member_that_is_behind_waits_for_no_pause() {
+    let mut follower = Follower::create_lagging(&[&[1]], &[], &[1]);
+    let retraction = WriteGroup {
+        items: [Item::Contribution(get_id(2))].into(),
+        is_mandatory: true,
+        ..WriteGroup::default()
+    };
+    follower.set_writes(START, vec![retraction], &[get_id(1)]);
+    assert_eq!(follower.list_deferred(START, true), Some(vec![]));
+}
+
+#[test]
+fn refused_jobs_are_abandoned_for_complete_cuts_until_a_timeout() {
+    let cuts: &[&[u8]] = &[&[1], &[2], &[3], &[4], &[5], &[6]];
+    let mut follower = Follower::create_lagging(cuts, &[1, 6], &[2, 3, 4, 5]);
+    assert_eq!(follower.list_deferred(START, true), Some(vec![6]));
+    for (newest, delay, expected) in
+        [(2, STEP, true), (3, CUT_TIMEOUTS.end / 2, true), (4, CUT_TIMEOUTS.end + STEP, false)]
+    {
+        let now = START + delay;
+        follower.record_refusal();
+        follower.set_pushes(
+            now,
+            &Vec::from_iter((1..=newest).chain([6])),
+            &Vec::from_iter(newest + 1..6),
+        );
+        assert_eq!(follower.poll_abandonment(now), expected, "cut {newest}");
+        if expected {
+            follower.end_job(now, STEP, None);
+            assert_eq!(follower.list_deferred(now, true), Some(vec![6]));
+        }
+    }
 }
 
 #[test]
@@ -242,7 +342,7 @@ fn one_refused_job_is_abandoned_once_the_member_holds_a_newer_cut() {
     follower.set_pushes(START, &[1], &[2, 3]);
     follower.send_report(START);
     follower.handle_cut(START, &"a".into(), &list_keys(&[1, 2, 3]));
-    assert_eq!(follower.list_deferred(START, false), Some(vec![]));
+    assert_eq!(follower.list_deferred(START + MAX_PACING_INTERVAL, false), Some(vec![]));
     follower.set_pushes(START, &[1, 2, 3], &[]);
     assert!(!follower.poll_abandonment(START));
     follower.record_refusal();
@@ -257,21 +357,20 @@ fn one_refused_job_is_abandoned_once_the_member_holds_a_newer_cut() {
     }
 }
 
-/// An expected failure. The README's known issues describe it.
 #[test]
-#[should_panic(expected = "the member keeps merging alone")]
 fn a_refused_job_is_abandoned_while_the_payloads_of_later_cuts_keep_arriving() {
     let mut follower = Follower::create_idle(Duration::ZERO);
     follower.set_pushes(START, &[1], &[2]);
     follower.send_report(START);
     follower.handle_cut(START, &"a".into(), &list_keys(&[1, 2]));
-    assert_eq!(follower.list_deferred(START, false), Some(vec![]));
+    let now = START + MAX_PACING_INTERVAL;
+    assert_eq!(follower.list_deferred(now, false), Some(vec![]));
     follower.record_refusal();
     let is_abandoned = (3..=8).any(|newest| {
         let writes = Vec::from_iter(1..=newest);
-        follower.set_pushes(START, &writes[..writes.len() - 1], &[newest]);
-        follower.handle_cut(START, &"a".into(), &list_keys(&writes));
-        follower.poll_abandonment(START)
+        follower.set_pushes(now, &writes[..writes.len() - 1], &[newest]);
+        follower.handle_cut(now, &"a".into(), &list_keys(&writes));
+        follower.poll_abandonment(now)
     });
     assert!(is_abandoned, "the member keeps merging alone");
 }
@@ -353,7 +452,7 @@ fn a_ready_write_of_a_cut_waits_for_no_other_payload() {
     follower.set_pushes(START, &[1], &[2]);
     follower.send_report(START);
     follower.handle_cut(START, &"a".into(), &list_keys(&[1, 2]));
-    let deferred = follower.list_deferred(START, true);
+    let deferred = follower.list_deferred(START + MAX_PACING_INTERVAL, true);
     assert_eq!(deferred, Some(vec![]), "push 1 waits for the transfer of push 2");
 }
 

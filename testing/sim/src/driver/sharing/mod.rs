@@ -108,7 +108,7 @@ impl World {
         finish: impl FnOnce(&mut Self) + 'static,
     ) {
         let (now, slice) = (self.now, duration.min(TIME_SLICE.max(duration / 8)));
-        let factor = self.meter.slow_processor.filter(|it| it.0 == node).map_or(1, |it| it.1);
+        let factor = self.meter.slow_processors.get(&node).copied().unwrap_or(1);
         let delay = self.get_sharing_state(node, &pool_id).map_or(slice, |state| {
             state.processor_end = state.processor_end.max(now) + slice * factor;
             state.processor_end - now

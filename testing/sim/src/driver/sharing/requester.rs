@@ -171,7 +171,7 @@ impl World {
         let requests = requester.merge.poll_requests(now);
         let (key, outcome) = (requester.key, requester.merge.get_outcome(now));
         let (has_failed, failure) = (requester.merge.has_failed(now), requester.failure);
-        if requester.merge.poll_refusal() {
+        if requester.merge.poll_refusal(now) {
             self.schedule_work(handle.node, Duration::ZERO, move |world| {
                 if world.get_requester(handle).is_some() {
                     world.deliver_event(
