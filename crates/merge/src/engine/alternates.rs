@@ -14,8 +14,8 @@ use super::{
     update::Updater,
 };
 
-/// Subtracting this many dense deltas again costs about twice as much as a copy with its page faults.
-/// Every burst pays for the copy, and only a cancelled one for the subtraction.
+/// Subtracting this many dense deltas again costs about twice as much as a copy of two planes with its
+/// page faults. Every burst pays for the copy, and only a cancelled one for the subtraction.
 const MAX_COST_WITHOUT_ALTERNATE: u64 = 4;
 
 impl Engine {
@@ -26,7 +26,9 @@ impl Engine {
     }
 
     pub fn drop_alternate_sums(&self) {
-        self.accumulators.keeps_alternates.store(false, Ordering::Relaxed);
+        if !self.accumulators.keeps_alternates.swap(false, Ordering::Relaxed) {
+            return;
+        }
         for slot in &self.accumulators.tiles {
             let _alternate = slot.lock().as_mut().and_then(|tile| tile.alternate.take());
         }
@@ -40,11 +42,13 @@ impl Engine {
         updater: &Updater<'_>,
     ) {
         let additions = changes.iter().filter(|change| !change.is_removal);
+        // The copy of each plane costs about as much as one dense delta.
+        let copy_cost = tile.sums.shape.planes.count_planes() * tile.sums.shape.group_count;
         if tile.alternate.is_none()
             && self.accumulators.keeps_alternates.load(Ordering::Relaxed)
             && additions.clone().count() > 1
             && additions.map(|change| updater.get_cost(change)).sum::<u64>()
-                > MAX_COST_WITHOUT_ALTERNATE
+                > MAX_COST_WITHOUT_ALTERNATE.max(copy_cost as u64)
             && let Some(reservation) = self.memory_budget.reserve_memory(tile.sums.compute_size())
         {
             let mut sums = TileSums::new(tile.sums.shape, SumBuffers::default());

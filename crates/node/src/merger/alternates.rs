@@ -1,4 +1,4 @@
-//! When an engine keeps alternate sums: from a job's start until a version has all ready writes. A
+//! When an engine keeps alternate sums: from a local job's start until a version has all ready writes. A
 //! retraction may discard even a finished job, so the job's end is too early.
 
 use std::sync::Arc;

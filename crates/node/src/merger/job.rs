@@ -39,10 +39,13 @@ impl Merger {
             self.open_engine(pool, &recipe).map_err(|error| self.convert_error(&recipe, error))?;
         self.claim_model_memory(pool, engine.get_model_size());
         pool.drop_obsolete_alternates();
-        engine.keep_alternate_sums();
         let served_digest = previous.as_ref().map(|previous| &previous.set_digest);
         let sharing = self.plan_sharing(job, pool, &engine, served_digest);
-        if sharing.is_none() {
+        if sharing.is_some() {
+            // A cut bounds the additions that a retraction subtracts, and the cell would wait for a copy.
+            engine.drop_alternate_sums();
+        } else {
+            engine.keep_alternate_sums();
             pool.start_local_merge(job);
             self.replace_unusable_snapshot(pool);
         }
