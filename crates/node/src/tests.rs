@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// Only a failing test waits this long.
-const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 const FOREIGN_NODE_ID: Hash = Hash([9; 32]);
 
 #[derive(Clone)]
@@ -46,6 +46,7 @@ struct RecordingHost {
     evictable_size: Arc<Mutex<u64>>,
     link_handle: Arc<Mutex<Option<LinkHandle>>>,
     chunk_target: Arc<Mutex<Option<BlobFile>>>,
+    held_files: Arc<Mutex<Vec<BlobFile>>>,
     is_admitting_files: bool,
 }
 
@@ -111,8 +112,9 @@ impl StorageHost for RecordingHost {
         Some(staged)
     }
 
-    fn get_file(&self, _: &PayloadId) -> Option<BlobFile> {
-        None
+    fn get_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
+        let files = self.held_files.lock().unwrap();
+        files.iter().copied().find(|file| file.blob.hash == payload_id.0)
     }
     fn create_record_snapshot(&self) -> Option<mergemesh_protocol::RecordSnapshot> {
         None
@@ -183,15 +185,15 @@ impl MergerHost for RecordingHost {
     fn is_contribution_obsolete(&self, _: &Hash, _: &Hash) -> bool {
         false
     }
-    fn find_cell(&self, _: &Identity, _: u64) -> Option<Cell> {
-        None
+    fn find_cell(&self, own: &Identity, model_size: u64) -> Option<Cell> {
+        Some(Cell::new(own, std::iter::empty(), model_size))
     }
     fn get_first_base_hash(&self) -> Option<Hash> {
         None
     }
 }
 
-struct Fixture {
+pub(crate) struct Fixture {
     runtime: Runtime,
     tasks: Tasks,
     host: RecordingHost,
@@ -203,7 +205,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new(is_admitting_files: bool) -> Self {
+    pub fn new(is_admitting_files: bool) -> Self {
         let (directory, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
         let disk = Arc::new(open_disk(DataDirectory::open(directory.path()).unwrap()).unwrap().0);
         let (tasks, (sender, events)) = (Tasks::new(runtime.handle().clone()), mpsc::channel());
@@ -214,6 +216,7 @@ impl Fixture {
             evictions,
             link_handle,
             chunk_target,
+            held_files: Arc::default(),
             is_admitting_files,
         };
         let space = Space::new(disk.reserve.clone(), tasks.clone(), Box::new(host.clone()));
@@ -226,6 +229,30 @@ impl Fixture {
             Box::new(host.clone()),
         );
         Self { runtime, tasks, host, events, disk, space, storage, directory }
+    }
+
+    /// Makes the node hold a payload of one chunk, and returns its hash.
+    pub fn store_payload(&self, bytes: &[u8]) -> Hash {
+        let mut files = self.host.held_files.lock().unwrap();
+        let (file, blobs) = (create_blob_file(bytes, files.len() as u64 + 1), &self.disk.blobs);
+        blobs.create_file(file).unwrap();
+        blobs.write_chunk(file, 0, bytes, &hash_chunk(bytes.len() as u64, 0, bytes)).unwrap();
+        blobs.check_file(file).unwrap();
+        files.push(file);
+        Hash::hash_bytes(bytes)
+    }
+
+    pub fn create_merger(&self, forced_sharing: Option<bool>) -> Arc<Merger> {
+        let key = ClusterKey::generate();
+        Merger::new(
+            &NodeConfig { forced_sharing, ..create_config(self.directory.path(), key.clone()) },
+            self.disk.clone(),
+            self.space.clone(),
+            self.storage.clone(),
+            self.create_transport(Hash([1; 32]), "node:1", &key),
+            self.tasks.clone(),
+            Box::new(self.host.clone()),
+        )
     }
 
     fn receive_event(&self) -> Event {
@@ -459,16 +486,8 @@ fn transport_opens_a_stripe_session_only_between_members_of_one_fleet() {
 
 #[test]
 fn the_stripe_session_of_a_peer_holds_the_payloads_of_its_set_until_it_ends() {
-    let (fixture, key, hash) = (Fixture::new(true), ClusterKey::generate(), Hash([1; 32]));
-    let merger = Merger::new(
-        &create_config(fixture.directory.path(), key.clone()),
-        fixture.disk.clone(),
-        fixture.space.clone(),
-        fixture.storage.clone(),
-        fixture.create_transport(hash, "node:1", &key),
-        fixture.tasks.clone(),
-        Box::new(fixture.host.clone()),
-    );
+    let (fixture, hash) = (Fixture::new(true), Hash([1; 32]));
+    let merger = fixture.create_merger(None);
     let entry = Contribution { contribution_id: hash, payload_hash: hash, weight: Weight::ONE };
     let contributions = [entry].into_iter().collect();
     let mut session = merger.accept_stripe_session(Box::new(drop));

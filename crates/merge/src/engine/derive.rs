@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeSet,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -37,6 +38,8 @@ struct Derivation<'a> {
     lost_payloads: &'a BTreeSet<Hash>,
     snapshot: Option<Arc<Snapshot>>,
     is_restored: AtomicBool,
+    chunks: Range<usize>,
+    wait_for_turn: &'a (dyn Fn() -> bool + Sync),
 }
 
 /// Where a tile's sums come from.
@@ -67,6 +70,39 @@ impl Engine {
         open_payload: &OpenPayload<'_>,
         sink: &dyn ChunkSink,
     ) -> Result<MergedModel, MergeError> {
+        let chunks = 0..count_chunks(self.get_model_size());
+        let wait_for_turn = || {
+            self.wait_for_merge();
+            true
+        };
+        let (merged, _) =
+            self.run_derivation(contributions, chunks, open_payload, sink, &wait_for_turn)?;
+        self.trim_caches();
+        Ok(merged)
+    }
+
+    /// Like [`Self::derive_set`] for the model's `chunks` alone, and returns their hashes. Each thread
+    /// calls `wait_for_turn` before its next chunks, with no lock held. False cancels the derivation.
+    pub fn derive_chunks(
+        &self,
+        contributions: &ContributionSet,
+        chunks: Range<u32>,
+        open_payload: &OpenPayload<'_>,
+        sink: &dyn ChunkSink,
+        wait_for_turn: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<Hash>, MergeError> {
+        Ok(self.run_derivation(contributions, chunks, open_payload, sink, wait_for_turn)?.1)
+    }
+
+    /// Returns the hashes of `chunks`. The model's hash is valid only if those are all chunks.
+    fn run_derivation(
+        &self,
+        contributions: &ContributionSet,
+        chunks: Range<u32>,
+        open_payload: &OpenPayload<'_>,
+        sink: &dyn ChunkSink,
+        wait_for_turn: &(dyn Fn() -> bool + Sync),
+    ) -> Result<(MergedModel, Vec<Hash>), MergeError> {
         let plan = SetPlan::new(&self.recipe, contributions)?;
         let base = self.open_base(open_payload)?;
         let (mut lost_payloads, mut is_snapshot_usable) = (BTreeSet::new(), true);
@@ -79,12 +115,11 @@ impl Engine {
                 lost_payloads: &lost_payloads,
                 snapshot: self.get_snapshot().filter(|_| is_snapshot_usable),
                 is_restored: AtomicBool::new(false),
+                chunks: chunks.start as usize..chunks.end as usize,
+                wait_for_turn,
             };
             match derivation.write_model(&*base, sink) {
-                Ok(merged) => {
-                    self.trim_caches();
-                    return Ok(merged);
-                }
+                Ok(result) => return Ok(result),
                 Err(PassError::Merge(error)) => return Err(error),
                 Err(PassError::Snapshot(_)) => is_snapshot_usable = false,
                 Err(PassError::LostPayload(payload_hash, _)) => {
@@ -106,9 +141,11 @@ impl<'a> Derivation<'a> {
         &self,
         base: &dyn PayloadReader,
         sink: &dyn ChunkSink,
-    ) -> Result<MergedModel, PassError> {
+    ) -> Result<(MergedModel, Vec<Hash>), PassError> {
         let (engine, workers) = (self.engine, &self.engine.indexer.workers);
         let (size, set_digest) = (engine.get_model_size(), self.plan.set_digest);
+        let wait_for_turn = || (self.wait_for_turn)().then_some(()).ok_or(MergeError::Cancelled);
+        wait_for_turn()?;
         // This scans the deltas once and keeps their indexes cached, so that no thread scans again.
         let updater = Updater::for_contributions(
             engine,
@@ -119,20 +156,20 @@ impl<'a> Derivation<'a> {
         )?;
         let mut first_pass = Pass::without_origins(engine, self.plan, updater);
         let mut has_sums = false;
-        for tile_index in 0..engine.accumulators.tiles.len() {
+        for tile_index in engine.find_tiles(&self.chunks) {
             let resident_set = engine.accumulators.get_summed_set(tile_index);
             let (source, _) =
                 self.choose_source(&mut first_pass, tile_index, resident_set, true)?;
             has_sums |= !matches!(source, Source::Empty);
         }
         let batch_length = first_pass.updater.compute_batch_length(has_sums);
-        let ranges = batch_length.split_chunks(0..count_chunks(size) as usize);
+        let ranges = batch_length.split_chunks(self.chunks.clone());
 
         let header = engine.create_header(&set_digest);
         let delta_count = AtomicUsize::new(first_pass.updater.count_deltas());
         let traffic_size = first_pass.estimate_traffic(first_pass.updater.count_deltas());
         let derive_range = |(pass, scratch): &mut (Pass<'a>, ScratchGuard<'_>), index: usize| {
-            engine.wait_for_merge();
+            wait_for_turn()?;
             let (range, scratch) = ((ranges[index].clone(), batch_length), &mut scratch.0);
             let hashes =
                 first_pass.write_range(base, &header, range, sink, scratch, |tiles, scratch| {
@@ -147,15 +184,17 @@ impl<'a> Derivation<'a> {
             || (self.create_pass(&first_pass.updater.target), workers.take_scratch()),
             derive_range,
         )?;
-        Ok(MergedModel {
+        let chunk_hashes = chunk_hashes.concat();
+        let merged = MergedModel {
             set_digest,
-            model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes.concat()), size },
+            model: BlobRef { hash: combine_chunk_hashes(&chunk_hashes), size },
             delta_count: delta_count.into_inner(),
             is_restored: self.is_restored.load(Ordering::Relaxed),
             reused_chunk_count: 0,
             is_repeated: true,
             has_lost_payload: !self.lost_payloads.is_empty(),
-        })
+        };
+        Ok((merged, chunk_hashes))
     }
 
     /// Returns the best source of the tile's sums, and prepares the changes that they need.

@@ -466,6 +466,12 @@ impl Engine {
         start..self.get_model_size().min(start + self.tile_size)
     }
 
+    /// Returns the indexes of the tiles of `chunks`.
+    fn find_tiles(&self, chunks: &Range<usize>) -> Range<usize> {
+        let step = CHUNK_SIZE / self.tile_size as usize;
+        chunks.start * step..self.accumulators.tiles.len().min(chunks.end * step)
+    }
+
     /// Returns the indexes of the tensors that the tile overlaps.
     fn find_tensors(&self, tile_index: usize) -> Range<usize> {
         let (tensors, range) = (self.model_layout.get_tensors(), self.get_tile_range(tile_index));

@@ -170,8 +170,7 @@ impl<'a> Pass<'a> {
 
     /// Returns the indexes of the tiles of the pass's chunks.
     fn get_tiles(&self) -> Range<usize> {
-        let step = CHUNK_SIZE / self.engine.tile_size as usize;
-        self.chunks.start * step..self.engine.accumulators.tiles.len().min(self.chunks.end * step)
+        self.engine.find_tiles(&self.chunks)
     }
 
     fn get_tile_plan(&self, tile_index: usize) -> &TilePlan {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use mergemesh_merge::{EngineOptions, MemoryBudget, Tuning};
+use mergemesh_merge::{EngineOptions, MemoryBudget, MergeError, Tuning};
 use mergemesh_tensor::{ChunkSink, Dtype, chunk::hash_chunk};
 use mergemesh_types::{CHUNK_SIZE, Hash, count_chunks, get_chunk_range};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -59,8 +59,18 @@ fn any_mix_of_sets_ranges_and_whole_merges_gives_the_reference_bytes() {
                 (start..rng.random_range(start..chunk_count) + 1, ComparingSink(&expected));
             let contributions = set.contributions.iter().copied().collect();
             let open_payload = |hash: &Hash| set.open_payload(hash);
+            let used_size = budget.get_used_size();
+            let derive_chunks = |is_needed: bool| {
+                engine.derive_chunks(&contributions, chunks.clone(), &open_payload, &sink, &|| {
+                    is_needed
+                })
+            };
+            assert!(matches!(derive_chunks(false), Err(MergeError::Cancelled)), "{strategy}");
+            let derived_hashes = derive_chunks(true).unwrap();
+            assert_eq!(budget.get_used_size(), used_size, "{strategy}");
             let merged =
                 engine.merge_chunks(&contributions, chunks.clone(), &open_payload, &sink).unwrap();
+            assert_eq!(derived_hashes, merged.chunk_hashes, "{strategy}");
             let hashes = chunks.map(|index| hash_chunk(size, index, sink.get_chunk(index)));
             assert!(merged.chunk_hashes.into_iter().eq(hashes), "{strategy}");
         }

@@ -41,6 +41,7 @@ impl Merger {
         pool.drop_obsolete_alternates();
         let served_digest = previous.as_ref().map(|previous| &previous.set_digest);
         let sharing = self.plan_sharing(job, pool, &engine, served_digest);
+        pool.stripe_queue.record_job(sharing.is_none());
         if sharing.is_some() {
             // A cut bounds the additions that a retraction subtracts, and the cell would wait for a copy.
             engine.drop_alternate_sums();

@@ -19,7 +19,7 @@ use crate::{
 /// An update of a model up to this size takes tens of milliseconds, and is the last step of a write.
 /// It runs ahead of forwarding, as does any retraction, which a burst would otherwise starve.
 const MAX_SHORT_MERGE_SIZE: u64 = 64 << 20;
-const LONG_MERGE_NICENESS: i32 = 5;
+pub(super) const LONG_MERGE_NICENESS: i32 = 5;
 /// Opening a delta takes about as long as merging this many bytes.
 const MIN_DELTA_TRAFFIC_SIZE: u64 = 64 << 10;
 /// Reading the base, and hashing and writing the model, cost about as much as this many deltas.

@@ -8,8 +8,7 @@ use mergemesh_types::Hash;
 
 use super::{
     tuning::{
-        FETCH_TIMEOUT, MAX_QUEUE_DELAY, MIN_LATE_DELAY, OPEN_TIMEOUT, SAMPLE_COUNT, STALL_TIMEOUT,
-        SUSPECT_DURATIONS,
+        FETCH_TIMEOUT, MIN_LATE_DELAY, OPEN_TIMEOUT, SAMPLE_COUNT, STALL_TIMEOUT, SUSPECT_DURATIONS,
     },
     *,
 };
@@ -755,22 +754,4 @@ fn a_member_that_is_late_again_after_its_return_stays_a_suspect_for_longer() {
         }
         assert!(suspects.get_addresses().is_empty());
     }
-}
-
-#[test]
-fn an_owner_computes_the_set_of_its_cell_first_and_starves_no_other() {
-    let create_session = |set: u8, is_own| WaitingSession {
-        set_digest: Hash([set; 32]),
-        wait_time: Duration::ZERO,
-        is_own,
-        has_priority: false,
-    };
-    let (lagging, own, peer) =
-        (create_session(1, false), create_session(2, true), create_session(3, false));
-    assert_eq!(choose_session(&[lagging, peer]), Some(0));
-    assert_eq!(choose_session(&[lagging, own]), Some(1));
-    assert_eq!(choose_session(&[lagging, own, peer, peer]), Some(2));
-    let overdue = WaitingSession { wait_time: MAX_QUEUE_DELAY + TICK, ..lagging };
-    assert_eq!(choose_session(&[overdue, own, peer, peer]), Some(0));
-    assert_eq!(choose_session(&[overdue, WaitingSession { has_priority: true, ..own }]), Some(1));
 }

@@ -33,8 +33,6 @@ pub const MIN_LATE_DELAY: Duration = Duration::from_secs(4);
 pub const MIN_STRAGGLER_DELAY: Duration = Duration::from_millis(500);
 /// See [`count_max_stragglers`](super::count_max_stragglers).
 pub const STRAGGLER_DIVISOR: usize = 8;
-/// An owner serves a session that has waited this long before those of sets with more requesters.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// How often an owner tells the waiting sessions that it is busy, which keeps it from being late.
 pub const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 /// A patch counts as lost if none has arrived for this long.
@@ -62,6 +60,21 @@ pub const MIN_FALLBACK_DELAY: Duration = Duration::from_secs(2);
 pub const PATCH_SIZE_DIVISOR: u64 = 16;
 /// They may always take this many bytes.
 pub const MIN_FETCH_LIMIT: u64 = 64 << 20;
+
+// Owners
+
+/// A set has a quorum once more than this fraction of the cell, and at least 2 members, wait for it.
+pub const QUORUM_DIVISOR: usize = 3;
+/// The cell's other requests for a set arrive within this time of the first. A stripe that is derived
+/// before them leaves its sums a version behind.
+pub const DERIVATION_DELAY: Duration = Duration::from_millis(250);
+/// Beside the current set, a derivation runs for this fraction of each period.
+pub const DERIVATION_SHARE_DIVISOR: u32 = 8;
+pub const DERIVATION_PERIOD: Duration = Duration::from_millis(800);
+/// An owner keeps the sums of one other stripe for this many of its own, so the own ones always fit.
+pub const EXTRA_STRIPE_DIVISOR: usize = 2;
+/// Shorter than the time for which sums keep a payload open.
+pub const EXTRA_STRIPE_LIFETIME: Duration = Duration::from_secs(60);
 
 // The choice between a local and a shared merge
 

@@ -3,32 +3,25 @@
 //! A node is the `requester` of its own merge jobs, and an `owner` for the jobs of its whole cell.
 
 mod cache;
+mod derivation;
 mod owner;
+#[cfg(test)]
+mod owner_tests;
 mod patches;
 mod requester;
 mod sums;
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Duration};
 
 use mergemesh_merge::{Engine, PayloadReader};
 use mergemesh_protocol::{
-    Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize, StripeLayout, Suspects,
+    Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize, StripeDemand,
+    StripeLayout, Suspects,
 };
 use mergemesh_types::Hash;
 
 pub(super) use self::{cache::StripeCache, owner::StripeQueue, sums::StripeSums};
 use super::{Merger, PoolMerger};
-
-/// A stripe that this node does not own keeps its sums if it was requested recently, because its
-/// owner may be slow again. There are at most this many for each own stripe, so the own ones always fit.
-const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
-/// Shorter than the time for which sums keep a payload open.
-const EXTRA_STRIPE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// What the shared merges of one pool keep from one job to the next.
 #[derive(Default)]
@@ -38,8 +31,7 @@ pub(super) struct SharingState {
     /// Whether the last merge failed. If the node's model is wrong, no patch applies to it, so the
     /// next merge takes patches against the base.
     is_reference_suspect: bool,
-    /// When each stripe was last requested.
-    request_times: BTreeMap<u32, Instant>,
+    demand: StripeDemand,
     /// Whether the last merge was shared, so that only the stripes in [`StripeSums`] have sums.
     pub was_shared: bool,
 }
@@ -53,19 +45,14 @@ impl SharingState {
     }
 
     /// Returns the stripes whose sums are still needed, or `None` for all of them.
-    fn start_shared_merge(&mut self, own_stripes: &[u32], is_once: bool) -> Option<Vec<u32>> {
+    fn start_shared_merge(
+        &mut self,
+        now: Duration,
+        own_stripes: &[u32],
+        is_once: bool,
+    ) -> Option<Vec<u32>> {
         self.was_shared = true;
-        if is_once {
-            return None;
-        }
-        let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
-        self.request_times.retain(|index, time| {
-            !own_stripes.contains(index) && time.elapsed() < EXTRA_STRIPE_LIFETIME
-        });
-        let mut requests = Vec::from_iter(&self.request_times);
-        requests.sort_by_key(|(_, time)| *time);
-        let extra_stripes = requests.into_iter().rev().map(|(index, _)| *index);
-        Some(own_stripes.iter().copied().chain(extra_stripes.take(extra_count)).collect())
+        (!is_once).then(|| self.demand.select_kept_stripes(now, own_stripes))
     }
 }
 
@@ -109,6 +96,7 @@ impl Merger {
             return None;
         }
         let cell = self.host.find_cell(self.transport.get_identity(), model_size)?;
+        pool.stripe_queue.state.lock().schedule.set_cell_size(cell.get_members().len());
         let work = engine.estimate_work(job.contributions.len());
         let tensors = engine.get_model_layout().get_tensors();
         let (sums, mut sharing) = (pool.stripe_sums.lock(), pool.sharing.lock());
@@ -146,7 +134,7 @@ mod tests {
         assert!(state.lacks_sums(&sums, 3, None));
         assert!(!state.lacks_sums(&sums, 3, Some(&old)));
 
-        assert_eq!(state.start_shared_merge(&[0], true), None);
+        assert_eq!(state.start_shared_merge(Duration::ZERO, &[0], true), None);
         (0..)
             .zip([new, new, old])
             .for_each(|(index, digest)| update_sums(&mut sums, index, digest));
@@ -154,7 +142,7 @@ mod tests {
         update_sums(&mut sums, 2, new);
         assert!(!state.lacks_sums(&sums, 3, Some(&new)));
 
-        assert_eq!(state.start_shared_merge(&[0], false), Some(vec![0]));
+        assert_eq!(state.start_shared_merge(Duration::ZERO, &[0], false), Some(vec![0]));
         sums.start_shared_job(&Default::default(), Some(vec![0]), None, &|_| unreachable!());
         assert!(state.lacks_sums(&sums, 3, Some(&new)));
         state.was_shared = false;

@@ -2,7 +2,7 @@
 //!
 //! Each pool has one thread. It answers from the cache first, and passes over the sessions whose
 //! payloads the node does not hold yet. A second thread encodes the patches, so that the next stripe
-//! is computed meanwhile.
+//! is computed meanwhile. Only the cell's current set updates the sums; `derivation` computes the others.
 
 use std::{
     collections::VecDeque,
@@ -16,8 +16,8 @@ use std::{
 use mergemesh_codec::compute_patch_checksum;
 use mergemesh_merge::{Engine, MergeError};
 use mergemesh_protocol::{
-    BUSY_INTERVAL, MergeFailure, StripeLayout, StripePatch, StripeQuery, StripeReply,
-    StripeRequest, StripeTask, WaitingSession, choose_session,
+    BUSY_INTERVAL, MergeFailure, OwnerSchedule, StripeLayout, StripePatch, StripeQuery,
+    StripeReply, StripeRequest, StripeTask, WaitingSession,
 };
 use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
 use mergemesh_types::{Contribution, Hash, defects::Defect};
@@ -53,12 +53,14 @@ pub(super) type StripeHandler = Box<dyn Fn(Arc<ComputedStripe>) + Send + Sync>;
 /// The requests of one pool.
 #[derive(Default)]
 pub(in crate::merger) struct StripeQueue {
-    state: Mutex<QueueState>,
-    change: Condvar,
+    pub(super) state: Mutex<QueueState>,
+    pub(super) change: Condvar,
+    /// Signals that [`QueueState::is_updating`] has become false.
+    pub(super) update_end: Condvar,
 }
 
 #[derive(Default)]
-struct QueueState {
+pub(super) struct QueueState {
     /// One entry for each session, the oldest first. A closed session's queries are skipped.
     requests: VecDeque<(Weak<Session>, VecDeque<StripeQuery>)>,
     /// Stripes whose sums are built while there is no request, and the session with their set.
@@ -66,8 +68,14 @@ struct QueueState {
     /// When the queue last had a request.
     request_time: Option<Instant>,
     /// This node's own session, once its requests pass the others.
-    priority_session: Weak<Session>,
+    pub priority_session: Weak<Session>,
+    pub schedule: OwnerSchedule,
+    /// When the waiting sessions were last told that the owner is busy, or the thread started.
+    report_time: Option<Instant>,
     has_thread: bool,
+    /// Whether the thread is computing a stripe of the current set.
+    pub is_updating: bool,
+    pub is_deriving: bool,
 }
 
 impl StripeQueue {
@@ -76,15 +84,23 @@ impl StripeQueue {
         self.state.lock().warm_up = None;
     }
 
-    /// A requester would otherwise replace this owner, which in an overloaded cell adds to the load.
-    fn report_busy(&self) {
-        let sessions: Vec<_> = self
-            .state
-            .lock()
-            .requests
-            .iter()
-            .filter_map(|(session, _)| session.upgrade())
-            .collect();
+    pub fn record_job(&self, is_local: bool) {
+        self.state.lock().schedule.record_job(is_local);
+    }
+}
+
+impl PoolMerger {
+    /// Call it before each stripe. A requester would otherwise replace this owner, which in an overloaded
+    /// cell adds to the load.
+    pub(super) fn report_busy(&self) {
+        let mut state = self.stripe_queue.state.lock();
+        if state.report_time.is_some_and(|time| time.elapsed() <= BUSY_INTERVAL) {
+            return;
+        }
+        state.report_time = Some(Instant::now());
+        let sessions = Vec::from_iter(state.requests.iter().filter_map(|it| it.0.upgrade()));
+        drop(state);
+        self.stripe_sums.lock().close_payloads();
         for session in sessions.iter().filter(|session| session.missing_payloads.lock().is_empty())
         {
             (session.handler)(StripeReply::Busy);
@@ -92,11 +108,12 @@ impl StripeQueue {
     }
 }
 
-struct Session {
-    task: StripeTask,
-    set_digest: Hash,
-    layout: StripeLayout,
-    open_time: Instant,
+pub(super) struct Session {
+    pub task: StripeTask,
+    pub set_digest: Hash,
+    pub layout: StripeLayout,
+    /// Since [`Merger::start`].
+    open_time: Duration,
     handler: ReplyHandler,
     /// In this node's own session, it takes the stripe that a peer would get as a patch.
     stripe_handler: Option<StripeHandler>,
@@ -134,7 +151,12 @@ impl OwnerSession {
     /// Builds the sums of `stripe_indexes` for the session's set, while no member needs the thread.
     pub(super) fn start_warm_up(self, stripe_indexes: Vec<u32>) {
         let Some((pool, session)) = self.open else { return };
-        self.merger.start_warm_up(&pool, session.task.clone(), stripe_indexes);
+        let Session { set_digest, open_time, task, .. } = &*session;
+        let is_behind =
+            pool.stripe_queue.state.lock().schedule.is_superseded(set_digest, *open_time);
+        if !is_behind {
+            self.merger.start_warm_up(&pool, task.clone(), stripe_indexes);
+        }
     }
 
     fn open_session(&mut self, task: StripeTask, handler: ReplyHandler) {
@@ -149,13 +171,20 @@ impl OwnerSession {
             return handler(StripeReply::Refused);
         };
         handler(StripeReply::Accepted);
-        let session = Session::new(&engine, task, handler, self.stripe_handler.take());
+        let session = Session::new(
+            self.merger.start.elapsed(),
+            &engine,
+            task,
+            handler,
+            self.stripe_handler.take(),
+        );
         self.open = Some((pool, session));
     }
 }
 
 impl Session {
     fn new(
+        open_time: Duration,
         engine: &Engine,
         task: StripeTask,
         handler: ReplyHandler,
@@ -164,7 +193,7 @@ impl Session {
         Arc::new(Self {
             set_digest: engine.compute_set_digest(&task.contributions),
             layout: StripeLayout::new(engine.get_model_size()),
-            open_time: Instant::now(),
+            open_time,
             handler,
             stripe_handler,
             missing_payloads: Mutex::new(task.contributions.to_vec()),
@@ -235,11 +264,18 @@ enum Work {
 }
 
 /// A stripe, and the peers' sessions that need its patch.
-type PatchTask = (Arc<ComputedStripe>, Vec<Weak<Session>>);
+pub(super) type PatchTask = (Arc<ComputedStripe>, Vec<Weak<Session>>);
 
 impl QueueState {
+    pub fn has_query(&self, set_digest: &Hash, stripe_index: u32) -> bool {
+        self.requests.iter().any(|(session, queries)| {
+            session.upgrade().is_some_and(|session| session.set_digest == *set_digest)
+                && queries.iter().any(|query| query.stripe_index == stripe_index)
+        })
+    }
+
     /// Removes the queries for `stripe` from all sessions.
-    fn take_queries(&mut self, stripe: &ComputedStripe) -> Vec<(Arc<Session>, StripeQuery)> {
+    pub fn take_queries(&mut self, stripe: &ComputedStripe) -> Vec<(Arc<Session>, StripeQuery)> {
         let mut taken = Vec::new();
         for (session, queries) in &mut self.requests {
             let session = session.upgrade().filter(|it| it.set_digest == stripe.set_digest);
@@ -275,6 +311,7 @@ impl Merger {
         change(&mut state);
         pool.stripe_queue.change.notify_one();
         if !std::mem::replace(&mut state.has_thread, true) {
+            state.report_time = Some(Instant::now());
             let (merger, pool) = (self.clone(), pool.clone());
             // The whole cell waits for this thread, so it has the normal priority.
             spawn_thread(&self.tasks.runtime, "stripes", 0, move || merger.run_queue(&pool));
@@ -282,7 +319,7 @@ impl Merger {
     }
 
     /// Runs `work` for `session`, and refuses the session if that fails.
-    fn run_for_session<T>(
+    pub(super) fn run_for_session<T>(
         &self,
         pool: &PoolMerger,
         session: &Session,
@@ -305,7 +342,10 @@ impl Merger {
             Work::Answer(stripe, queries) => (stripe, queries),
             Work::Compute(session, query) => {
                 let stripe = self.run_for_session(pool, &session, |engine| {
-                    self.compute_stripe(pool, engine, &session, query.stripe_index)
+                    let index = query.stripe_index;
+                    self.compute_stripe(pool, engine, &session, index, |sink| {
+                        self.merge_stripe(pool, engine, &session, index, sink)
+                    })
                 })?;
                 let mut queries = pool.stripe_queue.state.lock().take_queries(&stripe);
                 queries.push((session, query));
@@ -318,8 +358,18 @@ impl Merger {
                 return None;
             }
         };
+        let now = self.start.elapsed();
+        pool.sharing.lock().demand.record_queries(now, stripe.stripe_index, queries.len());
+        self.answer_queries(stripe, queries)
+    }
+
+    /// Returns the patches that remain to be sent.
+    pub(super) fn answer_queries(
+        &self,
+        stripe: Arc<ComputedStripe>,
+        queries: Vec<(Arc<Session>, StripeQuery)>,
+    ) -> Option<PatchTask> {
         let (stripe_index, hash, mut sessions) = (stripe.stripe_index, stripe.hash, Vec::new());
-        pool.sharing.lock().request_times.insert(stripe_index, Instant::now());
         for (session, StripeQuery { needs_patch, .. }) in queries {
             match &session.stripe_handler {
                 _ if !needs_patch => {
@@ -332,7 +382,7 @@ impl Merger {
         (!sessions.is_empty()).then_some((stripe, sessions))
     }
 
-    fn send_patches(&self, pool: &PoolMerger, (stripe, sessions): PatchTask) {
+    pub(super) fn send_patches(&self, pool: &PoolMerger, (stripe, sessions): PatchTask) {
         let ComputedStripe { stripe_index, hash, .. } = *stripe;
         for session in sessions.iter().filter_map(Weak::upgrade) {
             self.run_for_session(pool, &session, |engine| {
@@ -350,13 +400,8 @@ impl Merger {
             // With one core, a patch would only leave later. Without the thread, sending a task fails.
             let encoder = Some(encode_all).filter(|_| self.thread_count > 1);
             let _ = encoder.map(|encoder| thread::Builder::new().spawn_scoped(scope, encoder));
-            let mut report_time = Instant::now();
-            while let Some(work) = self.wait_for_work(&pool.stripe_queue) {
-                if report_time.elapsed() > BUSY_INTERVAL {
-                    report_time = Instant::now();
-                    pool.stripe_queue.report_busy();
-                    pool.stripe_sums.lock().close_payloads();
-                }
+            while let Some(work) = self.wait_for_work(pool) {
+                pool.report_busy();
                 let result = self.run_work(pool, work).map(|task| sender.send(task));
                 if let Some(Err(mpsc::SendError(task))) = result {
                     self.send_patches(pool, task);
@@ -385,11 +430,9 @@ impl Merger {
         let Some(served) = served else { return pool.stripe_sums.lock().clear_sums() };
         pool.stripe_sums.lock().close_payloads();
         let stale_stripes = pool.stripe_sums.lock().list_stale_stripes(&served.set_digest);
-        if !stale_stripes.is_empty() {
-            let contributions = served.contributions.clone();
-            let task = StripeTask { pool_id, contributions, reference_digest: None };
-            self.start_warm_up(pool, task, stale_stripes);
-        }
+        let contributions = served.contributions.clone();
+        let task = StripeTask { pool_id, contributions, reference_digest: None };
+        self.start_warm_up(pool, task, stale_stripes);
     }
 
     fn start_warm_up(
@@ -398,13 +441,14 @@ impl Merger {
         task: StripeTask,
         stripe_indexes: Vec<u32>,
     ) {
-        let Some(engine) = pool.get_engine() else { return };
-        let session = Session::new(&engine, task, Box::new(drop), None);
+        let Some(engine) = pool.get_engine().filter(|_| !stripe_indexes.is_empty()) else { return };
+        let session = Session::new(self.start.elapsed(), &engine, task, Box::new(drop), None);
         self.change_queue(pool, |state| state.warm_up = Some((session, stripe_indexes)));
     }
 
     /// Returns `None` once the queue is empty, which ends its thread.
-    fn wait_for_work(&self, queue: &StripeQueue) -> Option<Work> {
+    fn wait_for_work(self: &Arc<Self>, pool: &Arc<PoolMerger>) -> Option<Work> {
+        let queue = &pool.stripe_queue;
         loop {
             let sessions: Vec<_> = queue
                 .state
@@ -431,12 +475,16 @@ impl Merger {
             state
                 .warm_up
                 .take_if(|(session, stripes)| stripes.is_empty() || !is_open(session.clone()));
-            if state.requests.is_empty() && state.warm_up.is_none() || self.tasks.is_shut_down() {
-                state.has_thread = false;
-                return None;
+            let is_finished =
+                state.requests.is_empty() && state.warm_up.is_none() || self.tasks.is_shut_down();
+            let work = if is_finished { None } else { self.take_work(pool, &mut state) };
+            state.is_updating = matches!(work, Some(Work::Compute(..) | Work::Answer(..)));
+            if !state.is_updating {
+                queue.update_end.notify_all();
             }
-            if let Some(work) = self.take_work(&mut state) {
-                return Some(work);
+            if is_finished || work.is_some() {
+                state.has_thread = !is_finished;
+                return work;
             }
             queue.change.wait_for(&mut state, PAYLOAD_POLL_INTERVAL);
         }
@@ -451,12 +499,13 @@ impl Merger {
         let Some(entry) = missing.last() else { return };
         let is_obsolete = self.stripe_cache.get_stripe(&session.set_digest, next_stripe).is_none()
             && self.host.is_contribution_obsolete(&session.task.pool_id, &entry.contribution_id);
-        if is_obsolete || session.open_time.elapsed() > PAYLOAD_TIMEOUT {
+        if is_obsolete || self.start.elapsed() > session.open_time + PAYLOAD_TIMEOUT {
             session.refuse_requests(MergeFailure::Other);
         }
     }
 
-    fn take_work(&self, state: &mut QueueState) -> Option<Work> {
+    /// Also starts the next derivation.
+    fn take_work(self: &Arc<Self>, pool: &Arc<PoolMerger>, state: &mut QueueState) -> Option<Work> {
         let cached = state.requests.iter().find_map(|(session, queries)| {
             let indexes = queries.iter().map(|query| query.stripe_index);
             self.stripe_cache.find_stripe(&session.upgrade()?.set_digest, indexes)
@@ -471,15 +520,25 @@ impl Merger {
             if session.missing_payloads.lock().is_empty() {
                 let waiting = WaitingSession {
                     set_digest: session.set_digest,
-                    wait_time: session.open_time.elapsed(),
+                    open_time: session.open_time,
                     is_own: session.stripe_handler.is_some(),
                     has_priority: weak_session.ptr_eq(&state.priority_session),
                 };
                 ready.push((waiting, session, queries));
             }
         }
-        if let Some(index) = choose_session(&Vec::from_iter(ready.iter().map(|it| it.0))) {
+        let (now, waiting) = (self.start.elapsed(), Vec::from_iter(ready.iter().map(|it| it.0)));
+        if !state.is_deriving
+            && let Some(index) = state.schedule.start_derivation(now, &waiting)
+        {
+            let (_, session, queries) = &ready[index];
+            self.spawn_derivation(pool, session.clone(), queries[0].stripe_index);
+            state.is_deriving = true;
+        }
+        if let Some(index) = state.schedule.start_update(now, &waiting) {
             let (_, session, queries) = ready.swap_remove(index);
+            // It would take the sums back to an earlier set.
+            state.warm_up.take_if(|(earlier, _)| earlier.set_digest != session.set_digest);
             return Some(Work::Compute(session, queries.pop_front()?));
         }
         let is_idle = state.request_time.is_none_or(|time| time.elapsed() > WARM_UP_DELAY);
@@ -512,18 +571,20 @@ impl Merger {
         Ok(merged.chunk_hashes)
     }
 
-    fn compute_stripe(
+    /// `merge_chunks` writes the stripe's chunks to its sink, and returns their hashes.
+    pub(super) fn compute_stripe(
         &self,
         pool: &PoolMerger,
         engine: &Engine,
         session: &Session,
         stripe_index: u32,
+        merge_chunks: impl FnOnce(&dyn ChunkSink) -> Result<Vec<Hash>, MergeFailure>,
     ) -> Result<Arc<ComputedStripe>, MergeFailure> {
         let indexes = session.layout.get_chunks(stripe_index);
         let buffers = self.stripe_cache.take_buffers(indexes.len());
         let chunks = buffers.into_iter().map(|buffer| Mutex::new((buffer, 0))).collect();
         let sink = StripeSink { first_index: indexes.start, chunks };
-        let mut chunk_hashes = self.merge_stripe(pool, engine, session, stripe_index, &sink)?;
+        let mut chunk_hashes = merge_chunks(&sink)?;
         let (mut chunks, mut checksums): (Vec<_>, Vec<_>) =
             sink.chunks.into_iter().map(Mutex::into_inner).unzip();
         if Defect::WrongStripes.is_active() {

@@ -148,7 +148,7 @@ impl Merger {
             let local_time = sharing.costs.estimate_local_time(work, self.thread_count);
             let merge = SharedMerge::new(&cell, layout, sharing.suspects.get_addresses(), start)
                 .limit_wait(local_time, job.discarded_time);
-            (merge, local_time, sharing.start_shared_merge(&own_stripes, is_once))
+            (merge, local_time, sharing.start_shared_merge(start, &own_stripes, is_once))
         };
         let open_payload = |hash: &Hash| self.open_payload(hash);
         (pool.stripe_sums.lock()).start_shared_job(
@@ -177,11 +177,10 @@ impl Merger {
         let (outcome, chunk_hashes) = result?;
 
         let set_digest = engine.compute_set_digest(&job.contributions);
-        let own_size = own_stripes.iter().map(|&index| layout.get_size(index)).sum();
         if is_once {
             sessions.own.start_warm_up((0..layout.count_stripes()).collect());
-        } else if job.has_removal || outcome.computed_size < own_size {
-            // Others were faster, or a retraction returned to a cached set. The next merge needs the sums.
+        } else {
+            // Others were faster, or a stripe was derived or cached. The next merge needs the sums.
             let mut stale_stripes = own_stripes;
             stale_stripes.retain(|&it| pool.stripe_sums.lock().get_digest(it) != Some(&set_digest));
             sessions.own.start_warm_up(stale_stripes);

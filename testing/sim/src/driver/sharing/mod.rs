@@ -92,10 +92,11 @@ impl World {
     /// Prepares the node's owner for `job`, and returns whether the job is shared.
     pub(super) fn plan_sharing(&mut self, node: usize, job: &MergeJob) -> bool {
         let Some(sharing) = self.scenario.sharing else { return false };
+        let is_local = job.must_rebuild || self.draw_bool(sharing.local_probability);
         if let Some(state) = self.get_sharing_state(node, &job.pool_id) {
-            state.owner.start_job(job.must_rebuild);
+            state.owner.start_job(job.must_rebuild, is_local);
         }
-        !job.must_rebuild && !self.draw_bool(sharing.local_probability)
+        !is_local
     }
 
     /// Calls `finish` after `duration` of a processor, which the pool's activities share in turns.

@@ -1,14 +1,14 @@
 //! An owner: one queue for each pool, with sums and a cache for the stripes that it has computed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     rc::Rc,
     time::Duration,
 };
 
 use mergemesh_protocol::{
-    BUSY_INTERVAL, Event, MergeFailure, MergeJob, StripeQuery, StripeReply, StripeRequest,
-    WaitingSession, choose_session,
+    BUSY_INTERVAL, Event, MergeFailure, MergeJob, OwnerSchedule, StripeDemand, StripeQuery,
+    StripeReply, StripeRequest, WaitingSession, compute_derivation_pause,
 };
 use mergemesh_types::{ContributionSet, Hash, PayloadId};
 use rand::RngExt;
@@ -23,8 +23,9 @@ use crate::{Defect, driver::merger::PoolState, world::World};
 const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const STRIPE_LIFETIME: Duration = Duration::from_secs(30);
-const MAX_EXTRA_STRIPE_SHARE: f64 = 0.5;
-const EXTRA_STRIPE_LIFETIME: Duration = Duration::from_secs(60);
+
+/// A derivation can pause before each chunk. More steps than these would make a run slow.
+const MAX_DERIVATION_STEP_COUNT: usize = 4;
 
 /// A patch against the base is this many times as large as one against the previous version.
 const BASE_PATCH_FACTOR: f64 = 3.0;
@@ -45,8 +46,21 @@ pub(super) struct Owner {
     pub sums: BTreeMap<u32, ContributionSet>,
     /// By set digest and stripe.
     cache: BTreeMap<(Hash, u32), CachedStripe>,
-    /// When each stripe was last requested.
-    request_times: BTreeMap<u32, Duration>,
+    schedule: OwnerSchedule,
+    demand: StripeDemand,
+    /// Whether it is computing a stripe of the current set.
+    is_updating: bool,
+    is_deriving: bool,
+}
+
+/// The computation of a stripe from copies of the sums.
+struct Derivation {
+    session: Rc<Session>,
+    stripe_index: u32,
+    instance_id: u64,
+    result: Result<(), MergeFailure>,
+    step_time: Duration,
+    remaining_step_count: u32,
 }
 
 struct CachedStripe {
@@ -57,7 +71,8 @@ struct CachedStripe {
 }
 
 impl Owner {
-    pub fn start_job(&mut self, must_rebuild: bool) {
+    pub fn start_job(&mut self, must_rebuild: bool, is_local: bool) {
+        self.schedule.record_job(is_local);
         if must_rebuild {
             self.discard_engine();
         }
@@ -70,14 +85,10 @@ impl Owner {
         self.cache.clear();
     }
 
-    /// Keeps the sums of `own_stripes`, and of a few others that were requested last.
-    pub fn retain_sums(&mut self, now: Duration, own_stripes: &[u32]) {
-        let requests = self.request_times.iter().map(|(index, time)| (*time, *index));
-        let recent = BTreeSet::from_iter(requests.filter(|it| now < it.0 + EXTRA_STRIPE_LIFETIME));
-        let requested = recent.into_iter().rev().map(|(_, index)| index);
-        let extra_count = (own_stripes.len() as f64 * MAX_EXTRA_STRIPE_SHARE).ceil() as usize;
-        let extra = requested.filter(|index| !own_stripes.contains(index)).take(extra_count);
-        let kept = BTreeSet::from_iter(extra.chain(own_stripes.iter().copied()));
+    /// Keeps the sums of `own_stripes`, and of a few others that members ask for.
+    pub fn retain_sums(&mut self, now: Duration, cell_size: usize, own_stripes: &[u32]) {
+        self.schedule.set_cell_size(cell_size);
+        let kept = self.demand.select_kept_stripes(now, own_stripes);
         self.sums.retain(|index, _| kept.contains(index));
     }
 }
@@ -121,10 +132,21 @@ impl World {
         }
     }
 
-    pub(super) fn start_warm_up(&mut self, node: usize, job: Rc<MergeJob>, stripes: Vec<u32>) {
+    /// Updates the sums of `stripes` to the set of `job`, which has `set_digest` and began at `start_time`.
+    pub(super) fn start_warm_up(
+        &mut self,
+        node: usize,
+        job: Rc<MergeJob>,
+        (set_digest, start_time): (Hash, Duration),
+        mut stripes: Vec<u32>,
+    ) {
         let pool_id = job.pool_id;
-        self.get_owner(node, &pool_id).map(|owner| owner.warm_up.replace((job, stripes)));
-        self.wake_owner(node, pool_id);
+        let Some(owner) = self.get_owner(node, &pool_id) else { return };
+        stripes.retain(|index| owner.sums.get(index) != Some(&job.contributions));
+        if !stripes.is_empty() && !owner.schedule.is_superseded(&set_digest, start_time) {
+            owner.warm_up = Some((job, stripes));
+            self.wake_owner(node, pool_id);
+        }
     }
 
     fn wake_owner(&mut self, node: usize, pool_id: Hash) {
@@ -137,6 +159,7 @@ impl World {
     }
 
     /// Removes the next request from the queue: a cached stripe, or one whose payloads are held.
+    /// Also starts the next derivation.
     fn take_request(&mut self, node: usize, pool_id: &Hash) -> Option<(Rc<Session>, StripeQuery)> {
         let mut requests = std::mem::take(&mut self.get_owner(node, pool_id)?.requests);
         let keeps_closed = self.scenario.defect == Some(Defect::KeepClosedSessions);
@@ -173,23 +196,33 @@ impl World {
                 |query: &StripeQuery| indexes.binary_search(&query.stripe_index).is_ok();
             Some((session.clone(), stripes.remove(stripes.iter().position(is_cached)?)?))
         });
+        let now = self.now;
+        let owner = self.get_owner(node, pool_id)?;
+        let mut derivation = None;
         let request = cached.or_else(|| {
             let mut ready =
                 Vec::from_iter(requests.iter_mut().filter(|it| find_missing(&it.0).is_none()));
             let waiting = Vec::from_iter(ready.iter().map(|(session, _)| WaitingSession {
                 set_digest: session.set_digest,
-                wait_time: self.now - session.open_time,
+                open_time: session.open_time,
                 is_own: session.requester.node == node,
                 has_priority: session.has_priority.get(),
             }));
-            let (session, stripes) = ready.swap_remove(choose_session(&waiting)?);
+            if !owner.is_deriving
+                && let Some(index) = owner.schedule.start_derivation(now, &waiting)
+            {
+                derivation = Some((ready[index].0.clone(), ready[index].1[0].stripe_index));
+                owner.is_deriving = true;
+            }
+            let (session, stripes) = ready.swap_remove(owner.schedule.start_update(now, &waiting)?);
+            owner.warm_up.take_if(|(job, _)| job.contributions != session.job.contributions);
             Some((session.clone(), stripes.pop_front()?))
         });
-        let is_report_due = request.is_some()
-            && self.now > process.pools[pool_id].sharing.owner.report_time + BUSY_INTERVAL;
+        owner.is_updating = request.is_some();
+        let is_report_due =
+            (request.is_some() || derivation.is_some()) && now > owner.report_time + BUSY_INTERVAL;
         let waiting = requests.iter().filter(|it| is_report_due && find_missing(&it.0).is_none());
-        let (waiting_sessions, now) = (Vec::from_iter(waiting.map(|it| it.0.clone())), self.now);
-        let owner = self.get_owner(node, pool_id)?;
+        let waiting_sessions = Vec::from_iter(waiting.map(|it| it.0.clone()));
         owner.requests = requests;
         if is_report_due {
             owner.report_time = now;
@@ -198,7 +231,56 @@ impl World {
             self.send_stripe_frame(session, Frame::Reply(StripeReply::Busy));
         }
         futile_sessions.iter().for_each(|session| self.refuse_session(session));
+        if let Some((session, stripe_index)) = derivation {
+            self.start_derivation(session, stripe_index);
+        }
         request
+    }
+
+    fn start_derivation(&mut self, session: Rc<Session>, stripe_index: u32) {
+        let node = session.owner.node;
+        let Some(pool) = self.get_pool(node, &session.job.pool_id) else { return };
+        let instance_id = pool.instance_id;
+        let (result, duration) = self.read_stripe_inputs(node, &session.job, stripe_index);
+        let chunk_count = self.get_sharing().get_layout().get_chunks(stripe_index).len();
+        let remaining_step_count = chunk_count.min(MAX_DERIVATION_STEP_COUNT) as u32;
+        let step_time = duration / remaining_step_count;
+        let derivation = Derivation {
+            session,
+            stripe_index,
+            instance_id,
+            result,
+            step_time,
+            remaining_step_count,
+        };
+        self.schedule_work(node, Duration::ZERO, move |world| world.run_derivation(derivation));
+    }
+
+    /// Runs the next step or pause, and calls itself until the stripe is cached or no query needs it.
+    fn run_derivation(&mut self, mut derivation: Derivation) {
+        let Derivation { ref session, stripe_index, instance_id, step_time, .. } = derivation;
+        let (node, pool_id, now) = (session.owner.node, session.job.pool_id, self.now);
+        let Some(pool) = self.get_instance(node, &pool_id, instance_id) else { return };
+        let owner = &mut pool.sharing.owner;
+        let is_needed = owner.requests.iter().any(|(other, queries)| {
+            other.set_digest == session.set_digest
+                && queries.iter().any(|query| query.stripe_index == stripe_index)
+        });
+        if !is_needed || derivation.remaining_step_count == 0 {
+            owner.is_deriving = false;
+            if is_needed {
+                let result = self.check_stripe_result(node, &pool_id, derivation.result);
+                self.store_stripe(session, stripe_index, result);
+            }
+            return self.wake_owner(node, pool_id);
+        }
+        let pause = compute_derivation_pause(now, owner.is_updating, session.has_priority.get());
+        derivation.remaining_step_count -= u32::from(pause.is_zero());
+        let proceed = move |world: &mut Self| world.run_derivation(derivation);
+        match pause {
+            Duration::ZERO => self.run_on_processor(node, pool_id, step_time, proceed),
+            _ => self.schedule_work(node, pause.min(PAYLOAD_POLL_INTERVAL), proceed),
+        }
     }
 
     /// Does the next work of the queue, and calls itself until there is none.
@@ -211,19 +293,21 @@ impl World {
         let Some(owner) = self.get_owner(node, &pool_id) else { return };
         owner.warm_up.take_if(|(_, stripes)| stripes.is_empty());
         if let Some((session, query @ StripeQuery { stripe_index, .. })) = request {
-            owner.request_times.insert(stripe_index, now);
+            owner.demand.record_queries(now, stripe_index, 1);
             if owner.cache.contains_key(&(session.set_digest, stripe_index)) {
                 self.report_stripe(&session, query);
                 return self.schedule_work(node, Duration::ZERO, proceed);
             }
             self.compute_stripe(node, session.job.clone(), stripe_index, move |world, result| {
-                world.finish_request(&session, query, result);
+                if world.store_stripe(&session, stripe_index, result) {
+                    world.report_stripe(&session, query);
+                }
                 proceed(world);
             });
-        } else if let Some((job, stripes)) = &mut owner.warm_up {
+        } else if let Some((job, stripes)) = owner.warm_up.as_mut().filter(|_| !owner.is_deriving) {
             let (job, stripe_index) = (job.clone(), stripes.pop().expect("it is not empty"));
             self.compute_stripe(node, job, stripe_index, move |world, _| proceed(world));
-        } else if owner.requests.is_empty() {
+        } else if owner.requests.is_empty() && !owner.is_deriving {
             owner.is_running = false;
             self.evict_expired_stripes(node, &pool_id);
         } else {
@@ -268,6 +352,23 @@ impl World {
         stripe_index: u32,
         finish: impl FnOnce(&mut Self, Result<(), MergeFailure>) + 'static,
     ) {
+        let (result, duration) = self.read_stripe_inputs(node, &job, stripe_index);
+        self.run_on_processor(node, job.pool_id, duration, move |world| {
+            let result = world.check_stripe_result(node, &job.pool_id, result);
+            if let Some(owner) = world.get_owner(node, &job.pool_id).filter(|_| result.is_ok()) {
+                owner.sums.insert(stripe_index, job.contributions.clone());
+            }
+            finish(world, result);
+        });
+    }
+
+    /// Returns whether the stripe can be computed for the set of `job`, and how long that takes.
+    fn read_stripe_inputs(
+        &mut self,
+        node: usize,
+        job: &MergeJob,
+        stripe_index: u32,
+    ) -> (Result<(), MergeFailure>, Duration) {
         let (sharing, is_incremental) = (self.get_sharing(), self.scenario.is_merge_incremental);
         let pool = self.get_pool(node, &job.pool_id).filter(|_| is_incremental);
         let summed_set = pool.map(|pool| get_summed_set(pool, stripe_index)).unwrap_or_default();
@@ -277,7 +378,7 @@ impl World {
             !job.contributions.contains(entry)
                 && process.is_some_and(|it| it.get_file(entry.payload_hash).is_none())
         });
-        let result = self.read_inputs(node, &job, &summed).map(|count| count + deleted.len());
+        let result = self.read_inputs(node, job, &summed).map(|count| count + deleted.len());
         let (delta_count, set_size) = (result.unwrap_or(0), job.contributions.len());
         // A replacement reads two deltas, and a merge without sums reads all.
         let cold_share = delta_count.saturating_sub(2) as f64 / (set_size.max(3) - 2) as f64;
@@ -288,40 +389,47 @@ impl World {
         let share = sharing.get_stripe_share(stripe_index) * self.rng.random_range(0.8..1.2);
         self.report.sharing.stripe_count += 1;
         self.report.sharing.cold_stripe_count += u64::from(cold_share >= 1.0);
-        self.run_on_processor(node, job.pool_id, model_time.mul_f64(share), move |world| {
-            let owner = world.get_owner(node, &job.pool_id).filter(|owner| owner.has_engine);
-            let result = result.and(owner.ok_or(MergeFailure::Other)).map(|owner| {
-                owner.sums.insert(stripe_index, job.contributions.clone());
-            });
-            if let Err(MergeFailure::UnreadableBlob(PayloadId(hash))) = result
-                && let Some(file) = world.get_process(node).and_then(|it| it.get_file(hash))
-            {
-                world.schedule_work(node, Duration::ZERO, move |world| {
-                    world.deliver_event(node, Event::FileUnreadable(file));
-                });
-            }
-            finish(world, result);
-        });
+        (result.map(drop), model_time.mul_f64(share))
     }
 
-    fn finish_request(
+    /// Reports an unreadable file, and fails a stripe whose engine was discarded meanwhile.
+    fn check_stripe_result(
+        &mut self,
+        node: usize,
+        pool_id: &Hash,
+        result: Result<(), MergeFailure>,
+    ) -> Result<(), MergeFailure> {
+        if let Err(MergeFailure::UnreadableBlob(PayloadId(hash))) = result
+            && let Some(file) = self.get_process(node).and_then(|it| it.get_file(hash))
+        {
+            self.schedule_work(node, Duration::ZERO, move |world| {
+                world.deliver_event(node, Event::FileUnreadable(file));
+            });
+        }
+        let has_engine = self.get_owner(node, pool_id).is_some_and(|owner| owner.has_engine);
+        result.and(has_engine.then_some(()).ok_or(MergeFailure::Other))
+    }
+
+    /// Caches the stripe and returns true, or refuses the session if `result` is a failure.
+    fn store_stripe(
         &mut self,
         session: &Rc<Session>,
-        query: StripeQuery,
+        stripe_index: u32,
         result: Result<(), MergeFailure>,
-    ) {
+    ) -> bool {
         let (node, set_digest) = (session.owner.node, session.set_digest);
         if let Err(failure) = result {
             self.record_own_failure(session, failure);
-            return self.refuse_session(session);
+            self.refuse_session(session);
+            return false;
         }
         let bytes = StripeBytes { set_digest, error: self.get_merge_error(node) };
         let stripe = CachedStripe { time: self.now, bytes, patches: BTreeMap::new() };
-        let Some(pool) = self.get_pool(node, &session.job.pool_id) else { return };
+        let Some(pool) = self.get_pool(node, &session.job.pool_id) else { return false };
         pool.has_computed_wrong_model |= bytes.error != 0;
-        pool.sharing.owner.cache.insert((set_digest, query.stripe_index), stripe);
+        pool.sharing.owner.cache.insert((set_digest, stripe_index), stripe);
         self.meter.computed_sets.entry(node).or_default().insert(set_digest);
-        self.report_stripe(session, query);
+        true
     }
 
     /// Answers `query` from a cached stripe.

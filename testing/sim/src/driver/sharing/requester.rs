@@ -100,7 +100,8 @@ impl World {
         let live = process.core.iter_cell_candidates();
         let cell = Cell::new(process.core.get_identity(), live, model_size);
         let Some(pool) = process.pools.get_mut(&key.pool_id) else { return };
-        pool.sharing.owner.retain_sums(now, &cell.list_own_stripes(layout.count_stripes()));
+        let own_stripes = cell.list_own_stripes(layout.count_stripes());
+        pool.sharing.owner.retain_sums(now, cell.get_members().len(), &own_stripes);
         pool.sharing.requester = Some(Requester {
             job_id,
             key,
@@ -285,6 +286,7 @@ impl World {
         let requester = self.get_requester(handle)?;
         let (job, layout) = (requester.job.clone(), sharing.get_layout());
         let own_stripes = requester.cell.list_own_stripes(layout.count_stripes());
+        let job_start = (requester.set_digest, requester.start_time);
         let errors = requester.written.iter().map(|it| it.expect("it was accepted").error);
         let mut version = Version::new(&job, errors.collect(), outcome.received_size > 0);
         version.output.local_time = Some(self.scenario.merge_time);
@@ -296,9 +298,7 @@ impl World {
         report.fallback_count += u64::from(outcome.fallback_size > 0);
         report.late_owner_count += u64::from(!outcome.late.is_empty());
         report.outvoted_count += outcome.outvoted.len() as u64;
-        if outcome.computed_size < own_stripes.iter().map(|&index| layout.get_size(index)).sum() {
-            self.start_warm_up(node, job, own_stripes);
-        }
+        self.start_warm_up(node, job, job_start, own_stripes);
         let now = self.now;
         let process = self.get_process(node)?;
         let state = &mut process.pools.get_mut(&pool_id)?.sharing;
@@ -335,7 +335,6 @@ mod tests {
                 job: job.clone(),
                 set_digest: Hash::hash_bytes(&index.to_le_bytes()),
                 reference_digest: None,
-                // They have waited so long that they pass the set with the most requesters.
                 open_time: world.now - Duration::from_secs(10),
                 is_open: true.into(),
                 has_priority: false.into(),
@@ -398,8 +397,8 @@ mod tests {
         world.check_convergence().unwrap();
     }
 
-    #[test]
-    fn the_requests_of_peers_do_not_starve_the_fallback_of_an_owner() {
+    /// Creates a pool while every owner has requests for other sets, and returns the count of fallbacks.
+    fn merge_beside_other_sets(is_refused: bool) -> u64 {
         let merge_time = Duration::from_secs(2);
         let sharing = Sharing::generate_from_seed(0, merge_time);
         let sharing = Some(Sharing { model_size: 262_144, local_probability: 0.0, ..sharing });
@@ -408,9 +407,20 @@ mod tests {
         world.list_nodes().for_each(|node| world.start_process(node));
         world.run_for(Duration::from_secs(30)).unwrap();
         world.list_nodes().for_each(|node| queue_other_sets(&mut world, node));
+        world.list_nodes().filter(|_| is_refused).for_each(|it| refuse_next_merge(&mut world, it));
         let start_time = world.now;
         world.create_pool_everywhere("pool").unwrap();
         assert!(world.now < start_time + merge_time * 4, "{:?}", world.now - start_time);
-        assert!(world.report.sharing.fallback_count > 0);
+        world.report.sharing.fallback_count
+    }
+
+    #[test]
+    fn the_requests_of_peers_do_not_starve_the_fallback_of_an_owner() {
+        assert!(merge_beside_other_sets(true) > 0);
+    }
+
+    #[test]
+    fn old_requests_for_other_sets_make_no_member_fall_back() {
+        assert_eq!(merge_beside_other_sets(false), 0);
     }
 }
