@@ -1,6 +1,6 @@
 //! Compares an input's config and tokenizer files with the base's, which every merge keeps.
 
-use std::{collections::BTreeMap, fmt, fs, sync::LazyLock};
+use std::{borrow::Cow, collections::BTreeMap, fmt, fs, sync::LazyLock};
 
 use mergemesh_api::{DIFFUSERS_FILE_NAME, MODEL_FILE_NAME};
 use serde::Serialize;
@@ -19,6 +19,8 @@ pub const CONFIG_NAME: &str = "config.json";
 /// The key of a config that names the file from which `transformers` loads the weights.
 pub(crate) const WEIGHTS_KEY: &str = "transformers_weights";
 const TYING_KEY: &str = "tie_word_embeddings";
+const TEMPLATE_KEY: &str = "chat_template";
+const TOKENIZER_CONFIG_NAME: &str = "tokenizer_config.json";
 const MAX_LISTED_KEYS: usize = 6;
 /// Longer values, such as a chat template or a vocabulary, are not quoted in a message.
 const MAX_QUOTED_LENGTH: usize = 40;
@@ -346,6 +348,32 @@ impl ModelFiles {
         Some(find_text_setting(config, TYING_KEY).as_bool().or(default).unwrap_or(true))
     }
 
+    /// Returns the files with each chat template of a tokenizer's config in a file of its own, as
+    /// `transformers` 5 saves it. An existing file overrides the config, as in a load.
+    fn split_templates(&self) -> BTreeMap<String, Cow<'_, [u8]>> {
+        let mut files =
+            BTreeMap::from_iter(self.0.iter().map(|(name, it)| (name.clone(), Cow::from(it))));
+        for (name, content) in &self.0 {
+            let Some(prefix) = name.strip_suffix(TOKENIZER_CONFIG_NAME) else { continue };
+            let Some(Value::Object(mut config)) = parse_json(content) else { continue };
+            let entries = match config.remove(TEMPLATE_KEY) {
+                Some(Value::Array(entries)) => entries,
+                Some(text @ Value::String(_)) => vec![json!({"name": "default", "template": text})],
+                _ => continue,
+            };
+            files.insert(name.clone(), Value::Object(config).to_string().into_bytes().into());
+            for entry in entries {
+                let file_name = match entry["name"].as_str().unwrap_or_default() {
+                    "default" => format!("{prefix}{TEMPLATE_KEY}.jinja"),
+                    other => format!("{prefix}additional_chat_templates/{other}.jinja"),
+                };
+                let text = entry["template"].as_str().unwrap_or_default();
+                files.entry(file_name).or_insert_with(|| text.as_bytes().to_vec().into());
+            }
+        }
+        files
+    }
+
     /// Lists the files that differ from `base`'s. A base without files gives nothing to compare.
     /// `has_head` is false if either model has no head, whose labels could conflict.
     pub(crate) fn list_differences(
@@ -354,8 +382,9 @@ impl ModelFiles {
         is_adapter: bool,
         has_head: bool,
     ) -> Vec<FileDifference> {
-        let find_difference = |(name, content): (&String, &Vec<u8>)| {
-            let (description, changes_architecture) = match base.0.get(name) {
+        let base_files = base.split_templates();
+        let find_difference = |(name, content): (&String, &Cow<'_, [u8]>)| {
+            let (description, changes_architecture) = match base_files.get(name) {
                 None if base.0.is_empty() => return None,
                 None => ("the base has no such file".into(), false),
                 Some(base_content) if base_content == content => return None,
@@ -365,7 +394,7 @@ impl ModelFiles {
             };
             Some(FileDifference { file: name.clone(), description, changes_architecture })
         };
-        self.0.iter().filter_map(find_difference).collect()
+        self.split_templates().iter().filter_map(find_difference).collect()
     }
 }
 
@@ -405,6 +434,27 @@ mod tests {
                 expected,
                 "{config}"
             );
+        }
+    }
+
+    #[test]
+    fn compares_chat_templates_in_whichever_file_they_are() {
+        let create_files = |entries: &[(&str, &str)]| {
+            ModelFiles(entries.iter().map(|&(name, text)| (name.into(), text.into())).collect())
+        };
+        let named = r#"{"chat_template": [{"name": "default", "template": "a"}]}"#;
+        for config in [r#"{"chat_template": "a"}"#, named] {
+            let embedded = create_files(&[(TOKENIZER_CONFIG_NAME, config)]);
+            for (template, expected) in [("a", vec![]), ("b", vec!["chat_template.jinja"])] {
+                let separate = create_files(&[
+                    (TOKENIZER_CONFIG_NAME, "{}"),
+                    ("chat_template.jinja", template),
+                ]);
+                for (input, base) in [(&separate, &embedded), (&embedded, &separate)] {
+                    let differences = input.list_differences(base, false, true);
+                    assert_eq!(Vec::from_iter(differences.iter().map(|it| &it.file)), expected);
+                }
+            }
         }
     }
 
