@@ -166,6 +166,29 @@ fn a_refused_name_is_a_missing_revision_with_a_status_below_500() {
 }
 
 #[test]
+fn a_failed_request_for_the_module_list_fails_the_load_on_every_node() {
+    let cluster = TestCluster::start_with_pool();
+    let request_line = "HEAD /mergemesh/chat/resolve/main/modules.json";
+    let read_cookie = |request: RequestBuilder| {
+        let response = request.header("user-agent", MODULE_AGENT).send().unwrap();
+        Some(response.headers().get("set-cookie")?.to_str().unwrap().to_owned())
+    };
+    let request = cluster.build_anonymous_request(0, request_line).bearer_auth("invalid");
+    let header = read_cookie(request).unwrap();
+    let cookie = header.split(';').next().unwrap();
+    let request = cluster.build_request(1, "GET /mergemesh/chat/resolve/main/config.json");
+    let request = request.header("user-agent", "transformers/4.46.3; session_id/1");
+    assert_hub_error(request.header("cookie", cookie), 409, "conflict", "repeat the load");
+
+    // An absent file is no failure, and a repeated load deletes the cookie.
+    let commit = cluster.get_json(0, REVISION_PATH)["sha"].clone();
+    let request_line = request_line.replace("main", get_text(&commit));
+    assert_eq!(read_cookie(cluster.build_request(0, &request_line)), None);
+    let header = read_cookie(cluster.build_request(0, &request_line).header("cookie", cookie));
+    assert_eq!(header, Some(format!("{cookie}; Path=/; Max-Age=0")));
+}
+
+#[test]
 fn a_refused_target_of_a_redirect_is_a_missing_revision() {
     let cluster = TestCluster::start_with_pool();
     [1, 2].into_iter().for_each(|index| cluster.kill_node(index));

@@ -132,6 +132,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .layer(from_fn(count_failed_preparation))
         .layer(from_fn_with_state(state.clone(), admit_request))
         .layer(from_fn_with_state(state.clone(), authenticate_request))
+        .layer(from_fn(hub::track_failed_files))
         .layer(from_fn(hub::convert_hub_errors))
         .layer(from_fn_with_state(state.clone(), observe_request))
         .with_state(state)

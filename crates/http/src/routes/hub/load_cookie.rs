@@ -50,12 +50,16 @@ pub(super) fn format_cookie_name(repository: &str, revision: Option<&str>) -> St
     format!("mergemesh-load-{:.16}", Hash::hash_bytes(key.as_bytes()))
 }
 
+pub(super) fn find_cookie<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    let lines = headers.get_all(COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+    (lines.flat_map(|line| line.split(';')))
+        .find_map(|pair| pair.trim().strip_prefix(name)?.strip_prefix('='))
+}
+
 impl LoadCookie {
     pub fn from_headers(headers: &HeaderMap, name: &str) -> Option<Self> {
         use VersionSource::*;
-        let lines = headers.get_all(COOKIE).into_iter().filter_map(|line| line.to_str().ok());
-        let value = (lines.flat_map(|line| line.split(';')))
-            .find_map(|pair| pair.trim().strip_prefix(name)?.strip_prefix('='))?;
+        let value = find_cookie(headers, name)?;
         let [set_digest, source, file_count, directory_count]: [&str; 4] =
             Vec::from_iter(value.splitn(4, '.')).try_into().ok()?;
         let sources = [ModuleList, Config, Weights, Superseded, Ambiguous];

@@ -3,6 +3,7 @@
 pub(super) mod access;
 mod commit;
 mod errors;
+mod failed_files;
 pub(super) mod history;
 mod load_cookie;
 mod loads;
@@ -28,13 +29,13 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub(crate) use self::errors::convert_hub_errors;
 use self::{
     commit::Commit,
     load_cookie::{LoadCookie, format_cookie_name},
     redirects::{REDIRECT_QUERY, create_redirect, parse_path_prefix},
     weights::list_weight_files,
 };
+pub(crate) use self::{errors::convert_hub_errors, failed_files::track_failed_files};
 use super::{
     base::{BinaryFile, create_file_response, join_segments},
     versions::create_version_headers,
