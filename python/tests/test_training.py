@@ -96,6 +96,32 @@ def test_pushes_parameters_that_were_frozen_after_their_training(source, client,
     assert_pool_has(client, pool, pushed, model)
 
 
+@pytest.mark.filterwarnings("error:.*frozen tensors")
+def test_omits_the_rounding_error_of_an_unmerged_adapter(client, pool):
+    push_other_delta(client, pool)
+    client.pull(pool, "start")
+    model = perturb_parameters(create_adapter(load_model("start")), 0.05)
+
+    def merge_and_unmerge():
+        for _ in range(200):
+            perturb_parameters(model, 1e-3).merge_adapter()
+            model.unmerge_adapter()
+
+    callback = PushCallback(pool, "run", client=client)
+    create_trainer(model, StepCallback(1, merge_and_unmerge), callback, max_steps=2).train()
+    assert (
+        client.push(pool, model, slot="run").contribution_id == callback.results[2].contribution_id
+    )
+
+    # One update of one element at a small learning rate is no rounding error.
+    weight = model.base_model.model.model.layers[0].self_attn.q_proj.base_layer.weight
+    update = StepCallback(1, lambda: weight.data[0, 0].add_(1e-5))
+    with pytest.warns(UserWarning, match="1 frozen tensors"):
+        create_trainer(model, update, callback, max_steps=2).train()
+    with pytest.raises(mergemesh.InvalidInputError, match="differ from every available model"):
+        client.push(pool, model, slot="other")
+
+
 @pytest.mark.filterwarnings("ignore:3 frozen tensors")
 def test_pushes_refrozen_parameters_without_the_source_files(client, pool):
     model = unfreeze_norms(create_adapter(build_model()))

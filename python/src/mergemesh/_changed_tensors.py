@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from mergemesh._errors import InvalidInputError, MergemeshError, NotFoundError
+from mergemesh._merge_rounding import RowSketch, is_merge_target
 from mergemesh._peft import (
     find_local_region,
     get_base_model,
@@ -123,7 +124,8 @@ def compare_with_files(
         if not stored.has_names(parts):
             return False
         compared_names.update(names)
-        if not all(stored.has_tensor(*part) for part in parts.items()):
+        allows_rounding = all(is_merge_target(name, tensors[name]) for name in names)
+        if not all(stored.has_tensor(*part, allows_rounding) for part in parts.items()):
             changed_names.update(names)
         return True
 
@@ -151,6 +153,7 @@ class ChangeDetector:
         self._mark = getattr(getattr(get_base_model(model), "config", None), VERSION_KEY, None)
         self._checksums: dict[tuple[str, bool], int] = {}
         """By name and by whether the tensor is sharded, which FSDP changes at a forward pass."""
+        self._sketches: dict[tuple[str, bool], RowSketch] = {}
         self._comparisons: list[_Comparison] = []
         self._start: _Comparison | None = None
         """The comparison that the last call of `list_changed_tensors` has used."""
@@ -203,11 +206,24 @@ class ChangeDetector:
         self._checksums = {
             (name, is_sharded(it)): compute_checksum(it) for name, it in tensors.items()
         }
+        self._sketches = {
+            (name, is_sharded(it)): RowSketch.from_weight(it)
+            for name, it in tensors.items()
+            if is_merge_target(name, it)
+        }
         # The pool's served version changes too. Each save repeats a search that has failed.
         with suppress(MergemeshError):
             comparison = self._find_start(tensors)
             if comparison is not None and comparison not in self._comparisons:
                 self._comparisons.insert(0, comparison)
+
+    def _has_changed(self, name: str, value: Any) -> bool:
+        """Return whether `value` has changed beyond a rounding since `record_checksums`."""
+        key = name, is_sharded(value)
+        if key not in self._checksums or compute_checksum(value) == self._checksums[key]:
+            return False
+        sketch = self._sketches.get(key) if is_merge_target(name, value) else None
+        return sketch is None or not sketch.matches_weight(value)
 
     def has_replaced_weights(self) -> bool:
         """Return whether the frozen tensors are a version's, and not those of the loaded files."""
@@ -323,12 +339,7 @@ class ChangeDetector:
                 raise _create_shard_error(name, "is trained outside the adapter")
             if is_readable(value):
                 tensors[name] = value
-        changed_names = {
-            name
-            for name, value in tensors.items()
-            if (checksum := self._checksums.get((name, is_sharded(value)))) is not None
-            and compute_checksum(value) != checksum
-        }
+        changed_names = {name for name, value in tensors.items() if self._has_changed(name, value)}
         other_tensors = {name: it for name, it in tensors.items() if name not in changed_names}
         self._start = start = self._find_start(other_tensors)
         if start is None:

@@ -13,6 +13,7 @@ from typing import Any
 
 from safetensors import SafetensorError, safe_open
 
+from mergemesh._merge_rounding import has_only_rounding_error
 from mergemesh._peft import find_local_region, get_local_value, is_sharded
 
 _FLOAT_DTYPES = ("F64", "F32", "F16", "BF16")
@@ -154,7 +155,7 @@ def describe_shard(value: Any) -> RemoteShard:
     return RemoteShard(shape, region, value.dtype, checksum, value.requires_grad, is_sharded(value))
 
 
-def _is_loaded_from(value: Any, stored: Any) -> bool:
+def _is_loaded_from(value: Any, stored: Any, allows_rounding: bool = False) -> bool:
     """Return whether `value` is `stored` after a conversion, also through a 16-bit type."""
     import torch
 
@@ -163,7 +164,10 @@ def _is_loaded_from(value: Any, stored: Any) -> bool:
     if isinstance(value, RemoteShard):
         return value.checksum in map(compute_checksum, candidates)
     value = value.cpu()
-    return any(torch.equal(value, candidate) for candidate in candidates)
+    return any(
+        torch.equal(value, it) or (allows_rounding and has_only_rounding_error(value, it))
+        for it in candidates
+    )
 
 
 class StoredTensors:
@@ -207,7 +211,7 @@ class StoredTensors:
     def has_names(self, tensors: Mapping[str, Any]) -> bool:
         return all(self._find_slices(name, value) for name, value in tensors.items())
 
-    def has_tensor(self, name: str, value: Any) -> bool:
+    def has_tensor(self, name: str, value: Any, allows_rounding: bool = False) -> bool:
         """Return whether this rank's part of `value` is stored. Its `name` may be absent."""
         slices = self._find_slices(name, value)
         if not slices or not self._is_stored_name(name):
@@ -220,8 +224,8 @@ class StoredTensors:
         first_row = value[:1].cpu()
         row_region = slice(region[0].start, region[0].start + 1), *region[1:]
         return any(
-            _is_loaded_from(first_row, stored[row_region])
-            and _is_loaded_from(value, stored[region])
+            _is_loaded_from(first_row, stored[row_region], allows_rounding)
+            and _is_loaded_from(value, stored[region], allows_rounding)
             for stored in slices
         )
 
