@@ -24,6 +24,20 @@ but a late adapter in a folded slot would then count twice, and the sample misse
 Not recognized are an unnamed version that the node no longer serves, a version of a purged pool, and a base that was trained further. The client's sample still checks pushes to those.
 A pool that 3e43869e has created gets no record; `--base-pool` compares its base with the folds and the served versions.
 
+## A base without a record
+
+A recipe variant's digest covers its recipe, so no history has it. A fork onto it added the deltas twice.
+
+| Option | Verdict |
+|---|---|
+| Remember the digests of derived variants | Lost at a restart, and unknown to other nodes |
+| Write the version's digest beside the variant's | A single file has no config, and its header is hashed |
+| Refuse every base with an unknown mark | Refuses the fine-tunes of other pools and fleets |
+| Refuse a significant slope of 0.5 on the merged delta | A model's next release differs by far more than the deltas, so a correlation of 0.05 can give that slope. It is used only for a base that names an unknown version, where the rounding to BF16 can hide the correlation |
+| **Refuse a correlation of 0.45 with the merged delta or one contribution** | Chosen. It holds for any lambda. A uniform offset and weight decay are excluded first; without that, any two constant shifts were refused. Bases with a common fold are exempt, since a repair resembles the next round's deltas |
+
+The limits are those of [the search for a parent](lineage.md), and were tested only on random deltas and a small Llama. Only the served version's merge is compared, so an older version of many contributions can be missed.
+
 ## Retractions in other rounds
 
 One contribution can be pushed to two rounds. A retraction in the earlier one may mean that it is harmful, or that the push has moved to the open round.

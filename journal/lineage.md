@@ -144,6 +144,19 @@ The last rule refuses the first push of every unmarked run from the base in such
 So a parent that only another node has served is missed if the served version is unlike it; `test_refuses_a_continuation_of_a_deactivated_download_from_another_node` is expected to fail.
 The same holds after a retraction, if the continuation reuses a slot of a run from the base.
 
+## Open: many similar runs
+
+Beside an average of 40 similar runs, a checkpoint from the base needs `--parent base`: `excludes_a_version_however_similar_the_runs_are`. Let each run be a common update c plus a part of its own, and let m be the mean of those parts.
+A new run is c + e, and a continuation on other data is c + m + e. The samples show only c + m, since m cancels in every difference of two runs. So no regression on the contributions separates the two inputs.
+
+| Option | Why not, by reasoning |
+|---|---|
+| Accept a delta without the merge's noise, as 3e43869e did | That accepted 6 of 48 continuations of the same average with another digest, and an F32 average has no noise |
+| Accept a slot's next checkpoint if it has all of the previous one's own part | A continuation of the merge on the team's data learns that part again |
+| Trust a mark that names the base | `load_state_dict` of a merge leaves it |
+
+`PushCallback` is not affected, since it compares the weights before their training.
+
 ## Open: a saved LoRA adapter of a Hub-loaded run
 
 Its config names the repository and no revision, so `push` reads the cache's `main`, which any later load changes. The run's next checkpoint then gets a false `conflict`.

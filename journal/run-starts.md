@@ -31,12 +31,13 @@ A run that starts while no node answers takes the base that its first push finds
 A job can pull the next round, and then restore its folded weights or factors itself. For weights, `push` [regresses on the fold without the slot's folded payload](bugs/restored-weights-cancel-previous-round.md).
 On a small Llama, that refused none of 72 pushes of two teams in three ordinary rounds, of which 48 went to a folded slot: `average` and `task_arithmetic`, 4 to 100 steps, similar and conflicting data. No real model was measured.
 
-Factors are open: `reloaded_peft_model_repeats_folded_training`. These options were rejected by reasoning, and none was implemented.
+A directory or a channel as `--parent` adds nothing to the mark, so it gets the same check. Factors are regressed on the slot's folded payload, and refused unless that excludes a continuation.
+That was first rejected, since a new adapter with the same seed and data [can equal a continued one](lineage.md#open-a-saved-lora-adapter-of-a-hub-loaded-run). But the error is a refusal that `parent` lifts, and
+other seeds give nearly orthogonal products. The callback is exempt, since a `Trainer` has a default seed. No error rate was measured. The other options were rejected by reasoning:
 
 | Option | Why not |
 |---|---|
 | Require a declared parent for a folded slot's first push in a round | Refuses the ordinary loop, which pulls, trains and pushes to one slot in every round |
-| Let the callback refuse weights that differ from the base that their mark names | Refuses a run that continues from its own checkpoint of this round |
+| Let the callback refuse weights that differ from the base that their mark names | Refuses a run that continues from its own checkpoint of this round. It is done only if `parent=` is a directory or a channel, which the callback would turn into a declaration |
 | Lower the slope at which a delta reverts the fold | For an average of two independent runs of equal norm, the restored run's slope is 0 |
-| Regress the factors' delta on the slot's folded payload | A new adapter with the same seed and data [can equal a continued one](lineage.md#open-a-saved-lora-adapter-of-a-hub-loaded-run) |
-| Ask a `PeftModel` whether its factors were loaded | No reliable attribute is known. Only the callback sees them before the training |
+| Ask a `PeftModel` whether its factors were loaded | PEFT 0.22 leaves a private attribute on a loaded config, but `load_state_dict` and a resumed `Trainer` leave none |

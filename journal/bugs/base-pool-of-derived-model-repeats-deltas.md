@@ -1,9 +1,8 @@
-# A fork onto a fine-tune's pool repeats deltas
+# A fork onto a derived base repeats deltas
 
-- **Found by** an independent model-run test of lineage.
-- **Symptom.** `--base-pool` of a pool that was created from a marked fine-tune of the source's version added that version's deltas twice.
-- **Cause.** Only `--base` read the mark.
-- **Fix.** The client reads the config of a base pool without ancestors, and sends its mark as `base_version`.
-- **Cost.** Up to three more requests.
-- **Test.** `test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version` in `python/tests/test_parents.py`.
-- **Open.** A base from `pull --lambda` is in no history, so `base_pool_of_derived_model_repeats_deltas` still fails for it. A fork of the fine-tune's pool is missed too, since a fork may have the config of another base.
+- **Found by:** an independent model-run test of lineage.
+- **Symptom:** A fork had a version's deltas twice if its base was (a) that of a pool which was created from a marked fine-tune of the version, or (b) the output of `pull --lambda`.
+- **Cause:** (a) Only `--base` read the mark. (b) A recipe variant's digest is in no history.
+- **Fix:** (a) The client sends the base pool's mark as `base_version`. (b) The node [regresses the difference of the bases](../base-contents.md#a-base-without-a-record) on the contributions.
+- **Cost:** A fork onto an unrelated base samples both bases, the served model and up to 64 payloads. A base that was trained separately on mostly the same data is refused too.
+- **Test:** `test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version` and `test_a_fork_refuses_a_base_that_is_a_recipe_variant`.

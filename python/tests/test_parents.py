@@ -405,9 +405,44 @@ def test_refuses_restored_weights_under_the_mark_of_the_next_round(strategy, adm
     folded = push_checkpoint(pool, "large", load_model("large").lm_head.weight, 3e-3, parent="base")
     admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet")
     admin.pull(f"{pool}-2", "next")
+    for parent in None, "next":
+        with pytest.raises(mergemesh.InvalidInputError, match="would cancel that version's"):
+            push_checkpoint(f"{pool}-2", "next", folded, 2e-4, parent=parent)
+    for parent in None, "next":
+        push_checkpoint(f"{pool}-2", "next", load_model("next").lm_head.weight, 3e-3, parent=parent)
+
+    # The job may also pull a version of the next round that has a contribution.
+    admin.fork_pool(pool, f"{pool}-3", fold=True, wait="fleet")
+    admin.push(f"{pool}-3", {"lm_head.weight": torch.randn(1024, 16) * 1e-3}, wait="fleet")
+    admin.pull(f"{pool}-3", "next")
     with pytest.raises(mergemesh.InvalidInputError, match="would cancel that version's"):
-        push_checkpoint(f"{pool}-2", "next", folded, 2e-4)
-    push_checkpoint(f"{pool}-2", "next", load_model("next").lm_head.weight, 3e-3)
+        push_checkpoint(f"{pool}-3", "next", folded, 2e-4, parent="next")
+    push_checkpoint(f"{pool}-3", "next", load_model("next").lm_head.weight, 3e-3, parent="next")
+
+
+def test_refuses_reloaded_factors_under_the_mark_of_the_next_round(admin, client, pool):
+    config = load_model("base").config
+    config.hidden_size, config.head_dim = 128, 64
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    pool = admin.create_pool("reloaded-factors", "large", strategy="average").pool
+
+    def create_adapter():
+        admin.pull(pool, "next")
+        model = peft.get_peft_model(load_model("next"), peft.LoraConfig(target_modules=["q_proj"]))
+        return perturb_parameters(model)
+
+    model = create_adapter()
+    model.save_pretrained("folded")
+    client.push(pool, model, slot="run", wait="fleet")
+    pool = admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet").pool
+    new_model = create_adapter()
+    model = peft.PeftModel.from_pretrained(load_model("next"), "folded", is_trainable=True)
+    perturb_parameters(model)
+    for parent in None, "next":
+        with pytest.raises(mergemesh.InvalidInputError, match="after an earlier training"):
+            client.push(pool, model, slot="run", parent=parent)
+        client.push(pool, new_model, slot="run", parent=parent, wait="fleet")
+    client.push(pool, model, slot="run", parent="base")
 
 
 def test_a_stale_mark_does_not_skip_the_sample(admin, client, pool):
@@ -571,9 +606,14 @@ def test_a_new_run_needs_a_parent_after_a_retraction(admin, client, tmp_path):
     push_trained(client, pool, checkpoint, slot="new")
 
 
-def test_a_new_run_needs_a_parent_beside_a_change_of_unsampled_rows(admin, client, tmp_path):
-    pool, base, delta = "unsampled-rows", torch.randn(256, 256), torch.zeros(256, 256)
+@pytest.mark.parametrize("own_count", [0, 1])
+def test_a_new_run_needs_a_parent_beside_a_change_of_unsampled_rows(
+    own_count, admin, client, tmp_path
+):
+    pool, base, delta = f"unsampled-rows-{own_count}", torch.randn(256, 256), torch.zeros(256, 256)
     admin.create_pool(pool, {"weight": base}, strategy="task_arithmetic")
+    for _ in range(own_count):
+        push_trained(client, pool, base, slot="first")
     delta[-8:] = torch.randn(8, 256) * 0.01
     admin.push(pool, {"weight": delta}, wait="fleet")
     merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
@@ -682,11 +722,41 @@ def test_a_search_for_a_version_waits_for_the_rate_limit(cluster, pool):
         assert response.json()["error"]["code"] == "version_not_found"
 
 
+def test_a_change_of_another_tensor_excludes_a_version(admin, client):
+    base = {name: torch.randn(256, 256) for name in ("first", "second")}
+    pool = admin.create_pool("other-tensor", base, strategy="task_arithmetic").pool
+    admin.push(pool, {"second": torch.randn(256, 256) * 0.01}, wait="fleet")
+    for _ in range(2):
+        base["first"] = base["first"] + torch.randn(256, 256) * 0.01
+        client.push(pool, base, checkpoint=True, wait="fleet")
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_fork_refuses_a_base_that_is_a_recipe_variant(dtype, admin, tmp_path):
+    pool = f"variant-base-{dtype.itemsize}"
+    base, _ = create_flat_pool(admin, pool, "task_arithmetic", dtype)
+    recipes = [{"lambda": 0.9}, {"lambda": 0.3}, {"strategy": "ties", "density": 0.2}]
+    for index, recipe in enumerate(recipes):
+        path = admin.pull(pool, tmp_path / f"{index}.safetensors", recipe=recipe).path
+        base_pool = admin.create_pool(f"{pool}-{index}", path, strategy="average").pool
+        for options in {"base": path}, {"base_pool": base_pool}:
+            with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
+                admin.fork_pool(pool, f"{pool}-fork", **options)
+    # A later release of the model may have learned the same among much else.
+    release = load_file(tmp_path / "0.safetensors")["weight"] + torch.randn(256, 256) * 0.1
+    save_file({"weight": release.to(base.dtype)}, tmp_path / "release.safetensors")
+    admin.fork_pool(pool, f"{pool}-fork", base=tmp_path / "release.safetensors")
+
+
 def test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version(admin, pool):
     # After one update, the base would equal a version that another test's pool serves.
     perturb_parameters(load_model(save_checkpoint()), 0.03).save_pretrained("tuned")
     tuned = admin.create_pool(f"{pool}-2", "tuned", strategy="average").pool
-    with pytest.raises(mergemesh.ConflictError, match="or was trained from it"):
-        admin.fork_pool(pool, f"{pool}-3", base_pool=tuned)
     empty = admin.fork_pool(pool, f"{pool}-4", fold=True).pool
-    admin.fork_pool(empty, f"{pool}-5", base_pool=tuned)
+    carried = admin.fork_pool(empty, f"{pool}-5", base_pool=tuned, wait="fleet").pool
+    copy = admin.fork_pool(tuned, f"{pool}-6", strategy="task_arithmetic").pool
+    push_other_delta(admin, carried)
+    fold = admin.fork_pool(carried, f"{pool}-7", fold=True).pool
+    for base_pool in tuned, carried, copy, fold:
+        with pytest.raises(mergemesh.ConflictError, match="or was trained from it"):
+            admin.fork_pool(pool, f"{pool}-3", base_pool=base_pool)

@@ -249,6 +249,38 @@ def test_an_adapter_of_an_earlier_round_needs_its_parent(client, pool):
         train_adapter(model)
 
 
+def test_restored_weights_of_an_earlier_round_need_a_declared_parent(client, pool):
+    Job(client, pool, False, False)
+    next_pool = fold_pool(client, pool)
+    digest = client.pull(next_pool, "start").set_digest
+
+    def train_model(model, parent):
+        callback = PushCallback(next_pool, "run", client=client, parent=parent)
+        create_trainer(model, callback, max_steps=2).train()
+
+    model = load_model("start")
+    model.load_state_dict(load_file("run/checkpoint-2/model.safetensors"))
+    with pytest.raises(mergemesh.InvalidInputError, match="already trained"):
+        train_model(model, "start")
+    model = load_model("start")
+    for parent in "start", digest:
+        train_model(model, parent)
+
+
+def test_the_callback_pushes_a_new_adapter_that_equals_a_folded_one(client, pool):
+    config = load_model().config
+    config.hidden_size, config.head_dim = 128, 64
+    type(load_model())(config).save_pretrained("large")
+    pool = client.create_pool(f"{pool}-large", "large", strategy="average").pool
+    for _ in range(2):
+        client.pull(pool, "start")
+        torch.manual_seed(0)
+        callback = PushCallback(pool, "run", client=client)
+        create_trainer(create_adapter(load_model("start")), callback, max_steps=2).train()
+        client.pull(pool, "out.safetensors", includes=callback.results[2].contribution_id)
+        pool = fold_pool(client, pool, f"{pool}n")
+
+
 def test_a_late_adapter_takes_no_norms_from_the_next_base(client, pool):
     def train_adapter(pool, checkpoint=None, **options):
         digest = client.pull(pool, "start").set_digest
@@ -295,14 +327,17 @@ def test_a_run_that_starts_in_an_outage_records_its_base_at_its_first_push(clien
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_orthogonal_factors_are_untrained_until_their_product_changes(dtype, client, pool):
+@pytest.mark.parametrize("learning_rate", [1e-2, 2e-5])
+def test_orthogonal_factors_are_untrained_until_their_product_changes(
+    learning_rate, dtype, client, pool
+):
     push_other_delta(client, pool)
     next_pool = fold_pool(client, pool)
     client.pull(next_pool, "start")
 
     def train_adapter(model):
         callback = PushCallback(next_pool, "run", client=client)
-        create_trainer(model, callback, max_steps=2, learning_rate=1e-2).train()
+        create_trainer(model, callback, max_steps=2, learning_rate=learning_rate).train()
 
     train_adapter(create_adapter(load_model("start", dtype=dtype), init_lora_weights="orthogonal"))
     model = load_model("start", dtype=dtype)

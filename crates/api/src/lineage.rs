@@ -36,13 +36,16 @@ pub struct ParentResponse {
     /// the slot has no run that has started from the base.
     #[serde(default)]
     pub may_have_retracted: bool,
-    /// A version with other teams' contributions that equals the base at every sampled position, so
-    /// no sample can exclude it. It is absent if the slot has a run that has started from the base.
+    /// A version with other teams' contributions that change no sampled position, so no sample can
+    /// exclude it. It is absent if the slot has a run that has started from the base.
     #[schema(value_type = Option<String>)]
     pub unsampled_version: Option<Hash>,
     /// The sample of the slot's last contribution that the base contains, if this node holds it.
     #[serde(default)]
     pub folded_tensors: Vec<TensorSample>,
+    /// Whether the base contains such a contribution, and no sample excludes that the delta has it too.
+    #[serde(default)]
+    pub may_repeat_folded: bool,
     /// The versions that the team has last downloaded from this node, the latest first.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

@@ -27,6 +27,8 @@ from mergemesh._push_target import BASE_NAME, PushTarget, StartModel
 
 PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
+CHECKED_START_FILE_NAME = "mergemesh_checked_start"
+"""Tells `push` that the start of the LoRA factors beside it was checked before their training."""
 DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
@@ -166,22 +168,23 @@ def check_rank_versions(
     raise InvalidInputError("invalid_parameter", message)
 
 
-def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget) -> None:
+def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget) -> WeightMatch:
     """Fail unless a new run's `weights` are those of `start`, or were trained from it."""
     matches, model = weights.compare_ranks(start.path), weights.loaded_model
-    if min(matches) == WeightMatch.EQUAL:
-        return
+    if (match := min(matches)) == WeightMatch.EQUAL:
+        return match
     _check_other_versions(start, matches, weights, target)
     name, mark = target.get_parent_name() or "", get_version_mark(model)
     is_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and start.set_digest.startswith(name)
     if is_digest or mark == start.set_digest:
-        return
+        return match
     if not start.is_declared or (mark is not None and target.has_version(mark) is not False):
         cause = (
             "the model's weights do not confirm its parent, and its config names "
             f"{f'version {mark}' if mark else 'no version'}"
         )
         raise _create_refusal(cause, start, target)
+    return match
 
 
 def check_adapter_parent(start: StartModel, target: PushTarget) -> None:

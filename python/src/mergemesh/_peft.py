@@ -63,14 +63,21 @@ def _is_trained(model: Any, adapter: str) -> bool:
 
 
 def _has_zero_product(layer: Any, adapter: str) -> bool:
-    """Allow for the rounding of both factors to the dtype of the adapted weight."""
+    """Allow for the initial rounding of both factors to the dtype of the adapted weight.
+
+    Any update of F32 factors leaves that dtype. In a narrower one, the rounding hides a training.
+    """
     import torch
 
     factors = layer.lora_B[adapter].weight, layer.lora_A[adapter].weight
     dtype = layer.get_base_layer().weight.dtype
     if not dtype.is_floating_point or any(it.is_meta or is_sharded(it) for it in factors):
         return False
+    if any(torch.finfo(it.dtype).bits < 32 for it in factors):
+        return False
     left, right = (get_local_value(it).flatten(1).cpu().double() for it in factors)
+    if not all(torch.equal(it.to(dtype).double(), it) for it in (left, right)):
+        return False
     # The two Gram matrices give the product's norm without a matrix of the weight's size.
     square_norm = ((left.T @ left) * (right @ right.T)).sum()
     tolerance = max(torch.finfo(dtype).eps, _MIN_PRODUCT_TOLERANCE)

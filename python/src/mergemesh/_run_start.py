@@ -29,8 +29,8 @@ class RunStart:
     """Whether each push declares this start. Otherwise it is only the mark that `push` checks."""
     base_hash: str | None = None
     """The base of the pool in which the run has started, or `None` until a node has answered."""
-    has_loaded_factors: bool = False
-    """Whether the run has continued LoRA factors whose start nobody has declared."""
+    has_earlier_training: bool = False
+    """Whether the run has continued LoRA factors or weights whose start nobody has declared."""
 
     def set_base(self, bases: PoolBases) -> None:
         if self.base_hash is None:
@@ -45,11 +45,12 @@ class RunStart:
 
     def check_pool(self, bases: PoolBases, allows_late_push: bool) -> None:
         """Fail if the pool's base may contain this run's training, or lack its start."""
-        if self.has_loaded_factors and bases.has_earlier_base():
+        if self.has_earlier_training and bases.has_earlier_base():
             message = (
-                f"the adapter was already trained, and the base of {bases.address} may contain "
-                "that training. Start the run with the digest of the version that its first "
-                f"training started from as parent, or with {BASE_NAME!r}"
+                "the adapter or the model was already trained, or its weights cannot be compared, "
+                f"and the base of {bases.address} may contain that training. Start the run with "
+                "the digest of the version that its first training started from as parent, or "
+                f"with {BASE_NAME!r}"
             )
             raise InvalidInputError("invalid_parameter", message)
         is_late = self.base_hash in bases.ancestor_base_hashes

@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 
 from mergemesh._changed_tensors import ChangeDetector, compute_adapter_checksums
 from mergemesh._errors import MergemeshError
-from mergemesh._model_weights import ModelWeights, RankWeights, list_rank_weights
+from mergemesh._model_weights import ModelWeights, RankWeights, WeightMatch, list_rank_weights
 from mergemesh._parent import (
     check_adapter_parent,
     check_rank_versions,
@@ -43,7 +43,7 @@ _verified_adapters: WeakKeyDictionary[Any, set[tuple[str | None, tuple[int, ...]
 
 
 def record_verified_adapter(adapted_model: Any, start: RunStart) -> None:
-    if not start.has_loaded_factors:
+    if not start.has_earlier_training:
         entry = start.base_hash, compute_adapter_checksums(adapted_model)
         _verified_adapters.setdefault(adapted_model, set()).add(entry)
 
@@ -79,6 +79,8 @@ class StartFinder:
         self._target, self._slot, self._detector = target, slot, detector
         self.is_verified = False
         """Whether the model is known to have no training from another start."""
+        self._has_other_weights = False
+        """Whether the weights do not match `parent`, and so may be of an earlier round."""
         self.allows_late_push = True
         """Whether the run may push to a later round."""
         self.bases: PoolBases | None = None
@@ -102,7 +104,9 @@ class StartFinder:
             if is_loaded:
                 check_adapter_parent(parent, target)
             else:
-                confirm_parent(parent, self._weights, target)
+                match = confirm_parent(parent, self._weights, target)
+                may_be_later_round = self.bases is None or self.bases.has_earlier_base()
+                self._has_other_weights = match == WeightMatch.NONE and may_be_later_round
                 self.is_verified = True
             return parent
         # LoRA factors need no parent, and so no download of the base.
@@ -133,8 +137,9 @@ class StartFinder:
         )
         check_rank_versions(self._rank_versions, parent, self._weights)
         start = self._create_start(parent)
-        # Factors are the same for any parent, but a later round's base may contain them.
-        start.has_loaded_factors = is_loaded and not (parent is not None and parent.is_declared)
+        # A restarted job has the mark of its latest pull, whose base may contain what it restores.
+        is_declared = parent is not None and parent.is_declared
+        start.has_earlier_training = (is_loaded or self._has_other_weights) and not is_declared
         if self.bases is not None:
             start.check_pool(self.bases, self.allows_late_push)
         return start, parent

@@ -17,6 +17,7 @@ from mergemesh._changed_tensors import ChangeDetector
 from mergemesh._client import Client
 from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
 from mergemesh._parent import (
+    CHECKED_START_FILE_NAME,
     PARENT_FILE_NAME,
     delete_version_mark,
     get_version_mark,
@@ -247,6 +248,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             message = f"the checkpoint lacks {names[0]!r}, and the model has changed since"
             raise InvalidInputError("invalid_payload", message)
         self._check_base_version(names)
+        (directory / CHECKED_START_FILE_NAME).touch()
 
     def _prepare_run(
         self, args: TrainingArguments, state: TrainerState, model: Any, reports: list[RankReport]

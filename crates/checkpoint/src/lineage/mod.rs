@@ -115,6 +115,11 @@ impl Sample {
         runs.collect()
     }
 
+    /// Returns whether the samples fail to exclude that this delta continues the delta `earlier`.
+    pub fn may_contain(&self, earlier: &Self) -> bool {
+        Comparison::new(self, earlier).may_be_parent()
+    }
+
     pub fn into_tensors(self) -> Vec<TensorSample> {
         self.0.into_values().collect()
     }
@@ -151,6 +156,11 @@ impl SampledCheckpoint {
         Self { delta: Arc::new(base.combine_values(delta, |_, delta| delta)), base, dtype }
     }
 
+    pub fn from_model(base: Sample, model: &Sample) -> Self {
+        let delta = model.combine_values(&base, |value, base| value - base);
+        Self::new(base, &delta)
+    }
+
     pub fn get_delta(&self) -> &Arc<Sample> {
         &self.delta
     }
@@ -160,11 +170,30 @@ impl SampledCheckpoint {
         !self.base.0.is_empty() && *model == self.base
     }
 
+    /// Returns whether the deltas that `comparison` excludes explain every sampled change of `model`.
+    /// The comparison lacks the tensors that the checkpoint has left unchanged.
+    pub fn has_no_other_change(&self, model: &Sample, comparison: &Comparison) -> bool {
+        let is_covered = |(name, run): (&String, &TensorSample)| {
+            model.0.get(name).is_some_and(|it| it == run || self.delta.0.contains_key(name))
+        };
+        !self.base.0.is_empty()
+            && self.base.0.iter().all(is_covered)
+            && (self.equals_base(model) || comparison.is_merge_explained())
+    }
+
     /// Compares the checkpoint with a version's `model`, as a training in its type would load it.
     pub fn compare_with(&self, model: &Sample) -> Comparison {
-        let merged =
-            model.combine_values(&self.base, |value, base| round_value(self.dtype, value) - base);
-        let mut comparison = Comparison::new(&self.delta, &merged);
+        let subtract_base = |value, base| round_value(self.dtype, value) - base;
+        self.compare_with_delta(&model.combine_values(&self.base, subtract_base))
+    }
+
+    /// Returns a uniform offset and the direction of weight decay, which unrelated updates can share.
+    pub fn list_generic_updates(&self) -> [Sample; 2] {
+        [self.base.combine_values(&self.base, |_, _| 1.0), self.base.clone()]
+    }
+
+    pub fn compare_with_delta(&self, delta: &Sample) -> Comparison {
+        let mut comparison = Comparison::new(&self.delta, delta);
         // Every run that loads an F32 base in a narrower type has the same rounding errors, which
         // can exceed its training.
         let rounding_errors = [FloatDtype::BF16, FloatDtype::F16].map(|dtype| {

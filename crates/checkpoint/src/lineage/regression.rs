@@ -127,6 +127,17 @@ impl Comparison {
         self.fit_residuals().is_some_and(|fit| fit.is_significant())
     }
 
+    /// Returns whether the merged delta, at any positive scale, is much of the delta.
+    pub fn is_evidently_correlated(&self) -> bool {
+        self.fit_residuals()
+            .is_some_and(|fit| fit.is_significant() && fit.correlation >= MIN_EVIDENT_CORRELATION)
+    }
+
+    /// Returns whether the excluded deltas explain the whole merged delta.
+    pub(super) fn is_merge_explained(&self) -> bool {
+        find_residual(&self.merged, &self.basis).is_none()
+    }
+
     /// Returns whether the delta has `contributions` about as much as the merge has. Unlike the plain
     /// slope, this one does not fall with the merge's noise, which a similar version lacks.
     pub fn has_contributions(&self, contributions: &[Sample]) -> bool {

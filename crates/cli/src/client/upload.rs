@@ -17,15 +17,15 @@ use mergemesh_checkpoint::{
 use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
-use mergemesh_types::{Norm, derive_contribution_id};
+use mergemesh_types::{Hash, Norm, derive_contribution_id};
 
 use super::{
     adapted_model::check_adapted_model,
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
     parent::{
-        Evidence, Lineage, Parent, PoolBase, PoolBases, find_delta_lineage, list_earlier_payloads,
-        push_unless_inherited,
+        Evidence, Lineage, MarkCheck, Parent, PoolBase, PoolBases, check_restored_factors,
+        check_restored_weights, find_delta_lineage, list_earlier_payloads, push_unless_inherited,
     },
 };
 use crate::{
@@ -98,6 +98,7 @@ struct Pusher<'a> {
     is_cache_trusted: bool,
     /// See [`PushParameters::earlier_payloads`].
     earlier_payloads: Option<IdList>,
+    mark_check: Option<MarkCheck>,
 }
 
 impl Pusher<'_> {
@@ -210,14 +211,28 @@ impl Pusher<'_> {
         Ok((self.create_upload(Arc::new(delta), base), report))
     }
 
-    async fn find_lineage(&self, base_config: &[u8]) -> Result<Lineage> {
+    async fn find_lineage(&mut self, base_config: &[u8]) -> Result<Lineage> {
         let (base, input) = ((&self.state.bases, base_config), (&*self.source, self.input.path));
         let has_slot = self.input.team_slot.is_some();
         let evidence = Evidence::read(self.client, self.pool, base, input, has_slot).await?;
-        match &self.input.parent {
-            Some(text) => evidence.confirm_parent(text, self.input.arguments.force).await,
-            None => evidence.assume_base(self.input.arguments.force).await,
-        }
+        let (parent, is_forced) = (self.input.parent.as_deref(), self.input.arguments.force);
+        let (lineage, mark_check) = evidence.find_lineage(parent, is_forced).await?;
+        self.mark_check = mark_check;
+        Ok(lineage)
+    }
+
+    /// Returns `None` if the push has read the values of neither `parent` nor the base.
+    async fn describe_base(
+        &self,
+        parent: Option<&Parent>,
+        mark: Option<Hash>,
+    ) -> Result<Option<PoolBase>> {
+        let (layout, reader) = match (parent, &self.base) {
+            (Some(it), _) => (self.client.fetch_base_layout(&self.reference).await?, &it.model),
+            (None, Some(it)) => (it.reader.get_layout().clone(), &it.reader),
+            (None, None) => return Ok(None),
+        };
+        Ok(Some(PoolBase { hash: self.reference.hash, layout, reader: reader.clone(), mark }))
     }
 
     async fn prepare_conversion(
@@ -309,13 +324,20 @@ impl Pusher<'_> {
         }
         // The result of a conversion is a delta, whatever its values are.
         parameters.force = self.input.arguments.force || report.is_some();
+        match self.mark_check.take() {
+            Some(MarkCheck::Factors) => {
+                check_restored_factors(client, pool, parameters, &upload).await?;
+            }
+            Some(MarkCheck::Weights { base_mark }) => {
+                if let Some(base) = self.describe_base(lineage.get_parent(), base_mark).await? {
+                    check_restored_weights(client, pool, parameters, &upload, &base).await?;
+                }
+            }
+            None => {}
+        }
         let (response, uploaded_size) = match lineage {
             Lineage::Undeclared { marked_version, is_marked, base_mark } => {
-                let base = self.base.as_ref().map(|copy| PoolBase {
-                    hash: self.reference.hash,
-                    reader: copy.reader.clone(),
-                    mark: base_mark,
-                });
+                let base = self.describe_base(None, base_mark).await?;
                 push_unless_inherited(
                     client,
                     pool,
@@ -353,6 +375,7 @@ pub async fn push_input(
         base,
         is_cache_trusted: true,
         earlier_payloads: None,
+        mark_check: None,
     };
     let result = pusher.push_input(&mut parameters).await;
     // A wrong base explains any failure, and no node has accepted an upload that depends on one.

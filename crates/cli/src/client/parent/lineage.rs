@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::{
     Parent, PoolBase, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
+    fresh_mark::create_parent_query,
     is_in_snapshot, is_unavailable_version, read_metadata_digest, read_set_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
@@ -27,6 +28,17 @@ use crate::client::{
     upload::PushInput,
     version_mark::{VERSION_KEY, find_mark, has_same_model_type, read_config},
 };
+
+/// `PushCallback` writes this file beside the LoRA factors that it pushes, since it has checked their
+/// start before the training.
+const CHECKED_START_NAME: &str = "mergemesh_checked_start";
+
+/// The check that an input needs if no declaration names its start, since its mark may be newer than
+/// its tensors. [`Lineage::Undeclared`] includes that of the weights.
+pub enum MarkCheck {
+    Factors,
+    Weights { base_mark: Option<Hash> },
+}
 
 /// What an input was trained from.
 pub enum Lineage {
@@ -85,6 +97,8 @@ pub struct Evidence<'a> {
     has_unmarked_values: bool,
     /// Whether LoRA factors have no record of their start, and their slot may have a folded run.
     may_repeat_folded_run: bool,
+    /// Whether the slot of LoRA factors may have a folded run, and nothing has seen their start.
+    may_be_restored: bool,
 }
 
 /// Returns whether the config of the adapter at `adapter_path` names the Hub commit of the weights at
@@ -130,7 +144,7 @@ fn describe_movable_parent(text: &str, set_digest: Hash, local_path: Option<&Pat
     ))
 }
 
-fn describe_unknown_round(input: &str, cause: &str) -> ApiError {
+pub(super) fn describe_unknown_round(input: &str, cause: &str) -> ApiError {
     let message = format!(
         "{input} has no record of the round that its training started from, since {cause}, and the pool's base may contain an earlier checkpoint of its slot; give --parent that round's name or the digest of the start. If it started from this pool's base, pass --parent base"
     );
@@ -179,10 +193,11 @@ impl<'a> Evidence<'a> {
             read_metadata_digest(&source.list_shard_paths()[0], VERSION_KEY).map(normalize);
         let has_commit = (adapted_version.as_ref())
             .is_some_and(|(_, it)| has_declared_commit(&source.list_shard_paths()[0], it));
+        let may_have_folded_run = has_only_factors && has_slot && bases.has_folded_training();
         Ok(Self {
-            may_repeat_folded_run: has_only_factors
-                && has_slot
-                && bases.has_folded_training()
+            may_be_restored: may_have_folded_run
+                && !source.list_shard_paths()[0].with_file_name(CHECKED_START_NAME).exists(),
+            may_repeat_folded_run: may_have_folded_run
                 && config_mark.filter(is_version).is_none()
                 && !has_commit,
             client,
@@ -223,10 +238,41 @@ impl<'a> Evidence<'a> {
         Ok(())
     }
 
-    /// Returns the lineage of an input that is pushed with `--parent text`.
-    pub async fn confirm_parent(mut self, text: &str, is_forced: bool) -> Result<Lineage> {
+    /// `parent` is the text of `--parent`.
+    pub async fn find_lineage(
+        self,
+        parent: Option<&str>,
+        is_forced: bool,
+    ) -> Result<(Lineage, Option<MarkCheck>)> {
+        let Self { client, pool, bases, base_mark, .. } = self;
+        let factor_check = self.may_be_restored.then_some(MarkCheck::Factors);
+        let Some(text) = parent else {
+            return Ok((self.assume_base(is_forced).await?, factor_check));
+        };
+        let selection = Selection::resolve(client, pool, bases, text).await?;
+        let is_movable = selection.kind == ParentKind::Movable;
+        let has_weights = !self.has_only_factors && !is_forced;
+        let lineage = self.confirm_parent(selection, is_forced).await?;
+        if !is_movable {
+            return Ok((lineage, None));
+        } else if !has_weights || (base_mark.is_none() && !bases.has_earlier_base()) {
+            return Ok((lineage, factor_check));
+        }
+        // A late checkpoint resembles the folds since its start.
+        let is_late = match lineage.get_parent_digest() {
+            Some(it) => find_model_hash(client, pool, it).await? == Err(ErrorCode::VersionNotFound),
+            None => false,
+        };
+        Ok((lineage, (!is_late).then_some(MarkCheck::Weights { base_mark })))
+    }
+
+    /// Returns the lineage of an input whose `--parent` names `selection`.
+    async fn confirm_parent(
+        mut self,
+        mut selection: Selection,
+        is_forced: bool,
+    ) -> Result<Lineage> {
         let Self { client, pool, bases, base_digest, .. } = self;
-        let mut selection = Selection::resolve(client, pool, bases, text).await?;
         // A base that lacks its config may be another pool's version, and so explain that pool's mark.
         if let Some(mark) =
             self.mark.filter(|_| selection.kind == ParentKind::Base && !bases.has_ancestors())
@@ -249,7 +295,8 @@ impl<'a> Evidence<'a> {
                 == Err(ErrorCode::VersionNotFound)
         {
             bail!(create_refusal(format!(
-                "--parent {text} has version {set_digest}, which this pool does not know; if the training started from it, pass --force and --parent PATH@{set_digest}"
+                "--parent {} has version {set_digest}, which this pool does not know; if the training started from it, pass --force and --parent PATH@{set_digest}",
+                selection.text
             )));
         }
         self.check_selection(&selection)?;
@@ -269,7 +316,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Returns the lineage of an input that is pushed without `--parent`.
-    pub async fn assume_base(self, is_forced: bool) -> Result<Lineage> {
+    async fn assume_base(self, is_forced: bool) -> Result<Lineage> {
         let Self { client, pool, base_digest, mark, .. } = self;
         let (adapted_digest, adapted_path) = self.adapted_version.unzip();
         let loaded_version = mark.or(adapted_digest);
@@ -377,9 +424,8 @@ pub async fn push_unless_inherited(
     base: Option<PoolBase>,
 ) -> Result<(PushResponse, u64)> {
     let delta = upload.get_source().clone();
-    let sample = Sample::read(&*delta, delta.get_layout()).map_err(CheckpointError::from)?;
-    let (slot, replaces) = (parameters.slot.clone(), parameters.replaces);
-    let query = ParentQuery { set_digest, tensors: sample.clone().into_tensors(), slot, replaces };
+    let (sample, query) = create_parent_query(&upload, parameters)?;
+    let query = ParentQuery { set_digest, ..query };
     let (upload, sender) = upload.require_approval();
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
     let mut sender = Some(sender);

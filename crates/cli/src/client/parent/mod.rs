@@ -2,6 +2,7 @@
 
 mod ancestors;
 mod earlier_payloads;
+mod fresh_mark;
 mod lineage;
 mod previous_base;
 mod selection;
@@ -24,7 +25,11 @@ use mergemesh_types::Hash;
 pub(super) use self::{
     ancestors::PoolBases,
     earlier_payloads::list_earlier_payloads,
-    lineage::{Evidence, Lineage, find_delta_lineage, has_absolute_values, push_unless_inherited},
+    fresh_mark::{check_restored_factors, check_restored_weights},
+    lineage::{
+        Evidence, Lineage, MarkCheck, find_delta_lineage, has_absolute_values,
+        push_unless_inherited,
+    },
     previous_base::PoolBase,
     selection::{ParentKind, Selection},
 };
@@ -123,7 +128,7 @@ fn is_unavailable_version(error: &anyhow::Error) -> bool {
 }
 
 /// Returns the model hash of a version, or else `VersionNotFound` or `VersionGone`.
-async fn find_model_hash(
+pub(super) async fn find_model_hash(
     client: &Client,
     pool: &PoolAddress,
     set_digest: Hash,

@@ -51,6 +51,8 @@ impl ChunkSource for ModelFile<'_> {
 /// The base of the pool that receives a push.
 pub struct PoolBase {
     pub hash: Hash,
+    pub layout: Layout,
+    /// The model that the push subtracts: this base, or a version of its pool.
     pub reader: Arc<CheckpointReader>,
     /// The mark in its config.
     pub mark: Option<Hash>,
@@ -69,7 +71,7 @@ impl PoolBase {
             return Ok(None);
         }
         let layout = client.fetch_base_layout(&other).await?;
-        if layout != *self.reader.get_layout() {
+        if layout != self.layout {
             return Ok(None);
         }
         let requests = stream::iter(delta.list_byte_ranges(&layout))
@@ -93,7 +95,7 @@ impl PoolBase {
         versions.truncate(max_count.min(MAX_HASHED_VERSION_COUNT) as usize);
         for version in versions {
             let base = self.reader.clone();
-            let layout = create_model_layout(base.get_layout(), &version.set_digest)?;
+            let layout = create_model_layout(&self.layout, &version.set_digest)?;
             let compute_hash = move || compute_payload_hash(&ModelFile { layout, base: &base }, 0);
             if version.model_hash == Some(spawn_blocking(compute_hash).await??) {
                 return Ok(Some(version.set_digest));
@@ -124,7 +126,7 @@ impl PoolBase {
             self.find_version(client, &pool).await.ok()?
         };
         let mut pools = client.list_pools().await?.pools;
-        pools.retain(|pool| pool.base_size == self.reader.get_size());
+        pools.retain(|pool| pool.base_size == self.layout.get_size());
         let searches = pools.iter().map(|pool| find_reverted_version(pool.get_address()));
         for (pool, version) in pools.iter().zip(join_all(searches).await) {
             let (Some(set_digest), name) = (version, &pool.pool) else { continue };

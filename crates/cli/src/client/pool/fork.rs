@@ -1,18 +1,24 @@
 //! `pool fork`.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use clap::Args;
-use mergemesh_api::{ForkParameters, ForkPlan, PoolAddress, WaitParameters};
+use mergemesh_api::{
+    ErrorCode, ForkParameters, ForkPlan, PoolAddress, PoolSummary, WaitParameters,
+};
 use mergemesh_checkpoint::{CONFIG_NAME, Source};
-use mergemesh_client::Client;
+use mergemesh_client::{BaseReference, Client};
 use mergemesh_types::Hash;
 
 use super::{read_version_digest, store_pool_files};
 use crate::{
     client::{
-        parent::find_origin_digest,
+        parent::{find_model_hash, find_origin_digest},
         prefix::{resolve_generation, resolve_version},
         upload::FILE_DIRECTORY,
         version_mark::find_mark,
@@ -47,12 +53,7 @@ pub struct ForkArguments {
     wait: WaitArguments,
 }
 
-/// Returns the version that the base of `pool` is or was trained from, by the mark in its config.
-async fn fetch_base_mark(client: &Client, pool: &PoolAddress) -> Result<Option<Hash>> {
-    // A fork may have the config of another base.
-    if !client.get_pool(pool).await?.ancestors.is_empty() {
-        return Ok(None);
-    }
+async fn fetch_config_mark(client: &Client, pool: &PoolAddress) -> Result<Option<Hash>> {
     let mut files = client.list_local_files(pool).await?;
     files.retain(|file| file.name == CONFIG_NAME);
     if files.is_empty() {
@@ -61,6 +62,38 @@ async fn fetch_base_mark(client: &Client, pool: &PoolAddress) -> Result<Option<H
     let directory = create_cache_directory()?.join(FILE_DIRECTORY);
     let paths = client.fetch_files(pool, &files, &BTreeMap::new(), &directory).await?;
     Ok(find_mark(&fs::read(&paths[CONFIG_NAME])?))
+}
+
+/// Returns a version that the base of `pool` is or was trained from, preferably one of `source`.
+/// A fork onto another pool's base keeps its own config, so that pool's mark counts too.
+async fn fetch_base_mark(
+    client: &Client,
+    source: &PoolAddress,
+    pool: &PoolAddress,
+) -> Result<Option<Hash>> {
+    let (summary, list) = tokio::try_join!(client.get_pool(pool), client.list_pools())?;
+    let mut base_hashes = BTreeSet::from([BaseReference::from_summary(&summary)?.hash]);
+    for ancestor in &summary.ancestors {
+        if ancestor.folded_base_hash.is_some_and(|it| base_hashes.contains(&it)) {
+            base_hashes.insert(ancestor.base_hash);
+        }
+    }
+    let creators = list.pools.iter().filter(|it| {
+        it.ancestors.is_empty()
+            && BaseReference::from_summary(it).is_ok_and(|it| base_hashes.contains(&it.hash))
+    });
+    let other_pools = creators.map(PoolSummary::get_address).filter(|it| it != pool);
+    let mut first_mark = None;
+    for pool in [pool.clone()].into_iter().chain(other_pools) {
+        let mark = fetch_config_mark(client, &pool).await?.filter(|it| Some(*it) != first_mark);
+        if let Some(set_digest) = mark
+            && find_model_hash(client, source, set_digest).await? != Err(ErrorCode::VersionNotFound)
+        {
+            return Ok(mark);
+        }
+        first_mark = first_mark.or(mark);
+    }
+    Ok(first_mark)
 }
 
 pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output) -> Result<()> {
@@ -77,7 +110,7 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
         (Some(base), _) => (find_origin_digest(client, &source, &base.list_shard_paths()[0])
             .await?)
             .or_else(|| read_version_digest(base)),
-        (None, Some(pool)) => fetch_base_mark(client, pool).await?,
+        (None, Some(pool)) => fetch_base_mark(client, &source, pool).await?,
         (None, None) => None,
     };
     let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;

@@ -127,7 +127,7 @@ impl DownloadedVersions {
 }
 
 /// Samples a base or a model. A read error gives an empty sample, which only weakens the search.
-pub(super) async fn sample_model(model: OpenBlob, base_layout: Arc<Layout>) -> Sample {
+pub(crate) async fn sample_model(model: OpenBlob, base_layout: Arc<Layout>) -> Sample {
     run_and_wait(move || Sample::read(model.get_reader(), &base_layout)).await.unwrap_or_default()
 }
 
@@ -156,7 +156,7 @@ impl Node {
     }
 
     /// Returns `None` if this node does not hold the payload.
-    pub(super) async fn sample_payload(
+    pub(crate) async fn sample_payload(
         &self,
         payload_hash: Hash,
         positions: &Arc<Sample>,

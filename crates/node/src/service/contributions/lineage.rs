@@ -59,7 +59,7 @@ enum ParentMatch {
     Continuation,
     /// The input may be one of its contributions, or differ from that only outside the sample.
     EqualSample,
-    /// It changes no sampled position.
+    /// The other teams' contributions change no sampled position.
     UnsampledChange,
 }
 
@@ -188,20 +188,26 @@ impl Node {
         kind: InputKind,
         cache: &mut SampleCache,
     ) -> Option<ParentMatch> {
-        if checkpoint.equals_base(&model) {
-            return Some(ParentMatch::UnsampledChange);
-        }
         let own_samples = self.sample_payloads(pool_id, (checkpoint, &model), own, cache).await;
         let is_own_complete = own_samples.len() == own.len();
         let (shared, shared_model) = (checkpoint.clone(), model.clone());
         let compare_model = move || {
             let mut comparison = shared.compare_with(&shared_model);
             comparison.exclude_deltas(&own_samples);
+            let is_unsampled = kind == InputKind::Checkpoint
+                && shared.has_no_other_change(&shared_model, &comparison);
             let may_be_parent = comparison.may_be_parent();
-            kind.is_candidate(&comparison).then_some((comparison, may_be_parent))
+            (is_unsampled || kind.is_candidate(&comparison)).then_some((
+                comparison,
+                may_be_parent,
+                is_unsampled,
+            ))
         };
         // Unless the runs are similar, this decides, and no other payload is read.
-        let (mut comparison, may_be_parent) = run_and_wait(compare_model).await?;
+        let (mut comparison, may_be_parent, is_unsampled) = run_and_wait(compare_model).await?;
+        if is_unsampled {
+            return Some(ParentMatch::UnsampledChange);
+        }
         if kind == InputKind::Checkpoint && !may_be_parent {
             let hashes = &others[..others.len().min(INSTRUMENT_COUNT)];
             let samples = self.sample_payloads(pool_id, (checkpoint, &model), hashes, cache).await;
@@ -289,16 +295,22 @@ impl Node {
             (may_have_retracted, unsampled_version) = (false, None);
         }
         let slot = self.read_set(address, &pool_id, |set| find_target_slot(set, team, &target))?;
-        let folded_sample = match slot.and_then(|it| self.find_folded_payload(&pool_id, &it)) {
-            Some(payload_hash) => self.sample_payload(payload_hash, &delta).await,
-            None => None,
-        };
+        let (folded_sample, may_repeat_folded) =
+            match slot.and_then(|it| self.find_folded_payload(&pool_id, &it)) {
+                Some(payload_hash) => {
+                    let sample = self.sample_payload(payload_hash, &delta).await;
+                    let may_repeat = sample.as_ref().is_none_or(|it| delta.may_contain(it));
+                    (sample, may_repeat)
+                }
+                None => (None, false),
+            };
         Ok(ParentResponse {
             parent: versions.remove(&ParentMatch::Continuation),
             may_have_retracted,
             parent_unless_duplicate: versions.remove(&ParentMatch::EqualSample),
             unsampled_version,
             folded_tensors: folded_sample.unwrap_or_default().into_tensors(),
+            may_repeat_folded,
             downloaded_versions,
         })
     }
@@ -371,13 +383,16 @@ impl Node {
 
     /// Fails if a fork would carry a contribution of `version` onto a base that contains it, or
     /// another checkpoint of its run, since the base is or was trained from `base_version`.
+    /// Returns whether the pool knows that version.
     pub(crate) async fn check_base_version(
         &self,
         address: &PoolAddress,
         base_version: Hash,
         version: &VersionDescription,
-    ) -> Result<(), ApiError> {
-        let Some(base) = self.find_description(address, base_version).await? else { return Ok(()) };
+    ) -> Result<bool, ApiError> {
+        let Some(base) = self.find_description(address, base_version).await? else {
+            return Ok(false);
+        };
         let pool_id = version.pool_id;
         let list_runs = |core: &Core, set: &OrSet, entry: &Contribution| {
             let id = entry.contribution_id;
@@ -389,7 +404,7 @@ impl Node {
         let base_runs = BTreeMap::from_iter(base_runs.into_iter().flatten());
         let runs = self.map_in_batches(pool_id, &version.contributions.to_vec(), list_runs).await;
         let Some(id) = runs.iter().flatten().find_map(|(run, _)| base_runs.get(run)) else {
-            return Ok(());
+            return Ok(true);
         };
         let message = format!(
             "the new base is version {base_version} or was trained from it, and so contains contribution {id}, whose run the fork would add again; use --fold, or create a pool with that base"

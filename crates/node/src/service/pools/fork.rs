@@ -51,19 +51,22 @@ impl Node {
             self.find_named_manifest(&version, selector.as_deref()).or(manifest_hash);
         // An invalid recipe is refused before a base is read.
         derive_recipe(&version.recipe, recipe.clone())?;
-        if let Some(base_version) = base_version {
-            self.check_base_version(address, base_version, &version).await?;
-        }
+        let names_unknown_version = match base_version {
+            Some(digest) => !self.check_base_version(address, digest, &version).await?,
+            None => false,
+        };
         let is_fold = fold == Some(true);
         let new_base = match (is_fold, base_pool, body) {
             (false, None, None) => None,
             (true, None, None) => Some(self.fold_version(address, &name, &version).await?),
-            (false, Some(pool), None) => {
-                Some(self.select_pool_base(address, &pool.parse()?, &version).await?)
-            }
-            (false, None, Some(body)) => {
-                Some(self.receive_base(address, &version, base_version, body).await?)
-            }
+            (false, Some(pool), None) => Some(
+                self.select_pool_base(address, &pool.parse()?, &version, names_unknown_version)
+                    .await?,
+            ),
+            (false, None, Some(body)) => Some(
+                self.receive_base(address, &version, (base_version, names_unknown_version), body)
+                    .await?,
+            ),
             _ => {
                 let message = "give only one of fold, base_pool and an uploaded base";
                 return Err(ApiError::new(ErrorCode::InvalidParameter, message));

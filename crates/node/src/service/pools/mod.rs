@@ -12,5 +12,6 @@ mod new_base;
 mod pinned_contributions;
 pub(super) mod policy;
 pub(super) mod recipes;
+mod repeated_training;
 mod space;
 mod statistics;

@@ -9,6 +9,7 @@ use mergemesh_protocol::BaseVersion;
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{BlobRef, Hash};
 
+use super::repeated_training::BaseEvidence;
 use crate::{
     Node, ResolvedVersion, VersionDescription,
     blob::FoldedModel,
@@ -120,6 +121,7 @@ impl Node {
         address: &PoolAddress,
         base_pool: &PoolAddress,
         version: &VersionDescription,
+        names_unknown_version: bool,
     ) -> Result<NewBase, ApiError> {
         let pool_id = self.resolve_pool(base_pool).await?;
         let source_layout = self.load_base_layout(address, version.pool_id).await?;
@@ -133,6 +135,9 @@ impl Node {
         } else {
             self.list_base_versions(&base, None, None).await?
         };
+        let pool_ids = versions.iter().map(|it| it.pool_id).chain([pool_id]).collect();
+        let evidence = BaseEvidence { base: &base, pool_ids, names_unknown_version };
+        self.check_repeated_training(address, version, evidence).await?;
         let (blob, recipe) = self.copy_base(pool_id, version).ok_or_else(|| {
             describe_invalid_base(format!(
                 "the recipe of pool {address} is invalid in the spec version of pool {base_pool}"
@@ -151,7 +156,7 @@ impl Node {
         &self,
         address: &PoolAddress,
         version: &VersionDescription,
-        named_digest: Option<Hash>,
+        (named_digest, names_unknown_version): (Option<Hash>, bool),
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<NewBase, ApiError> {
         let source_layout = self.load_base_layout(address, version.pool_id).await?;
@@ -166,6 +171,9 @@ impl Node {
             check_layout(&source_layout, &base.layout)?;
             self.check_carried_statistics(address, version, &base).await?;
             versions = self.list_base_versions(&base, named_digest, Some(version.pool_id)).await?;
+            let pool_ids = versions.iter().map(|it| it.pool_id).collect();
+            let evidence = BaseEvidence { base: &base, pool_ids, names_unknown_version };
+            self.check_repeated_training(address, version, evidence).await?;
             let find_groups = move || TieGroups::find_for_version(&*base.reader, None);
             let (groups, spec_version) =
                 run_and_wait(find_groups).await.map_err(convert_ingest_error)?;
