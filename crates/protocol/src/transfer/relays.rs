@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use mergemesh_types::count_chunks;
+
 use super::{
     TransferView,
     route::{Route, iter_best_links},
@@ -16,7 +18,7 @@ use super::{
 use crate::{LinkId, Message, context::Context, peers::Peers};
 
 /// Moves the stripes of an upload in `source_region` to their relay regions. Every node computes the
-/// same ones from the directory. Differing views may form a cycle, which [`bypass_relays`] ends.
+/// same ones from the directory. Differing views may form a cycle, which [`bypass_upstreams`] ends.
 pub(super) fn select_relays(route: &mut Route, peers: &Peers, source_region: &str, now: Duration) {
     let (source, others): (Vec<_>, Vec<_>) =
         peers.iter_region_sizes().partition(|(name, _)| *name == source_region);
@@ -67,28 +69,45 @@ pub(super) fn avoid_entry_node(
     }
 }
 
-/// Moves each stripe whose relay lacks a chunk to the source region, from that chunk on.
-pub(super) fn bypass_relays(context: &mut Context, view: TransferView, transfer: &mut Transfer) {
+/// Moves a stripe to the best peers of the source region if its upstream peer has become slow, or if the
+/// transfer `is_starved` and the stripe's relay lacks a chunk. It is requested again from the first chunk at issue.
+pub(super) fn bypass_upstreams(
+    context: &mut Context,
+    view: TransferView,
+    transfer: &mut Transfer,
+    is_starved: bool,
+) {
     let Some(region) = &transfer.route.source_region else { return };
-    let (payload_id, chunk_count) =
-        (transfer.get_payload_id(), transfer.get_all_chunks().len() as u32);
-    let mut links = iter_best_links(view.peers, region, None, context.now).cycle();
+    let (payload_id, chunk_count) = (transfer.get_payload_id(), count_chunks(transfer.blob.size));
+    let links = iter_best_links(view.peers, region, None, context.now);
+    let has_fast_peer =
+        links.clone().any(|(_, it)| !it.is_quiet(context.now) && !it.is_peer_slow());
+    let mut links = links.cycle();
     for (stripe_index, stripe) in (0u8..).zip(&mut transfer.route.stripes) {
-        let Some(relay) = stripe.upstream.filter(|_| stripe.is_relayed) else { continue };
+        let Some(upstream) = stripe.upstream else { continue };
+        let is_slow =
+            has_fast_peer && view.links.get_link(upstream).is_some_and(|it| it.is_peer_slow());
+        let first_index = match is_slow {
+            true => stripe_index.into(),
+            false if is_starved && stripe.is_relayed => {
+                stripe.get_first_requested_index(stripe_index.into())
+            }
+            false => continue,
+        };
         let is_announced =
-            |link, index| transfer.holders.get(link).is_some_and(|it| it.contains(index));
-        let first_index = stripe.get_first_requested_index(stripe_index.into());
-        let lacked_index = (first_index..chunk_count)
+            |index| transfer.holders.get(&upstream).is_some_and(|it| it.contains(index));
+        let delayed_index = (first_index..chunk_count)
             .step_by(STRIPE_COUNT)
-            .find(|index| !transfer.present.contains(*index) && !is_announced(&relay, *index));
-        if let Some(index) = lacked_index
+            .find(|index| !transfer.present.contains(*index) && (is_slow || !is_announced(*index)));
+        if let Some(index) = delayed_index
             && let Some((link, _)) = links.next()
         {
             view.links.send_message(
                 context,
-                relay,
+                upstream,
                 Message::CancelStripe { payload_id, stripe_index },
             );
+            stripe.subscription.take_if(|subscription| *subscription == upstream);
             (stripe.upstream, stripe.is_relayed) = (Some(*link), false);
             (stripe.next_index, stripe.blocked_since) = (stripe.next_index.min(index), None);
         }

@@ -10,9 +10,10 @@ use super::{
     saturation::has_stalled,
     state::Transfer,
     tuning::{
-        FAILED_SOURCE_TIMEOUT_COUNT, LOCAL_WINDOW, MAX_LOCAL_QUEUE_TIME, MAX_SILENCE,
-        MAX_TIMEOUT_DOUBLINGS, MIN_LOCAL_WINDOW, MIN_REQUEST_COST, MIN_REQUEST_TIMEOUT,
-        OUTPACED_LINK_FACTOR, SLOW_LINK_BYTES_PER_SECOND,
+        FAILED_SOURCE_TIMEOUT_COUNT, LOCAL_WINDOW, MAX_LOCAL_QUEUE_TIME, MAX_LOCAL_WINDOW,
+        MAX_SILENCE, MAX_TIMEOUT_DOUBLINGS, MIN_LOCAL_WINDOW, MIN_REQUEST_COST,
+        MIN_REQUEST_TIMEOUT, OUTPACED_LINK_FACTOR, SLOW_LINK_BYTES_PER_SECOND,
+        SLOW_NODE_QUEUE_TIME,
     },
 };
 use crate::{LinkId, peers::Links};
@@ -27,8 +28,9 @@ pub(super) struct Requests {
     pub last_backlog_delivery: Duration,
     /// When the node last stored a chunk that it lacked, of any blob.
     pub last_new_chunk: Duration,
-    /// By how many chunks the region's window is below [`LOCAL_WINDOW`], because this node's link is slow.
-    window_reduction: u64,
+    /// By how many chunks the region's window differs from [`LOCAL_WINDOW`]. It is negative if this node's
+    /// link is slow, and positive if the node is slow although its link is not.
+    window_change: i64,
     /// The time that the last chunk from this region took, also if its request was withdrawn.
     last_local_latency: Duration,
 }
@@ -119,19 +121,27 @@ impl Requests {
 
     /// Returns how many chunks may be in flight from this node's region.
     pub fn get_local_window(&self) -> u64 {
-        LOCAL_WINDOW - self.window_reduction
+        LOCAL_WINDOW.saturating_add_signed(self.window_change)
     }
 
     /// Adapts the region's window to the latency of a chunk that has arrived from it.
-    pub fn record_local_latency(&mut self, link: LinkId, key: &ChunkKey, now: Duration) {
+    pub fn record_local_latency(
+        &mut self,
+        link: LinkId,
+        key: &ChunkKey,
+        now: Duration,
+        is_node_slow: bool,
+    ) {
         let source = self.get_source(link);
         let sent_at = source.requests.get(key).map(|request| request.sent_at);
         let Some(sent_at) = sent_at.or(source.first_withdrawn_request) else { return };
         self.last_local_latency = (now - sent_at).min(MAX_SILENCE);
-        self.window_reduction = match self.last_local_latency > MAX_LOCAL_QUEUE_TIME {
-            true => (self.window_reduction + 1).min(LOCAL_WINDOW - MIN_LOCAL_WINDOW),
-            false => self.window_reduction.saturating_sub(1),
+        let target_window = match self.last_local_latency {
+            latency if latency > MAX_LOCAL_QUEUE_TIME => MIN_LOCAL_WINDOW,
+            latency if is_node_slow && latency < SLOW_NODE_QUEUE_TIME => MAX_LOCAL_WINDOW,
+            _ => LOCAL_WINDOW,
         };
+        self.window_change += target_window.cmp(&self.get_local_window()) as i64;
     }
 
     /// Notes that a chunk has arrived on the open `link`. Returns whether it was requested there.
@@ -203,7 +213,7 @@ impl Requests {
             {
                 // If nothing arrives, this node's own link may be the cause, and requests would only fill it.
                 if is_local && now > last_delivery + MIN_REQUEST_TIMEOUT {
-                    self.window_reduction = LOCAL_WINDOW - MIN_LOCAL_WINDOW;
+                    self.window_change = MIN_LOCAL_WINDOW as i64 - LOCAL_WINDOW as i64;
                 }
                 source.first_withdrawn_request.get_or_insert(sent_at);
                 withdrawn.extend(std::mem::take(&mut source.requests).into_keys());

@@ -109,7 +109,7 @@ impl Transfers {
         key: ChunkKey,
     ) {
         if view.links.is_open(link) && !view.links.is_remote_region(link) {
-            self.requests.record_local_latency(link, &key, context.now);
+            self.requests.record_local_latency(link, &key, context.now, view.peers.is_delegating());
         }
         if view.links.is_open(link) && self.requests.finish_request(link, key, context.now) {
             self.reopen_chunk(key);

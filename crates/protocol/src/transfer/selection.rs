@@ -13,7 +13,7 @@ use super::{
     TransferView,
     lookahead::Lookahead,
     pace::is_widely_held,
-    relays::bypass_relays,
+    relays::bypass_upstreams,
     requests::Requests,
     route::get_stripe_index,
     state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
@@ -88,8 +88,8 @@ impl<'a> Pass<'a> {
     ) -> Self {
         let local_links = || view.links.iter().filter(|(_, link)| !link.is_remote_region());
         let sources = local_links().filter_map(|(link, _)| requests.find_source(*link));
-        let link_window =
-            (LOCAL_WINDOW / local_links().count().max(1) as u64).max(MIN_LOCAL_LINK_WINDOW);
+        let window = requests.get_local_window().max(LOCAL_WINDOW);
+        let link_window = (window / local_links().count().max(1) as u64).max(MIN_LOCAL_LINK_WINDOW);
         Self {
             lookahead,
             local_bytes_in_flight: sources.map(|source| source.bytes_in_flight).sum(),
@@ -151,8 +151,9 @@ impl<'a> Pass<'a> {
                     transfer.route.add_delegated_stripes(self.view.peers, self.context.now);
                 }
                 let is_useful = self.request_chunks(transfer);
-                if self.has_ticked && self.lookahead.is_starved(transfer) {
-                    bypass_relays(self.context, self.view, transfer);
+                if self.has_ticked {
+                    let is_starved = self.lookahead.is_starved(transfer);
+                    bypass_upstreams(self.context, self.view, transfer, is_starved);
                 }
                 let index_limit = self.lookahead.get_index_limit(transfer.present.len());
                 request_from_upstreams(self.context, transfer, index_limit);

@@ -24,6 +24,7 @@ use crate::{
     wire::{Availability, Offer, OfferState},
 };
 
+mod slow_nodes;
 mod slow_paths;
 
 fn create_view<'a>(peers: &'a Peers, blobs: &'a Blobs) -> TransferView<'a> {

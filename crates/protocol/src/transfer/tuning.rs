@@ -228,6 +228,10 @@ pub const MAX_ACTIVE_TRANSFERS: usize = 64;
 pub const LOCAL_WINDOW: u64 = 24;
 /// That window shrinks while chunks take longer than this, so a slow link has no queue of many seconds.
 pub const MAX_LOCAL_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// A node that is short of CPU time receives one window each time that it runs, so a slow node's grows up to this.
+pub const MAX_LOCAL_WINDOW: u64 = 128;
+/// It grows while chunks take less than this, which an urgent blob then also waits on that node.
+pub const SLOW_NODE_QUEUE_TIME: Duration = Duration::from_millis(400);
 /// One chunk is requested while the other arrives.
 pub const MIN_LOCAL_WINDOW: u64 = 2;
 /// In chunks. A neighbor's reading, sending and this node's writing can then overlap.
