@@ -301,6 +301,9 @@ impl Core {
             Event::UploadProgress { upload_key, indexes } => {
                 self.transfers.handle_upload_progress(context, view, upload_key, &indexes)
             }
+            Event::ReferenceOpened { reference_id } => {
+                self.blobs.read_back_chain(context, &reference_id)
+            }
             Event::UploadAborted { upload_key } => {
                 self.finish_own_offers(upload_key.get_provisional_id(), true)
             }

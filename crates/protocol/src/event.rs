@@ -127,6 +127,10 @@ pub enum Event {
         upload_key: UploadKey,
         indexes: Vec<u32>,
     },
+    /// This node has started to decode an arriving file that is chained to the held `reference_id`.
+    ReferenceOpened {
+        reference_id: PayloadId,
+    },
     UploadAborted {
         upload_key: UploadKey,
     },

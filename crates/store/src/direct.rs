@@ -47,6 +47,10 @@ impl DirectReader {
         result.inspect_err(log_error).ok().map(|file| Self { file, buffer: Vec::new() })
     }
 
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, buffer: Vec::new() })
+    }
+
     pub fn read_range(&mut self, range: Range<u64>) -> io::Result<&[u8]> {
         let skipped_size = range.start as usize % BLOCK_SIZE;
         let needed_size = skipped_size + (range.end - range.start) as usize;

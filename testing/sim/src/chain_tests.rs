@@ -277,6 +277,37 @@ fn a_failed_rebase_raises_the_alarm_and_a_wiped_node_gets_the_retracted_link_for
 }
 
 #[test]
+fn the_read_back_of_links_overlaps_the_upload() {
+    let measure_ack_time = |read_back_seconds| {
+        let mut fleet = Fleet::start_with_chain(0, 1);
+        fleet.run_for(10);
+        // The upload takes 3 s, and the read-back of its link up to 2 s.
+        fleet.world.network.interfaces[0].download_rate = 0.04 * PAYLOAD_SIZE as f64;
+        let scan_delay = Duration::from_secs(read_back_seconds);
+        (0..NODE_COUNT)
+            .for_each(|node| fleet.world.faults.edit_condition(node).scan_delay = scan_delay);
+        let start_time = fleet.world.now;
+        fleet.replace_slot();
+        assert!(fleet.get_blob(0, 1).unwrap().get_reference_id().is_some());
+        fleet.world.now - start_time
+    };
+    let [normal_time, slow_time] = [0, 2].map(measure_ack_time);
+    assert!(slow_time < normal_time.mul_f64(1.05), "{normal_time:?} {slow_time:?}");
+}
+
+#[test]
+fn a_push_repairs_a_link_that_was_damaged_just_before_it() {
+    let mut fleet = Fleet::start_with_chain(0, 2);
+    fleet.world.observe_disturbance();
+    // The entry node and one node of the other region keep an intact copy.
+    (2..NODE_COUNT).for_each(|node| fleet.damage_step(node, 0));
+    fleet.replace_slot();
+    let hash = fleet.pushes[2].payload.hash;
+    let intact = fleet.world.hosts.iter().filter(|host| host.disk.has_intact_copy(hash));
+    assert!(intact.count() >= REPLICA_COUNT);
+}
+
+#[test]
 fn a_link_that_is_damaged_on_all_nodes_but_one_is_repaired() {
     for step in 0..4 {
         let mut fleet = Fleet::start_with_chain(step as u64, 4);

@@ -159,6 +159,7 @@ impl World {
                 _ => 0,
             };
             self.deliver_event(node, Event::UploadStarted { file, fingerprint, team_id });
+            self.open_reference(node, upload.file.blob);
         }
         if let Some(upload_key) = upload.key {
             self.deliver_event(node, Event::UploadProgress { upload_key, indexes });

@@ -9,7 +9,7 @@ use std::{
 };
 
 use mergemesh_codec::{Decoder, DeltaLimits, EarlyVerification, VerifiedPayload};
-use mergemesh_protocol::ChunkSet;
+use mergemesh_protocol::{ChunkSet, Event};
 use mergemesh_tensor::{FileSource, IngestError};
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
@@ -77,15 +77,21 @@ impl Follower {
         if let State::Starting(limits) = state {
             let open_base = |hash| Ok(self.storage.open_base(&PayloadId(hash))?.1);
             // The reference may still be arriving itself.
-            let mut lacks_reference = false;
+            let (mut reference_id, mut lacks_reference) = (None, false);
             let open_reference = |reference: BlobRef| {
+                reference_id = Some(reference.get_payload_id());
                 lacks_reference = !self.storage.is_blob_held(&reference.get_payload_id());
                 Ok(self.storage.open_reference(reference)?.1)
             };
             let limits = limits.clone();
             match EarlyVerification::start_with_reference(&bytes, limits, open_base, open_reference)
             {
-                Ok(Some(early)) => *state = State::Running(Box::new(early)),
+                Ok(Some(early)) => {
+                    *state = State::Running(Box::new(early));
+                    if let Some(reference_id) = reference_id {
+                        self.storage.host.send_event(Event::ReferenceOpened { reference_id });
+                    }
+                }
                 Err(error) if !lacks_reference => return Err(error),
                 _ => {}
             }

@@ -111,6 +111,12 @@ impl Blobs {
         }
     }
 
+    /// Starts the read-back that a write needs of `reference_id` and its links, while its upload arrives.
+    pub fn read_back_chain(&mut self, context: &mut Context, reference_id: &PayloadId) {
+        let times = VerificationTimes { chain: context.now, base: Duration::ZERO };
+        self.verify_and_sync_blob(context, reference_id, times);
+    }
+
     /// Starts the fsyncs of the blob, its base and its links, if they are held.
     pub fn sync_blob(&mut self, context: &mut Context, payload_id: &PayloadId) {
         self.iter_dependency_ids(payload_id).for_each(|id| self.sync_blob(context, &id));

@@ -143,6 +143,7 @@ impl Core {
         self.leases.handle_prepare(
             &mut self.context,
             self.records.get_pools(),
+            &self.transfers,
             key,
             poll_ms,
             blobs,

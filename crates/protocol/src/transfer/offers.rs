@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -34,6 +35,8 @@ struct Entry {
     /// The blob once it is known. Late messages still use the upload's key.
     sealed_blob: Option<StoredBlob>,
     updated_at: Duration,
+    /// From the arrival of the offer until that of its seal.
+    upload_interval: Range<Duration>,
 }
 
 /// What a new state of an offer requires.
@@ -92,6 +95,10 @@ impl Offers {
     /// Returns the latest offer of the blob, while that protects it.
     pub fn get_offer(&self, payload_id: &PayloadId) -> Option<&Offer> {
         self.entries.get(self.protected.get(payload_id)?).map(|entry| &entry.offer)
+    }
+
+    pub fn get_upload_interval(&self, payload_id: &PayloadId) -> Option<Range<Duration>> {
+        Some(self.entries.get(self.protected.get(payload_id)?)?.upload_interval.clone())
     }
 
     /// Iterates over the blobs that are protected, since they have no record yet, and their offers.
@@ -155,6 +162,11 @@ impl Offers {
             OfferState::Sealed(blob) => Some(blob),
             _ => previous.and_then(|entry| entry.sealed_blob),
         };
+        let upload_interval = match previous {
+            Some(entry) if entry.sealed_blob.is_some() => entry.upload_interval.clone(),
+            Some(entry) => entry.upload_interval.start..now,
+            None => now..now,
+        };
         if previous.is_none() {
             self.recent_fingerprints.truncate(RECENT_FINGERPRINT_COUNT - 1);
             self.recent_fingerprints.push_front(offer.fingerprint);
@@ -162,7 +174,8 @@ impl Offers {
         }
         self.unsealed_count += usize::from(offer.state == OfferState::Uploading);
         self.unsealed_count -= usize::from(previous_state == Some(OfferState::Uploading));
-        self.entries.insert(key, Entry { offer: offer.clone(), sealed_blob, updated_at: now });
+        let entry = Entry { offer: offer.clone(), sealed_blob, updated_at: now, upload_interval };
+        self.entries.insert(key, entry);
         let provisional_id = key.get_provisional_id();
         Some(match offer.state {
             _ if previous_state == Some(offer.state) => OfferChange::Unchanged,

@@ -1,6 +1,6 @@
 //! Routes uploads and their offers to transfers and seedings.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use mergemesh_types::{BlobFile, Hash, PayloadId, StoredBlob, UploadKey};
 use rand::RngExt;
@@ -42,6 +42,11 @@ fn create_offer(
 impl Transfers {
     pub fn is_offered(&self, payload_id: &PayloadId) -> bool {
         self.offers.is_protected(payload_id)
+    }
+
+    /// Returns when this node learned of the start and of the end of the offered blob's upload.
+    pub fn get_upload_interval(&self, payload_id: &PayloadId) -> Option<Range<Duration>> {
+        self.offers.get_upload_interval(payload_id)
     }
 
     /// Returns whether the latest offer of the blob names the member as a replica.

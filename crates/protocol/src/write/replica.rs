@@ -10,7 +10,9 @@ use mergemesh_types::PayloadId;
 
 use super::{
     WriteView,
-    tuning::{LEASE_TIMEOUT, MAX_BULK_RECORD_SIZE, MAX_LEASES, VERIFICATION_VALIDITY},
+    tuning::{
+        LEASE_TIMEOUT, MAX_BULK_RECORD_SIZE, MAX_LEASES, MAX_PREPARE_DELAY, VERIFICATION_VALIDITY,
+    },
 };
 use crate::{
     LinkId, Message, RequestId,
@@ -18,6 +20,7 @@ use crate::{
     context::Context,
     peers::Links,
     records::Records,
+    transfer::Transfers,
     wire::{Guard, LeasedBlob, ReplicaStatus},
 };
 
@@ -35,6 +38,7 @@ struct Lease {
     retained_ids: BTreeSet<PayloadId>,
     /// The blobs that were not verified and durable at their last check.
     pending_payload_ids: BTreeSet<PayloadId>,
+    start_time: Duration,
     verified_after: Duration,
     /// The uploads that the records had before this write.
     duplicate_ids: BTreeSet<PayloadId>,
@@ -96,6 +100,24 @@ impl Lease {
             }
         }
     }
+}
+
+/// Returns from when on a read-back counts for a write of `blobs`. That is the start of a new payload's
+/// upload if it has just ended, so the read-back of its links overlaps it.
+fn find_write_start(
+    now: Duration,
+    pools: &Pools,
+    transfers: &Transfers,
+    blobs: &[LeasedBlob],
+) -> Duration {
+    let find_upload_start = |leased: &LeasedBlob| {
+        let payload_id = leased.blob.get_payload_id();
+        let is_new = pools.get_blob_use(&payload_id) == BlobUse::Unused;
+        let interval = transfers.get_upload_interval(&payload_id);
+        interval.filter(|it| is_new && now <= it.end + MAX_PREPARE_DELAY).map_or(now, |it| it.start)
+    };
+    let upload_start = blobs.iter().filter(|it| it.must_reverify).map(find_upload_start).max();
+    upload_start.unwrap_or(now).min(now.saturating_sub(VERIFICATION_VALIDITY))
 }
 
 fn get_commit_status(records: &Records, committed: &[Record]) -> ReplicaStatus {
@@ -210,8 +232,7 @@ impl Leases {
         timeout: Duration,
     ) -> Vec<LeaseKey> {
         self.list_keys(|_, lease| {
-            lease.includes_blob(payload_id)
-                && now >= lease.verified_after + VERIFICATION_VALIDITY + timeout
+            lease.includes_blob(payload_id) && now >= lease.start_time + timeout
         })
     }
 }
@@ -240,6 +261,7 @@ impl Leases {
         &mut self,
         context: &mut Context,
         pools: &Pools,
+        transfers: &Transfers,
         key: LeaseKey,
         poll_ms: u64,
         blobs: &[LeasedBlob],
@@ -254,7 +276,8 @@ impl Leases {
                 .collect(),
             retained_ids: select_blobs(false).map(|leased| leased.blob.get_payload_id()).collect(),
             pending_payload_ids: BTreeSet::new(),
-            verified_after: context.now.saturating_sub(VERIFICATION_VALIDITY),
+            start_time: context.now,
+            verified_after: find_write_start(context.now, pools, transfers, blobs),
             duplicate_ids: (blobs.iter().filter(|leased| leased.must_reverify))
                 .map(|leased| leased.blob.get_payload_id())
                 .filter(|payload_id| pools.get_blob_use(payload_id) != BlobUse::Unused)

@@ -334,6 +334,7 @@ fn a_replica_confirms_each_phase_only_after_its_fsync() {
     leases.handle_prepare(
         context,
         node.records.get_pools(),
+        &node.transfers,
         key,
         0,
         &[LeasedBlob { blob: file.blob.get_payload(), must_reverify: true, is_awaited: true }],

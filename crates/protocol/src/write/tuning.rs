@@ -77,6 +77,9 @@ pub const MAX_LEASES: usize = 8192;
 /// A blob that was verified this recently is not read back for a duplicate. The upload that has
 /// just been hashed is thus not read twice.
 pub const VERIFICATION_VALIDITY: Duration = Duration::from_millis(100);
+/// A `Prepare` that arrives later after the end of an upload may be that of a retry, so read-backs
+/// during that upload do not count for it. It covers the write's refresh.
+pub const MAX_PREPARE_DELAY: Duration = Duration::from_secs(2);
 
 // Reservations
 

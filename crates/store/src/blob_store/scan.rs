@@ -1,6 +1,6 @@
 //! Verifies a stored blob, and repairs its chunk hashes.
 
-use std::{io, os::unix::fs::FileExt};
+use std::{io, ops::Range, os::unix::fs::FileExt, panic::resume_unwind, thread};
 
 use mergemesh_tensor::chunk::{combine_chunk_hashes, hash_chunk};
 use mergemesh_types::{BlobFile, Hash, StoredBlob, count_chunks, get_chunk_range};
@@ -29,14 +29,53 @@ impl FileScan {
     }
 }
 
+/// A read of 4 MiB keeps several requests in the device's queue.
+const CHUNKS_PER_READ: usize = 16;
+/// A write may wait for the read-back, so the reads and the hashes of a large file overlap.
+const MAX_READER_COUNT: u32 = 4;
+const MIN_CHUNKS_PER_READER: u32 = 64;
+
+/// Hashes the chunks with `indexes` of a blob of `size` bytes, as the disk holds them.
+fn hash_stored_chunks(
+    reader: &mut DirectReader,
+    size: u64,
+    indexes: Range<u32>,
+) -> io::Result<Vec<Hash>> {
+    let mut hashes = Vec::new();
+    for first in indexes.clone().step_by(CHUNKS_PER_READ) {
+        let end = indexes.end.min(first + CHUNKS_PER_READ as u32);
+        let start_offset = get_chunk_range(size, first).start;
+        let bytes = reader.read_range(start_offset..get_chunk_range(size, end - 1).end)?;
+        hashes.extend((first..end).map(|index| {
+            let Range { start, end } = get_chunk_range(size, index);
+            let range = (start - start_offset) as usize..(end - start_offset) as usize;
+            hash_chunk(size, index, &bytes[range])
+        }));
+    }
+    Ok(hashes)
+}
+
 /// Returns whether the disk holds the blob's bytes and, after them, their chunk hashes.
-fn is_intact(
+pub(super) fn is_intact(
     reader: &mut DirectReader,
     StoredBlob { hash, size, .. }: StoredBlob,
 ) -> io::Result<bool> {
-    let compute_hash =
-        |index| Ok(hash_chunk(size, index, reader.read_range(get_chunk_range(size, index))?));
-    let hashes = (0..count_chunks(size)).map(compute_hash).collect::<io::Result<Vec<_>>>()?;
+    let chunk_count = count_chunks(size);
+    let part_size = chunk_count.div_ceil(MAX_READER_COUNT).max(MIN_CHUNKS_PER_READER);
+    let get_part = |first: u32| first..chunk_count.min(first + part_size);
+    let hashes = thread::scope(|scope| {
+        let mut threads = Vec::new();
+        for first in (part_size..chunk_count).step_by(part_size as usize) {
+            let mut reader = reader.try_clone()?;
+            let hash_part = move || hash_stored_chunks(&mut reader, size, get_part(first));
+            threads.push(thread::Builder::new().spawn_scoped(scope, hash_part)?);
+        }
+        let mut hashes = hash_stored_chunks(reader, size, get_part(0))?;
+        for thread in threads {
+            hashes.extend(thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+        }
+        io::Result::Ok(hashes)
+    })?;
     let table = encode_table(&hashes);
     Ok(combine_chunk_hashes(&hashes) == hash
         && reader.read_range(size..size + table.len() as u64)? == table)

@@ -13,7 +13,11 @@ fn open_store(directory: &Path) -> (BlobStore, StoredFiles) {
 
 /// Creates a blob of three chunks, and writes those in `indexes`.
 fn write_blob(store: &BlobStore, indexes: &[u32]) -> BlobFile {
-    let bytes: Vec<u8> = (0..2 * CHUNK_SIZE + 1).map(|offset| (offset % 251) as u8).collect();
+    write_sized_blob(store, 2 * CHUNK_SIZE + 1, indexes)
+}
+
+fn write_sized_blob(store: &BlobStore, size: usize, indexes: &[u32]) -> BlobFile {
+    let bytes: Vec<u8> = (0..size).map(|offset| (offset % 251) as u8).collect();
     let blob = StoredBlob::for_payload(BlobRef {
         hash: Hash::hash_bytes(&bytes),
         size: bytes.len() as u64,
@@ -89,6 +93,22 @@ fn reports_a_corrupt_chunk_and_repairs_a_corrupt_table() {
         io::ErrorKind::InvalidData
     );
     assert_eq!(store.scan_file(file).valid_indexes, Some(vec![0, 2]));
+}
+
+#[test]
+fn a_scrub_finds_damage_in_the_part_of_each_reader() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = open_store(directory.path());
+    let file = write_sized_blob(&store, 130 * CHUNK_SIZE + 1, &Vec::from_iter(0..131));
+    let handle = store.open_file(file, true).unwrap();
+    let is_intact =
+        || scan::is_intact(&mut crate::direct::DirectReader::open(&handle).unwrap(), file.blob);
+    assert!(is_intact().unwrap());
+    for offset in [0, 63, 64, 127, 128, 130].map(|index| index * CHUNK_SIZE) {
+        handle.write_all_at(&[255], offset as u64).unwrap();
+        assert!(!is_intact().unwrap(), "{offset}");
+        handle.write_all_at(&[(offset % 251) as u8], offset as u64).unwrap();
+    }
 }
 
 #[test]

@@ -196,7 +196,12 @@ impl World {
         };
         let duration = self.draw_access_time(node, chunk.get_size());
         self.run_disk_work(node, duration, write, move |world, event| {
+            let is_first = matches!(event, Event::ChunkStored { index: 0, .. });
             world.deliver_event(node, event);
+            let process = world.get_process(node).filter(|_| is_first);
+            if process.is_some_and(|process| process.core.should_decode_blob(&file.blob)) {
+                world.open_reference(node, chunk.blob);
+            }
             world.get_link(node, link).map(|end| end.bulk.incoming.pop_front());
             world.store_next_chunk(node, link);
         });

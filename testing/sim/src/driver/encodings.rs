@@ -113,6 +113,13 @@ impl World {
         }
     }
 
+    /// Reports the reference in the header of `blob`, which is arriving.
+    pub fn open_reference(&mut self, node: usize, blob: StoredBlob) {
+        if let Some(reference_id) = blob.get_reference_id() {
+            self.deliver_event(node, Event::ReferenceOpened { reference_id });
+        }
+    }
+
     /// Decodes `file`, and passes `report` the payload whose file it could not read, if any.
     pub fn verify_encoding(
         &mut self,
@@ -131,8 +138,9 @@ impl World {
             unreadable_id
         };
         let seconds = file.blob.get_payload().size as f64 / DECODED_BYTES_PER_SECOND;
-        let duration =
-            self.draw_access_time(node, file.blob.size) + Duration::from_secs_f64(seconds);
+        let duration = self.draw_access_time(node, file.blob.size)
+            + Duration::from_secs_f64(seconds)
+            + self.faults.get_condition(node).decoding_delay;
         self.run_disk_work(node, duration, decode, move |world, unreadable_id| {
             if unreadable_id.is_none() {
                 world.report_summary(node, file.blob);

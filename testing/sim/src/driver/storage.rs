@@ -271,7 +271,9 @@ impl World {
     }
 
     pub(super) fn scan_file(&mut self, node: usize, file: BlobFile) {
-        self.access_file(node, file.blob.size, move |world| {
+        let duration = self.draw_access_time(node, file.blob.size)
+            + self.faults.get_condition(node).scan_delay;
+        let scan = move |world: &mut Self| {
             let has_failed = world.draw_io_error(node);
             let disk = &mut world.hosts[node].disk;
             let has_table = !file.blob.is_growing() && disk.seal_file(file);
@@ -281,6 +283,9 @@ impl World {
             });
             world.label_file(node, file);
             Event::FileScanned { file, valid_chunks, has_io_error: has_failed }
+        };
+        self.run_disk_work(node, duration, scan, move |world, event| {
+            world.deliver_event(node, event)
         });
     }
 

@@ -134,6 +134,8 @@ pub(crate) struct Faults {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Condition {
     pub disk_delay: Duration,
+    pub scan_delay: Duration,
+    pub decoding_delay: Duration,
     pub merge_delay: Duration,
     pub sync_error_probability: f64,
     pub io_error_probability: f64,
@@ -147,6 +149,11 @@ pub(crate) struct Condition {
 impl Faults {
     pub fn is_withholding_chunks(&self) -> bool {
         self.withheld_blob.is_some() || self.starved_node.is_some()
+    }
+
+    #[cfg(test)]
+    pub fn edit_condition(&mut self, node: usize) -> &mut Condition {
+        self.conditions.entry(node).or_default()
     }
 
     pub fn get_condition(&self, node: usize) -> Condition {

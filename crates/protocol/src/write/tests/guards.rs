@@ -174,7 +174,7 @@ fn answer_prepare(replica: &Node, context: &mut Context) -> Vec<Record> {
         panic!("expected a Prepare")
     };
     let (mut leases, key) = (Leases::default(), (LinkId(1), WRITE_ID));
-    leases.handle_prepare(context, replica.records.get_pools(), key, 0, &[]);
+    leases.handle_prepare(context, replica.records.get_pools(), &replica.transfers, key, 0, &[]);
     leases.set_guard(key, guard);
     drop(leases.report_status(context, replica.get_view(), key, true));
     match take_messages(context).pop() {
