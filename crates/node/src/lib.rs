@@ -20,6 +20,7 @@ mod retention_limit;
 mod service;
 mod space;
 mod stall;
+mod steal_time;
 mod storage;
 #[cfg(test)]
 mod tests;

@@ -271,6 +271,9 @@ impl Core {
                 self.evict_retained_blobs(size, is_for_manifest)
             }
             Event::DiskMeasured(usage) => self.restore_headroom(usage),
+            Event::ProcessorMeasured { busy_time, steal_time } => {
+                self.transfers.record_steal_time(context.now, links, busy_time, steal_time)
+            }
             Event::RetentionLimitChanged { max_size } => self.collector.set_max_size(max_size),
             Event::OperationStarted { request_id, payload_ids } => {
                 self.collector.start_operation(request_id, payload_ids)

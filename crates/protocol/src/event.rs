@@ -168,6 +168,12 @@ pub enum Event {
     },
     /// No deletion was running during this measurement. The node evicts to restore its headroom.
     DiskMeasured(crate::DiskUsage),
+    /// Since the last measurement, the machine's cores ran for `busy_time`, and waited for its hypervisor
+    /// for `steal_time`.
+    ProcessorMeasured {
+        busy_time: std::time::Duration,
+        steal_time: std::time::Duration,
+    },
     /// The file system has grown. This replaces [`RetentionConfig::max_size`](crate::RetentionConfig).
     RetentionLimitChanged {
         max_size: u64,

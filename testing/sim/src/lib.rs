@@ -55,6 +55,8 @@ mod run;
 mod scenario;
 mod seed_recovery;
 mod shared_fleet;
+#[cfg(test)]
+mod slow_member_tests;
 mod upload;
 mod workload;
 mod world;

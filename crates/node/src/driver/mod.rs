@@ -316,6 +316,7 @@ impl Driver {
         let Components { disk, tasks, transport, space, merger, .. } = &self.components;
         tasks.spawn_task(self.clone().run_timer());
         tasks.spawn_task(space.clone().maintain_reserve());
+        tasks.spawn_task(crate::steal_time::report_steal_time(self.clone()));
         tasks.spawn_task(disk.clone().maintain_subdirectories());
         tasks.spawn_task(merger.clone().scrub_models(scrub_interval));
         tasks.spawn_task(self.clone().maintain_pool_files(scrub_interval));

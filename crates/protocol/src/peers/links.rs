@@ -70,6 +70,11 @@ impl Link {
         self.peer_delegate_key.is_some()
     }
 
+    /// Returns whether the peer is slower than a neighbor, and not only as slow as its region.
+    pub fn is_peer_delegating(&self) -> bool {
+        self.peer_delegate_key.is_some_and(|key| key != self.peer_key)
+    }
+
     /// Returns whether the peer has missed a heartbeat, so that others should be preferred.
     pub fn is_quiet(&self, now: Duration) -> bool {
         now > self.last_received + HEARTBEAT_INTERVAL * 3 / 2

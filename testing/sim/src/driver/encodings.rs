@@ -84,8 +84,9 @@ impl World {
         };
         let share = self.scenario.encoded_upload_share;
         let is_encoded = payload.size > MAX_PACKED_SIZE && share > 0.0 && self.draw_bool(share);
+        let selected = encodings.iter().find(|it| Some(it.0) == self.workload.encoding_name);
         let Some(&(name, size_share, needs_base)) =
-            is_encoded.then(|| encodings.choose(&mut self.rng)).flatten()
+            selected.or_else(|| is_encoded.then(|| encodings.choose(&mut self.rng)).flatten())
         else {
             return StoredBlob::for_payload(payload);
         };

@@ -30,6 +30,8 @@ pub(crate) struct Workload {
     /// Whether the random requests and their retries have ended.
     has_ended: bool,
     pub pool_ids: Vec<Hash>,
+    /// If set, the name of the encoding of every push that is not chained.
+    pub encoding_name: Option<&'static str>,
     pub acks: Vec<Acknowledgement>,
     bases: Vec<BlobRef>,
     bundles: Vec<BlobRef>,

@@ -114,7 +114,11 @@ struct Replica {
     has_blobs: bool,
     /// Whether its lease waits for no blob.
     is_exempt: bool,
+    /// Its position among the write's hedges, from 1. It is 0 for the first replicas.
+    hedge_number: u32,
     selected_at: Duration,
+    /// How long it took to finish phase one.
+    preparation_time: Option<Duration>,
     last_poll: Duration,
     last_progress: Duration,
     /// When it last made progress, or reported that it waits in a queue that advances.

@@ -48,6 +48,9 @@ impl Write {
         let is_progress = !replica.record_repetition(now, history, status)
             && is_progress(replica.status, status, replica.last_answer.is_some());
         replica.status = status;
+        if status == ReplicaStatus::Prepared {
+            replica.preparation_time.get_or_insert(now - replica.selected_at);
+        }
         replica.last_answer = Some(now);
         if status != ReplicaStatus::Failed {
             replica.last_acceptance = now;

@@ -73,10 +73,13 @@ impl Write {
         is_working || may_answer
     }
 
+    fn compute_decoding_allowance(&self) -> Duration {
+        self.compute_blob_time(NOMINAL_DECODING_BYTES_PER_SECOND).min(MAX_DECODING_ALLOWANCE)
+    }
+
     /// Returns how much later a replica counts as outpaced, because its hedge would start to decode only then.
     fn get_decoding_time(&self, view: WriteView, replica: &Replica) -> Duration {
-        let time =
-            self.compute_blob_time(NOMINAL_DECODING_BYTES_PER_SECOND).min(MAX_DECODING_ALLOWANCE);
+        let time = self.compute_decoding_allowance();
         let has_binding = |blob: &BlobRef| {
             view.blobs.get_file(&blob.get_payload_id()).is_some_and(|file| is_bindable(&file.blob))
         };
@@ -106,12 +109,39 @@ impl Write {
                 && context.now > replica.selected_at + 3 * duration + network_time + decoding_time
                 && self.phase == Phase::Preparing
         });
-        let is_late = is_stuck || is_outpaced || self.has_faster_alternative(view, replica);
+        let is_late = is_stuck
+            || is_outpaced
+            || self.has_faster_alternative(view, replica)
+            || self.is_verification_late(context.now, view, replica);
         match replica.status {
             ReplicaStatus::Failed => false,
             ReplicaStatus::Committed => true,
             _ => !is_silent && (self.has_finished_phase(replica) || !is_late),
         }
+    }
+
+    /// Returns whether a replica in another region has waited for its decoding, read-back or fsync for as
+    /// long as a peer took for all of phase one, plus about the time that a hedge takes. Each hedge has yet
+    /// to decode, and may be as busy, so it gets more time than the one before.
+    fn is_verification_late(&self, now: Duration, view: WriteView, replica: &Replica) -> bool {
+        let peers = self.replicas.iter().filter(|other| other.link != LinkId::LOCAL);
+        let Some(peer_time) = peers.filter_map(|other| other.preparation_time).min() else {
+            return false;
+        };
+        let start_time = match replica.status {
+            ReplicaStatus::Decoding => replica.last_progress,
+            ReplicaStatus::Preparing { .. } => replica.last_advance,
+            _ => return false,
+        };
+        let allowance = match replica.hedge_number {
+            0 => self.compute_decoding_allowance() / 4,
+            number => self.compute_decoding_allowance() * number,
+        };
+        // The nominal disk time of a smaller write is short enough.
+        replica.is_remote_region
+            && self.compute_decoding_allowance() > HEDGE_DELAY
+            && !self.request.list_uploaded_blobs().is_empty()
+            && now > start_time + replica.get_network_time(view) + peer_time + allowance
     }
 
     /// Returns whether a replica in another region has declared itself slow while it receives, and an
@@ -170,8 +200,17 @@ impl Write {
                     lacks_region && first_region.as_ref() != Some(&link.get_peer().region)
                 };
                 let is_local = |link: &Link| lacks_local_nodes && !link.is_remote_region();
+                // A slow node is spared an upload's decoding until another replica is late.
+                let avoids_slow_nodes = !self.request.list_uploaded_blobs().is_empty()
+                    && on_schedule().count() == self.iter_counted_replicas().count();
+                let is_avoided = |link: &Link| avoids_slow_nodes && link.is_peer_delegating();
+                let is_preferred =
+                    |link: &Link| lacks_nodes && !is_avoided(link) && !link.is_quiet(now);
                 (self.select_replica(context, view, is_eligible))
-                    .or_else(|| self.select_replica(context, view, is_local))
+                    .or_else(|| {
+                        self.select_replica(context, view, |it| is_local(it) && !is_avoided(it))
+                    })
+                    .or_else(|| self.select_replica(context, view, is_preferred))
                     .or_else(|| self.select_replica(context, view, |_| lacks_nodes))
             };
             let Some(link) = link else {
@@ -190,6 +229,7 @@ impl Write {
                 .nth(REPLICA_COUNT - 1)
                 .is_some_and(|third| now > third.selected_at);
             context.counters.hedged_replicas += u64::from(is_hedge);
+            let hedge_count = self.replicas.iter().filter(|it| it.hedge_number > 0).count() as u32;
             let state = view.links.get_link(link);
             let identity = state.map_or(view.peers.get_identity(), Link::get_peer);
             let replica = Replica {
@@ -201,7 +241,9 @@ impl Write {
                 has_commit: false,
                 has_blobs: !self.plan.blobs.is_empty(),
                 is_exempt: false,
+                hedge_number: if is_hedge { hedge_count + 1 } else { 0 },
                 selected_at: now,
+                preparation_time: None,
                 last_poll: now,
                 last_progress: now,
                 last_advance: now,
@@ -263,9 +305,13 @@ pub(crate) fn select_intended_replicas(
     };
     let first =
         select_link(&|_, link| link.is_remote_region()).or_else(|| select_link(&|_, _| true));
-    let second = select_link(&|id, _| Some(id) != first);
-    let third =
-        select_link(&|id, link| !link.is_remote_region() && ![first, second].contains(&Some(id)));
+    let second = select_link(&|id, link| Some(id) != first && !link.is_peer_delegating())
+        .or_else(|| select_link(&|id, _| Some(id) != first));
+    let third = select_link(&|id, link| {
+        !link.is_remote_region()
+            && !link.is_peer_delegating()
+            && ![first, second].contains(&Some(id))
+    });
     // Without a second region, the first two are already in this one.
     let third = third.filter(|_| first.is_some_and(|id| links.is_remote_region(id)));
     [first, second, third].map(|id| Some(links.get_link(id?)?.get_peer_key()))
