@@ -7,6 +7,7 @@ use mergemesh_protocol::{
 };
 use mergemesh_types::{BlobRef, Hash, StoredBlob, Weight};
 use rand::RngExt;
+use rayon::prelude::*;
 
 use crate::{
     Check, Defect, Scenario,
@@ -26,6 +27,7 @@ struct Fleet {
     world: World,
     pool_id: Hash,
     pushes: Vec<Push>,
+    payload_size: u64,
 }
 
 impl Fleet {
@@ -51,7 +53,7 @@ impl Fleet {
         world.start_joined_fleet().unwrap();
         let pool_id = world.create_pool_everywhere("pool").unwrap();
         world.run_for(Duration::from_secs(20)).unwrap();
-        Self { world, pool_id, pushes: Vec::new() }
+        Self { world, pool_id, pushes: Vec::new(), payload_size: PAYLOAD_SIZE }
     }
 
     fn start_with_chain(seed: u64, length: usize) -> Self {
@@ -75,12 +77,18 @@ impl Fleet {
         }
     }
 
+    /// Makes the following pushes checkpoints with a canonical `size`.
+    fn select_checkpoints(&mut self, size: u64) {
+        self.world.workload.encoding_name = Some("a checkpoint's difference");
+        self.payload_size = size;
+    }
+
     fn replace_slot(&mut self) {
         self.replace_team_slot(TEAM);
     }
 
     fn replace_team_slot(&mut self, team: u32) {
-        let payload = BlobRef { hash: Hash(self.world.rng.random()), size: PAYLOAD_SIZE };
+        let payload = BlobRef { hash: Hash(self.world.rng.random()), size: self.payload_size };
         let push = Push { pool_id: self.pool_id, payload, revision: 0, weight: Weight::ONE, team };
         self.pushes.push(push);
         self.world.workload.add_push(push);
@@ -281,8 +289,8 @@ fn the_read_back_of_links_overlaps_the_upload() {
     let measure_ack_time = |read_back_seconds| {
         let mut fleet = Fleet::start_with_chain(0, 1);
         fleet.run_for(10);
-        // The upload takes 3 s, and the read-back of its link up to 2 s.
-        fleet.world.network.interfaces[0].download_rate = 0.04 * PAYLOAD_SIZE as f64;
+        // The upload takes 6 s, of which its first batch takes half. The read-back of its link takes 2 s.
+        fleet.world.network.interfaces[0].download_rate = 0.02 * PAYLOAD_SIZE as f64;
         let scan_delay = Duration::from_secs(read_back_seconds);
         (0..NODE_COUNT)
             .for_each(|node| fleet.world.faults.edit_condition(node).scan_delay = scan_delay);
@@ -496,14 +504,21 @@ fn a_rebase_on_a_full_disk_borrows_no_more_than_it_frees() {
     }
 }
 
-/// Runs the checkpoints of the benchmark `train` at 1/128 of their size: 24 slots of 10 GB in all, and
+/// Runs the checkpoints of the benchmark `train` at 1/128 of their size, or at `checkpoint_size`: 24 slots, and
 /// 55 pushes in 510 s, half of them in bursts. The disks have `spare_size` bytes beside their headroom.
 /// Returns the counts of a node's rebases and of chained pushes.
-fn run_training(max_size: u64, spare_size: Option<u64>) -> (u64, u64) {
+fn run_training(
+    max_size: u64,
+    spare_size: Option<u64>,
+    checkpoint_size: Option<u64>,
+) -> (u64, u64) {
     const SLOT_COUNT: u32 = 24;
     let fleet =
         &mut Fleet::start_with_retention(0, RetentionConfig { max_size, ..Default::default() });
     fleet.world.scenario.encoded_upload_share = 1.0;
+    if let Some(size) = checkpoint_size {
+        fleet.select_checkpoints(size);
+    }
     (0..SLOT_COUNT).for_each(|team| fleet.replace_team_slot(team));
     fleet.wait_for_convergence();
     let capacity =
@@ -530,9 +545,39 @@ fn run_training(max_size: u64, spare_size: Option<u64>) -> (u64, u64) {
 #[test]
 fn a_fleet_at_its_retention_limit_or_headroom_ends_chains_without_rebases() {
     let limits = [(50_000_000, None), (u64::MAX, Some(2_000_000)), (u64::MAX, Some(10_000_000))];
-    let counts = limits.map(|(max_size, spare_size)| run_training(max_size, spare_size));
+    let counts = limits.map(|(max_size, spare_size)| run_training(max_size, spare_size, None));
     let is_expected = |(rebase_count, chained_count)| rebase_count <= 4 && chained_count > 0;
     assert!(counts.into_iter().all(is_expected), "{counts:?}");
+}
+
+#[test]
+fn a_fleet_at_its_headroom_chains_dense_payloads_and_then_restores_the_headroom() {
+    let (rebase_count, chained_count) = run_training(u64::MAX, Some(0), Some(16 * PAYLOAD_SIZE));
+    assert!(chained_count >= 45 && rebase_count <= chained_count, "{rebase_count} {chained_count}");
+}
+
+#[test]
+fn a_dense_link_takes_at_most_half_of_the_headroom_and_is_rebased_after_a_delay() {
+    for (free_percent, is_chained) in [(55, false), (90, true)] {
+        let mut fleet = Fleet::start_with_period(0, Duration::MAX);
+        fleet.select_checkpoints(16 * PAYLOAD_SIZE);
+        (1..=24).for_each(|team| fleet.replace_team_slot(team));
+        fleet.wait_for_convergence();
+        for node in 0..NODE_COUNT {
+            // The headroom is a quarter of the capacity.
+            let disk = &mut fleet.world.hosts[node].disk;
+            disk.capacity = disk.get_used_size() * 400 / (400 - free_percent);
+            fleet.world.measure_disk(node);
+        }
+        fleet.run_for(100);
+        fleet.replace_slot();
+        fleet.run_for(50);
+        let has_reference =
+            |fleet: &Fleet| fleet.get_blob(5, 24).unwrap().get_reference_id().is_some();
+        assert_eq!(has_reference(&fleet), is_chained);
+        fleet.run_for(30);
+        assert!(!has_reference(&fleet) && fleet.get_blob(5, 0).is_none());
+    }
 }
 
 #[test]
@@ -554,10 +599,10 @@ fn a_node_with_a_smaller_limit_rebases_the_chain_that_frees_the_most_after_a_del
     );
 }
 
-/// A chained payload takes 3 push intervals on the slow link, and the first of a chain 25.
-#[test]
-fn a_node_that_skips_links_on_a_slow_link_keeps_advancing() {
-    let mut fleet = Fleet::start_with_period(0, Duration::from_secs(60));
+/// A chained payload takes 3 push intervals on the slow link, and the first of a chain 25. Returns the
+/// step that the slow node serves after 300 pushes.
+fn run_with_slow_link(seed: u64) -> usize {
+    let mut fleet = Fleet::start_with_period(seed, Duration::from_secs(60));
     fleet.replace_slot();
     fleet.wait_for_convergence();
     fleet.world.network.interfaces[5].download_rate = 320e3;
@@ -569,6 +614,14 @@ fn a_node_that_skips_links_on_a_slow_link_keeps_advancing() {
         }
         served_steps.push(fleet.get_served_step(5).unwrap());
     }
-    assert!(served_steps.is_sorted_by(|a, b| a < b) && served_steps[4] > 200, "{served_steps:?}");
+    assert!(served_steps.is_sorted_by(|a, b| a < b), "{served_steps:?}");
     fleet.wait_for_cleanup();
+    served_steps[4]
+}
+
+/// The served step rises by about 80 with each chain, so that of one run depends on the phase.
+#[test]
+fn a_node_that_skips_links_on_a_slow_link_keeps_advancing() {
+    let steps: Vec<_> = (0..3).into_par_iter().map(run_with_slow_link).collect();
+    assert!(steps.iter().sum::<usize>() > 200 * steps.len(), "{steps:?}");
 }

@@ -1,7 +1,10 @@
 //! Selects the retained blobs to evict: those that have expired, exceed the size limit, or occupy
 //! the headroom or space that a write needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_types::{PayloadId, StoredBlob};
 
@@ -39,8 +42,10 @@ impl Collector {
     ) -> Vec<PayloadId> {
         let shortfall = self.record_disk_usage(view, usage);
         let headroom = self.compute_headroom(view);
+        // Live payloads may lack the headroom for good, so the delay of a rebase starts with the first link.
+        let excess_size = shortfall * u64::from(view.blobs.iter_chained_files().next().is_some());
         let may_rebase =
-            self.shortages.update_excess(view.now, SpaceLimit::Headroom, headroom, shortfall);
+            self.shortages.update_excess(view.now, SpaceLimit::Headroom, headroom, excess_size);
         if shortfall == 0 {
             return Vec::new();
         }
@@ -93,7 +98,7 @@ impl Collector {
             && excess.payload_ids.is_empty()
             && outdated_ids.is_empty()
         {
-            self.rebases.record_space_shortage();
+            self.rebases.record_space_shortage(self.shortages.get_min_file_age());
         }
         outdated_ids.into_iter().for_each(|id| _ = self.update_retention(view, id));
         self.record_evictions(context, &excess.payload_ids);
@@ -146,7 +151,7 @@ impl Collector {
         }
         let selection = self.select_for_space(view, size, is_for_manifest, false);
         if selection.size < size {
-            self.rebases.record_space_shortage();
+            self.rebases.record_space_shortage(Duration::ZERO);
             return Vec::new();
         }
         self.record_evictions(context, &selection.payload_ids);

@@ -4,6 +4,9 @@
 //! So a node without space for another link refuses references. Concurrent pushes, and those that other
 //! nodes have accepted, can still cause a **shortage**: an excess that no eviction removes. Later pushes
 //! usually end it, so it causes a rebase only if it is large or lasts.
+//!
+//! A **dense** payload costs the fleet more on its links than a rebase on idle cores. Its successor may
+//! therefore cause a small shortage of the headroom. `journal/chains-on-a-full-disk.md` has the figures.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +20,10 @@ use super::{
     hold::{BlobUsers, CollectorView},
     rebases::measure_chain,
     retention::Rank,
-    tuning::{BURST_GAP, LARGE_SHORTAGE_DIVISOR, MAX_BURST_POSTPONEMENT, SHORTAGE_DELAY},
+    tuning::{
+        BURST_GAP, DENSE_SIZE_DIVISOR, LARGE_SHORTAGE_DIVISOR, LONG_CHAIN_DELAY,
+        MAX_BURST_POSTPONEMENT, MIN_DENSE_SIZE, SHORTAGE_DELAY,
+    },
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +37,8 @@ pub(super) struct Shortages {
     /// For each exceeded limit, since when a small shortage may cause a rebase between bursts.
     due_times: BTreeMap<SpaceLimit, Duration>,
     last_file_time: Duration,
+    /// The limits whose shortage is large.
+    large_limits: BTreeSet<SpaceLimit>,
 }
 
 impl Shortages {
@@ -43,6 +51,12 @@ impl Shortages {
         self.due_times.values_mut().for_each(|time| *time = now.max(*time));
     }
 
+    /// Returns how long a file must have been held before a shortage rebases it. A new form restarts the
+    /// transfers of slower nodes.
+    pub fn get_min_file_age(&self) -> Duration {
+        LONG_CHAIN_DELAY * u32::from(self.large_limits.is_empty())
+    }
+
     /// Records that `limit`, which is `limit_size` bytes, is exceeded by `excess_size`. Returns whether
     /// that justifies a rebase, if nothing is evictable.
     pub fn update_excess(
@@ -52,14 +66,16 @@ impl Shortages {
         limit_size: u64,
         excess_size: u64,
     ) -> bool {
+        let is_large = excess_size > limit_size / LARGE_SHORTAGE_DIVISOR;
+        self.large_limits.remove(&limit);
+        self.large_limits.extend(is_large.then_some(limit));
         if excess_size == 0 {
             self.due_times.remove(&limit);
             return false;
         }
         let due_time = *self.due_times.entry(limit).or_insert(now + SHORTAGE_DELAY);
         let burst_end_time = self.last_file_time + BURST_GAP;
-        excess_size > limit_size / LARGE_SHORTAGE_DIVISOR
-            || now >= burst_end_time.clamp(due_time, due_time + MAX_BURST_POSTPONEMENT)
+        is_large || now >= burst_end_time.clamp(due_time, due_time + MAX_BURST_POSTPONEMENT)
     }
 }
 
@@ -76,6 +92,7 @@ impl Collector {
     }
 
     /// Returns whether evictions alone can make space for `reference` as a link, and for its successor.
+    /// For a dense one, a small shortage of the headroom may remain.
     pub fn has_space_for_link(
         &self,
         view: &CollectorView<impl BlobUsers>,
@@ -84,8 +101,13 @@ impl Collector {
         let link_size = self.compute_link_size(view);
         let evictable_size = self.retention.get_unpinned_size() - link_size;
         let (_, successor_size) = measure_chain(view.blobs, reference);
+        let is_dense =
+            successor_size >= MIN_DENSE_SIZE.max(reference.get_payload().size / DENSE_SIZE_DIVISOR);
+        let shortage_size =
+            u64::from(is_dense) * self.compute_headroom(view) / LARGE_SHORTAGE_DIVISOR;
         link_size + reference.size <= self.config.max_size
-            && successor_size <= self.compute_spare_size_after_eviction(view, evictable_size)
+            && successor_size
+                <= self.compute_spare_size_after_eviction(view, evictable_size + shortage_size)
     }
 }
 

@@ -78,15 +78,17 @@ struct HeldBlob {
     file: BlobFile,
     durability: Durability,
     is_scanning: bool,
+    /// It is `None` for a file that was durable at the start.
+    held_at: Option<Duration>,
     /// When this process last verified all of the file.
     verified_at: Option<Duration>,
     repeated_decoding: RepeatedDecoding,
 }
 
 impl HeldBlob {
-    fn new(file: BlobFile, durability: Durability, verified_at: Option<Duration>) -> Self {
-        let repeated_decoding = RepeatedDecoding::NotStarted;
-        Self { file, durability, is_scanning: false, verified_at, repeated_decoding }
+    fn new(file: BlobFile, durability: Durability, held_at: Option<Duration>) -> Self {
+        let (verified_at, repeated_decoding) = (held_at, RepeatedDecoding::NotStarted);
+        Self { file, durability, is_scanning: false, held_at, verified_at, repeated_decoding }
     }
 }
 

@@ -56,8 +56,8 @@ pub(super) struct Rebases {
     retries: BTreeMap<u64, (Duration, Duration)>,
     /// When each removed link raises the alarm, unless its file has been deleted.
     alarm_times: BTreeMap<PayloadId, Duration>,
-    /// Whether an eviction has fallen short since the last review.
-    lacks_space: bool,
+    /// If an eviction has fallen short since the last review, the age from which a file is rebased for that.
+    shortage_file_age: Option<Duration>,
     /// Whether a file or a record has changed since a review found nothing to rebase.
     is_review_due: bool,
 }
@@ -67,8 +67,9 @@ impl Rebases {
         self.is_review_due = true;
     }
 
-    pub fn record_space_shortage(&mut self) {
-        (self.lacks_space, self.is_review_due) = (true, true);
+    pub fn record_space_shortage(&mut self, min_file_age: Duration) {
+        let age = self.shortage_file_age.map_or(min_file_age, |age| age.min(min_file_age));
+        (self.shortage_file_age, self.is_review_due) = (Some(age), true);
     }
 }
 
@@ -165,7 +166,7 @@ impl Collector {
         let files = view.blobs.iter_chained_files();
         let freed_size: u64 = files.map(|file| self.compute_freed_size(view, file)).sum();
         if (1..=freed_size).contains(&missing_size) {
-            self.rebases.record_space_shortage();
+            self.rebases.record_space_shortage(Duration::ZERO);
         }
     }
 
@@ -184,9 +185,15 @@ impl Collector {
         let is_pending = |copy: &StoredBlob| {
             copy.get_reference_id().is_some() && view.blobs.is_held(&copy.get_payload_id())
         };
-        if self.rebases.lacks_space && !view.users.list_alternate_copies().iter().any(is_pending) {
+        if let Some(min_age) = self.rebases.shortage_file_age
+            && !view.users.list_alternate_copies().iter().any(is_pending)
+        {
             // Each rebase decodes a whole payload, so the one that frees the most goes first.
-            let files = view.blobs.iter_chained_files();
+            let is_old = |file: &BlobFile| {
+                let held_at = view.blobs.held.get(&file.get_payload_id()).and_then(|it| it.held_at);
+                held_at.is_none_or(|time| view.now >= time + min_age)
+            };
+            let files = view.blobs.iter_chained_files().filter(is_old);
             let mut gains = Vec::from_iter(files.map(|it| (self.compute_freed_size(view, it), it)));
             gains.retain(|(freed_size, _)| *freed_size > 0);
             gains.sort_by_key(|(freed_size, _)| Reverse(*freed_size));
@@ -204,7 +211,7 @@ impl Collector {
         let (now, rebases) = (view.now, self.list_rebases(view));
         let file_ids = BTreeSet::from_iter(rebases.iter().map(|(_, file)| file.file_id));
         let state = &mut self.rebases;
-        (state.lacks_space, state.is_review_due) = (false, !rebases.is_empty());
+        (state.shortage_file_age, state.is_review_due) = (None, !rebases.is_empty());
         state.long_chain_times.retain(|file_id, _| file_ids.contains(file_id));
         // A shortage is reported less often than the reviews run, so a retry outlasts its cause.
         state.retries.retain(|_, (time, _)| now < *time + REBASE_RETRY_DELAYS.1);
