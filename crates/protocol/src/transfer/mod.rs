@@ -56,6 +56,7 @@ mod selection;
 mod slot_shortage;
 mod space;
 mod state;
+mod steal_time;
 mod stragglers;
 mod subscriptions;
 mod supply;
@@ -113,6 +114,8 @@ pub(crate) struct Transfers {
     requests: Requests,
     subscriptions: Subscriptions,
     pace: Pace,
+    /// Until when its steal time makes this node slow.
+    steal_slowness_end: Duration,
     backpressure: Backpressure,
     search: Search,
     holder_search: HolderSearch,
@@ -146,7 +149,7 @@ impl Transfers {
 
     /// Returns whether this node, or its whole region, receives payloads more slowly than its neighbors.
     pub fn get_slowness(&self, now: Duration) -> Option<Slowness> {
-        self.pace.get_slowness(now)
+        (now < self.steal_slowness_end).then_some(Slowness::Node).or(self.pace.get_slowness(now))
     }
 
     pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {

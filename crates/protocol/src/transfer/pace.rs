@@ -6,12 +6,10 @@ use std::time::Duration;
 use mergemesh_types::count_chunks;
 
 use super::{
-    Transfers,
     state::Transfer,
     tuning::{
-        FAR_BEHIND_FACTOR, LAGGING_SCORE, LATE_FACTOR, MAX_BUSY_TIME_PER_STEAL_TIME, MAX_LAG_SCORE,
-        MIN_COMPARED_CHUNK_COUNT, MIN_LATENESS, MIN_REGION_LATENESS, MIN_STEAL_TIME,
-        PEERS_PER_SLOW_PEER, SLOWNESS_DURATION, STEAL_SLOWNESS_DURATION,
+        FAR_BEHIND_FACTOR, LAGGING_SCORE, LATE_FACTOR, MAX_LAG_SCORE, MIN_COMPARED_CHUNK_COUNT,
+        MIN_LATENESS, MIN_REGION_LATENESS, SLOWNESS_DURATION,
     },
 };
 use crate::{
@@ -25,8 +23,6 @@ pub(super) struct Pace {
     lag_score: u32,
     /// Until when a late payload makes this node slow, and until when its region.
     slowness_ends: [Duration; 2],
-    /// Until when its steal time makes this node slow.
-    steal_end: Duration,
 }
 
 fn is_complete(holder: &Availability) -> bool {
@@ -71,30 +67,10 @@ pub(super) fn is_widely_held(links: &Links, transfer: &Transfer) -> bool {
         .any(|is_remote| has_most_neighbors(links, transfer, is_remote, is_complete))
 }
 
-impl Transfers {
-    /// Makes this node slow if its hypervisor withholds much of the CPU time. Its progress does not show
-    /// that, since its neighbors wait for the chunks that it imports. If many peers are slow, no other node
-    /// would be faster.
-    pub fn record_steal_time(
-        &mut self,
-        now: Duration,
-        links: &Links,
-        busy_time: Duration,
-        steal_time: Duration,
-    ) {
-        let slow_count = links.iter().filter(|(_, link)| link.is_peer_slow()).count();
-        if steal_time >= MIN_STEAL_TIME.max(busy_time / MAX_BUSY_TIME_PER_STEAL_TIME)
-            && slow_count * PEERS_PER_SLOW_PEER < links.iter().count()
-        {
-            self.pace.steal_end = now + STEAL_SLOWNESS_DURATION;
-        }
-    }
-}
-
 impl Pace {
     pub fn get_slowness(&self, now: Duration) -> Option<Slowness> {
         let [is_late, is_region_late] = self.slowness_ends.map(|end| now < end);
-        if is_late || now < self.steal_end || self.lag_score >= LAGGING_SCORE {
+        if is_late || self.lag_score >= LAGGING_SCORE {
             return Some(Slowness::Node);
         }
         is_region_late.then_some(Slowness::Region)

@@ -187,14 +187,6 @@ pub const MIN_LATENESS: Duration = Duration::from_millis(600);
 pub const MIN_REGION_LATENESS: Duration = Duration::from_secs(2);
 /// Peers try such a node again after this long without a late payload.
 pub const SLOWNESS_DURATION: Duration = Duration::from_secs(60);
-/// A node is slow if its hypervisor withholds a third of the CPU time that it asks for.
-pub const MAX_BUSY_TIME_PER_STEAL_TIME: u32 = 2;
-/// The kernel counts in units of 10 ms, so less steal time in one measurement is noise.
-pub const MIN_STEAL_TIME: Duration = Duration::from_millis(200);
-/// An idle machine shows no steal time, so this spans the gaps between pushes.
-pub const STEAL_SLOWNESS_DURATION: Duration = Duration::from_secs(20);
-/// Steal time makes a node slow only while fewer than one of this many peers are.
-pub const PEERS_PER_SLOW_PEER: usize = 3;
 
 // Back-pressure
 
