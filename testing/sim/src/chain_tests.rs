@@ -557,8 +557,9 @@ fn a_fleet_at_its_headroom_chains_dense_payloads_and_then_restores_the_headroom(
 }
 
 #[test]
-fn a_dense_link_takes_at_most_half_of_the_headroom_and_is_rebased_after_a_delay() {
-    for (free_percent, is_chained) in [(55, false), (90, true)] {
+fn a_dense_link_takes_at_most_half_of_the_free_space_and_is_rebased_after_a_delay() {
+    // With 20%, live payloads have taken most of the headroom, and the link would take half of the rest.
+    for (free_percent, is_chained) in [(20, false), (40, true), (100, true)] {
         let mut fleet = Fleet::start_with_period(0, Duration::MAX);
         fleet.select_checkpoints(16 * PAYLOAD_SIZE);
         (1..=24).for_each(|team| fleet.replace_team_slot(team));

@@ -42,10 +42,12 @@ impl Collector {
     ) -> Vec<PayloadId> {
         let shortfall = self.record_disk_usage(view, usage);
         let headroom = self.compute_headroom(view);
-        // Live payloads may lack the headroom for good, so the delay of a rebase starts with the first link.
-        let excess_size = shortfall * u64::from(view.blobs.iter_chained_files().next().is_some());
+        // Live payloads and other programs may take the headroom for good, and no rebase frees that part.
+        let links = view.blobs.iter_link_ids().filter_map(|id| view.blobs.get_file(&id));
+        let excess_size = shortfall.min(links.map(|link| link.blob.size).sum());
+        let limit_size = headroom - shortfall + excess_size;
         let may_rebase =
-            self.shortages.update_excess(view.now, SpaceLimit::Headroom, headroom, excess_size);
+            self.shortages.update_excess(view.now, SpaceLimit::Headroom, limit_size, excess_size);
         if shortfall == 0 {
             return Vec::new();
         }

@@ -75,16 +75,19 @@ impl Collector {
 
     /// Returns how many more bytes of blobs fit beside the headroom.
     pub(super) fn compute_spare_size(&self, view: &CollectorView<impl BlobUsers>) -> u64 {
-        self.compute_spare_size_after_eviction(view, 0)
+        self.compute_free_size(view, 0).saturating_sub(self.compute_headroom(view))
     }
 
-    pub(super) fn compute_spare_size_after_eviction(
+    /// Estimates the free space after an eviction of `evicted_size` bytes, from the last measurement.
+    pub(super) fn compute_free_size(
         &self,
         view: &CollectorView<impl BlobUsers>,
         evicted_size: u64,
     ) -> u64 {
         let Some((usage, held_size)) = self.headroom.measurement else { return u64::MAX };
-        let needed_size = view.blobs.get_held_size() + self.compute_headroom(view);
-        usage.free_size.saturating_add(held_size + evicted_size).saturating_sub(needed_size)
+        usage
+            .free_size
+            .saturating_add(held_size + evicted_size)
+            .saturating_sub(view.blobs.get_held_size())
     }
 }

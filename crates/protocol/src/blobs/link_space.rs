@@ -92,7 +92,7 @@ impl Collector {
     }
 
     /// Returns whether evictions alone can make space for `reference` as a link, and for its successor.
-    /// For a dense one, a small shortage of the headroom may remain.
+    /// A dense one may take half of the headroom, or of the free space without links if that is less.
     pub fn has_space_for_link(
         &self,
         view: &CollectorView<impl BlobUsers>,
@@ -103,11 +103,18 @@ impl Collector {
         let (_, successor_size) = measure_chain(view.blobs, reference);
         let is_dense =
             successor_size >= MIN_DENSE_SIZE.max(reference.get_payload().size / DENSE_SIZE_DIVISOR);
-        let shortage_size =
-            u64::from(is_dense) * self.compute_headroom(view) / LARGE_SHORTAGE_DIVISOR;
+        let mut kept_size = self.compute_headroom(view);
+        if is_dense {
+            let max_free_size = self.compute_free_size(view, evictable_size + link_size);
+            kept_size = kept_size.min(max_free_size) / LARGE_SHORTAGE_DIVISOR;
+        }
         link_size + reference.size <= self.config.max_size
-            && successor_size
-                <= self.compute_spare_size_after_eviction(view, evictable_size + shortage_size)
+            && successor_size + kept_size <= self.compute_free_size(view, evictable_size)
+    }
+
+    /// Postpones the rebase for a small shortage, like a new file.
+    pub fn observe_transfers(&mut self, now: Duration) {
+        self.shortages.observe_new_file(now);
     }
 }
 

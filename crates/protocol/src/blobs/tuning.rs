@@ -79,9 +79,9 @@ pub const SHORTAGE_DELAY: Duration = Duration::from_secs(60);
 /// A shortage is large above the exceeded limit divided by this.
 pub const LARGE_SHORTAGE_DIVISOR: u64 = 2;
 /// A payload is dense if its encoding against the base has at least its canonical size divided by this,
-/// which is 2 bits for each element. A chained successor then saves a node about 1 MB on its link for each
-/// 50 ms of a rebase's CPU time.
-pub const DENSE_SIZE_DIVISOR: u64 = 16;
+/// which is 1 bit for each element. A chained successor then saves a node at least 1 MB on its link for each
+/// 0.1 s of a rebase's CPU time.
+pub const DENSE_SIZE_DIVISOR: u64 = 32;
 /// A smaller payload crosses even a slow link in about a second.
 pub const MIN_DENSE_SIZE: u64 = 32_000_000;
 /// A burst has ended when no file has arrived for this long.

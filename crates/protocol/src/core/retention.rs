@@ -100,6 +100,9 @@ impl Core {
     }
 
     pub(super) fn restore_headroom(&mut self, usage: DiskUsage) {
+        if self.transfers.is_busy() {
+            self.collector.observe_transfers(self.context.now);
+        }
         let (view, usage) = (collector_view!(self), self.add_offered_size(usage));
         let evicted = self.collector.evict_for_headroom(&mut self.context, view, usage);
         self.delete_blobs(evicted);
