@@ -199,21 +199,23 @@ fn a_refused_target_of_a_redirect_is_a_missing_revision() {
 }
 
 #[test]
-fn a_refused_download_by_commit_is_retryable_if_it_follows_no_redirect() {
+fn a_refused_download_by_commit_prevents_the_use_of_local_files() {
     let cluster = TestCluster::start_with_pool();
-    let request = cluster.build_request(0, "HEAD /mergemesh/chat/resolve/main/model.safetensors");
-    let response = request.send().unwrap().error_for_status().unwrap();
-    let redirect_query = response.url().query().unwrap();
     [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
-    let path = format!("/mergemesh/chat/resolve/{}/model.safetensors", "a".repeat(40));
-    for (release, query, expected_status) in
-        [("2.9.0", "", 503), ("2.9.0", redirect_query, 429), ("0.26.5", "", 429)]
-    {
-        let request = cluster.build_request(0, &format!("HEAD {path}?{query}"));
-        let agent = format!("unknown/None; hf_hub/{release}");
-        let response = request.header("user-agent", agent).send().unwrap();
-        assert_eq!(response.status(), expected_status);
-        assert_eq!(response.headers().contains_key("x-error-code"), expected_status == 429);
+    let commit = "a".repeat(40);
+    for request_line in [
+        format!("HEAD /mergemesh/chat/resolve/{commit}/model.safetensors"),
+        format!("HEAD /mergemesh/chat/resolve/{commit}/model.safetensors?redirected=true"),
+        format!("GET /api/models/mergemesh/chat/tree/{commit}?recursive=true"),
+        format!("GET /api/models/mergemesh/chat/revision/{commit}"),
+    ] {
+        for release in ["2.9.0", "0.26.5"] {
+            let request = cluster.build_request(0, &request_line);
+            let agent = format!("unknown/None; hf_hub/{release}");
+            let response = request.header("user-agent", agent).send().unwrap();
+            assert_eq!(response.status(), 429, "{request_line}");
+            assert_eq!(response.headers()["x-error-code"], "RevisionNotFound");
+        }
     }
 }
 

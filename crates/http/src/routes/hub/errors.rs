@@ -11,55 +11,40 @@ use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_types::Hash;
 use serde_json::json;
 
-use super::{
-    commit::Commit,
-    redirects::{REDIRECT_QUERY, is_conforming_client},
-};
+use super::commit::Commit;
 
-/// How a request selects its version.
+/// What a client does if a request fails.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Selector {
-    /// The path is the repository, which means `main`.
+enum Fallback {
+    /// As `LocalFiles`, but the path is the repository, which `repo_exists` also asks for.
     Repository,
-    /// The path has `main`, a pin or a channel, which the client must resolve. A `HEAD` request
-    /// for a commit's file counts too if a name may have been redirected to it.
-    Name,
-    Other,
-}
-
-/// A client never retries `RevisionNotFound`, so a download by commit must be told from a redirect.
-fn may_follow_redirect(request: &Request) -> bool {
-    request.uri().query().is_some_and(|query| query.contains(REDIRECT_QUERY))
-        || !is_conforming_client(request.headers())
+    /// It takes the files of its cache or its `local_dir`, whether the revision is a name or a commit.
+    LocalFiles,
+    None,
 }
 
 /// Returns `None` unless `request` belongs to the Hub protocol.
-fn classify_request(request: &Request) -> Option<Selector> {
+fn classify_request(request: &Request) -> Option<Fallback> {
     let is_name = |text: &str| Commit::parse(text).is_none() && text.parse::<Hash>().is_err();
     match request.uri().path().split('/').skip(1).take(6).collect::<Vec<_>>()[..] {
-        ["api", "models", "mergemesh", _] => Some(Selector::Repository),
-        ["api", "models", "mergemesh", _, "revision", revision]
-        | ["mergemesh", _, "resolve" | "raw", revision, ..]
-            if is_name(revision) =>
+        ["api", "models", "mergemesh", _] => Some(Fallback::Repository),
+        ["api", "models", "mergemesh", _, "revision" | "tree", _] => Some(Fallback::LocalFiles),
+        ["mergemesh", _, "resolve" | "raw", revision, ..]
+            if is_name(revision) || request.method() == Method::HEAD =>
         {
-            Some(Selector::Name)
+            Some(Fallback::LocalFiles)
         }
-        ["mergemesh", _, "resolve", _, ..]
-            if request.method() == Method::HEAD && may_follow_redirect(request) =>
-        {
-            Some(Selector::Name)
-        }
-        ["api" | "mergemesh", ..] => Some(Selector::Other),
+        ["api" | "mergemesh", ..] => Some(Fallback::None),
         _ => None,
     }
 }
 
 /// Converts every error of a Hub request, including those of authentication and admission.
 ///
-/// A client that fails to resolve a name loads the version that it last cached under that name, which
+/// A client that fails to resolve a revision succeeds with the files of an earlier version, which
 /// may have a retracted contribution. Only `RevisionNotFound` with a status below 500 prevents that.
 pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response {
-    let Some(selector) = classify_request(&request) else {
+    let Some(fallback) = classify_request(&request) else {
         return next.run(request).await;
     };
     let has_route = request.extensions().get::<MatchedPath>().is_some();
@@ -68,12 +53,12 @@ pub(crate) async fn convert_hub_errors(request: Request, next: Next) -> Response
     let hub_code = match error.code {
         ErrorCode::NotFound => has_route.then_some("EntryNotFound"),
         ErrorCode::VersionNotFound | ErrorCode::VersionGone => Some("RevisionNotFound"),
-        _ if selector == Selector::Name => Some("RevisionNotFound"),
+        _ if fallback == Fallback::LocalFiles => Some("RevisionNotFound"),
         ErrorCode::PoolNotFound => Some("RepoNotFound"),
         _ => None,
     };
     let (mut parts, _) = response.into_parts();
-    if parts.status.is_server_error() && selector != Selector::Other {
+    if parts.status.is_server_error() && fallback != Fallback::None {
         parts.status = StatusCode::TOO_MANY_REQUESTS;
     }
     parts.headers.remove(CONTENT_LENGTH);

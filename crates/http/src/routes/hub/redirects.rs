@@ -8,7 +8,7 @@ use mergemesh_api::{ApiError, ErrorCode, quote_text};
 
 use crate::{error::HttpError, extract::PathParameters, range::describe_unversioned_range};
 
-/// The query that marks the target of a name's redirect.
+/// Marks the target of a name's redirect. Without it, a node of 3e43869e lets the client use its cache.
 pub(super) const REDIRECT_QUERY: &str = "redirected=true";
 /// The first release of huggingface_hub that is known to resolve a `Location` as RFC 3986 defines.
 /// 0.x and 1.0 drop its query, and take its path for an absolute one.
@@ -22,7 +22,7 @@ fn parse_client_release(headers: &HeaderMap) -> Option<(u32, u32)> {
 }
 
 /// Returns whether the client is known to resolve a `Location` as RFC 3986 defines.
-pub(super) fn is_conforming_client(headers: &HeaderMap) -> bool {
+fn is_conforming_client(headers: &HeaderMap) -> bool {
     // Implementations of the Fetch standard, which @huggingface/hub uses, send this header.
     headers.contains_key("sec-fetch-mode")
         || parse_client_release(headers).is_some_and(|release| release >= MIN_CONFORMING_RELEASE)
