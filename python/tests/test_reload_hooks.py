@@ -15,6 +15,8 @@ from mergemesh._pretrained import read_set_digest
 from product import BINARY_PATH, REPOSITORY_ROOT, create_client, create_environment, wait_until
 from small_models import build_model, perturb_parameters
 
+DRAIN_ROUTE = "/pause?mode=wait&clear_cache=true"
+
 
 class MockHandler(BaseHTTPRequestHandler):
     def do_POST(self):
@@ -33,24 +35,26 @@ class MockServer(HTTPServer):
         super().__init__(("127.0.0.1", 0), MockHandler)
         self.label = self.loaded_digest = None
         self.states, self.is_paused, self.load_count = [], False, 0
-        self.model_name, self.has_refused_requests = "served", False
+        self.model_name, self.refuses_requests = "served", False
+        self.calls = []
 
     def load_weights(self, directory):
-        assert Path(directory).is_absolute()
+        assert Path(directory).is_absolute() or directory == "served"
         self.load_count += 1
         self.loaded_digest = read_set_digest(Path(directory)) if self.load_count > 1 else "mixed"
         return self.load_count > 1
 
     def handle_call(self, route, body):
+        self.calls.append((route, self.refuses_requests))
         if route == "/update_weights_from_disk":
             if not self.load_weights(body["model_path"]):
                 return 200, {"success": False, "message": "out of memory"}
             # SGLang also replaces the value of --served-model-name with the path.
             self.label, self.model_name = body["weight_version"], body["model_path"]
-        elif route in ("/pause?mode=wait&clear_cache=true", "/resume"):
+        elif route in (DRAIN_ROUTE, "/pause?mode=keep&clear_cache=true", "/resume"):
             self.is_paused = route != "/resume"
-            # After a pause with mode=wait, vLLM answers new requests with 503 until /resume.
-            self.has_refused_requests |= "mode=wait" in route
+            # vLLM answers new requests with 503 while its last pause has mode=wait.
+            self.refuses_requests = route == DRAIN_ROUTE
         elif route == "/collective_rpc" and body["method"] == "reload_weights":
             if not self.load_weights(body["kwargs"]["weights_path"]):
                 return 500, {"error": "out of memory"}
@@ -105,8 +109,8 @@ def test_a_server_gets_each_version_with_its_digest(cluster, tmp_path, name):
     assert server.states == [(digest, digest) for digest in digests]
 
 
-def run_hook(name, directory):
-    """Return the mock after one successful run of the hook `name`."""
+def run_hook(name, directory, *options, is_failing=False):
+    """Return the mock after one run of the hook `name`."""
     build_model().save_pretrained(directory)
     environment = create_environment() | {
         "MERGEMESH_SET_DIGEST": "0" * 64,
@@ -115,16 +119,27 @@ def run_hook(name, directory):
         "PYTHONPATH": str(REPOSITORY_ROOT / "python/src"),
     }
     with start_mock() as server:
-        server.load_count = 1
+        server.load_count = int(not is_failing)
         url = f"http://127.0.0.1:{server.server_port}"
-        command = [sys.executable, "-m", "mergemesh.reload", name, url]
-        subprocess.run(command, env=environment, check=True)
+        command = [sys.executable, "-m", "mergemesh.reload", name, url, *options]
+        assert subprocess.run(command, env=environment, check=False).returncode == is_failing
     return server
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook pauses with mode=wait")
-def test_vllm_refuses_no_request_during_a_reload(tmp_path):
-    assert not run_hook("vllm", tmp_path).has_refused_requests
+def test_vllm_finishes_its_requests_and_queues_new_ones_during_the_load(tmp_path):
+    calls = run_hook("vllm", tmp_path).calls
+    assert calls[0] == (DRAIN_ROUTE, False)
+    assert [route for route, refuses_requests in calls if refuses_requests] == [
+        "/pause?mode=keep&clear_cache=true"
+    ]
+
+
+def test_vllm_refuses_requests_after_a_failed_load(tmp_path):
+    assert run_hook("vllm", tmp_path, is_failing=True).refuses_requests
+
+
+def test_sglang_keeps_a_served_model_name_that_is_its_directory(tmp_path):
+    assert run_hook("sglang", tmp_path, "--directory=served").model_name == "served"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reload sets it to the path")

@@ -7,6 +7,7 @@ import argparse
 import json
 import os
 import sys
+from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -42,11 +43,20 @@ class _Server:
 
 def _reload_vllm(server: _Server, directory: str, set_digest: str) -> None:
     """After a failure the server stays paused, since its weights may mix two versions."""
-    # The default mode would abort the running requests.
-    server.post_json("/pause?mode=wait&clear_cache=true")
-    call = {"method": "reload_weights", "kwargs": {"weights_path": directory}}
-    server.post_json("/collective_rpc", call)
-    server.post_json("/update_weight_version", {"new_version": set_digest})
+    # The default mode would abort the running requests, and `keep` would finish them with the
+    # next version. `wait` refuses new requests, which a second pause with `keep` queues instead.
+    drain_route = "/pause?mode=wait&clear_cache=true"
+    server.post_json(drain_route)
+    try:
+        server.post_json("/pause?mode=keep&clear_cache=true")
+        call = {"method": "reload_weights", "kwargs": {"weights_path": directory}}
+        server.post_json("/collective_rpc", call)
+        server.post_json("/update_weight_version", {"new_version": set_digest})
+    except _ReloadError:
+        # A load balancer repeats a refused request at another server.
+        with suppress(_ReloadError):
+            server.post_json(drain_route)
+        raise
     server.post_json("/resume")
 
 
