@@ -6,4 +6,3 @@
 - **Fix.** Each update destroys that manager.
 - **Cost.** The next request allocates it again.
 - **Test.** `test_an_update_discards_the_prefix_cache_of_generate_batch` in `python/tests/test_derived_state.py`.
-- **Open.** `live_model_keeps_other_caches` has caches in a float, an object, a numpy array and a preallocated buffer. A reset after any changed attribute was rejected by reasoning, since it would undo a server's own settings and counters.

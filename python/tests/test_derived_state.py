@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -189,6 +190,39 @@ class NestedContainers(CachingLayer):
         return self.caches["matrices"][0]
 
 
+class CachedScale(CachingLayer):
+    """`wrap_scale` and `unwrap_scale` convert the cache, which is no tensor."""
+
+    wrap_scale = unwrap_scale = staticmethod(float)
+
+    def get_matrix(self):
+        if getattr(self, "scale", None) is None:
+            self.scale = self.wrap_scale(self.weight.sum())
+        return self.weight * self.unwrap_scale(self.scale)
+
+
+class CachedArray(CachedScale):
+    wrap_scale = staticmethod(lambda it: it.detach().numpy())
+
+
+class CachedObject(CachedScale):
+    wrap_scale = staticmethod(lambda it: types.SimpleNamespace(value=it))
+    unwrap_scale = staticmethod(lambda it: it.value)
+
+
+class PreallocatedBuffer(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("matrix", torch.zeros(4, 4), persistent=False)
+        self.is_cached = False
+
+    def get_matrix(self):
+        if not self.is_cached:
+            self.matrix.copy_(self.weight * 2)
+            self.is_cached = True
+        return self.matrix
+
+
 class ComputedByEval(CachingLayer):
     def train(self, mode=True):
         self.matrix = None if mode else self.weight * 2
@@ -228,6 +262,10 @@ class KeyedByCounter(CachingLayer):
         (LazyAttribute, False),
         (LazyBuffer, False),
         (NestedContainers, False),
+        (CachedScale, False),
+        (CachedArray, False),
+        (CachedObject, False),
+        (PreallocatedBuffer, False),
         (ComputedByEval, True),
         (CachedProperty, True),
         (CachedMethod, True),
@@ -243,6 +281,15 @@ class KeyedByCounter(CachingLayer):
 )
 def test_a_module_with_a_cache_equals_a_fresh_load(create_module_pool, module_type, is_warm):
     check_updates(create_module_pool(module_type), lambda model: model(INPUTS), is_warm=is_warm)
+
+
+def test_an_update_keeps_the_attributes_that_a_server_sets(create_module_pool):
+    pool = create_module_pool(lambda: torch.nn.Linear(4, 4))
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        model.temperature = 0.5
+        pool.push_delta(follower)
+    assert model.temperature == 0.5
 
 
 def test_a_recurrent_and_a_scripted_module_equal_a_fresh_load(create_module_pool):
@@ -386,3 +433,40 @@ def test_an_update_discards_the_prefix_cache_of_generate_batch(create_pool, tmp_
         assert hasattr(model, "_cached_continuous_batching_manager")
         pool.push_delta(follower)
         assert not hasattr(model, "_cached_continuous_batching_manager")
+
+
+@pytest.mark.parametrize("session_count", [1, 2])
+def test_a_running_batching_manager_continues_with_the_next_version(
+    create_pool, tmp_path_factory, session_count
+):
+    base = tmp_path_factory.mktemp("base")
+    config = transformers.LlamaConfig(vocab_size=64, num_attention_heads=2, **SIZES)
+    transformers.LlamaForCausalLM(config).save_pretrained(base)
+    pool = create_pool(base, transformers.AutoModelForCausalLM.from_pretrained)
+
+    def start_session(model):
+        return model.continuous_batching_context_manager(
+            transformers.GenerationConfig(max_new_tokens=2, eos_token_id=-1, pad_token_id=0),
+            continuous_batching_config=transformers.ContinuousBatchingConfig(
+                num_blocks=16, max_batch_tokens=64, page_size=8, return_logprobs=True
+            ),
+            persistent_manager=True,
+        )
+
+    def compute_logprobs(manager):
+        manager.add_request(list(range(3, 30)))
+        return manager.get_result(timeout=TIMEOUT_SECONDS).logprobs
+
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        for index in range(session_count):
+            with start_session(model) as manager:
+                with follower.hold_version():
+                    compute_logprobs(manager)
+                if index == session_count - 1:
+                    pool.push_delta(follower)
+                    assert manager.is_running()
+                    with follower.hold_version():
+                        actual = compute_logprobs(manager)
+    with start_session(pool.load_model()) as manager:
+        assert actual == compute_logprobs(manager)

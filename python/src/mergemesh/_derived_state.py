@@ -1,16 +1,27 @@
 """Resets what the modules of a live model have computed from the tensors of an earlier version."""
 
 import copy
+import dis
 import functools
+import inspect
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from types import CodeType
 from typing import Any
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from mergemesh._batching_managers import clear_prefix_caches, has_unpausable_manager
+from mergemesh._errors import InvalidInputError
+from mergemesh._rescaling import RESCALED_FLAG
+
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _MUTABLE_TYPES = (dict, list, set)
+
+
+def create_refusal(cause: str) -> InvalidInputError:
+    return InvalidInputError("invalid_parameter", f"cannot update the model in place: {cause}")
 
 
 def _get_attributes(module: Any) -> dict[str, Any]:
@@ -50,6 +61,29 @@ def _is_unset(value: Any) -> bool:
     return value is None or (isinstance(value, _MUTABLE_TYPES) and not value)
 
 
+@functools.cache
+def _list_assigned_names(module_type: type) -> frozenset[str]:
+    """Return the attribute names that `forward`, or a method or property that it names, assigns."""
+    owners = [it for it in module_type.__mro__ if it not in torch.nn.Module.__mro__]
+
+    def list_code(name: str) -> list[CodeType]:
+        members = [vars(owner)[name] for owner in owners if name in vars(owner)]
+        functions = [it.fget if isinstance(it, property) else it for it in members]
+        functions = [inspect.unwrap(it) for it in functions if inspect.isfunction(it)]
+        return [it.__code__ for it in functions if inspect.isfunction(it)]
+
+    pending, visited_names, assigned_names = list_code("forward"), {"forward", "__init__"}, set()
+    while pending:
+        code = pending.pop()
+        instructions = dis.get_instructions(code)
+        assigned_names |= {it.argval for it in instructions if it.opname == "STORE_ATTR"}
+        pending += [it for it in code.co_consts if isinstance(it, CodeType)]
+        pending += [it for name in set(code.co_names) - visited_names for it in list_code(name)]
+        visited_names.update(code.co_names)
+    # An update applies RWKV's rescaling itself.
+    return frozenset(assigned_names - {RESCALED_FLAG})
+
+
 class _ModuleSnapshot:
     """The attributes of a module, and the contents of the containers among them."""
 
@@ -62,8 +96,13 @@ class _ModuleSnapshot:
             if isinstance(value, _MUTABLE_TYPES)
         ]
 
-    def has_other_tensors(self) -> bool:
-        return _find_tensors(_get_attributes(self._module)).keys() != self._tensors.keys()
+    def has_cache(self) -> bool:
+        """Return whether the module has other tensors, or its `forward` has assigned a value."""
+        attributes = _get_attributes(self._module)
+        return _find_tensors(attributes).keys() != self._tensors.keys() or any(
+            attributes.get(name) is not self._attributes.get(name)
+            for name in _list_assigned_names(self._module.__class__)
+        )
 
     def list_changed_flags(self) -> list[str]:
         return [
@@ -169,20 +208,26 @@ class DerivedState:
 
     def __init__(self, model: Any, check_write: Callable[[Any], None]) -> None:
         self._model, self._check_write = model, check_write
+        self.check_managers()
         _clear_initial_caches(model)
         self._clear_declared_caches()
         self._snapshots = {
             name: _ModuleSnapshot(module) for name, module in _list_python_modules(model).items()
         }
 
+    def check_managers(self) -> None:
+        if has_unpausable_manager(list(self._model.modules())):
+            raise create_refusal(
+                "this release of transformers cannot pause a running continuous batching manager; "
+                "stop the manager inside hold_version"
+            )
+
     def _clear_declared_caches(self) -> None:
         """Repeat the change to evaluation mode, at which modules discard or rebuild caches."""
         modules = list(_list_python_modules(self._model).values())
         _clear_method_caches(modules)
-        for module in modules:
-            # `generate_batch(persistent_manager=True)` keeps the keys and values of prompts there.
-            if "_cached_continuous_batching_manager" in vars(module):
-                module.destroy_cached_continuous_batching_manager()
+        if not clear_prefix_caches(modules):
+            raise create_refusal("a continuous batching manager runs requests outside hold_version")
         modes = [(module, module.training) for module in self._model.modules()]
         try:
             with torch.inference_mode(False), torch.no_grad(), _WriteGuard(self._check_write):
@@ -206,8 +251,8 @@ class DerivedState:
         ]
 
     def reset_caches(self) -> None:
-        """Discard each tensor that a module has stored since the start, and the declared caches."""
+        """Discard what the modules have stored since the start, and the declared caches."""
         # Modules may share a container, so all are compared before one is restored.
-        for snapshot in [it for it in self._snapshots.values() if it.has_other_tensors()]:
+        for snapshot in [it for it in self._snapshots.values() if it.has_cache()]:
             snapshot.restore_attributes()
         self._clear_declared_caches()

@@ -12,8 +12,7 @@ from typing import Any
 import torch
 from torch.overrides import TorchFunctionMode
 
-from mergemesh._derived_state import DerivedState
-from mergemesh._errors import InvalidInputError
+from mergemesh._derived_state import DerivedState, create_refusal
 from mergemesh._pretrained import convert_to_stored_form
 from mergemesh._rescaling import RESCALED_FLAG, list_divisors
 
@@ -38,10 +37,6 @@ _FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 _SLOT_COUNT = 2
 # Of the model's size. A patch applies only to exact values, so rounded tensors need a copy.
 _MAX_ROUNDED_SHARE = 0.1
-
-
-def _create_refusal(cause: str) -> InvalidInputError:
-    return InvalidInputError("invalid_parameter", f"cannot update the model in place: {cause}")
 
 
 class _ViewMode(TorchFunctionMode):  # type: ignore[misc]
@@ -70,13 +65,13 @@ def _get_view_key(tensor: Any) -> tuple[Any, ...]:
 def check_compiler_options() -> None:
     """Refuse Inductor's freezing. Each thread has its own value of the option."""
     if getattr(sys.modules.get("torch._inductor.config"), "freezing", False):
-        raise _create_refusal("torch._inductor.config.freezing makes constants of its tensors")
+        raise create_refusal("torch._inductor.config.freezing makes constants of its tensors")
 
 
 def _check_frozen_modules(model: Any) -> None:
     for name, module in model.named_modules():
         if isinstance(module, torch.jit.ScriptModule) and not hasattr(module, "training"):
-            raise _create_refusal(f"torch.jit.freeze has made constants of {name or 'its tensors'}")
+            raise create_refusal(f"torch.jit.freeze has made constants of {name or 'its tensors'}")
 
 
 def _read_state(model: Any) -> dict[str, Any]:
@@ -86,9 +81,9 @@ def _read_state(model: Any) -> dict[str, Any]:
         if not isinstance(value, torch.Tensor):
             continue
         if type(value) not in (torch.Tensor, torch.nn.Parameter):
-            raise _create_refusal(f"{name} is a {type(value).__name__}, not a plain tensor")
+            raise create_refusal(f"{name} is a {type(value).__name__}, not a plain tensor")
         if value.is_meta:
-            raise _create_refusal(f"{name} is on the meta device, so it is offloaded or not loaded")
+            raise create_refusal(f"{name} is on the meta device, so it is offloaded or not loaded")
         state[name] = value.detach()
     return state
 
@@ -107,14 +102,14 @@ def _find_views(
         aliases = name, prefix + name, name.removeprefix(prefix)
         view = next((candidates[alias] for alias in aliases if alias in candidates), None)
         if view is not None and view.shape != shape:
-            raise _create_refusal(f"{name} has shape {tuple(view.shape)}, and {shape} in the pool")
+            raise create_refusal(f"{name} has shape {tuple(view.shape)}, and {shape} in the pool")
         if view is not None and view.numel() and _get_storage_key(view) not in storage_keys:
-            raise _create_refusal(f"the loader has split or permuted {name}")
+            raise create_refusal(f"the loader has split or permuted {name}")
         views.append(view)
     found = {spec["name"]: it for spec, it in zip(specs, views, strict=True) if it is not None}
     _check_coverage(state, list(found.values()))
     if not any(view.numel() for view in found.values()):
-        raise _create_refusal("its state dict has none of the pool's tensors")
+        raise create_refusal("its state dict has none of the pool's tensors")
     _check_overlaps(found)
     return views
 
@@ -154,7 +149,7 @@ def _check_disjoint_elements(views: Mapping[str, Any]) -> None:
         if units.any():
             other_names = ", ".join([other for other in views if other != name][:3])
             cause = f"{name} shares memory with {other_names}, but has another shape or layout"
-            raise _create_refusal(cause)
+            raise create_refusal(cause)
         units.fill_(True)
 
 
@@ -173,7 +168,7 @@ def _check_coverage(state: Mapping[str, Any], views: Sequence[Any]) -> None:
     for name, value in state.items():
         is_missing = missing_counts[_get_storage_key(value)] > 0
         if is_missing and value.is_floating_point() and _get_view_key(value) not in view_keys:
-            raise _create_refusal(f"the pool has no tensor for {name}")
+            raise create_refusal(f"the pool has no tensor for {name}")
 
 
 def _split_range(tensor: Any, start: int, end: int) -> Iterator[Any]:
@@ -208,21 +203,21 @@ def _bind_tensors(specs: Sequence[Mapping[str, Any]], views: Sequence[Any]) -> l
     for spec, view in zip(specs, views, strict=True):
         name, dtype = spec["name"], _DTYPES.get(spec["dtype"])
         if dtype is None:
-            raise _create_refusal(f"{name} has the unsupported dtype {spec['dtype']} in the pool")
+            raise create_refusal(f"{name} has the unsupported dtype {spec['dtype']} in the pool")
         size = math.prod(spec["shape"]) * dtype.itemsize
         total_size += size
         difference = None if view is None else f"{name} is {view.dtype}, and {dtype} in the pool"
         if view is None:
             targets = [torch.zeros(spec["shape"], dtype=dtype, device="cpu")]
         elif view.dtype != dtype and not {view.dtype, dtype} <= set(_FLOAT_DTYPES):
-            raise _create_refusal(f"{difference}; a quantized model is not supported")
+            raise create_refusal(f"{difference}; a quantized model is not supported")
         elif torch.promote_types(view.dtype, dtype) == view.dtype:
             targets = [view]
         else:
             rounded_sizes[difference], targets = size, [view.to("meta"), view]
         bindings.append(_Binding(spec["offset"], dtype, targets[0], targets))
     if sum(rounded_sizes.values()) > _MAX_ROUNDED_SHARE * total_size:
-        raise _create_refusal(f"{next(iter(rounded_sizes))}; load it in that dtype or a wider one")
+        raise create_refusal(f"{next(iter(rounded_sizes))}; load it in that dtype or a wider one")
     for binding in bindings:
         if binding.source.is_meta:
             binding.source = binding.targets[0] = binding.targets[1].to("cpu", binding.dtype)
@@ -275,7 +270,7 @@ class ModelTensors:
     def _check_write(self, tensor: Any) -> None:
         for name, value in self._state.items():
             if value.numel() and _get_storage_key(value) == _get_storage_key(tensor):
-                raise _create_refusal(f"a module's train() or eval() changes {name}")
+                raise create_refusal(f"a module's train() or eval() changes {name}")
 
     def _get_write_counts(self) -> dict[str, int]:
         return {name: it._version for name, it in self._state.items() if not it.is_inference()}
@@ -303,17 +298,18 @@ class ModelTensors:
         """Refuse a model that no longer uses the tensors which an update would write."""
         for name, value in _read_state(self._model).items():
             if name not in self._state or _get_view_key(value) != _get_view_key(self._state[name]):
-                raise _create_refusal(f"{name} was moved, converted or added after follow_model")
+                raise create_refusal(f"{name} was moved, converted or added after follow_model")
 
     def check_model(self) -> None:
         """Refuse a model that would not compute the next version after its tensors are written."""
         self.check_addresses()
+        self._derived_state.check_managers()
         for name, count in self._get_write_counts().items():
             if count != self._write_counts[name]:
                 for flag in self._derived_state.list_changed_flags(name):
                     if not flag.endswith(RESCALED_FLAG):
                         cause = f"{name} was changed in place, which {flag} may record"
-                        raise _create_refusal(cause)
+                        raise create_refusal(cause)
 
     def reset_derived_state(self) -> None:
         """Make the model compute as after a load. Every tensor must be newly written."""
