@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use mergemesh_types::{Hash, Norm, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -289,6 +291,15 @@ pub struct ContributionEntry {
     /// contribution that only a push without a slot has selected.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub selection_sequence: Option<u64>,
+    /// The `slot_sequence` of each slot alone, by the slot's initial head. Listings omit it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub slot_sequences: BTreeMap<Hash, u64>,
+    /// The `slot_sequences` of the slots in which it is live. Without any, those of the last writes
+    /// that selected it. Listings omit it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub selection_sequences: BTreeMap<Hash, u64>,
 }
 
 #[derive(

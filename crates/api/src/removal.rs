@@ -28,6 +28,14 @@ pub struct RemovalList {
     /// The `slot_sequence` of each inactive or replaced contribution, by its id.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub deselected: BTreeMap<Hash, u64>,
+    /// The `slot_sequences` of those contributions.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, u64>>)]
+    pub slot_sequences: BTreeMap<Hash, BTreeMap<Hash, u64>>,
+    /// The node's `latest`. The list has every write that this version reflects.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub set_digest: Option<Hash>,
 }
 
 impl RemovalList {
@@ -38,6 +46,7 @@ impl RemovalList {
             ContributionState::Retracted => self.retracted.push(entry.contribution_id),
             ContributionState::Inactive | ContributionState::Replaced => {
                 self.deselected.insert(entry.contribution_id, entry.slot_sequence.unwrap_or(0));
+                self.slot_sequences.insert(entry.contribution_id, entry.slot_sequences.clone());
             }
         }
     }

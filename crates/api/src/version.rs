@@ -8,6 +8,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, ErrorCode, RecipeParameters, parse_hash, quote_text, validate_pin_name};
 
+/// The node that has answered an authenticated request, which a load balancer's URL does not tell.
+pub const NODE_ID_HEADER: &str = "x-node-id";
 pub const SET_DIGEST_HEADER: &str = "x-set-digest";
 pub const MODEL_HASH_HEADER: &str = "x-model-hash";
 /// The first few of a version's contributions that have been retracted, comma-separated.

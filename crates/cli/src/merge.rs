@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
     CONFIG_NAME, Conversion, MatchMode, Source, check_delta_content, check_delta_values,
-    check_named_base, read_json_file, sample_all_tensors,
+    check_named_base, sample_all_tensors,
 };
 use mergemesh_client::replace_file;
 use mergemesh_merge::{
@@ -21,7 +21,7 @@ use serde_json::json;
 
 use crate::{
     client::{
-        lockfile::{check_lockfile_path, describe_origin},
+        lockfile::{check_lockfile_path, describe_origin, read_lockfile},
         parent::Parent,
         pull::stale_files::record_foreign_weights,
         version_mark::create_updated_config,
@@ -103,7 +103,7 @@ pub fn run_merge(arguments: MergeArguments, output: Output) -> Result<()> {
     let (manifest, inputs, skipped_paths) = match lockfile {
         Some(path) => {
             check_lockfile_path(&path, &output_path)?;
-            let manifest: Manifest = read_json_file(&path).context("cannot read lockfile")?;
+            let manifest: Manifest = read_lockfile(&path)?;
             check_recipe_flags(options, &manifest.recipe)?;
             let locked_inputs = LockedInputs::new(&manifest, &base, thread_count)?;
             let Selection { inputs, skipped_paths, first_error } = thread_pool

@@ -16,7 +16,7 @@ use mergemesh_api::{
 use mergemesh_codec::prove_possession;
 use mergemesh_types::{BlobRef, Hash};
 use parking_lot::Mutex;
-use reqwest::{Method, StatusCode};
+use reqwest::StatusCode;
 use serde::Serialize;
 
 use crate::{
@@ -227,11 +227,11 @@ impl<'a> ModelDownload<'a> {
             return Ok((self.start_transfer(endpoint, self.parameters).await?, None));
         };
         for _ in 0..MAX_VERSION_RACE_COUNT {
-            let request = endpoint.build_request(Method::GET, &["pools", &self.pool, "manifest"]);
-            let response = endpoint.send_request(request.query(self.parameters)).await?;
-            let manifest: Manifest = endpoint.read_json(response).await?;
+            let (manifest, source) = endpoint.fetch_manifest(&self.pool, self.parameters).await?;
+            let selector = VersionSelector::parse(self.parameters.version.as_deref());
+            let source = matches!(selector, Ok(VersionSelector::Latest)).then_some(source);
             let removed_ids = old_ids - &manifest.list_ids();
-            let removals = endpoint.list_removals(&self.pool, &removed_ids, true).await?;
+            let removals = endpoint.list_removals(&self.pool, &removed_ids, true, source).await?;
             match self.start_transfer(endpoint, &self.select_digest(manifest.set_digest)).await {
                 Err(error) if is_version_unavailable(&error) && self.is_for_moving_version() => {}
                 result => return Ok((result?, Some(SelectedVersion { manifest, removals }))),

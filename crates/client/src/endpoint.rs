@@ -7,9 +7,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use mergemesh_api::{ErrorResponse, NodeStatus, quote_text, validate_write_message};
 use parking_lot::Mutex;
 use reqwest::{
-    Body, Certificate, Method, RequestBuilder, Response, StatusCode,
+    Body, Method, RequestBuilder, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue},
-    redirect,
 };
 use serde::de::DeserializeOwned;
 use tokio::{
@@ -22,18 +21,17 @@ use tokio_util::io::ReaderStream;
 use url::{Host, Url};
 
 use crate::{
-    ClientConfig, ClientError, ProgressCallback, file_watch::FileWatch, health::HealthProbe,
+    ClientConfig, ClientError, ProgressCallback,
+    file_watch::FileWatch,
+    health::HealthProbe,
+    http_client::{HttpClient, HttpOptions},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
 
 /// After the last byte of an upload, a node may still be replicating it. The timeout for the
 /// response grows with the upload's size at this rate, in bytes per second.
 const MIN_REPLICATION_RATE: u64 = 5_000_000;
-
-/// Below the server's timeout for idle connections, so that a request never races with its close.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The next bytes of a request's body.
 pub(crate) struct BodyPiece {
@@ -46,7 +44,7 @@ pub(crate) struct BodyPiece {
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub url: Url,
-    http_client: reqwest::Client,
+    http_client: HttpClient,
     authorization: HeaderValue,
     write_message: Option<Arc<str>>,
     idle_timeout: Duration,
@@ -80,28 +78,6 @@ fn is_loopback(url: &Url) -> bool {
     }
 }
 
-fn build_http_client(
-    config: &ClientConfig,
-    uses_tls: bool,
-    uses_proxy: bool,
-) -> reqwest::Result<reqwest::Client> {
-    let mut builder = reqwest::Client::builder()
-        .user_agent(concat!("mergemesh/", env!("CARGO_PKG_VERSION")))
-        .connect_timeout(CONNECT_TIMEOUT)
-        .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-        .redirect(redirect::Policy::none());
-    if !uses_proxy {
-        builder = builder.no_proxy();
-    }
-    if let Some(pem) = &config.ca_certificates {
-        builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
-    } else if !uses_tls {
-        // Loading the system's roots takes time, and fails on a machine that has none.
-        builder = builder.tls_certs_only([]);
-    }
-    builder.build()
-}
-
 impl Endpoint {
     pub fn create_all(config: &ClientConfig) -> Result<Vec<Self>, ClientError> {
         let urls = config.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
@@ -115,10 +91,7 @@ impl Endpoint {
 
         let uses_tls = urls.iter().any(|url| url.scheme() == "https");
         let build = |uses_proxy| {
-            build_http_client(config, uses_tls, uses_proxy).map_err(|error| {
-                let error = anyhow::Error::from(error);
-                ClientError::Configuration(format!("cannot create the HTTP client: {error:#}"))
-            })
+            HttpClient::new(HttpOptions { ca_file: config.ca_file.clone(), uses_tls, uses_proxy })
         };
         let (direct_client, proxy_client) = (build(false)?, build(true)?);
         let create_endpoint = |url| {
@@ -155,7 +128,10 @@ impl Endpoint {
         if let Some(message) = self.write_message.as_ref().filter(|_| !method.is_safe()) {
             url.query_pairs_mut().append_pair("message", message);
         }
-        self.http_client.request(method, url).header(AUTHORIZATION, self.authorization.clone())
+        self.http_client
+            .get_client()
+            .request(method, url)
+            .header(AUTHORIZATION, self.authorization.clone())
     }
 
     pub fn report_progress(&self, position: u64, size: u64) {
@@ -172,8 +148,14 @@ impl Endpoint {
 
     fn convert_error(&self, error: reqwest::Error) -> ClientError {
         let is_connect = error.is_connect();
-        let cause = anyhow::Error::from(error).root_cause().to_string();
+        let mut cause = anyhow::Error::from(error).root_cause().to_string();
         if is_connect {
+            // The certificate authority may have been rotated.
+            if cause.contains("certificate")
+                && let Err(error) = self.http_client.reload_roots()
+            {
+                cause += &format!("; {error}");
+            }
             ClientError::Connect { url: self.url.to_string(), cause }
         } else {
             self.create_transport_error(cause)

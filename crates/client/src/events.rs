@@ -1,85 +1,94 @@
 //! The stream of a pool's or a channel's versions.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::sync::atomic::Ordering;
 
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
-use mergemesh_api::{EventParameters, PoolAddress, VersionEvent};
-use parking_lot::Mutex;
+use mergemesh_api::{EventParameters, NODE_ID_HEADER, PoolAddress, VersionEvent};
+use mergemesh_types::Hash;
 use reqwest::Method;
 use sse_stream::SseStream;
-use tokio::time::{sleep, timeout};
 
-use crate::{Client, ClientError, failover::Operation};
-
-/// The time between two comparisons of a channel with another node, and the timeout of one.
-const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
-/// The stream's own node has this long to catch up, so that a brief lag moves no reader.
-const MAX_CHANNEL_LAG: Duration = Duration::from_secs(5);
+use crate::{
+    Client, ClientError, VersionSource, failover::Operation, node_comparison::NodeComparison,
+    transfer::parse_header,
+};
 
 type EventStream = BoxStream<'static, Result<VersionEvent, ClientError>>;
 
-/// A channel's sequence is the same on every node.
-fn is_later_event(event: &VersionEvent, own: &VersionEvent) -> bool {
-    event.sequence > own.sequence
-        || (event.sequence, event.set_digest) == (own.sequence, own.set_digest)
-            && event.retracted.iter().any(|id| !own.retracted.contains(id))
+/// Reads one node's published versions at a time, and leaves a node that stays behind another one.
+pub struct VersionSubscriber {
+    client: Client,
+    pool: PoolAddress,
+    parameters: EventParameters,
+    /// It outlasts the streams, which may be shorter than one comparison.
+    comparison: NodeComparison,
+    events: Option<EventStream>,
+    node_id: Option<Hash>,
+    /// Whether the stream has given an event.
+    has_event: bool,
+}
+
+impl VersionSubscriber {
+    pub fn new(client: &Client, pool: &PoolAddress, parameters: EventParameters) -> Self {
+        Self {
+            comparison: NodeComparison::start(client.clone(), pool.clone(), parameters.clone()),
+            client: client.clone(),
+            pool: pool.clone(),
+            parameters,
+            events: None,
+            node_id: None,
+            has_event: false,
+        }
+    }
+
+    /// Opens a new stream, which starts with the version that its node serves.
+    pub async fn open_stream(&mut self) -> Result<(), ClientError> {
+        self.close_stream();
+        let (events, node_id) = self.client.open_event_stream(&self.pool, &self.parameters).await?;
+        (self.events, self.node_id, self.has_event) = (Some(events), node_id, false);
+        Ok(())
+    }
+
+    pub fn close_stream(&mut self) {
+        self.events = None;
+    }
+
+    pub fn get_source(&self, event: &VersionEvent) -> VersionSource {
+        VersionSource { node_id: self.node_id, set_digest: event.set_digest }
+    }
+
+    /// Returns `None` once the stream ends with its connection, since another node's events would not
+    /// continue it. It also ends if another node is ahead, which the next request then prefers.
+    /// A cancellation loses no event.
+    pub async fn receive_event(&mut self) -> Result<Option<VersionEvent>, ClientError> {
+        let Some(events) = &mut self.events else { return Ok(None) };
+        let later_index = tokio::select! {
+            biased;
+            event = events.try_next() => {
+                let Some(event) = event? else { return Ok(None) };
+                let is_first = !std::mem::replace(&mut self.has_event, true);
+                self.comparison.record_event(&event, is_first);
+                // Only the first event is certain to be the node's current version.
+                match is_first.then(|| self.comparison.find_later_node()).flatten() {
+                    Some(index) => index,
+                    None => return Ok(Some(event)),
+                }
+            }
+            index = self.comparison.wait_for_later_node(), if self.has_event => index,
+        };
+        self.client.preferred_index.store(later_index, Ordering::Relaxed);
+        self.close_stream();
+        Ok(None)
+    }
 }
 
 impl Client {
-    /// Returns one node's published versions, starting with the one that it serves. The stream
-    /// ends with its connection, since another node's events would not continue this sequence.
-    /// That of a channel also ends if another node stays ahead, which the next request then prefers.
-    pub async fn subscribe_events(
+    /// Also returns the id of the stream's node.
+    pub(crate) async fn open_event_stream(
         &self,
         pool: &PoolAddress,
         parameters: &EventParameters,
-    ) -> Result<EventStream, ClientError> {
-        let events = self.open_event_stream(pool, parameters).await?;
-        if parameters.channel.is_none() || self.count_nodes() == 1 {
-            return Ok(events);
-        }
-        let last_event = Arc::new(Mutex::new(None));
-        let switch =
-            self.clone().switch_to_later_node(pool.clone(), parameters.clone(), last_event.clone());
-        let events = events.inspect_ok(move |event| *last_event.lock() = Some(event.clone()));
-        Ok(events.take_until(switch).boxed())
-    }
-
-    /// Asks the other nodes in turn, since a node that is cut off from its fleet keeps its stream open.
-    async fn switch_to_later_node(
-        self,
-        pool: PoolAddress,
-        parameters: EventParameters,
-        last_event: Arc<Mutex<Option<VersionEvent>>>,
-    ) {
-        let own_index = self.preferred_index.load(Ordering::Relaxed);
-        let is_ahead =
-            |event: &_| last_event.lock().as_ref().is_none_or(|own| is_later_event(event, own));
-        for offset in (1..self.count_nodes()).cycle() {
-            sleep(COMPARISON_INTERVAL).await;
-            let index = (own_index + offset) % self.count_nodes();
-            let node = self.restrict_to_node(index);
-            let read_event =
-                async { node.open_event_stream(&pool, &parameters).await?.try_next().await };
-            if let Ok(Ok(Some(event))) = timeout(COMPARISON_INTERVAL, read_event).await
-                && is_ahead(&event)
-            {
-                sleep(MAX_CHANNEL_LAG).await;
-                if is_ahead(&event) {
-                    return self.preferred_index.store(index, Ordering::Relaxed);
-                }
-            }
-        }
-    }
-
-    async fn open_event_stream(
-        &self,
-        pool: &PoolAddress,
-        parameters: &EventParameters,
-    ) -> Result<EventStream, ClientError> {
+    ) -> Result<(EventStream, Option<Hash>), ClientError> {
         let segments = ["pools", &pool.to_string(), "events"];
         let (endpoint, response) = self
             .run_with_failover(Operation::Read, |endpoint| {
@@ -87,11 +96,12 @@ impl Client {
                 async move { Ok((endpoint.clone(), endpoint.send_request(request).await?)) }
             })
             .await?;
+        let node_id = parse_header(&response, NODE_ID_HEADER);
         let events = SseStream::from_bytes_stream(endpoint.stream_body(response))
             .map_err(anyhow::Error::from)
             .try_filter_map(|event| ready(Ok(event.data)))
             .and_then(|data| ready(serde_json::from_str(&data).map_err(Into::into)))
             .map_err(move |error| endpoint.create_transport_error(error));
-        Ok(events.boxed())
+        Ok((events.boxed(), node_id))
     }
 }

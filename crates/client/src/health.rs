@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use url::Url;
 
+use crate::http_client::HttpClient;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A node is silent after this time, plus that of a few checks like its last one.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
@@ -24,13 +26,13 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub(crate) struct HealthProbe {
     url: Url,
-    http_client: reqwest::Client,
+    http_client: HttpClient,
     /// The duration of the last check that the node has answered.
     latency: Arc<Mutex<Duration>>,
 }
 
 impl HealthProbe {
-    pub fn new(url: Url, http_client: reqwest::Client) -> Self {
+    pub fn new(url: Url, http_client: HttpClient) -> Self {
         Self { url, http_client, latency: Arc::default() }
     }
 
@@ -41,7 +43,7 @@ impl HealthProbe {
     /// Returns whether the node answers at all.
     async fn check_health(&self) -> bool {
         let start_time = Instant::now();
-        let request = self.http_client.get(self.url.clone()).timeout(CHECK_TIMEOUT);
+        let request = self.http_client.get_client().get(self.url.clone()).timeout(CHECK_TIMEOUT);
         let has_answered = request.send().await.is_ok();
         if has_answered {
             *self.latency.lock() = start_time.elapsed();

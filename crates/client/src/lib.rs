@@ -19,8 +19,10 @@ mod finalization;
 mod freshness;
 mod governance;
 mod health;
+mod http_client;
 mod member_removal;
 mod memory_model;
+mod node_comparison;
 mod node_selection;
 mod operations;
 mod output;
@@ -38,6 +40,7 @@ mod upload;
 mod versions;
 
 use std::{
+    path::PathBuf,
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
@@ -48,13 +51,14 @@ pub use directory::{FileChange, LockedDirectory};
 pub use download::{DownloadedModel, ModelRequest, SelectedVersion, StagedModel};
 use endpoint::Endpoint;
 pub use error::ClientError;
+pub use events::VersionSubscriber;
 pub use failover::is_transient;
-pub use file_lock::FileLock;
+pub use file_lock::{FileLock, OutputLock};
 pub use freshness::Freshness;
 pub use memory_model::{MemoryModel, StagedUpdate, TensorMemory, WindowVisitor};
 pub use output::{create_file, hash_file, read_metadata_digest, read_set_digest, replace_file};
 pub use partial::StagedFile;
-pub use removals::{RETRACTION_SEQUENCE, Removals};
+pub use removals::{RETRACTION_SEQUENCE, RemovalKey, Removals, VersionSource};
 pub use slot_cache::SlotCache;
 pub use upload::Upload;
 
@@ -69,8 +73,8 @@ pub struct ClientConfig {
     pub token: String,
     /// What the audit shows with each write of this client.
     pub write_message: Option<String>,
-    /// PEM certificates to trust instead of the system's roots.
-    pub ca_certificates: Option<Vec<u8>>,
+    /// A file of PEM certificates to trust instead of the system's roots.
+    pub ca_file: Option<PathBuf>,
     /// How long to keep retrying after the first failure. Every URL is tried at least once.
     pub retry_timeout: Duration,
     /// An attempt fails after this long without a byte sent or received.
@@ -86,7 +90,7 @@ impl ClientConfig {
             urls,
             token,
             write_message: None,
-            ca_certificates: None,
+            ca_file: None,
             retry_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(30),
             progress_callback: None,

@@ -12,12 +12,13 @@ use axum::{
     http::{StatusCode, Uri},
     response::{IntoResponse, Response},
 };
-use futures::TryStreamExt;
 use mergemesh_api::{
     ApiError, ErrorCode, ErrorResponse, FOREIGN_TOKEN_MESSAGE, Manifest, PoolAddress,
     PushParameters, PushResponse, Revision, TeamAction, TeamPlan, VersionEvent,
 };
-use mergemesh_client::{Client, ClientConfig, ClientError, ModelRequest, Upload};
+use mergemesh_client::{
+    Client, ClientConfig, ClientError, ModelRequest, Upload, VersionSubscriber,
+};
 use mergemesh_codec::{Container, Decoder};
 use mergemesh_tensor::{CheckpointReader, Dtype, Layout, TensorSpec};
 use mergemesh_types::Hash;
@@ -288,8 +289,10 @@ async fn skips_keep_alives_in_the_event_stream() {
     let body = format!(":\n\ndata: {}\n\n:\n\n", serde_json::to_string(&event).unwrap());
     let server = start_server([body.into_response()]).await;
     let client = create_client(&[&server.url], Duration::ZERO);
-    let events = client.subscribe_events(&get_pool(), &Default::default()).await.unwrap();
-    assert_eq!(events.try_collect::<Vec<_>>().await.unwrap(), [event]);
+    let mut subscriber = VersionSubscriber::new(&client, &get_pool(), Default::default());
+    subscriber.open_stream().await.unwrap();
+    assert_eq!(subscriber.receive_event().await.unwrap(), Some(event));
+    assert_eq!(subscriber.receive_event().await.unwrap(), None);
 }
 
 #[tokio::test]

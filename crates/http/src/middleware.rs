@@ -10,7 +10,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use mergemesh_api::{ApiError, TokenClaims};
+use mergemesh_api::{ApiError, NODE_ID_HEADER, TokenClaims};
 
 use crate::state::SharedState;
 
@@ -28,7 +28,12 @@ pub(crate) async fn observe_request(
     let mut response = next.run(request).await;
 
     let (status, duration) = (response.status(), start_time.elapsed());
+    let is_authenticated = response.extensions().get::<TokenClaims>().is_some();
     let headers = response.headers_mut();
+    if is_authenticated {
+        let node_id = HeaderValue::try_from(state.node.get_node_id().to_string());
+        headers.insert(NODE_ID_HEADER, node_id.expect("a hash is hexadecimal"));
+    }
     // Responses repeat users' text, which a browser must not interpret.
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     if has_body && !status.is_success() {

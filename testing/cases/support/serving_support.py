@@ -1,7 +1,4 @@
-"""Pools with a model directory, a round-robin load balancer, and a mock of vLLM."""
-
-import http.server
-import shlex
+"""Pools with a model directory, and a round-robin load balancer."""
 
 from follower_support import *
 
@@ -54,48 +51,3 @@ def create_directory_pool(cluster):
 
 def read_header_digest(model):
     return json.loads(model[8 : 8 + struct.unpack("<Q", model[:8])[0]])["__metadata__"]["set_digest"]
-
-
-class MockVllmServer:
-    """Has the four routes of `mergemesh.reload vllm`. `/pause?mode=wait` returns once `is_idle` is set."""
-
-    def __init__(self):
-        self.is_idle, self.is_paused, self.requests = threading.Event(), False, []
-        self.label = self.loaded_digest = self.loaded_markers = None
-        self.is_idle.set()
-        mock = self
-
-        class RouteHandler(http.server.BaseHTTPRequestHandler):
-            def do_POST(self):
-                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])) or b"{}")
-                mock.handle_request(self.path.partition("?")[0], body)
-                self.send_response_only(200)
-                self.send_header("Content-Length", "2")
-                self.end_headers()
-                self.wfile.write(b"{}")
-
-        server = http.server.ThreadingHTTPServer(("127.0.3.1", 0), RouteHandler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.hook = f"{shlex.quote(sys.executable)} -m mergemesh.reload vllm http://127.0.3.1:{server.server_port}"
-
-    def handle_request(self, route, body):
-        self.requests.append(route)
-        if route == "/pause":
-            self.is_paused = True
-            self.is_idle.wait()
-        elif route == "/collective_rpc":
-            model = Path(body["kwargs"]["weights_path"], "model.safetensors").read_bytes()
-            self.loaded_digest, self.loaded_markers = read_header_digest(model), sorted(read_markers(model))
-        elif route == "/update_weight_version":
-            self.label = body["new_version"]
-        elif route == "/resume":
-            self.is_paused = False
-
-    def is_serving(self, markers):
-        return not self.is_paused and self.loaded_markers == markers and self.label == self.loaded_digest
-
-    def describe_state(self):
-        return (
-            f"label {self.label:.12}, weights of {self.loaded_digest:.12} with deltas {self.loaded_markers}, "
-            f"is_paused={self.is_paused}"
-        )

@@ -9,9 +9,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use mergemesh_api::{ErrorCode, IdList, Manifest, PoolAddress, VersionParameters, WeightList};
-use mergemesh_client::Client;
+use mergemesh_client::{Client, DownloadedModel};
+use mergemesh_merge::Recipe;
 use mergemesh_types::{Contribution, ContributionSet, Hash};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{Map, Value, json};
+
+use crate::output::write_json_file;
 
 /// A larger set has no origins in its lockfile, since each takes a request.
 const MAX_ORIGIN_COUNT: usize = 1000;
@@ -66,6 +70,39 @@ pub async fn create_lockfile(
     Lockfile { manifest, derived_from, origins, files }
 }
 
+/// A lockfile during the replacement of its output, which is a separate rename.
+#[derive(Serialize, Deserialize)]
+struct MarkedLockfile<T> {
+    #[serde(flatten)]
+    lockfile: T,
+    /// The set digests and model hashes of the other versions that the output may have.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pending_versions: BTreeMap<Hash, Hash>,
+}
+
+/// Fails if a pull has not finished, since the lockfile may then not describe its output.
+pub fn read_lockfile<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let MarkedLockfile { lockfile, pending_versions } =
+        mergemesh_checkpoint::read_json_file(path).context("cannot read lockfile")?;
+    let Some(set_digest) = pending_versions.keys().next() else { return Ok(lockfile) };
+    bail!(
+        "a pull of version {set_digest} has not finished writing lockfile {path:?}, so its output may have \
+         either version; repeat that pull, or pass --version with a set digest, which rewrites the lockfile"
+    )
+}
+
+/// Notes in the lockfile at `path`, if there is one, that its output is about to become `model`. Returns
+/// its earlier content.
+pub fn mark_lockfile(path: &Path, model: &DownloadedModel) -> Result<Option<Value>> {
+    let Ok(mut marked) = mergemesh_checkpoint::read_json_file::<MarkedLockfile<Map<_, _>>>(path)
+    else {
+        return Ok(None);
+    };
+    let content = json!(marked);
+    marked.pending_versions.insert(model.set_digest, model.model_hash);
+    write_json_file(path, &marked).map(|()| Some(content))
+}
+
 /// Fails if the lockfile at `path` and the weights at `model_path` would overwrite each other.
 pub fn check_lockfile_path(path: &Path, model_path: &Path) -> Result<()> {
     let resolve_path = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path));
@@ -106,8 +143,11 @@ fn compare_manifests(path: &Path, locked: &Manifest, actual: &Manifest) -> Resul
              pass --version {set_digest} with --with ID or --without ID, which rewrites the lockfile"
         );
     }
+    // A JSON tool may write a number in another form.
+    let parse_recipe = |manifest: &Manifest| Recipe::deserialize(&manifest.recipe).ok();
     ensure!(
-        locked.recipe == actual.recipe,
+        locked.recipe == actual.recipe
+            || parse_recipe(locked).is_some_and(|recipe| Some(recipe) == parse_recipe(actual)),
         "lockfile {path:?} has recipe {}, but its version has {}",
         locked.recipe,
         actual.recipe
@@ -185,8 +225,7 @@ pub async fn select_locked_version(
     pool: &PoolAddress,
     path: &Path,
 ) -> Result<(VersionParameters, Hash, FileHashes)> {
-    let Lockfile { manifest: locked, derived_from, files, .. } =
-        mergemesh_checkpoint::read_json_file(path).context("cannot read lockfile")?;
+    let Lockfile { manifest: locked, derived_from, files, .. } = read_lockfile(path)?;
     let derived_from = derived_from.map(|variant| add_locked_weights(variant, &locked));
     // A model of another recipe cannot be requested by its digest.
     let by_digest = VersionParameters::for_digest(locked.set_digest);

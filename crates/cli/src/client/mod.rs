@@ -33,9 +33,9 @@ mod versions;
 mod wait;
 mod watch;
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use mergemesh_api::{ApiError, ByteCounts, ErrorCode, EventParameters, TeamAction};
 use mergemesh_auth::read_unverified_claims;
@@ -225,10 +225,9 @@ pub fn create_client(options: ClientOptions) -> Result<Client> {
         let message = "a token is required: pass --token or set MERGEMESH_TOKEN";
         ApiError::new(ErrorCode::Unauthenticated, message)
     })?;
-    let read_file = |path| fs::read(&path).with_context(|| format!("cannot read {path:?}"));
     let urls = options.url.into_iter().filter(|url| !url.trim().is_empty()).collect();
     Ok(Client::new(&ClientConfig {
-        ca_certificates: options.ca_file.map(read_file).transpose()?,
+        ca_file: options.ca_file,
         retry_timeout: options.retry_timeout,
         write_message: options.message.filter(|message| !message.is_empty()),
         progress_callback: progress::create_progress_callback(),

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use mergemesh_client::OutputLock;
 use mergemesh_types::Hash;
 use tokio::process::Command;
 
@@ -44,14 +45,31 @@ pub async fn capture_shell_output(
         .context("cannot read the output of --exec")
 }
 
+/// Kills its process group when its standard input closes, and so also after SIGKILL of this process.
+const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read line; kill -s KILL 0";
+
+/// Runs `command` in a new process group, which is killed if this future is dropped or this process ends.
+/// `lock` lasts until then, or until the command exits. What it then leaves running is not killed.
 pub async fn run_shell(
     command: &str,
     variables: impl IntoIterator<Item = (&str, impl AsRef<OsStr>)>,
+    lock: Option<OutputLock>,
     output: Output,
 ) -> Result<ExitStatus> {
+    let mut watchdog = Command::new("/bin/sh")
+        .args(["-c", WATCHDOG_SCRIPT])
+        .process_group(0)
+        .stdin(Stdio::piped())
+        .stdout(lock.map_or_else(Stdio::null, |lock| lock.0.into()))
+        .stderr(Stdio::null())
+        .spawn()
+        .context(START_FAILURE)?;
     let mut shell = build_shell(command, variables);
+    shell.process_group(watchdog.id().context(START_FAILURE)?.cast_signed());
     if output.is_json {
         shell.stdout(io::stderr());
     }
-    shell.status().await.context(START_FAILURE)
+    let status = shell.status().await.context(START_FAILURE)?;
+    watchdog.kill().await.context("cannot stop the watchdog of --exec")?;
+    Ok(status)
 }

@@ -6,9 +6,8 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::StreamExt;
 use mergemesh_api::{EventParameters, PoolAddress, VersionEvent};
-use mergemesh_client::{Client, is_transient};
+use mergemesh_client::{Client, Removals, VersionSubscriber, is_transient};
 use mergemesh_types::Hash;
 use serde::Serialize;
 
@@ -44,7 +43,7 @@ impl TypedEvent {
             ("MERGEMESH_REMOVED", format_id_variable(removed)),
             ("MERGEMESH_RETRACTED", format_id_variable(retracted)),
         ];
-        let status = run_shell(command, variables, output).await?;
+        let status = run_shell(command, variables, None, output).await?;
         if !status.success() {
             print_warning(&format!(
                 "--exec {command:?} ended with {status} for version {set_digest}"
@@ -76,19 +75,19 @@ async fn print_versions(
     output: Output,
 ) -> Result<()> {
     let pool = FollowedPool::resolve_address(client, pool, None).await?;
-    let subscribe = async || Ok(client.subscribe_events(&pool.address, &parameters).await?);
+    let mut subscriber = VersionSubscriber::new(client, &pool.address, parameters.clone());
     // An error such as an unknown channel is final only for the first stream.
-    let mut events = pool.repeat_request(is_transient, subscribe).await?;
+    pool.repeat_request(is_transient, async || Ok(subscriber.open_stream().await?)).await?;
     let (mut printed, mut printed_ids) = (None::<(Hash, u64)>, HashSet::new());
     // The removals that earlier streams have printed. One node's own order needs no check.
-    let mut removals = HashMap::new();
+    let mut removals = Removals::new();
     // Those of the printed set that any node has reported.
     let mut retracted = BTreeSet::new();
     loop {
         let (node, mut stream_removals) = (client.restrict_to_preferred_node(), HashMap::new());
         // The differences add up to the set of this stream's node.
         let mut ids = HashSet::new();
-        while let Some(Ok(mut event)) = events.next().await {
+        while let Ok(Some(mut event)) = subscriber.receive_event().await {
             ids.extend(&event.added);
             event.removed.iter().for_each(|id| _ = ids.remove(id));
             // A channel's sequence is the same on every node, so a lagging one is recognized.
@@ -111,9 +110,12 @@ async fn print_versions(
             }
             if parameters.channel.is_none() {
                 let change = SetChange { old_ids: &printed_ids, new_ids: &ids };
-                let get_sequence = |id: &Hash| removals.get(id).copied();
-                let source = "an earlier event";
-                match change.check_removals(&node, &pool.address, get_sequence, source).await {
+                let get_sequence = |key| removals.get(&key).copied();
+                let (source, log_name) = (subscriber.get_source(&event), "an earlier event");
+                match change
+                    .check_removals(&node, &pool.address, source, get_sequence, log_name)
+                    .await
+                {
                     Ok(sequences) => stream_removals.extend(sequences),
                     Err(error) => {
                         print_warning(&format!("{error:#}; retrying"));
@@ -125,7 +127,7 @@ async fn print_versions(
                 }
             }
             rebase_event(&mut event, &ids, &mut printed_ids);
-            event.added.iter().for_each(|id| _ = removals.remove(id));
+            event.added.iter().for_each(|id| _ = removals.remove(&(*id).into()));
             let changes = format!("+{} -{}", event.added.len(), event.removed.len());
             retracted.retain(|id| ids.contains(id));
             retracted.extend(event.retracted);
@@ -147,7 +149,7 @@ async fn print_versions(
         }
         removals.extend(stream_removals);
         tokio::time::sleep(RECONNECT_DELAY).await;
-        events = pool.retry_request(subscribe).await?;
+        pool.retry_request(async || Ok(subscriber.open_stream().await?)).await?;
     }
 }
 

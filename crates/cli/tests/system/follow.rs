@@ -897,3 +897,210 @@ fn keeps_a_write_that_another_follower_has_applied_during_its_download() {
         wait_until_equal(is_refused, true);
     }
 }
+
+#[test]
+fn leaves_a_node_that_lacks_a_removal() {
+    let [first, second] = start_two_sides();
+    let urls = format!("{},{}", first.get_url(0), second.get_url(0));
+    let mut readers = Vec::new();
+    for removal in ["retract", "deactivate"] {
+        let [id, _] = [&first, &second].map(|side| {
+            side.run_json(&format!(
+                "pool create {removal} --base base.safetensors --strategy average"
+            ));
+            side.write_checkpoint("delta.safetensors", 2.0);
+            let result = side.run_json(&format!("push {removal} delta.safetensors --wait fleet"));
+            get_text(&result["contribution_id"]).to_owned()
+        });
+        for command in
+            [format!("pull {removal} --follow --output {removal}"), format!("watch {removal}")]
+        {
+            let log_path = first.get_path(&format!("log-{}", readers.len()));
+            let mut command = first.build_command(&format!("{command} --url {urls} --json"));
+            let process =
+                Process(command.stdout(fs::File::create(&log_path).unwrap()).spawn().unwrap());
+            wait_until_equal(|| fs::read(&log_path).unwrap().is_empty(), false);
+            readers.push((process, log_path, removal));
+        }
+        second.run_json(&format!("{removal} {removal} {id} --wait fleet"));
+    }
+    for (_process, log_path, pool) in &readers {
+        let version = second.get_json(0, &format!("/v1/pools/{pool}/version"));
+        let set_digest = get_text(&version["set_digest"]);
+        wait_until_equal(|| fs::read_to_string(log_path).unwrap().contains(set_digest), true);
+    }
+}
+
+/// The proxy is a load balancer that passes the requests for removals to a lagging node.
+#[test]
+fn takes_no_removals_from_a_node_that_lags_behind_the_version() {
+    for flags in ["--follow", "--retry-timeout 0s"] {
+        let [first, second] = start_two_sides();
+        let [id, _] = [&first, &second].map(|side| side.push_as_team("red", 2.0, ""));
+        first.run_json("pull chat --output served");
+        first.run_json(&format!("retract chat {id} --wait fleet"));
+        let path = format!("GET /v1/pools/chat/removals?ids={id}");
+        let response = second.build_request(0, &path).send().unwrap();
+        let header = response.headers().get("x-node-id").map_or("", |it| it.to_str().unwrap());
+        let status = format!("200 OK\r\nx-node-id: {header}");
+        let (response, count) =
+            (format_response(&status, &response.json().unwrap()), Arc::new(AtomicUsize::new(0)));
+        let url = start_proxy(first.get_url(0), move |request| {
+            let is_lagging =
+                request.contains("/removals") && count.fetch_add(1, Ordering::Relaxed) < 3;
+            is_lagging.then(|| response.clone())
+        });
+        update_output(&first, &format!("{flags} --url {url}"));
+        assert_follower_refuses_side(&first, &second);
+    }
+}
+
+#[test]
+fn keeps_a_deactivation_after_a_write_to_another_slot_of_the_contribution() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| {
+        side.push_as_team("red", 2.0, "--slot run");
+        let id = side.push_as_team("red", 2.0, "--slot best");
+        side.push_as_team("red", 3.0, "--slot run");
+        id
+    });
+    first.run_json("pull chat --output served");
+    first.run_json(&format!("deactivate chat {id} --wait fleet"));
+    update_output(&first, "--follow");
+    second.push_as_team("red", 4.0, "--slot run");
+    second.push_as_team("red", 5.0, "--slot run");
+    assert_follower_refuses_side(&first, &second);
+}
+
+/// The second side is like the first one after a restore.
+#[test]
+fn goes_back_once_its_log_is_deleted() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| {
+        let id = side.push_as_team("red", 2.0, "");
+        side.run_json("promote chat live");
+        id
+    });
+    first.run_json("pull chat --output served");
+    first.run_json(&format!("deactivate chat {id} --wait fleet"));
+    first.run_json("promote chat live");
+    first.run_json(&format!("pull chat --output expected --url {}", second.get_url(0)));
+    let read_files = |name| read_visible_files(&first.get_path(name));
+    for version in ["latest", "live"] {
+        update_output(&first, &format!("--follow --version {version}"));
+        let arguments = format!("pull chat --follow --version {version} --output served");
+        let mut command = first.build_command(&format!("{arguments} --url {}", second.get_url(0)));
+        let previous = read_files("served");
+        let _follower =
+            Follower::start(command.stderr(fs::File::create(first.get_path("warnings")).unwrap()));
+        wait_for_refusal(&first, &previous);
+        fs::remove_file(first.get_path("served/.mergemesh-model.safetensors.follow")).unwrap();
+        wait_until_equal(|| read_files("served") == read_files("expected"), true);
+    }
+}
+
+#[test]
+fn no_pull_changes_the_output_while_its_command_runs() {
+    let cluster = TestCluster::start_with_pool();
+    for (value, output) in [(2.0, "served"), (3.0, "served.safetensors")] {
+        let arguments = format!("pull chat --output {output}");
+        let mut command = cluster.build_command(&format!("{arguments} --follow --exec"));
+        let follower = Follower::start(command.arg(format!("touch {output}.started; read line")));
+        wait_until_equal(|| cluster.get_path(&format!("{output}.started")).exists(), true);
+        cluster.push_as_team("red", value, "");
+        let warnings = fs::File::create(cluster.get_path("warnings")).unwrap();
+        let mut pull = Follower::start(cluster.build_command(&arguments).stderr(warnings));
+        let is_waiting = || {
+            assert_eq!(pull.process.0.try_wait().unwrap(), None);
+            fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("--exec command")
+        };
+        wait_until_equal(is_waiting, true);
+        drop(follower);
+        assert_eq!(pull.read_update().unwrap()["set_digest"], get_latest_digest(&cluster));
+    }
+}
+
+#[test]
+fn repeats_no_command_for_a_version_that_the_output_no_longer_has() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.run_json("pull chat --output earlier.safetensors");
+    cluster.push_as_team("red", 2.0, "");
+    let mut command =
+        cluster.build_command("pull chat --follow --output served.safetensors --exec");
+    let script = "if mv earlier.safetensors served.safetensors; then false; \
+                  else grep -c $MERGEMESH_SET_DIGEST served.safetensors >count; fi";
+    let _follower = Follower::start(command.arg(script));
+    wait_until_equal(|| fs::read_to_string(cluster.get_path("count")).ok(), Some("1\n".into()));
+}
+
+#[test]
+fn a_running_command_ends_with_its_follower() {
+    let cluster = TestCluster::start_with_pool();
+    for arguments in ["pull chat --follow --output served --exec", "watch chat --exec"] {
+        for signal in [Signal::TERM, Signal::KILL] {
+            let script = "sh -c 'echo $$ >new-pid; mv new-pid pid; exec sleep 100'; true";
+            let mut follower = Follower::start(cluster.build_command(arguments).arg(script));
+            wait_until_equal(|| cluster.get_path("pid").exists(), true);
+            let pid = fs::read_to_string(cluster.get_path("pid")).unwrap();
+            fs::remove_file(cluster.get_path("pid")).unwrap();
+            follower.process.stop(signal);
+            // A zombie has no executable.
+            wait_until_equal(|| fs::read_link(format!("/proc/{}/exe", pid.trim())).is_ok(), false);
+        }
+    }
+}
+
+#[test]
+fn a_process_that_a_finished_command_has_started_continues_and_blocks_no_update() {
+    let cluster = TestCluster::start_with_pool();
+    let mut command = cluster.build_command("pull chat --follow --output served --exec");
+    let script =
+        "(while test -e served -a ! -e stop; do sleep 0.1; done; touch $MERGEMESH_SET_DIGEST) &";
+    let mut follower = Follower::start(command.arg(script));
+    let first = follower.read_update().unwrap();
+    cluster.push_as_team("red", 2.0, "");
+    follower.read_update().unwrap();
+    follower.process.stop(Signal::TERM);
+    fs::write(cluster.get_path("stop"), "").unwrap();
+    wait_until_equal(|| cluster.get_path(get_text(&first["set_digest"])).exists(), true);
+}
+
+#[test]
+fn a_killed_pull_leaves_no_lockfile_that_silently_names_another_version() {
+    let cluster = TestCluster::start_with_pool();
+    let pull = "pull chat --output served.safetensors --lockfile lock.json";
+    let (mut refusal_count, update) = (0, format!("{pull} --version latest"));
+    for number in 1..=4 {
+        cluster.run_json(&update);
+        cluster.push_as_team("red", number as f32 + 1.0, "");
+        let options = format!("-f -e inject=/^rename:error=EIO:signal=KILL:when={number}");
+        cluster.build_traced_command(&options, &update).output().unwrap();
+        let output_hash =
+            Hash::hash_bytes(&fs::read(cluster.get_path("served.safetensors")).unwrap());
+        let result = cluster.build_command(&format!("{pull} --json")).output().unwrap();
+        let result: Value = serde_json::from_slice(&result.stdout).unwrap();
+        if result["error"]["message"].to_string().contains("has not finished writing") {
+            refusal_count += 1;
+        } else {
+            assert_eq!(result["model_hash"], output_hash.to_string(), "rename {number}");
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+#[test]
+fn accepts_a_lockfile_with_whole_numbers_without_a_fraction() {
+    let cluster = TestCluster::start_with_pool();
+    let pull = "pull chat --output served --lockfile lock.json";
+    let expected = cluster.run_json(&format!("{pull} --strategy task_arithmetic"));
+    let text = fs::read_to_string(cluster.get_path("lock.json")).unwrap();
+    assert!(text.contains("\"lambda\": 1.0"), "{text}");
+    let write_lambda = |value: &str| {
+        let text = text.replace("\"lambda\": 1.0", &format!("\"lambda\": {value}"));
+        fs::write(cluster.get_path("lock.json"), text).unwrap();
+    };
+    write_lambda("1");
+    assert_eq!(cluster.run_json(pull)["model_hash"], expected["model_hash"]);
+    write_lambda("2");
+    assert_command_fails(&mut cluster.build_command(pull), "has recipe");
+}

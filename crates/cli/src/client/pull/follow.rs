@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ffi::OsString, fs::File, path::Path, time::Dura
 
 use anyhow::Result;
 use mergemesh_api::VersionParameters;
-use mergemesh_client::{Client, DownloadedModel, is_transient};
+use mergemesh_client::{Client, DownloadedModel, OutputLock, is_transient};
 use mergemesh_types::{BlobRef, Hash};
 use tokio::time::Instant;
 
@@ -63,9 +63,9 @@ impl FollowedOutput for Pull<'_> {
 async fn run_updates(client: &Client, arguments: PullArguments, output: Output) -> Result<()> {
     let channel = parse_channel(arguments.version.clone())?;
     let target = PullOutput::new(arguments.output.clone());
-    let (log, has_output) =
+    let (mut log, has_output) =
         (ProgressLog::read_file(&target.model_path)?, target.find_model_path().exists());
-    let pool = resolve_current_pool(client, &arguments.pool, &log, has_output).await?;
+    let pool = resolve_current_pool(client, &arguments.pool, &mut log, has_output).await?;
     let create_pull = async || Pull::new(client, pool.address.clone(), &arguments).await;
     let pull = pool.repeat_request(is_transient, create_pull).await?;
     let has_output = pull.target.find_model_path().exists();
@@ -78,9 +78,15 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
         output.print_result(&value, rows)?;
         let (path, mut next_model) = (follower.output.target.find_model_path(), None);
         let mut delay = MIN_COMMAND_DELAY;
-        while let Some(command) = arguments.exec.as_ref().filter(|_| next_model.is_none())
-            && !run_shell_command(command, &model, &follower.retracted, &path, output).await?
-        {
+        while let Some(command) = arguments.exec.as_ref().filter(|_| next_model.is_none()) {
+            let Some(lock) = follower.output.target.hold_version(model.set_digest).await else {
+                // Another process has replaced the output since the update.
+                next_model = Some(follower.repeat_update().await?);
+                break;
+            };
+            if run_shell_command(command, &model, &follower.retracted, &path, lock, output).await? {
+                break;
+            }
             next_model = follower.update_before(Instant::now() + delay).await?;
             delay = MAX_COMMAND_DELAY.min(2 * delay);
         }
@@ -100,6 +106,7 @@ async fn run_shell_command(
     model: &DownloadedModel,
     retracted: &BTreeSet<Hash>,
     model_path: &Path,
+    lock: OutputLock,
     output: Output,
 ) -> Result<bool> {
     let variables: [(_, OsString); _] = [
@@ -108,7 +115,7 @@ async fn run_shell_command(
         ("MERGEMESH_MODEL_PATH", model_path.into()),
         ("MERGEMESH_RETRACTED", format_id_variable(retracted).into()),
     ];
-    let status = run_shell(command, variables, output).await?;
+    let status = run_shell(command, variables, Some(lock), output).await?;
     if !status.success() {
         print_warning(&format!("--exec {command:?} ended with {status}; it will run again"));
     }

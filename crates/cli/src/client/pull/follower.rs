@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use futures::TryStreamExt;
 use mergemesh_api::{
     ApiError, ErrorCode, EventParameters, PoolAddress, VersionEvent, VersionSelector,
 };
-use mergemesh_client::{Client, ClientError, DownloadedModel, is_transient};
+use mergemesh_client::{Client, ClientError, DownloadedModel, VersionSubscriber, is_transient};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, timeout_at};
 
@@ -42,6 +41,7 @@ pub(super) struct Follower<'a, O> {
     pub output: O,
     /// `None` for `latest`.
     channel: Option<String>,
+    subscriber: VersionSubscriber,
     /// The model in the output.
     current: Option<DownloadedModel>,
     /// Has the removals, and the channel's latest move that is known to have selected the output's model.
@@ -82,18 +82,19 @@ fn format_deletion_key(pool_name: &str) -> String {
 pub(super) async fn resolve_current_pool<'a>(
     client: &'a Client,
     pool_text: &str,
-    log: &ProgressLog,
+    log: &mut ProgressLog,
     has_output: bool,
 ) -> Result<FollowedPool<'a>> {
     let key = format_deletion_key(PoolAddress::split_text(pool_text)?.0);
-    let min_count = log.get_sequence(&key).filter(|_| has_output);
-    // Another address of this name may never have existed.
-    let known_count = min_count.filter(|_| log.pool.starts_with(pool_text));
     // If no URL accepts a connection at the first start, the URLs are probably wrong.
     let is_retryable = |error: &ClientError| {
         is_transient(error) && (has_output || !matches!(error, ClientError::Connect { .. }))
     };
     loop {
+        log.reload_entries()?;
+        let min_count = log.get_sequence(&key).filter(|_| has_output);
+        // Another address of this name may never have existed.
+        let known_count = min_count.filter(|_| log.pool.starts_with(pool_text));
         let pool = match FollowedPool::resolve_address(client, pool_text, known_count).await {
             Err(error) if error.downcast_ref().is_some_and(is_retryable) => {
                 print_warning(&format!("{error:#}; retrying"));
@@ -149,8 +150,11 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
         let deletion_count = pool.deletion_count.filter(|count| *count > 0);
         let key = format_deletion_key(&pool.address.name);
         log.raise_sequences(Vec::from_iter(deletion_count.map(|count| (key.clone(), count))))?;
+        let parameters = EventParameters { channel: channel.clone() };
+        let subscriber = VersionSubscriber::new(client, &pool.address, parameters);
+        let (current, retracted) = (None, BTreeSet::new());
         let mut follower =
-            Self { client, pool, output, channel, current: None, log, retracted: BTreeSet::new() };
+            Self { client, pool, output, channel, subscriber, current, log, retracted };
         let model = match follower.channel {
             // An error such as an unknown channel is final until the first pull has succeeded.
             Some(_) => {
@@ -177,6 +181,12 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
         self.pool.retry_request(async || self.pull_next_version().await).await
     }
 
+    /// Pulls the served version, also if it is that of the last update.
+    pub async fn repeat_update(&mut self) -> Result<DownloadedModel> {
+        self.current = None;
+        self.wait_for_update().await
+    }
+
     /// Returns `None` if no download has begun by `deadline`.
     pub async fn update_before(&mut self, deadline: Instant) -> Result<Option<DownloadedModel>> {
         self.pool.retry_request(async || self.try_update(Some(deadline)).await).await
@@ -189,30 +199,54 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
     /// Returns the next event with another version than the output's, or a new retraction. A new stream
     /// starts with the served version, so those that were superseded during the last update are skipped.
     async fn wait_for_version(&mut self) -> Result<VersionEvent> {
-        let parameters = EventParameters { channel: self.channel.clone() };
-        let current_digest = self.current.as_ref().map(|model| model.set_digest);
         loop {
-            let mut events = self.client.subscribe_events(&self.pool.address, &parameters).await?;
-            while let Some(event) = events.try_next().await? {
-                // A channel's sequence is the same on every node, so a lagging one is recognized.
-                let key = self.channel.as_deref().map(format_channel_key);
-                if key.as_ref().and_then(|key| self.log.get_sequence(key)) > Some(event.sequence) {
-                    print_warning(&describe_late_move(&self.log, event.sequence));
-                    // The node may be cut off, and then never has a later move.
-                    if self.client.count_nodes() > 1 {
-                        self.client.prefer_next_node();
-                        break;
-                    }
-                    continue;
-                } else if Some(event.set_digest) != current_digest
-                    || self.has_new_retraction(&event)
-                {
-                    return Ok(event);
-                }
-                // The channel may have moved away and back, and a lagging node still has that move.
-                self.log.raise_sequences(Vec::from_iter(key.map(|key| (key, event.sequence))))?;
+            self.subscriber.open_stream().await?;
+            let event = self.read_stream().await?;
+            self.subscriber.close_stream();
+            match event {
+                Some(event) => return Ok(event),
+                None => tokio::time::sleep(RETRY_DELAY).await,
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns `None` if the stream ends, or another node should be asked.
+    async fn read_stream(&mut self) -> Result<Option<VersionEvent>> {
+        let current_digest = self.current.as_ref().map(|model| model.set_digest);
+        let key = self.channel.as_deref().map(format_channel_key);
+        let mut late_event = None;
+        loop {
+            // A late event counts once the log is deleted, and its node may send no other.
+            let (event, is_repeated) = tokio::select! {
+                biased;
+                event = self.subscriber.receive_event() => (event?, false),
+                () = tokio::time::sleep(RETRY_DELAY), if late_event.is_some() => (late_event, true),
+            };
+            let Some(event) = event else { return Ok(None) };
+            // A channel's sequence is the same on every node, so a lagging one is recognized.
+            let is_late = |log: &ProgressLog| {
+                key.as_ref().and_then(|key| log.get_sequence(key)) > Some(event.sequence)
+            };
+            if is_late(&self.log) {
+                self.log.reload_entries()?;
+            }
+            late_event = None;
+            if is_late(&self.log) {
+                if !is_repeated {
+                    print_warning(&describe_late_move(&self.log, event.sequence));
+                }
+                // The node may be cut off, and then never has a later move.
+                if self.client.count_nodes() > 1 {
+                    self.client.prefer_next_node();
+                    return Ok(None);
+                }
+                late_event = Some(event);
+            } else if Some(event.set_digest) != current_digest || self.has_new_retraction(&event) {
+                return Ok(Some(event));
+            } else if let Some(key) = &key {
+                // The channel may have moved away and back, and a lagging node still has that move.
+                self.log.raise_sequences(vec![(key.clone(), event.sequence)])?;
+            }
         }
     }
 
@@ -227,7 +261,10 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
                 Some(time) if Instant::now() >= time => return Ok(None),
                 Some(time) => match timeout_at(time, self.wait_for_version()).await {
                     Ok(event) => event?,
-                    Err(_) => return Ok(None),
+                    Err(_) => {
+                        self.subscriber.close_stream();
+                        return Ok(None);
+                    }
                 },
                 None => self.wait_for_version().await?,
             };

@@ -28,14 +28,14 @@ use self::update::PullOutput;
 use super::{
     lockfile::{
         FileHashes, check_derived_digest, check_locked_files, check_lockfile_path, create_lockfile,
-        select_locked_version,
+        mark_lockfile, select_locked_version,
     },
     pool::format_file_conflicts,
     prefix::{resolve_contribution, resolve_generation, resolve_version},
     variant::{apply_weights, parse_weight_pair, resolve_ids},
 };
 use crate::{
-    output::{Output, create_json_file, format_fields, stage_json_file},
+    output::{Output, create_json_file, format_fields, stage_json_file, write_json_file},
     process::run_until_terminated,
     recipe::RecipeArguments,
 };
@@ -223,7 +223,7 @@ impl<'a> Pull<'a> {
         let needs_manifest = self.lockfile.is_some() || self.target.has_card;
         let old_ids = old_ids.or(needs_manifest.then_some(&no_ids));
         let request = ModelRequest { pool: &self.pool, parameters, old_ids, known_file };
-        let mut staged_lockfile = None;
+        let (mut staged_lockfile, mut unmarked_lockfile) = (None, None);
         let prepare_lockfile = async |model: &DownloadedModel,
                                       version: Option<SelectedVersion>,
                                       files| {
@@ -240,6 +240,9 @@ impl<'a> Pull<'a> {
                 ensure!(create_json_file(path, &lockfile)?, LockfileCreated);
             } else {
                 staged_lockfile = Some((model.set_digest, stage_json_file(path, &lockfile)?));
+                if !model.unchanged {
+                    unmarked_lockfile = mark_lockfile(path, model)?;
+                }
             }
             Ok(())
         };
@@ -249,6 +252,9 @@ impl<'a> Pull<'a> {
             && (result.is_ok() || self.target.read_set_digest() == Some(set_digest))
         {
             persist_lockfile()?;
+        } else if let Some((path, content)) = self.lockfile.as_ref().zip(unmarked_lockfile) {
+            // The update's error is the one to report, and a mark that remains is safe.
+            let _ = write_json_file(path, &content);
         }
         result
     }

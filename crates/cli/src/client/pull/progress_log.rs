@@ -61,14 +61,15 @@ impl ProgressLog {
         Ok(log)
     }
 
-    /// Adds the entries that other processes have appended, and returns whether there were any.
+    /// Takes the entries of the file, which other processes append to, and which an operator deletes
+    /// after a restore. Returns whether they have changed.
     pub fn reload_entries(&mut self) -> Result<bool> {
         let Some(path) = self.path.clone() else { return Ok(false) };
-        let Self { pool, mut sequences, .. } = Self::read_path(path)?;
-        sequences
-            .retain(|key, sequence| pool == self.pool && self.get_sequence(key) < Some(*sequence));
-        let is_changed = !sequences.is_empty();
-        self.sequences.extend(sequences);
+        let Self { pool, sequences, .. } = Self::read_path(path)?;
+        let is_changed = (pool == self.pool || pool.is_empty()) && sequences != self.sequences;
+        if is_changed {
+            self.sequences = sequences;
+        }
         Ok(is_changed)
     }
 

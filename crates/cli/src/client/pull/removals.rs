@@ -7,11 +7,10 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use mergemesh_api::{
-    ApiError, ContributionEntry, ContributionState, ErrorCode, PoolAddress, VersionParameters,
-};
+use mergemesh_api::{ApiError, ErrorCode, PoolAddress, VersionParameters};
 use mergemesh_client::{
-    Client, ClientError, DownloadedModel, RETRACTION_SEQUENCE, Removals, SelectedVersion,
+    Client, ClientError, DownloadedModel, RETRACTION_SEQUENCE, RemovalKey, Removals,
+    SelectedVersion, VersionSource,
 };
 use mergemesh_types::{BlobRef, Hash};
 
@@ -34,7 +33,7 @@ impl Pull<'_> {
             // Another process may have added these during the download.
             let other_ids = &(old_ids - requested_ids) - new_ids;
             let node = self.client.restrict_to_preferred_node();
-            let mut removals = node.list_removals(&self.pool, &other_ids, true).await?;
+            let mut removals = node.list_removals(&self.pool, &other_ids, true, None).await?;
             removals.extend(version.iter().flat_map(|version| &version.removals));
             self.log_change(model.set_digest, SetChange { old_ids, new_ids }, removals)
         };
@@ -62,7 +61,7 @@ impl Pull<'_> {
             };
             self.log_change(model.set_digest, SetChange { old_ids, new_ids }, removals)
         };
-        let parameters = VersionParameters::for_digest(latest.set_digest);
+        let parameters = VersionParameters::for_digest(latest.source.set_digest);
         self.update_output(&parameters, known_file, None, log_change).await
     }
 
@@ -84,16 +83,16 @@ pub(super) struct LatestVersion<'a> {
     client: &'a Client,
     node: Client,
     pool: &'a PoolAddress,
-    pub set_digest: Hash,
+    pub source: VersionSource,
     pub ids: HashSet<Hash>,
 }
 
 impl<'a> LatestVersion<'a> {
     pub async fn fetch(client: &'a Client, pool: &'a PoolAddress) -> Result<Self, ClientError> {
         let node = client.restrict_to_preferred_node();
-        let result = node.get_manifest(pool, &VersionParameters::default()).await;
-        let manifest = result.inspect_err(|_| client.prefer_next_node())?;
-        Ok(Self { client, node, pool, set_digest: manifest.set_digest, ids: manifest.list_ids() })
+        let result = node.get_latest_manifest(pool).await;
+        let (manifest, source) = result.inspect_err(|_| client.prefer_next_node())?;
+        Ok(Self { client, node, pool, source, ids: manifest.list_ids() })
     }
 
     /// Returns the removals from `old_ids`. Fails with `catching_up` if the version undoes one in `log`.
@@ -102,24 +101,12 @@ impl<'a> LatestVersion<'a> {
         old_ids: &HashSet<Hash>,
         log: &ProgressLog,
     ) -> Result<Removals, ClientError> {
-        let (change, source) = (SetChange { old_ids, new_ids: &self.ids }, log.describe_source());
-        let get_sequence = |id: &Hash| log.get_sequence(&id.to_string());
-        let result = change.check_removals(&self.node, self.pool, get_sequence, &source).await;
+        let (change, log_name) = (SetChange { old_ids, new_ids: &self.ids }, log.describe_source());
+        let get_sequence = |key: RemovalKey| log.get_sequence(&key.to_string());
+        let result = change
+            .check_removals(&self.node, self.pool, self.source, get_sequence, &log_name)
+            .await;
         result.inspect_err(|_| self.client.prefer_next_node())
-    }
-}
-
-/// Returns the `slot_sequence` of the last write that puts the contribution into a version.
-fn get_return_sequence(entry: &ContributionEntry, removes_retracted: bool) -> Option<u64> {
-    match entry.state {
-        ContributionState::Live | ContributionState::Pending => entry.slot_sequence,
-        // A retraction waits for no transfer, so it is applied even if a slot shows its predecessor.
-        // That may have been deactivated after its replacement.
-        ContributionState::Replaced | ContributionState::Inactive if removes_retracted => {
-            entry.slot_sequence
-        }
-        ContributionState::Replaced => entry.selection_sequence,
-        ContributionState::Inactive | ContributionState::Retracted => None,
     }
 }
 
@@ -131,23 +118,25 @@ pub struct SetChange<'a> {
 
 impl SetChange<'_> {
     /// Returns the sequence of each removal in this change. It fails with `catching_up` if the change
-    /// undoes an earlier removal, whose sequence `get_sequence` reads from `source`. `node` must have
-    /// published the new version.
+    /// undoes an earlier removal, whose sequence `get_sequence` reads from `log_name`. `node` has
+    /// the URL of `source`, which has published the new version.
     pub async fn check_removals(
         &self,
         node: &Client,
         pool: &PoolAddress,
-        get_sequence: impl Fn(&Hash) -> Option<u64>,
-        source: &str,
+        source: VersionSource,
+        get_sequence: impl Fn(RemovalKey) -> Option<u64>,
+        log_name: &str,
     ) -> Result<Removals, ClientError> {
-        let removals = node.list_removals(pool, &(self.old_ids - self.new_ids), false).await?;
+        let removals =
+            node.list_removals(pool, &(self.old_ids - self.new_ids), false, Some(source)).await?;
         let removes_retracted = removals.values().any(|it| *it == RETRACTION_SEQUENCE);
         for id in self.new_ids.difference(self.old_ids) {
-            let Some(removal_sequence) = get_sequence(id) else { continue };
-            let entry = node.get_contribution(pool, id).await?;
-            if get_return_sequence(&entry, removes_retracted) < Some(removal_sequence) {
+            if get_sequence((*id).into()).is_some()
+                && !node.check_return(pool, *id, source, removes_retracted, &get_sequence).await?
+            {
                 let message = format!(
-                    "the next version has contribution {id}, which {source} lists as removed, so its node lags"
+                    "the next version has contribution {id}, which {log_name} lists as removed, so its node lags"
                 );
                 return Err(ApiError::new(ErrorCode::CatchingUp, message).into());
             }

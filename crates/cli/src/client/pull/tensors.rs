@@ -197,7 +197,8 @@ impl FollowedOutput for TensorOutput<'_> {
     ) -> Result<DownloadedModel> {
         let latest = LatestVersion::fetch(self.client, self.pool).await?;
         let removals = latest.check_removals(&self.ids, log).await?;
-        let model = self.pull_digest(latest.set_digest, current, || log.add_removals(removals));
+        let model =
+            self.pull_digest(latest.source.set_digest, current, || log.add_removals(removals));
         let model = model.await?;
         self.ids = latest.ids;
         Ok(model)
@@ -206,8 +207,8 @@ impl FollowedOutput for TensorOutput<'_> {
 
 async fn update_tensors(client: &Client, arguments: TensorArguments) -> Result<()> {
     let TensorArguments { pool, version, loaded_version } = arguments;
-    let (channel, log) = (parse_channel(version)?, ProgressLog::default());
-    let pool = resolve_current_pool(client, &pool, &log, false).await?;
+    let (channel, mut log) = (parse_channel(version)?, ProgressLog::default());
+    let pool = resolve_current_pool(client, &pool, &mut log, false).await?;
     let fetch_layout = async || {
         Ok(client.fetch_base_layout(&client.get_base_reference(&pool.address).await?).await?)
     };

@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use mergemesh_api::{DIFFUSERS_FILE_NAME, FileEntry, MODEL_FILE_NAME, PoolAddress};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
-    Client, DownloadedModel, FileChange, FileLock, LockedDirectory, ModelRequest, SelectedVersion,
-    StagedFile, StagedModel, hash_file,
+    Client, DownloadedModel, FileChange, FileLock, LockedDirectory, ModelRequest, OutputLock,
+    SelectedVersion, StagedFile, StagedModel, hash_file,
 };
 use mergemesh_types::{BlobRef, Hash};
 
@@ -26,6 +26,7 @@ use crate::{
         version_mark::{add_mark, create_updated_config, remove_mark},
     },
     module_files::read_module_files,
+    output::print_warning,
 };
 
 pub struct PullOutput {
@@ -101,6 +102,23 @@ impl PullOutput {
         FileLock::lock_file(get_sidecar_path(&self.model_path, "lock")).await
     }
 
+    /// Waits until no follower's command reads the output, and keeps one from starting.
+    async fn exclude_commands(&self) -> Option<OutputLock> {
+        let path = self.find_model_path();
+        let report_wait = || {
+            print_warning(&format!(
+                "waiting for another follower's --exec command, which reads {path:?}"
+            ))
+        };
+        OutputLock::lock_file(&path, false, report_wait).await
+    }
+
+    /// Keeps every pull from changing the output. Returns `None` if that is not the version `set_digest`.
+    pub async fn hold_version(&self, set_digest: Hash) -> Option<OutputLock> {
+        let lock = OutputLock::lock_file(&self.find_model_path(), true, || ()).await;
+        lock.filter(|_| self.read_set_digest() == Some(set_digest))
+    }
+
     /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. No other
     /// pull changes the output between those two steps. It does not yield after `check`, so a cancellation
     /// cannot separate the change from the caller's next step.
@@ -119,8 +137,11 @@ impl PullOutput {
             let StagedModel { model, version, file } =
                 client.stage_model(request, &self.model_path).await?;
             // An output that stays as it is may be in a read-only directory.
-            let _lock = match file {
-                Some(_) => Some(self.lock_file().await.with_context(describe_failure)?),
+            let _locks = match file {
+                Some(_) => Some((
+                    self.lock_file().await.with_context(describe_failure)?,
+                    self.exclude_commands().await,
+                )),
                 None => None,
             };
             check(&model, version, FileHashes::new()).await?;
@@ -199,6 +220,7 @@ impl PullOutput {
             }
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
+        let _output_lock = if changes.is_empty() { None } else { self.exclude_commands().await };
         check(&model, version, file_hashes).await?;
         // After a crash, the files of either version must count as pulled.
         write_inventory(directory, &(&read_inventory(directory) | &inventory))?;

@@ -1,6 +1,6 @@
 //! Lists and reads a pool's contributions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_api::{
     ApiError, ContributionEntry, ContributionState, ErrorCode, IdList, PoolAddress, RemovalList,
@@ -17,19 +17,20 @@ use crate::{
     },
 };
 
-/// Adds up one order for each of the contribution's slots, in a range that JSON represents exactly.
-fn compute_slot_sequence(
+/// Returns one order for each of the contribution's slots, in a range that JSON represents exactly.
+fn list_slot_orders(
     set: &OrSet,
     contribution_id: &Hash,
-    get_order: impl Fn(SlotKey) -> Option<SlotOrder>,
-) -> u64 {
+    get_order: impl Fn(&SlotKey) -> Option<SlotOrder>,
+) -> BTreeMap<Hash, u64> {
     const MINOR_COUNT: u64 = 1 << 20;
-    let orders = set.list_slots(contribution_id).into_iter().filter_map(get_order);
-    orders
-        .map(|order| {
-            order.major.saturating_mul(MINOR_COUNT).saturating_add(order.minor.min(MINOR_COUNT - 1))
-        })
-        .fold(0, u64::saturating_add)
+    let encode_order = |order: SlotOrder| {
+        order.major.saturating_mul(MINOR_COUNT).saturating_add(order.minor.min(MINOR_COUNT - 1))
+    };
+    let slots = set.list_slots(contribution_id).into_iter();
+    slots
+        .map(|slot| (slot.compute_initial_head(), get_order(&slot).map_or(0, encode_order)))
+        .collect()
 }
 
 /// Lists the names of the other slots in which the contribution has the status of `membership`.
@@ -80,6 +81,8 @@ pub(crate) fn create_entry(
         parent: details.parent,
         slot_sequence: None,
         selection_sequence: None,
+        slot_sequences: BTreeMap::new(),
+        selection_sequences: BTreeMap::new(),
         state: if is_pending { ContributionState::Pending } else { convert_status(status) },
         conflict: status == Status::Inactive { is_conflict: true }
             || !set.list_tag_spared_pushes(tag).is_empty()
@@ -107,17 +110,30 @@ fn find_entry(
     }
     let entry =
         entry.ok_or_else(|| convert_write_error(WriteError::NotObserved { contribution_id }))?;
-    let get_head_order = |slot| Some(set.get_head_write(&slot)?.order);
-    let get_selection_order = |slot| Some(set.get_last_selection(contribution_id, &slot)?.0.order);
-    let selection_sequence = compute_slot_sequence(set, &contribution_id, get_selection_order);
+    let heads = list_slot_orders(set, &contribution_id, |it| Some(set.get_head_write(it)?.order));
+    let get_selection_order = |it: &_| Some(set.get_last_selection(contribution_id, it)?.0.order);
+    let mut selections = list_slot_orders(set, &contribution_id, get_selection_order);
+    selections.retain(|_, order| *order > 0);
     // A restriction can remove a contribution without a higher-ordered write. It follows the
     // last selection if its sequence is odd.
     let restriction_sequence = u64::from(set.get_restriction_sequence(&contribution_id));
-    let head_sequence = compute_slot_sequence(set, &contribution_id, get_head_order);
+    let compute_sequences = |mut orders: BTreeMap<Hash, u64>, offset: u64| {
+        let total = orders.values().copied().fold(offset, u64::saturating_add);
+        orders.values_mut().for_each(|order| *order = order.saturating_add(offset));
+        (total, orders)
+    };
+    let (slot_sequence, slot_sequences) = compute_sequences(heads, restriction_sequence);
+    let (selection_sequence, selections) = compute_sequences(selections, restriction_sequence & !1);
+    let live_slots = set.list_memberships(&contribution_id).into_iter().filter(Membership::is_live);
+    let live_sequences: BTreeMap<_, _> = live_slots
+        .map(|membership| membership.slot.compute_initial_head())
+        .filter_map(|slot| Some((slot, *slot_sequences.get(&slot)?)))
+        .collect();
     Ok(ContributionEntry {
-        slot_sequence: Some(head_sequence.saturating_add(restriction_sequence)),
-        selection_sequence: (selection_sequence > 0)
-            .then_some(selection_sequence.saturating_add(restriction_sequence & !1)),
+        slot_sequence: Some(slot_sequence),
+        selection_sequence: (!selections.is_empty()).then_some(selection_sequence),
+        slot_sequences,
+        selection_sequences: if live_sequences.is_empty() { selections } else { live_sequences },
         ..entry
     })
 }
@@ -140,11 +156,14 @@ impl Node {
         address: &PoolAddress,
         parameters: &RemovalParameters,
     ) -> Result<RemovalList, ApiError> {
+        let pool_id = self.resolve_pool(address).await?;
+        let set_digest =
+            self.read_state().pools.get(&pool_id).and_then(|it| Some(it.get_served()?.set_digest));
         // A node with a full disk applies a retraction before it has stored it.
-        let overdue_ids = self.list_overdue_retracted_ids(self.resolve_pool(address).await?);
+        let overdue_ids = self.list_overdue_retracted_ids(pool_id);
         let create_list = |core: &Core, skips_unobserved: bool| {
-            let (set, mut list) =
-                (&get_pool(core, address)?.1.contributions, RemovalList::default());
+            let set = &get_pool(core, address)?.1.contributions;
+            let mut list = RemovalList { set_digest, ..RemovalList::default() };
             for id in IdList::get_ids(&parameters.ids) {
                 match find_entry(core, set, *id) {
                     _ if overdue_ids.contains(id) => list.retracted.push(*id),

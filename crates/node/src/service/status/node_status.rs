@@ -33,6 +33,10 @@ pub struct NodeMetrics {
 }
 
 impl Node {
+    pub fn get_node_id(&self) -> mergemesh_types::Hash {
+        self.0.identity.node_id
+    }
+
     pub async fn get_status(&self) -> NodeStatus {
         let channel_warnings = self.list_channel_warnings().await;
         let (control, bulk) = (

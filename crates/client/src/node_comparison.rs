@@ -1,0 +1,160 @@
+//! Compares a reader's node with its other URLs, since a node that is cut off from its fleet keeps
+//! its event streams open.
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures::TryStreamExt;
+use mergemesh_api::{ContributionState, EventParameters, PoolAddress, VersionEvent};
+use mergemesh_types::Hash;
+use parking_lot::Mutex;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Client, RETRACTION_SEQUENCE, removals::may_return};
+
+/// The time between two comparisons, and the timeout of one.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+/// The reader's node has this long to catch up, so that a brief lag moves no reader.
+const MAX_LAG: Duration = Duration::from_secs(5);
+
+/// The version of the last event of the reader's node.
+#[derive(Default)]
+struct OwnVersion {
+    set_digest: Hash,
+    sequence: u64,
+    ids: HashSet<Hash>,
+    retracted: Vec<Hash>,
+}
+
+/// A write that another node serves.
+enum LaterWrite {
+    /// A channel's move, or a retraction in its version.
+    ChannelEvent(VersionEvent),
+    /// The removal of this contribution from `latest`.
+    Removal(Hash),
+}
+
+impl OwnVersion {
+    fn lacks_write(&self, write: &LaterWrite) -> bool {
+        match write {
+            // A channel's sequence is the same on every node.
+            LaterWrite::ChannelEvent(event) => {
+                event.sequence > self.sequence
+                    || (event.sequence, event.set_digest) == (self.sequence, self.set_digest)
+                        && event.retracted.iter().any(|id| !self.retracted.contains(id))
+            }
+            LaterWrite::Removal(id) => self.ids.contains(id),
+        }
+    }
+}
+
+pub(crate) struct NodeComparison {
+    own_version: Arc<Mutex<OwnVersion>>,
+    /// Writes that are at least `MAX_LAG` old, each with the index of its URL.
+    later_writes: mpsc::Receiver<(usize, LaterWrite)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl NodeComparison {
+    pub fn start(client: Client, pool: PoolAddress, parameters: EventParameters) -> Self {
+        let (own_version, (sender, later_writes)) = (Arc::default(), mpsc::channel(1));
+        let comparer = Comparer { client, pool, parameters, own_version: Arc::clone(&own_version) };
+        let _task = AbortOnDropHandle::new(tokio::spawn(comparer.compare_nodes(sender)));
+        Self { own_version, later_writes, _task }
+    }
+
+    /// The first event of a stream lists the whole set.
+    pub fn record_event(&self, event: &VersionEvent, is_first: bool) {
+        let own = &mut *self.own_version.lock();
+        if is_first {
+            own.ids.clear();
+        }
+        own.ids.extend(&event.added);
+        event.removed.iter().for_each(|id| _ = own.ids.remove(id));
+        (own.set_digest, own.sequence) = (event.set_digest, event.sequence);
+        own.retracted.clone_from(&event.retracted);
+    }
+
+    /// Returns the index of a URL that has a write which the last event lacks.
+    pub fn find_later_node(&mut self) -> Option<usize> {
+        let (index, write) = self.later_writes.try_recv().ok()?;
+        self.own_version.lock().lacks_write(&write).then_some(index)
+    }
+
+    pub async fn wait_for_later_node(&mut self) -> usize {
+        loop {
+            let (index, write) = self.later_writes.recv().await.expect("the task never ends");
+            if self.own_version.lock().lacks_write(&write) {
+                return index;
+            }
+        }
+    }
+}
+
+struct Comparer {
+    client: Client,
+    pool: PoolAddress,
+    parameters: EventParameters,
+    own_version: Arc<Mutex<OwnVersion>>,
+}
+
+impl Comparer {
+    /// Asks the other URLs in turn. A single URL is asked again, since it may be a load balancer's.
+    async fn compare_nodes(self, sender: mpsc::Sender<(usize, LaterWrite)>) {
+        let node_count = self.client.count_nodes();
+        for offset in (1..node_count.max(2)).cycle() {
+            sleep(COMPARISON_INTERVAL).await;
+            let own_index = self.client.preferred_index.load(Ordering::Relaxed);
+            let index = (own_index + offset) % node_count;
+            let [own_node, node] = [own_index, index].map(|it| self.client.restrict_to_node(it));
+            let search = timeout(COMPARISON_INTERVAL, self.find_later_write(&own_node, &node));
+            if let Ok(Some(write)) = search.await {
+                sleep(MAX_LAG).await;
+                // This fails only while the reader has not read the previous write.
+                let _ = sender.try_send((index, write));
+            }
+        }
+    }
+
+    /// Returns a write of `node` that the reader's version lacks. A failed request gives `None`.
+    async fn find_later_write(&self, own_node: &Client, node: &Client) -> Option<LaterWrite> {
+        let (pool, is_channel) = (&self.pool, self.parameters.channel.is_some());
+        // This saves the whole set, which an event has.
+        if !is_channel && node.get_version(pool).await.ok()?.set_digest == self.get_own_digest() {
+            return None;
+        }
+        let (mut events, _) = node.open_event_stream(pool, &self.parameters).await.ok()?;
+        let event = events.try_next().await.ok()??;
+        drop(events);
+        if is_channel {
+            let write = LaterWrite::ChannelEvent(event);
+            return self.own_version.lock().lacks_write(&write).then_some(write);
+        }
+        let missing_ids = &self.own_version.lock().ids - &HashSet::from_iter(event.added);
+        let removals = node.list_removals(pool, &missing_ids, true, None).await.ok()?;
+        if let Some((key, _)) = removals.iter().find(|(_, it)| **it == RETRACTION_SEQUENCE) {
+            return Some(LaterWrite::Removal(key.contribution_id));
+        }
+        for key in removals.keys().filter(|key| key.slot.is_none()) {
+            // The reader's node may have the removal and wait for a payload, or have a later activation.
+            let entry = own_node.get_contribution(pool, &key.contribution_id).await.ok()?;
+            if matches!(entry.state, ContributionState::Live | ContributionState::Pending)
+                && !may_return(&entry, false, |key| removals.get(&key).copied())
+            {
+                return Some(LaterWrite::Removal(key.contribution_id));
+            }
+        }
+        None
+    }
+
+    fn get_own_digest(&self) -> Hash {
+        self.own_version.lock().set_digest
+    }
+}
