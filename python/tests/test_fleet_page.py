@@ -437,6 +437,25 @@ def test_says_on_every_tab_that_its_node_is_cut_off(tmp_path, open_page):
         page.close()
 
 
+def test_says_that_a_load_balancer_has_taken_a_listing_from_a_cut_off_node(tmp_path, open_page):
+    with create_relayed_cluster(tmp_path, 4) as cluster:
+        node, cut_off_node = start_pool(cluster), cluster.nodes[3]
+        page = open_page(node, "#chat/contributions")
+
+        def forward_request(route):
+            url = route.request.url.replace(node.url, cut_off_node.url)
+            route.fulfill(response=route.fetch(url=url))
+
+        page.route("**/v1/pools/chat/contributions?*", forward_request)
+        expect(page.locator("#contributions")).to_contain_text("0 of 0 contributions")
+        expect(page.locator("#error")).to_be_hidden()
+        cluster.set_partition([3])
+        expect(page.locator("#error")).to_contain_text("at this address does not reach")
+        cluster.set_partition([])
+        expect(page.locator("#error")).to_be_hidden()
+        page.close()
+
+
 def test_marks_gone_versions_of_removed_pins_and_finds_combining_accents(tmp_path, open_page):
     with start_cluster(tmp_path, 3, 1) as cluster:
         node = cluster.nodes[0]

@@ -7,6 +7,12 @@ const REQUEST_TIMEOUT_MS = 20000;
 const READINESS_TIMEOUT_MS = 2000;
 const MAX_PAGE_LIMIT = 10000;
 
+// The time of each node's last response, by its id. Behind a load balancer there are several.
+const responseTimes = new Map();
+
+export const listAnsweringNodes = (startTime) =>
+  [...responseTimes].filter(([, time]) => time >= startTime).map(([nodeId]) => nodeId);
+
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
@@ -38,6 +44,8 @@ async function sendRequest(path, timeoutMs) {
       `this node ${isTimeout ? `did not answer within ${timeoutMs / 1000} s` : "is unreachable"}`,
     );
   }
+  const nodeId = response.headers.get("X-Node-Id");
+  if (nodeId) responseTimes.set(nodeId, Date.now());
   if (response.ok) return text;
   // A proxy's error has another format.
   const isJson = response.headers.get("Content-Type") === "application/json";

@@ -1,6 +1,13 @@
 // Handles the user's events, and renders the page after each of them and after each response.
 
-import { deleteToken, fetchJson, fetchNotReadyReason, hasToken, storeToken } from "./api.js";
+import {
+  deleteToken,
+  fetchJson,
+  fetchNotReadyReason,
+  hasToken,
+  listAnsweringNodes,
+  storeToken,
+} from "./api.js";
 import { copyHash } from "./components.js";
 import { getElement, patchChildren } from "./dom.js";
 import { formatTime } from "./format.js";
@@ -14,6 +21,7 @@ const READINESS_INTERVAL_MS = 1000;
 
 const poller = new Poller(renderPage);
 let tokenError = "";
+let fleet;
 
 function setText(id, text) {
   if (getElement(id).textContent !== text) getElement(id).textContent = text;
@@ -25,7 +33,7 @@ function renderFleet() {
     fetchNotReadyReason,
     () => READINESS_INTERVAL_MS,
   );
-  const fleet = poller.watchResource("fleet", () => fetchJson("v1/fleet")).value;
+  fleet = poller.watchResource("fleet", () => fetchJson("v1/fleet")).value;
   const route = getRoute();
   patchChildren(getElement("fleet"), createContent(poller, route, fleet, readiness.value));
   if (fleet && getElement("pool").value !== route.pool) getElement("pool").value = route.pool;
@@ -39,8 +47,20 @@ function renderFleet() {
 }
 
 function clearFleet() {
+  fleet = undefined;
   getElement("fleet").replaceChildren();
   setText("query-time", "");
+}
+
+// Behind a load balancer, a listing and the fleet's status may come from two sides of a partition.
+function describeUnreachedSource() {
+  if (!fleet) return "";
+  const startTime = Math.min(...poller.listResources().flatMap((it) => it.startTime ?? []));
+  const isReached = (id) => fleet.nodes.some((it) => it.node_id === id && it.record_count !== null);
+  const nodeId = listAnsweringNodes(startTime).find((id) => !isReached(id));
+  return nodeId
+    ? `This page may not be current: it has answers of node ${nodeId.slice(0, 12)}, which another node at this address does not reach.`
+    : "";
 }
 
 function renderStaleness() {
@@ -51,7 +71,9 @@ function renderStaleness() {
     .filter((resource) => resource.isStale() && !isExplained(resource));
   const [error] = staleResources.flatMap((resource) => resource.error ?? []);
   const cause = error?.message ?? "this node has not answered yet";
-  const message = staleResources.length ? `This page is not current: ${cause}.` : tokenError;
+  const message = staleResources.length
+    ? `This page is not current: ${cause}.`
+    : tokenError || describeUnreachedSource();
   setText("error", message);
   getElement("error").hidden = !message;
   getElement("fleet").classList.toggle("stale", staleResources.length > 0);

@@ -25,9 +25,10 @@ class Resource {
   // Calls `onChange` unless the value and the error are identical to the previous ones.
   async reload(onChange) {
     const { value: previousValue, error: previousError } = this;
+    const startTime = Date.now();
     this.isLoading = true;
     try {
-      Object.assign(this, { value: await this.load(), error: null, loadTime: Date.now() });
+      Object.assign(this, { value: await this.load(), error: null, startTime, loadTime: Date.now() });
     } catch (error) {
       this.error = error;
     }
