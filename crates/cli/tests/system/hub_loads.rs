@@ -58,6 +58,21 @@ fn a_process_gets_all_shards_of_one_version() {
 }
 
 #[test]
+fn a_process_that_may_have_cached_shards_keeps_the_version_of_its_config() {
+    let cluster = start_with_shards();
+    let mut session = HubSession::default();
+    let mut resolve_commit = |name| session.resolve_commit(&cluster, 0, name).unwrap();
+    let commit = resolve_commit("config.json");
+    push_delta(&cluster, 0.25);
+    for name in ["model.safetensors", "model-00002-of-00003.safetensors"] {
+        assert_eq!(resolve_commit(name), commit);
+    }
+    let next_commit = resolve_commit("config.json");
+    assert_ne!(next_commit, commit);
+    assert_eq!(resolve_commit("model.safetensors.index.json"), next_commit);
+}
+
+#[test]
 fn another_thread_does_not_move_a_load_of_shards() {
     let cluster = start_with_shards();
     let index = "model.safetensors.index.json";

@@ -12,12 +12,22 @@ use quick_cache::sync::Cache;
 
 /// Of pairs of a token and a pool.
 const MAX_READER_COUNT: usize = 4096;
+/// The first release of transformers that is known to take all shards from one commit.
+const MIN_WHOLE_LOAD_RELEASE: (u32, u32) = (4, 57);
+
+/// Returns the major and minor version in the field of the `User-Agent` that starts with `prefix`.
+pub(crate) fn parse_release(agent: &str, prefix: &str) -> Option<(u32, u32)> {
+    let mut parts = agent.split("; ").find_map(|field| field.strip_prefix(prefix))?.split('.');
+    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?))
+}
 
 /// The library that has sent a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Loader {
     Transformers {
         session_hash: Hash,
+        /// Whether it takes each cached shard at its config's commit, and requests the others by the name.
+        mixes_cached_shards: bool,
     },
     /// Releases that resolve the name for each module directory use huggingface_hub 0.x.
     SentenceTransformers {
@@ -30,7 +40,11 @@ impl Loader {
     pub fn from_headers(headers: &HeaderMap) -> Self {
         let agent = headers.get(USER_AGENT).and_then(|value| value.to_str().ok()).unwrap_or("");
         match agent.split("; ").find_map(|field| field.strip_prefix("session_id/")) {
-            Some(id) => Self::Transformers { session_hash: Hash::hash_bytes(id.as_bytes()) },
+            Some(id) => Self::Transformers {
+                session_hash: Hash::hash_bytes(id.as_bytes()),
+                mixes_cached_shards: parse_release(agent, "transformers/")
+                    .is_some_and(|it| it < MIN_WHOLE_LOAD_RELEASE),
+            },
             None if agent.starts_with("sentence-transformers/") => {
                 Self::SentenceTransformers { has_old_hub_client: agent.contains("hf_hub/0.") }
             }

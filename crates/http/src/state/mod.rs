@@ -16,7 +16,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{fleet_cache::FleetCache, hub_checksums::ChecksumCache, hub_loads::HubLoads};
 pub(crate) use self::{
-    hub_loads::{Load, LoadStage, Loader},
+    hub_loads::{Load, LoadStage, Loader, parse_release},
     payload_form::PayloadForm,
 };
 use crate::{

@@ -103,6 +103,18 @@ impl HubPath {
         });
     }
 
+    /// Returns the version of the config that this process has read last, unless it has requested
+    /// that version's index. The process may have some of its shards from the cache.
+    pub(super) fn find_config_digest(&self, state: &RequestState) -> Option<Hash> {
+        let Loader::Transformers { mixes_cached_shards: true, .. } = self.loader else {
+            return None;
+        };
+        let loads = state.hub_loads.0.get(&self.get_reader_key())?;
+        let loads = loads.lock();
+        let load = loads.iter().rfind(|load| self.is_own_load(load))?;
+        (load.stage != LoadStage::Shards && self.path != CONFIG_NAME).then_some(load.set_digest)
+    }
+
     /// Makes the last load of this process the most recently used one. Of the loads of one version,
     /// that one is the likeliest sender of a module's request, which follows the tokenizer's.
     pub(super) fn touch_load(&self, state: &RequestState) {

@@ -253,7 +253,11 @@ impl HubPath {
         if is_view && !self.path.ends_with(INDEX_SUFFIX) {
             return self.continue_load(state).await;
         }
-        let snapshot = self.resolve_snapshot(&state.node).await?;
+        let is_sharded = views.iter().any(|view| view.name.ends_with(INDEX_SUFFIX));
+        let snapshot = match self.find_config_digest(state).filter(|_| is_sharded) {
+            Some(set_digest) => self.create_load_snapshot(&state.node, set_digest).await?,
+            None => self.resolve_snapshot(&state.node).await?,
+        };
         if !views.is_empty() && !self.loader.is_sentence_transformers() {
             // Only a running download keeps a load.
             self.track_request(&state.node, snapshot.set_digest).await;

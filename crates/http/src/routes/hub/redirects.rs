@@ -6,7 +6,10 @@ use axum::{
 };
 use mergemesh_api::{ApiError, ErrorCode, quote_text};
 
-use crate::{error::HttpError, extract::PathParameters, range::describe_unversioned_range};
+use crate::{
+    error::HttpError, extract::PathParameters, range::describe_unversioned_range,
+    state::parse_release,
+};
 
 /// Marks the target of a name's redirect. Without it, a node of 3e43869e lets the client use its cache.
 pub(super) const REDIRECT_QUERY: &str = "redirected=true";
@@ -16,9 +19,7 @@ const MIN_CONFORMING_RELEASE: (u32, u32) = (2, 9);
 
 /// Returns the major and minor version of the huggingface_hub that has sent `headers`.
 fn parse_client_release(headers: &HeaderMap) -> Option<(u32, u32)> {
-    let agent = headers.get(USER_AGENT)?.to_str().ok()?;
-    let mut parts = agent.split("; ").find_map(|field| field.strip_prefix("hf_hub/"))?.split('.');
-    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?))
+    parse_release(headers.get(USER_AGENT)?.to_str().ok()?, "hf_hub/")
 }
 
 /// Returns whether the client is known to resolve a `Location` as RFC 3986 defines.
