@@ -20,7 +20,7 @@ def _list_managers(modules: Sequence[Any]) -> list[Any]:
         for owner in {id(it): it for it in owners}.values()
         if any(it.__name__ == "ContinuousBatchingManager" for it in type(owner).__mro__)
         and any(owner.model is module for module in modules)
-        and getattr(owner, "_use_prefix_sharing", True)
+        and any(value for name, value in vars(owner).items() if name.endswith("_sharing"))
     ]
 
 
