@@ -11,6 +11,7 @@ use std::{
 use anyhow::Result;
 use mergemesh_harness::{
     command::run_command,
+    disk::clear_directory,
     faults::{Degradation, FaultKind},
 };
 use rand::RngExt;
@@ -35,16 +36,6 @@ impl Drop for DiskFault<'_> {
     fn drop(&mut self) {
         (self.repair)(self.context, self.node);
     }
-}
-
-/// Empties `directory`, which may be a mount point.
-fn clear_directory(directory: &Path) -> Result<()> {
-    for entry in WalkDir::new(directory).min_depth(1).contents_first(true) {
-        let entry = entry?;
-        let remove = if entry.file_type().is_dir() { fs::remove_dir } else { fs::remove_file };
-        remove(entry.into_path())?;
-    }
-    Ok(())
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

@@ -14,11 +14,22 @@ const LARGE: &str =
     "slot-count=8 writes-per-minute=2 duration=50m sweep-interval=25m limit-factor=2";
 const LOCAL: &str =
     "link-rate=30MB cores-per-host=1 replaced-retention=60s input-directory=/dev/shm";
+const LOCAL_MODEL: &str = "model-shape=1024x17 merge-memory=1340";
 
 /// Each benchmark's arguments, as `NAME=VALUE`. A later value replaces an earlier one.
-const BENCHMARKS: [(&str, &[&str]); 13] = [
+const BENCHMARKS: [(&str, &[&str]); 14] = [
     ("train", &[LLAMA, TRAIN, "model-shape=2048x36"]),
-    ("train-local", &[LLAMA, TRAIN, LOCAL, "model-shape=1024x17 merge-memory=1340"]),
+    ("train-local", &[LLAMA, TRAIN, LOCAL, LOCAL_MODEL]),
+    (
+        "train-local-contended",
+        &[
+            LLAMA,
+            TRAIN,
+            LOCAL,
+            LOCAL_MODEL,
+            "slow-member-count=2 disk-size=4GiB disk-free-size=3GB replaced-retention=24h",
+        ],
+    ),
     ("train-large", &[LLAMA, TRAIN, LARGE, "model-shape=2560x46 nodes=32 memory-limit=16384"]),
     ("train-large-local", &[LLAMA, TRAIN, LARGE, LOCAL, "model-shape=1280x23 memory-limit=2048"]),
     (

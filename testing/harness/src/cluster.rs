@@ -21,6 +21,7 @@ use tempfile::TempDir;
 
 use crate::{
     config::parse_defaults,
+    disk::Disk,
     faults::{Degradation, DownCause, FaultKind},
     fleet::NodeAddress,
     hosts::Hosts,
@@ -53,6 +54,12 @@ pub struct ClusterOptions {
     /// Give each node, and each command of a training run, this many cores of its own.
     #[arg(long, default_value_t = 0)]
     pub cores_per_host: usize,
+    /// Give each node an ext4 file system of this size, such as 4GiB. It needs root and loop devices.
+    #[arg(long, value_parser = |text: &str| parse_size::parse_size(text))]
+    pub disk_size: Option<u64>,
+    /// With --disk-size, the bytes that are free when a node first starts [default: all].
+    #[arg(long, value_parser = |text: &str| parse_size::parse_size(text))]
+    pub disk_free_size: Option<u64>,
     /// Each node's --memory-limit in MiB. No cgroup enforces it; the report has the peak resident memory.
     #[arg(long)]
     pub memory_limit: Option<u32>,
@@ -94,6 +101,8 @@ pub struct LocalCluster {
     processes: Vec<Mutex<NodeProcess>>,
     layout: ClusterLayout,
     pub hosts: Arc<Hosts>,
+    /// They are unmounted before `directory` is deleted.
+    _disks: Vec<Disk>,
     directory: TempDir,
 }
 
@@ -140,6 +149,11 @@ impl LocalCluster {
             });
             layout.set_addresses(addresses.collect());
         }
+        let (disk_size, free_size) = (options.disk_size, options.disk_free_size);
+        ensure!(disk_size.is_some() || free_size.is_none(), "--disk-free-size needs --disk-size");
+        let create_disk =
+            |node| Some(Disk::create(layout.get_data_directory(node), disk_size?, free_size));
+        let disks = (0..node_count).filter_map(create_disk).collect::<Result<_>>()?;
         let cluster = Self {
             binary: binary.to_owned(),
             options,
@@ -147,6 +161,7 @@ impl LocalCluster {
             processes,
             layout,
             hosts,
+            _disks: disks,
             directory,
         };
         product::generate_cluster_key(binary, &cluster.get_key_path())?;

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    ops::Deref,
+    ops::{Deref, Range},
     path::PathBuf,
 };
 
@@ -22,6 +22,7 @@ use crate::{
     },
     recorder::{FILE_EXTENSION, read_records},
     slots::{GuardedWrite, Listing, LostConflict},
+    slow_members::Slowdown,
     training::load::StartDelay,
     versions::{PinWrite, Pull},
 };
@@ -59,6 +60,7 @@ pub struct NodeHistory {
     /// The set digests that the node's follower had in its output.
     pub follower_updates: Vec<Timed<ShortHash>>,
     pub is_slowed: bool,
+    pub slowdowns: Vec<Timed<Slowdown>>,
     pub failed_downloads: Vec<Timed<String>>,
     pub unexpected_exits: Vec<String>,
 }
@@ -70,6 +72,12 @@ impl NodeHistory {
             .versions
             .chunk_by(|a, b| (a.set_digest, a.model_hash) == (b.set_digest, b.model_hash));
         runs.next_back().map_or(0, |run| run[0].time)
+    }
+
+    /// Returns the node's first slowdown that overlaps `interval`.
+    pub fn find_slowdown(&self, interval: &Range<Micros>) -> Option<&Timed<Slowdown>> {
+        let mut slowdowns = self.slowdowns.iter();
+        slowdowns.find(|s| s.time < interval.end && interval.start < s.time + s.duration)
     }
 
     /// Returns true if the node's event stream was open at the end of the run.
@@ -224,6 +232,9 @@ impl History {
                 self.get_node(node)?.follower_updates.push(Timed { time, value })
             }
             Record::SlowNode(node) => self.get_node(node)?.is_slowed = true,
+            Record::Slowdown(node, value) => {
+                self.get_node(node)?.slowdowns.push(Timed { time, value })
+            }
             Record::FinalPool(value) => self.final_pools.push(value),
             Record::Listing(value) => self.listings.push(Timed { time, value }),
             Record::LostConflict(value) => self.lost_conflicts.push(Timed { time, value }),

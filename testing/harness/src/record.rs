@@ -15,6 +15,7 @@ use crate::{
     post_load::{FollowMeasurement, PromotionMeasurement, TorrentComparison},
     probe,
     slots::{GuardedWrite, Listing, LostConflict},
+    slow_members::Slowdown,
     training::load::StartDelay,
     versions::{PinWrite, Pull},
 };
@@ -86,6 +87,7 @@ pub enum Record {
     SlowNode(usize),
     TorrentComparison(TorrentComparison),
     Activity(usize, Activity),
+    Slowdown(usize, Slowdown),
 }
 
 /// The costs of one `mergemesh push` or `retract`.

@@ -21,6 +21,7 @@ use crate::{
     clock::{Micros, get_time, sleep_until},
     cluster::{ClusterOptions, LocalCluster, raise_open_file_limit},
     config::Workload,
+    disk::clear_directory,
     fleet::{Fleet, NodeAddress, Tokens, count_nodes_per_machine},
     follower::Follower,
     history::History,
@@ -32,6 +33,7 @@ use crate::{
     record::{Record, RunInfo},
     recorder::{Recorder, get_hostname},
     schedule::{build_schedule, plan_peak_failure},
+    slow_members::SlowMemberOptions,
     slow_node::SlowResource,
     training::select_entry_node,
 };
@@ -53,13 +55,15 @@ pub struct RunOptions {
     pub observer: ObserverOptions,
     #[command(flatten)]
     pub post_load: PostLoadOptions,
+    #[command(flatten)]
+    pub slow_members: SlowMemberOptions,
     /// Kill this many nodes at the last write of the final or the largest burst, its entry nodes
     /// first. It needs a local cluster.
     #[arg(long, default_value_t = 0)]
     pub kill_at_burst: usize,
     /// Reduce this resource of the last node to a twentieth during the load, and time only the other
     /// nodes. Its clients use another node. It needs a local cluster.
-    #[arg(long = "slow-node")]
+    #[arg(long = "slow-node", conflicts_with = "slow_member_count")]
     pub slow_resource: Option<SlowResource>,
 }
 
@@ -268,7 +272,9 @@ impl Run {
         self.record_samples().await;
         let start = get_time();
         let load = load.send_operations(&self.client, start);
-        let load = async { tokio::try_join!(load, self.kill_at_burst(start)).map(drop) };
+        let load = async {
+            tokio::try_join!(load, self.kill_at_burst(start), self.slow_members(start)).map(drop)
+        };
         let Some(resource) = self.options.slow_resource else { return load.await };
         let cluster = self.cluster.as_ref().context("--slow-node needs a local cluster")?;
         cluster.slow_node_during(last_node, resource, load).await
@@ -280,6 +286,14 @@ impl Run {
         let start_follower =
             |node| Follower::start(&options.binary, fleet.clone(), recorder.clone(), hosts, node);
         try_join_all(nodes.map(start_follower)).await
+    }
+
+    async fn slow_members(&self, start: Micros) -> Result<()> {
+        if self.options.slow_members.slow_member_count == 0 {
+            return Ok(());
+        }
+        let cluster = self.cluster.as_ref().context("--slow-member-count needs a local cluster")?;
+        cluster.slow_members(&self.options.slow_members, &self.client.workload, start).await
     }
 
     async fn kill_at_burst(&self, start: Micros) -> Result<()> {
@@ -298,9 +312,7 @@ impl Run {
             let cluster = self.cluster.as_ref().context("a rejoin needs a local cluster")?;
             match action {
                 NodeAction::Kill => cluster.kill_node(last_node),
-                NodeAction::Wipe => {
-                    cluster.change_disk(last_node, |path| Ok(std::fs::remove_dir_all(path)?))
-                }
+                NodeAction::Wipe => cluster.change_disk(last_node, clear_directory),
                 NodeAction::Start => cluster.start_node(last_node),
             }
         };

@@ -4,7 +4,10 @@ use std::{thread, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::{
+    io::Errno,
+    process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -42,27 +45,42 @@ impl LocalCluster {
                 network.set_link_rate(node, rate)?;
             }
             SlowResource::Cpu => {
-                let pid = self.get_pid(node).and_then(|pid| Pid::from_raw(pid as i32));
-                let pid = pid.with_context(|| format!("node {node} is not running"))?;
-                let stop = CancellationToken::new();
-                let stop_guard = stop.clone().drop_guard();
-                let throttle = tokio::task::spawn_blocking(move || throttle_process(pid, &stop));
-                load.await?;
-                drop(stop_guard);
-                throttle.await?.with_context(|| format!("cannot throttle node {node}"))?;
+                self.throttle_node_during(node, 1.0 - 1.0 / SLOWDOWN_FACTOR as f32, load).await?;
             }
         }
         self.recorder.end_fault(fault);
         Ok(())
     }
+
+    /// Stops `node` for `stolen_share` of each [`CPU_PERIOD`] until `load` ends.
+    pub(crate) async fn throttle_node_during(
+        &self,
+        node: usize,
+        stolen_share: f32,
+        load: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let pid = self.get_pid(node).and_then(|pid| Pid::from_raw(pid as i32));
+        let pid = pid.with_context(|| format!("node {node} is not running"))?;
+        let stop = CancellationToken::new();
+        let stop_guard = stop.clone().drop_guard();
+        let throttle =
+            tokio::task::spawn_blocking(move || throttle_process(pid, stolen_share, &stop));
+        load.await?;
+        drop(stop_guard);
+        match throttle.await? {
+            // The node was killed meanwhile, or the check `no-crash` reports its exit.
+            Err(Errno::SRCH) => Ok(()),
+            result => result.with_context(|| format!("cannot throttle node {node}")),
+        }
+    }
 }
 
-fn throttle_process(pid: Pid, stop: &CancellationToken) -> Result<()> {
-    let (process, quota) = (pidfd_open(pid, PidfdFlags::empty())?, CPU_PERIOD / SLOWDOWN_FACTOR);
+fn throttle_process(pid: Pid, stolen_share: f32, stop: &CancellationToken) -> Result<(), Errno> {
+    let process = pidfd_open(pid, PidfdFlags::empty())?;
     while !stop.is_cancelled() {
-        for (signal, duration) in [(Signal::STOP, CPU_PERIOD - quota), (Signal::CONT, quota)] {
+        for (signal, share) in [(Signal::STOP, stolen_share), (Signal::CONT, 1.0 - stolen_share)] {
             pidfd_send_signal(&process, signal)?;
-            thread::sleep(duration);
+            thread::sleep(CPU_PERIOD.mul_f32(share));
         }
     }
     Ok(())

@@ -315,6 +315,26 @@ fn the_training_load_passes_every_check_on_an_emulated_network() -> Result<()> {
 }
 
 #[test]
+fn the_training_load_passes_every_check_with_a_slow_member_and_small_disks() -> Result<()> {
+    let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
+    // Only root can mount a loop device.
+    let has_disks = rustix::process::geteuid().is_root() && Path::new("/dev/loop-control").exists();
+    let disks = if has_disks { "--disk-size 256MiB --disk-free-size 150MB" } else { "" };
+    let arguments = format!(
+        "run --benchmark train-local --seed 3 {SMALL_TRAINING_LOAD} --nodes 4 --cores-per-host 0 \
+         --slow-member-count 1 {disks} --input-directory . --scratch-directory . --json report.json"
+    );
+    Role::start(&binary, directory.path(), &arguments)?.wait_for_success()?;
+
+    let report = read_report(directory.path())?;
+    let slowdowns = &report["slowdowns"];
+    assert_eq!(slowdowns["slow_members"].as_array().map(Vec::len), Some(1), "{slowdowns}");
+    assert_eq!(slowdowns["other_nodes"]["count"], 20, "{slowdowns}");
+    assert_eq!(fs::read_dir(directory.path())?.count(), 1, "the disks were not deleted");
+    Ok(())
+}
+
+#[test]
 fn split_mode_plays_the_storm_with_sharded_drivers_and_a_follower() -> Result<()> {
     let (binary, directory) = (find_or_build_binary()?, tempfile::tempdir()?);
     let directory = directory.path();

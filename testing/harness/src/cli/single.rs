@@ -42,7 +42,7 @@ pub struct RunArguments {
 
 impl RunArguments {
     pub fn needs_namespaces(&self) -> bool {
-        self.node_list.is_none() && self.cluster.link_rate.is_some()
+        self.node_list.is_none() && self.cluster.link_rate.or(self.cluster.disk_size).is_some()
     }
 }
 

@@ -68,17 +68,20 @@ struct Totals {
     received_size: f64,
 }
 
-/// Lists the node's samples that overlap `interval`, each with the seconds of that overlap.
+/// Lists the node's samples that overlap `interval`, each with the seconds of that overlap. The time
+/// that a slowdown takes from the node counts as stolen.
 fn list_samples(
     node: &NodeHistory,
     interval: Range<Micros>,
-) -> impl Iterator<Item = (&Activity, f64)> {
+) -> impl Iterator<Item = (Activity, f64)> {
     let Range { start, end } = interval;
     let first_index = node.activity.partition_point(|s| s.time + s.duration <= start);
     let samples = node.activity[first_index..].iter().take_while(move |s| s.time < end);
     samples.map(move |sample| {
         let overlap = (sample.time + sample.duration).min(end) - sample.time.max(start);
-        (&sample.value, to_seconds(overlap.max(0)))
+        let slowdown = node.find_slowdown(&(sample.time..sample.time + sample.duration));
+        let stolen_share = slowdown.map_or(sample.stolen_share, |slowdown| slowdown.stolen_share);
+        (Activity { stolen_share, ..sample.value }, to_seconds(overlap.max(0)))
     })
 }
 
@@ -150,7 +153,7 @@ impl Breakdown {
                 for (index, pair) in times.windows(2).enumerate() {
                     let node = &history.nodes[arrival.node];
                     for (sample, seconds) in list_samples(node, pair[0]..pair[1]) {
-                        totals.add_sample(sample, seconds, index, link_rate.unwrap_or(f64::MAX));
+                        totals.add_sample(&sample, seconds, index, link_rate.unwrap_or(f64::MAX));
                     }
                 }
             }

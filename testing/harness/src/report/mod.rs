@@ -7,6 +7,7 @@ mod operations;
 mod phases;
 mod resources;
 mod slot_latency;
+mod slowdowns;
 mod stages;
 mod summary;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use mergemesh_types::Hash;
 pub use operations::OperationReport;
 pub use resources::NodeResources;
 use serde::Serialize;
+pub use slowdowns::SlowdownReport;
 pub use stages::Stages;
 pub use summary::Summary;
 pub use training::TrainingReport;
@@ -71,6 +73,7 @@ pub struct Report {
     pub training: Option<TrainingReport>,
     /// Present for a training load whose nodes were traced.
     pub breakdown: Option<Breakdown>,
+    pub slowdowns: Option<SlowdownReport>,
     pub operations: OperationReport,
     /// The hash of the last download, which `reference-fold` verifies.
     pub final_model_hash: Option<Hash>,
@@ -165,6 +168,7 @@ pub fn build_report(history: &History, checks: Verdict) -> Report {
             .then(|| Breakdown::new(history, &timelines, &writes, link_rate))
             .flatten(),
         training: is_training.then(|| TrainingReport::new(history, &writes, &nodes)),
+        slowdowns: SlowdownReport::new(history, &writes),
         workload: history.run.workload.clone(),
         node_count: history.nodes.len(),
         down_nodes: (0..history.nodes.len()).filter(|&node| !faults.is_survivor(node)).collect(),

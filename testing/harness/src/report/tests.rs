@@ -8,6 +8,7 @@ use crate::{
     probe::{LinkMeasurement, MachineRates},
     record::{ProcessUsage, Progress, Sample, WriteKind},
     slots::GuardedAction,
+    slow_members::Slowdown,
 };
 
 fn build_changed_report(change: impl FnOnce(&mut Builder)) -> Report {
@@ -302,6 +303,26 @@ fn breaks_a_write_down_into_phases_and_into_the_states_of_its_nodes() {
     let (text, stolen_share) = build_breakdown(false);
     assert!(text.contains("holds the payload: 3.0") && !text.contains("computing"), "{text}");
     assert_eq!(stolen_share, None);
+}
+
+#[test]
+fn a_slowed_node_counts_for_the_fleet_but_not_for_the_other_nodes() {
+    // The writes start at 1, 2 and 10 s on node 0, and node n serves each after 0.2 + 0.1 n s.
+    let report = build_changed_report(|builder| {
+        for (node, seconds, duration) in [(3, 0, 11 * SECOND), (0, 2, SECOND), (2, 2, SECOND)] {
+            let (node, time) = (&mut builder.history.nodes[node], START + seconds * SECOND);
+            node.slowdowns.push(Timed { time, value: Slowdown { duration, stolen_share: 0.75 } });
+            node.activity.push(Timed { time, value: Activity { duration, ..Activity::default() } });
+        }
+    });
+    assert_eq!(report.pushes.time_to_fleet.max, 0.5);
+    assert_eq!(report.writes[0].stolen_share, Some(0.75));
+    let slowdowns = report.slowdowns.unwrap();
+    assert_eq!(slowdowns.slow_members, [0, 2, 3]);
+    assert_eq!(slowdowns.other_nodes, [0.4, 0.3, 0.4].into_iter().collect());
+    assert_eq!(slowdowns.other_entry_nodes, [0.4, 0.4].into_iter().collect());
+    assert_eq!(slowdowns.other_entry_node_retractions.count, 1);
+    assert!(build_changed_report(|_| {}).slowdowns.is_none());
 }
 
 #[test]

@@ -224,6 +224,7 @@ impl Report {
             writeln!(formatter, "{name} time to fleet (s): {}", report.time_to_fleet)?;
         }
         self.breakdown.iter().try_for_each(|breakdown| write!(formatter, "{breakdown}"))?;
+        self.slowdowns.iter().try_for_each(|slowdowns| write!(formatter, "{slowdowns}"))?;
         self.training.iter().try_for_each(|training| write!(formatter, "{training}"))
     }
 }
