@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use clap::Args;
 use mergemesh_harness::{
-    check::check_history,
+    check::run_checks,
     cluster::ClusterOptions,
     fleet::read_node_list,
     history::History,
@@ -38,6 +38,9 @@ pub struct RunArguments {
     /// Also write the report, with every write's and node's figures, to this file as JSON.
     #[arg(long)]
     json: Option<PathBuf>,
+    /// Leave out the check `reference-fold`.
+    #[arg(long)]
+    skip_reference_fold: bool,
 }
 
 impl RunArguments {
@@ -57,7 +60,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<ExitCode> {
     };
     let result = history.and_then(|history| {
         eprintln!("checking the history");
-        report_history(&history, check_history(&history)?, arguments.json.as_deref())
+        let verdict = run_checks(&history, !arguments.skip_reference_fold)?;
+        report_history(&history, verdict, arguments.json.as_deref())
     });
     if !matches!(result, Ok(ExitCode::SUCCESS)) && arguments.output_directory.is_none() {
         eprintln!("the history and the logs are in {}", temporary_directory.keep().display());
