@@ -27,7 +27,7 @@ const BENCHMARKS: [(&str, &[&str]); 14] = [
             TRAIN,
             LOCAL,
             LOCAL_MODEL,
-            "slow-member-count=2 disk-size=4GiB disk-free-size=3GB replaced-retention=24h",
+            "slow-member-count=2 disk-size=32GiB disk-free-size=3GB replaced-retention=24h",
         ],
     ),
     ("train-large", &[LLAMA, TRAIN, LARGE, "model-shape=2560x46 nodes=32 memory-limit=16384"]),
