@@ -145,6 +145,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [A slot that is replaced faster than a link carries it](saturated-links.md)
 - [The first burst with a slow node](first-burst-with-a-slow-node.md)
 - [Slow paths between regions](slow-paths.md)
+- [Slow replicas, and the read-back of links](slow-replicas.md)
 - [Ending connections that make no progress](stalled-connections.md)
 - [Writes that stall for 20 s on an overloaded machine](stalls-under-load.md)
 

@@ -39,6 +39,38 @@ On three real nodes with 4 MiB beside their headroom, 30 checkpoints caused 7 re
 A refused push is as large as a rebased file on every link, which delays its version. With enough space nothing is refused, but a slot's chain is still rebased for its length
 after at most 8 pushes.
 
+## Dense payloads
+
+With the refusal, a run of `train` at `3e43869e` stored 19.4 GB for 9.9 GB of entropy, and `transfer` was 12.9 s of the slowest writes' 16.4 s. Between bursts the machines were idle.
+
+**No reference was accepted at all.** Those file systems report 252 GiB, of which 24 are available. So the headroom was four times the kept bytes, 49 GB, against 7 to 9 GB of free space. We had all taken it
+for a quarter of 32 GiB, and my first form of this change, which allowed links half of the headroom, would have accepted nothing either. `mergemesh_disk_headroom_bytes` showed it.
+
+The table is from a model, and not from nodes: the harness's 40 runs with sizes from the entropy of BF16 differences, 112 writes, one first-in, first-out link of 250 MB/s, and the mean of 60 seeds.
+It has no patches, and a rebase takes no time. Each cell has the bytes in times the entropy, the rebases for each checkpoint, and the p99 on that link in seconds. The model's 1.95 without chains equals the machines' 1.96.
+
+| Design | No space beside the headroom | 2 GB | 4.3 GB |
+|---|---|---|---|
+| Refuse unless a rebased successor fits, as before | 1.95; 0; 8.8 | 1.66; 0; 8.0 | 1.42; 0; 6.9 |
+| Refuse unless the chained successor fits, whose size no node knows in advance | The same | 1.59; 0; 7.7 | 1.36; 0; 6.3 |
+| End first the chains that free the most for their extra bytes | The same | 1.56; 0; 7.4 | 1.33; 0; 5.9 |
+| Keep half of the space for large payloads | The same | 1.60; 0; 7.6 | 1.39; 0; 6.3 |
+| Accept into 4.3 GB of the headroom and rebase after 60 s, from 4 bits for each element | 1.76; 0.06; 7.3 | 1.56; 0.03; 6.9 | 1.37; 0.01; 6.2 |
+| From 2 bits | 1.40; 0.21; 5.2 | 1.31; 0.09; 5.1 | 1.23; 0.04; 4.8 |
+| **From 1 bit (chosen)** | 1.21; 0.38; 4.7 | 1.18; 0.16; 4.6 | 1.15; 0.07; 4.5 |
+| Every payload | 1.10; 0.67; 4.4 | 1.10; 0.23; 4.4 | 1.10; 0.10; 4.4 |
+
+- The order of the refusals gains at most 6%, and nothing without space.
+- Halving the headroom for good is the last column of the first row. It needs no rebase, but weakens the promise, and gains nothing where the headroom is five times the free space.
+- A rebase costs the same CPU time for a small payload as for a large one, so only a **dense** one is worth it. Below 32 MB the transfer is too short to matter.
+
+A shortage now counts only what links take, and is compared with the headroom that the node would have without them. Otherwise such a disk would rebase each link at once, within its burst.
+A small shortage also waits for a gap between transfers, and rebases no file that is under 15 s old, since a new form restarts the transfers of slower nodes.
+
+In the simulation, with only dense payloads and no space beside the headroom, 51 of 55 pushes are chained instead of none, for 45 rebases on each node.
+
+**Cost.** Links take up to half of the headroom for 60 to 80 s plus their rebases, which only concurrent pushes did before. At 13 CPU s for a rebase, `train` pays about 2.5 CPU s for each write and node, at the lowest priority.
+
 ## A merge that failed after an eviction
 
 The same run logged 8 times that a payload was not found. A stripe's owner checked only once that it held the payloads of a peer's set. If the peer was one version behind,
