@@ -80,7 +80,7 @@ pub use self::{
         BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode,
         MergeSize, OPEN_TIMEOUT, OwnerSchedule, ShareOutcome, SharedMerge, StripeDemand,
         StripeLayout, StripePatch, StripeQuery, StripeReply, StripeRequest, StripeTask, Suspects,
-        WaitingSession, compute_derivation_pause,
+        WaitingSession,
     },
     transfer::{EARLY_CHUNK_TIMEOUT, MAX_SPACE_WAIT, Overload, UNAVAILABLE_TIMEOUT},
     upgrade::{BlockingMembers, FinalizationError, ReleaseReport, is_finalization},

@@ -27,7 +27,7 @@ pub use self::{
     message::{
         MAX_STRIPE_FRAME_SIZE, StripePatch, StripeQuery, StripeReply, StripeRequest, StripeTask,
     },
-    owner::{OwnerSchedule, StripeDemand, WaitingSession, compute_derivation_pause},
+    owner::{OwnerSchedule, StripeDemand, WaitingSession},
     requester::{ShareOutcome, SharedMerge},
     suspects::Suspects,
     tuning::{BUSY_INTERVAL, MIN_SHARED_MODEL_SIZE, OPEN_TIMEOUT},

@@ -45,6 +45,8 @@ pub struct OwnerSchedule {
     /// The last of those that a quorum asked for, and the start of its last stripe.
     quorum_set: Option<(Hash, Duration)>,
     derived_sets: BTreeMap<Hash, DerivationTimes>,
+    /// Whether a session with priority waits for a derivation, which may be behind that of another set.
+    is_derivation_urgent: bool,
 }
 
 impl OwnerSchedule {
@@ -91,6 +93,8 @@ impl OwnerSchedule {
         let (index, has_quorum) = self.find_current(sessions)?;
         let set_digest = sessions[index].set_digest;
         self.summed_digest = Some(set_digest);
+        self.is_derivation_urgent =
+            sessions.iter().any(|it| it.has_priority && it.set_digest != set_digest);
         if has_quorum {
             self.quorum_set = Some((set_digest, now));
         }
@@ -123,15 +127,16 @@ impl OwnerSchedule {
         self.derived_sets.get_mut(&session.set_digest)?.start = Some(now);
         Some(index)
     }
-}
 
-/// Returns how long a derivation waits before its next chunk, unless the owner becomes idle earlier.
-/// `is_updating` is whether the owner is computing the current set, and `has_priority` is the session's.
-pub fn compute_derivation_pause(now: Duration, is_updating: bool, has_priority: bool) -> Duration {
-    let phase = Duration::from_nanos((now.as_nanos() % DERIVATION_PERIOD.as_nanos()) as u64);
-    match !is_updating || has_priority || phase < DERIVATION_PERIOD / DERIVATION_SHARE_DIVISOR {
-        true => Duration::ZERO,
-        false => DERIVATION_PERIOD - phase,
+    /// Returns how long a derivation waits before its next chunk, unless the owner becomes idle earlier.
+    /// `is_updating` is whether the owner is computing the current set.
+    pub fn compute_derivation_pause(&self, now: Duration, is_updating: bool) -> Duration {
+        let phase = Duration::from_nanos((now.as_nanos() % DERIVATION_PERIOD.as_nanos()) as u64);
+        let has_turn = phase < DERIVATION_PERIOD / DERIVATION_SHARE_DIVISOR;
+        match !is_updating || self.is_derivation_urgent || has_turn {
+            true => Duration::ZERO,
+            false => DERIVATION_PERIOD - phase,
+        }
     }
 }
 
@@ -222,15 +227,19 @@ mod tests {
 
     #[test]
     fn a_derivation_runs_for_a_bounded_share_of_the_time_beside_the_current_set() {
-        let count_running = |is_updating, has_priority| {
+        let mut schedule = OwnerSchedule::default();
+        let mut count_running = |is_updating, has_priority| {
+            let own = WaitingSession { has_priority, ..create_session(1, true) };
+            schedule.start_update(SECOND, &add_quorum(&[own], 2));
             let times = (0..8000).map(Duration::from_millis);
-            let pauses = times.map(|now| compute_derivation_pause(now, is_updating, has_priority));
-            pauses.filter(Duration::is_zero).count()
+            times
+                .filter(|now| schedule.compute_derivation_pause(*now, is_updating).is_zero())
+                .count()
         };
-        assert_eq!(count_running(true, false), 1000);
         assert_eq!([count_running(false, false), count_running(true, true)], [8000; 2]);
-        let end_time = SECOND + compute_derivation_pause(SECOND, true, false);
-        assert!(end_time > SECOND && compute_derivation_pause(end_time, true, false).is_zero());
+        assert_eq!(count_running(true, false), 1000);
+        let end_time = SECOND + schedule.compute_derivation_pause(SECOND, true);
+        assert!(end_time > SECOND && schedule.compute_derivation_pause(end_time, true).is_zero());
     }
 
     #[test]

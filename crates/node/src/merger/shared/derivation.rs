@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use mergemesh_protocol::{MergeFailure, compute_derivation_pause};
+use mergemesh_protocol::MergeFailure;
 
 use super::owner::{Session, StripeQueue};
 use crate::{
@@ -30,7 +30,7 @@ impl Merger {
         });
     }
 
-    fn derive_stripe(&self, pool: &PoolMerger, session: &Arc<Session>, stripe_index: u32) {
+    fn derive_stripe(&self, pool: &PoolMerger, session: &Session, stripe_index: u32) {
         let (set, chunks) = (&session.task.contributions, session.layout.get_chunks(stripe_index));
         let wait_for_turn = || self.wait_for_derivation(&pool.stripe_queue, session, stripe_index);
         let open_payload = |hash: &_| self.open_summed_payload(pool, hash);
@@ -56,14 +56,13 @@ impl Merger {
     fn wait_for_derivation(
         &self,
         queue: &StripeQueue,
-        session: &Arc<Session>,
+        session: &Session,
         stripe_index: u32,
     ) -> bool {
         let mut state = queue.state.lock();
         while state.has_query(&session.set_digest, stripe_index) && !self.tasks.is_shut_down() {
-            let has_priority = state.priority_session.as_ptr() == Arc::as_ptr(session);
             let pause =
-                compute_derivation_pause(self.start.elapsed(), state.is_updating, has_priority);
+                state.schedule.compute_derivation_pause(self.start.elapsed(), state.is_updating);
             if pause.is_zero() {
                 return true;
             }

@@ -68,7 +68,7 @@ pub(super) struct QueueState {
     /// When the queue last had a request.
     request_time: Option<Instant>,
     /// This node's own session, once its requests pass the others.
-    pub priority_session: Weak<Session>,
+    priority_session: Weak<Session>,
     pub schedule: OwnerSchedule,
     /// When the waiting sessions were last told that the owner is busy, or the thread started.
     report_time: Option<Instant>,

@@ -8,7 +8,7 @@ use std::{
 
 use mergemesh_protocol::{
     BUSY_INTERVAL, Event, MergeFailure, MergeJob, OwnerSchedule, StripeDemand, StripeQuery,
-    StripeReply, StripeRequest, WaitingSession, compute_derivation_pause,
+    StripeReply, StripeRequest, WaitingSession,
 };
 use mergemesh_types::{ContributionSet, Hash, PayloadId};
 use rand::RngExt;
@@ -274,7 +274,7 @@ impl World {
             }
             return self.wake_owner(node, pool_id);
         }
-        let pause = compute_derivation_pause(now, owner.is_updating, session.has_priority.get());
+        let pause = owner.schedule.compute_derivation_pause(now, owner.is_updating);
         derivation.remaining_step_count -= u32::from(pause.is_zero());
         let proceed = move |world: &mut Self| world.run_derivation(derivation);
         match pause {

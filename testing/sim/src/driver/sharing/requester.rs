@@ -319,11 +319,13 @@ mod tests {
     use super::*;
     use crate::{Scenario, Sharing};
 
-    /// Queues requests for 1,000 other sets at `node` as soon as it has started a shared merge.
-    fn queue_other_sets(world: &mut World, node: usize) {
+    /// Queues 1,000 requests for other sets at `node` as soon as it has started a shared merge.
+    fn queue_other_sets(world: &mut World, node: usize, requests_per_set: u32) {
         let mut pools = world.hosts[node].process.iter().flat_map(|it| it.pools.values());
         let Some(requester) = pools.find_map(|pool| pool.sharing.requester.as_ref()) else {
-            return world.schedule_task(BATCH_TIME, move |world| queue_other_sets(world, node));
+            return world.schedule_task(BATCH_TIME, move |world| {
+                queue_other_sets(world, node, requests_per_set)
+            });
         };
         let (job, stripe_count) = (requester.job.clone(), requester.written.len() as u32);
         for index in 0..1000u32 {
@@ -333,7 +335,7 @@ mod tests {
                 member: 0,
                 job_id: u64::MAX,
                 job: job.clone(),
-                set_digest: Hash::hash_bytes(&index.to_le_bytes()),
+                set_digest: Hash::hash_bytes(&(index / requests_per_set).to_le_bytes()),
                 reference_digest: None,
                 open_time: world.now - Duration::from_secs(10),
                 is_open: true.into(),
@@ -398,7 +400,7 @@ mod tests {
     }
 
     /// Creates a pool while every owner has requests for other sets, and returns the count of fallbacks.
-    fn merge_beside_other_sets(is_refused: bool) -> u64 {
+    fn merge_beside_other_sets(requests_per_set: u32) -> u64 {
         let merge_time = Duration::from_secs(2);
         let sharing = Sharing::generate_from_seed(0, merge_time);
         let sharing = Some(Sharing { model_size: 262_144, local_probability: 0.0, ..sharing });
@@ -406,8 +408,7 @@ mod tests {
         let mut world = World::new(scenario, None);
         world.list_nodes().for_each(|node| world.start_process(node));
         world.run_for(Duration::from_secs(30)).unwrap();
-        world.list_nodes().for_each(|node| queue_other_sets(&mut world, node));
-        world.list_nodes().filter(|_| is_refused).for_each(|it| refuse_next_merge(&mut world, it));
+        world.list_nodes().for_each(|node| queue_other_sets(&mut world, node, requests_per_set));
         let start_time = world.now;
         world.create_pool_everywhere("pool").unwrap();
         assert!(world.now < start_time + merge_time * 4, "{:?}", world.now - start_time);
@@ -416,11 +417,12 @@ mod tests {
 
     #[test]
     fn the_requests_of_peers_do_not_starve_the_fallback_of_an_owner() {
-        assert!(merge_beside_other_sets(true) > 0);
+        // Each other set has more requesters than the cell's own.
+        assert!(merge_beside_other_sets(6) > 0);
     }
 
     #[test]
     fn old_requests_for_other_sets_make_no_member_fall_back() {
-        assert_eq!(merge_beside_other_sets(false), 0);
+        assert_eq!(merge_beside_other_sets(1), 0);
     }
 }
