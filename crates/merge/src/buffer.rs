@@ -1,11 +1,12 @@
 //! The memory of sums and of the threads' buffers.
 
 use bytemuck::{Pod, Zeroable};
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::MmapMut;
 
 /// A buffer of this size is a mapping of its own, which loses at most 6% to a partial page. Freed
 /// heap memory stays in the arena of the thread that allocated it, where other threads cannot reuse it.
 const MIN_MAPPED_SIZE: usize = 64 << 10;
+const MIN_PAGE_SIZE: usize = 4096;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -66,11 +67,15 @@ impl AlignedBuffer {
     fn reallocate_bytes(&mut self, size: usize) {
         let line_count = size.div_ceil(size_of::<CacheLine>());
         // A mapping fails at the process's limit on their count, which the heap does not reach.
-        let mapping = (size >= MIN_MAPPED_SIZE).then(|| {
-            MmapOptions::new().len(line_count * size_of::<CacheLine>()).populate().map_anon()
-        });
+        let mapping = (size >= MIN_MAPPED_SIZE)
+            .then(|| MmapMut::map_anon(line_count * size_of::<CacheLine>()));
         let allocation = match mapping {
-            Some(Ok(bytes)) => Allocation::Mapping(bytes),
+            Some(Ok(mut bytes)) => {
+                // `MAP_POPULATE` would hold the lock of the address space, so that threads map their
+                // buffers one at a time. A page that is read before it is written would fault twice.
+                bytes.iter_mut().step_by(MIN_PAGE_SIZE).for_each(|byte| *byte = 0);
+                Allocation::Mapping(bytes)
+            }
             _ => Allocation::Heap(vec![CacheLine::zeroed(); line_count]),
         };
         let previous = std::mem::replace(self, Self(allocation));
