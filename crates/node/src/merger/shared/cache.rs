@@ -38,6 +38,8 @@ struct Entry {
     /// It is `None` while the stripe belongs to the served version.
     time: Option<Instant>,
     stripe: Arc<ComputedStripe>,
+    /// Of the stripe and its patches. Visiting every cached chunk would delay each next stripe.
+    size: u64,
 }
 
 impl Entry {
@@ -90,7 +92,8 @@ impl StripeCache {
     }
 
     pub(super) fn insert_stripe(&self, pool_id: Hash, stripe: Arc<ComputedStripe>) {
-        self.entries.lock().push_back(Entry { pool_id, time: Some(Instant::now()), stripe });
+        let (time, size) = (Some(Instant::now()), stripe.compute_memory_size());
+        self.entries.lock().push_back(Entry { pool_id, time, stripe, size });
         self.evict_excess();
     }
 
@@ -104,6 +107,11 @@ impl StripeCache {
     ) -> Arc<StripePatch> {
         let patch =
             stripe.patches.lock().entry(reference_digest).or_insert(Arc::new(patch)).clone();
+        if let Some(entry) =
+            self.entries.lock().iter_mut().rfind(|it| std::ptr::eq(&*it.stripe, stripe))
+        {
+            entry.size = stripe.compute_memory_size();
+        }
         self.evict_excess();
         patch
     }
@@ -111,12 +119,12 @@ impl StripeCache {
     /// The newest stripe stays even if it exceeds the limit, since other members ask for it next.
     fn evict_excess(&self) {
         let mut entries = self.entries.lock();
-        let mut size: u64 = entries.iter().map(|entry| entry.stripe.compute_memory_size()).sum();
+        let mut size: u64 = entries.iter().map(|entry| entry.size).sum();
         while size > self.max_size
             && entries.len() > 1
             && let Some(oldest) = entries.pop_front()
         {
-            size = size.saturating_sub(oldest.stripe.compute_memory_size());
+            size -= oldest.size;
             *self.spare_chunks.lock() = oldest.into_buffers();
         }
     }
