@@ -33,10 +33,12 @@ A recipe variant's digest covers its recipe, so no history has it. A fork onto i
 | Remember the digests of derived variants | Lost at a restart, and unknown to other nodes |
 | Write the version's digest beside the variant's | A single file has no config, and its header is hashed |
 | Refuse every base with an unknown mark | Refuses the fine-tunes of other pools and fleets |
-| Refuse a significant slope of 0.5 on the merged delta | A model's next release differs by far more than the deltas, so a correlation of 0.05 can give that slope. It is used only for a base that names an unknown version, where the rounding to BF16 can hide the correlation |
-| **Refuse a correlation of 0.45 with the merged delta or one contribution** | Chosen. It holds for any lambda. A uniform offset and weight decay are excluded first; without that, any two constant shifts were refused. Bases with a common fold are exempt, since a repair resembles the next round's deltas |
+| Regress on the served model | Tried. On distilgpt2 in BF16, with two LoRA runs at 2e-4, it missed 3 of 4 variants, since each merge has its own rounding noise |
+| **For a base that names an unknown version, refuse a significant slope on the contributions** | Chosen, from a quarter of their share in an average. It is not applied to other bases: a model's next release differs by far more than the deltas, so a correlation of 0.05 can give that slope |
+| **Refuse a correlation of 0.45 with the sum of up to 64 contributions, or with one** | Chosen. It holds for any lambda. A uniform offset and weight decay are excluded first; without that, any two constant shifts were refused. Bases with a common fold are exempt, since a repair resembles the next round's deltas |
 
-The limits are those of [the search for a parent](lineage.md), and were tested only on random deltas and a small Llama. Only the served version's merge is compared, so an older version of many contributions can be missed.
+On that distilgpt2, at 2e-4 and 3e-3, all 8 variants are refused: `--lambda 0.9`, `task_arithmetic`, `ties` and `dare_linear`. False refusals were not measured on a real model.
+A variant that has lost its digest, as the base of a pool without a config has, is missed if its rounding exceeds the deltas.
 
 ## Retractions in other rounds
 

@@ -748,6 +748,16 @@ def test_a_fork_refuses_a_base_that_is_a_recipe_variant(dtype, admin, tmp_path):
     admin.fork_pool(pool, f"{pool}-fork", base=tmp_path / "release.safetensors")
 
 
+def test_a_fork_refuses_a_variant_whose_rounding_exceeds_its_deltas(admin, tmp_path):
+    base = {"weight": torch.randn(256, 256).bfloat16()}
+    pool = admin.create_pool("rounded-variant", base, strategy="average").pool
+    for _ in range(2):
+        admin.push(pool, {"weight": torch.randn(256, 256) * 2e-4}, wait="fleet")
+    path = admin.pull(pool, tmp_path / "model.safetensors", recipe={"lambda": 0.9}).path
+    with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
+        admin.fork_pool(pool, f"{pool}-fork", base=path)
+
+
 def test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version(admin, pool):
     # After one update, the base would equal a version that another test's pool serves.
     perturb_parameters(load_model(save_checkpoint()), 0.03).save_pretrained("tuned")

@@ -115,6 +115,17 @@ impl Sample {
         runs.collect()
     }
 
+    /// Adds `other`, which has this sample's positions in the tensors that both have.
+    pub fn add_delta(mut self, other: &Self) -> Self {
+        for (name, run) in &other.0 {
+            let add_run = |sum: &mut TensorSample| {
+                sum.values.iter_mut().zip(&run.values).for_each(|(sum, value)| *sum += value);
+            };
+            self.0.entry(name.clone()).and_modify(add_run).or_insert_with(|| run.clone());
+        }
+        self
+    }
+
     /// Returns whether the samples fail to exclude that this delta continues the delta `earlier`.
     pub fn may_contain(&self, earlier: &Self) -> bool {
         Comparison::new(self, earlier).may_be_parent()

@@ -127,6 +127,11 @@ impl Comparison {
         self.fit_residuals().is_some_and(|fit| fit.is_significant())
     }
 
+    /// Returns whether the slope is significant and at least `min_slope`.
+    pub fn has_slope(&self, min_slope: f64) -> bool {
+        self.fit_residuals().is_some_and(|fit| fit.is_significant() && fit.slope >= min_slope)
+    }
+
     /// Returns whether the merged delta, at any positive scale, is much of the delta.
     pub fn is_evidently_correlated(&self) -> bool {
         self.fit_residuals()

@@ -9,11 +9,13 @@ use mergemesh_types::Hash;
 
 use super::{ancestry::list_ancestors, base_versions::OpenBase};
 use crate::{
-    Node, ResolvedVersion, VersionDescription,
-    service::contributions::downloaded_versions::sample_model, threads::run_and_wait,
+    Node, VersionDescription, service::contributions::downloaded_versions::sample_model,
+    threads::run_and_wait,
 };
 
 const MAX_PAYLOAD_COUNT: usize = 64;
+/// Of a contribution's share in an average.
+const MIN_REPEATED_FRACTION: f64 = 0.25;
 
 /// What is known about the new base of a fork.
 pub(super) struct BaseEvidence<'a> {
@@ -54,31 +56,25 @@ impl Node {
             return Ok(());
         }
         let layout = self.load_base_layout(address, pool_id).await?;
-        let old_sample = sample_model(self.open_base(address).await?, layout.clone()).await;
+        let old_sample = sample_model(self.open_base(address).await?, layout).await;
         let base = base.clone();
         let new_sample = run_and_wait(move || Sample::read(&*base.reader, &base.layout)).await;
         let new_base = SampledCheckpoint::from_model(old_sample, &new_sample.unwrap_or_default());
-        let served = self.read_state().pools.get(&pool_id).and_then(|it| it.get_served().cloned());
-        let served = (served.map(|it| ResolvedVersion::for_published(pool_id, &it)))
-            .filter(|it| it.description.set_digest == version.set_digest);
-        let model = match served {
-            Some(it) => sample_model(it.model, layout).await,
-            None => Sample::default(),
-        };
         let mut deltas = Vec::new();
         for entry in version.contributions.to_vec().iter().take(MAX_PAYLOAD_COUNT) {
             deltas.extend(self.sample_payload(entry.payload_hash, new_base.get_delta()).await);
         }
+        let min_slope = MIN_REPEATED_FRACTION / version.contributions.len() as f64;
         let has_training = move || {
-            let merged = new_base.compare_with(&model);
-            // The rounding of a merge can hide the correlation, but not the slope. Alone, that slope
-            // would also refuse the next release of a model, whose difference is far larger.
-            if names_unknown_version && merged.find_correlation().is_some() {
-                return true;
-            }
+            let sum = deltas.iter().fold(Sample::default(), Sample::add_delta);
             let generic_updates = new_base.list_generic_updates();
-            let contributions = deltas.iter().map(|it| new_base.compare_with_delta(it));
-            [merged].into_iter().chain(contributions).any(|mut comparison| {
+            [&sum].into_iter().chain(&deltas).any(|delta| {
+                let mut comparison = new_base.compare_with_delta(delta);
+                // The rounding of a merge can hide the correlation, but not the slope. Alone, that
+                // would also refuse the next release of a model, whose difference is far larger.
+                if names_unknown_version && comparison.has_slope(min_slope) {
+                    return true;
+                }
                 comparison.exclude_deltas(&generic_updates);
                 comparison.is_evidently_correlated()
             })
