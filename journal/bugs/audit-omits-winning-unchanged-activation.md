@@ -1,7 +1,9 @@
-# The audit omits an unchanged activation that wins a partition (open)
+# The audit omitted an unchanged activation that won a partition
 
 - **Found by:** an independent model-run test of the fixes for identity and writes.
-- **Symptom:** An `activate` of a live contribution beats a `deactivate` on the other side. The fleet serves it, and the audit ends with the deactivation.
-- **Cause:** `mark_duplicate_records` drops the author of a write that only advances a head, since the audit lists no duplicates.
-- **Fix:** None yet. The record must keep its author, and the audit must omit it only while it has no concurrent write. Listing all of them would add an entry for each repeated command.
-- **Test:** The script `audit_omits_winning_unchanged_activation`, an expected failure.
+- **Symptom:** An `activate` of a live contribution beat a `deactivate` on the other side. The fleet served it, and the audit ended with the deactivation.
+- **Cause:** `mark_duplicate_records` dropped the author of a write that only advances a head, since the audit lists no duplicates.
+- **Fix:** Such a slot write keeps its author in record kind 27. The audit lists it if another write has changed its contribution from the same head. Listing all of them would add an entry for each repeated command.
+- **Limit:** A repeated pin or restore that prevails over a concurrent removal still has no entry.
+- **Cost:** The author's bytes in each such record.
+- **Test:** The script `audit_omits_winning_unchanged_activation`, and the system test `the_audit_omits_an_unchanged_activation_without_a_concurrent_write`.

@@ -166,6 +166,7 @@ impl Pool {
             Operation::Revoke(_)
             | Operation::Fleet { .. }
             | Operation::Attributed { .. }
+            | Operation::AttributedDuplicate { .. }
             | Operation::SetAncestry(_)
             | Operation::SetTransitiveAncestry(_) => {}
             Operation::Annotate(annotation) => {

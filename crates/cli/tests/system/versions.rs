@@ -241,6 +241,21 @@ fn refuses_a_delayed_request_after_an_opposite_command_that_has_changed_nothing(
 }
 
 #[test]
+fn the_audit_omits_an_unchanged_activation_without_a_concurrent_write() {
+    let cluster = TestCluster::start_with_pool();
+    let id = cluster.push_as_team("vision", 2.0, "--slot run");
+    for command in ["activate", "activate", "deactivate"] {
+        cluster.run_json(&format!("{command} chat {id}"));
+    }
+    let audit = cluster.run_json("audit chat");
+    let actions = list_field(&audit["writes"], "action");
+    assert_eq!(
+        Vec::from_iter(actions.iter().map(|it| get_text(it))),
+        ["deactivate", "push", "create"]
+    );
+}
+
+#[test]
 fn names_the_nodes_that_do_not_serve_a_write() {
     let cluster = TestCluster::start_with_pool();
     let id = push_version(&cluster, 2.0).contribution_id;

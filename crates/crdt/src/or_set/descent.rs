@@ -6,7 +6,7 @@ use mergemesh_types::Hash;
 
 use super::OrSet;
 use crate::{
-    AppliedWrite, SlotKey, SlotOrder,
+    AppliedWrite, SlotKey, SlotOrder, SlotWrite,
     slots::{RECENT_WRITE_COUNT, get_rank},
 };
 
@@ -49,6 +49,16 @@ impl OrSet {
             let writes = self.iter_contribution_writes(&contribution_id?, slot, order.major);
             writes.take_while(|it| it.order <= order).last().filter(|it| it.order == order)
         })
+    }
+
+    /// Returns whether another write has changed the contribution in the slot of `write`, from the same head.
+    pub fn has_concurrent_write(&self, write: &SlotWrite) -> bool {
+        let (id, head) = (&write.contribution_id, &write.observed_head);
+        let is_replaced = (self.slots.get_history(id))
+            .is_some_and(|history| history.get_replacement_time_ms(head).is_some());
+        let writes = self.iter_contribution_writes(id, &write.slot, write.major.saturating_sub(1));
+        let mut writes = writes.take_while(|it| it.order.major <= write.major.saturating_add(1));
+        is_replaced || writes.any(|it| it.write.observed_head == *head && it.write != *write)
     }
 
     fn find_observed_write(&self, applied: &AppliedWrite) -> Option<&Arc<AppliedWrite>> {

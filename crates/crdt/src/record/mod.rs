@@ -42,8 +42,8 @@ pub const MAX_RECORD_SIZE: usize = 64 * 1024;
 /// The largest encoded record that the wire and disk formats carry.
 pub const MAX_ATTRIBUTED_RECORD_SIZE: usize = MAX_RECORD_SIZE + MAX_ATTRIBUTION_SIZE;
 
-/// The index of [`Operation::Attributed`].
-const ATTRIBUTED_KIND: u32 = 21;
+/// The indexes of [`Operation::Attributed`] and [`Operation::AttributedDuplicate`].
+const ATTRIBUTED_KINDS: [u32; 2] = [21, 27];
 
 /// The result of [`Record::decode_observed_sequence`] for an admin's write, which nothing cancels.
 pub const ADMIN_SEQUENCE: u32 = u32::MAX;
@@ -141,6 +141,11 @@ pub enum Operation {
     /// A `Pin` of a live pin, as which [`Record::decode_operation`] returns it, and the id of its request.
     /// An `Unpin` names it separately from its team's other pins. It needs wire version 7.
     RepeatPin(Pin, u64),
+    /// An `Attributed` for a write that only advances heads. It needs wire version 7.
+    AttributedDuplicate {
+        pool_id: Hash,
+        attribution: Option<Attribution>,
+    },
 }
 
 impl Operation {
@@ -162,7 +167,10 @@ impl Operation {
     pub fn get_pool_id(&self) -> Option<Hash> {
         match self {
             Self::CreatePool(definition) => Some(definition.compute_pool_id()),
-            Self::Revoke(_) | Self::Fleet { .. } | Self::Attributed { .. } => None,
+            Self::Revoke(_)
+            | Self::Fleet { .. }
+            | Self::Attributed { .. }
+            | Self::AttributedDuplicate { .. } => None,
             Self::PurgePool { pool_id }
             | Self::Add(Add { pool_id, .. })
             | Self::Stage(Stage { add: Add { pool_id, .. }, .. })
@@ -279,8 +287,18 @@ impl Record {
 
     /// Returns the record with the same time and meaning, and with `attribution` instead of any other.
     pub fn with_attribution(&self, attribution: Option<Attribution>) -> Self {
+        self.with_envelope(|pool_id| Operation::Attributed { pool_id, attribution })
+    }
+
+    /// Like [`Self::with_attribution`], for a write that only advances heads.
+    pub fn with_duplicate_attribution(&self, attribution: Attribution) -> Self {
+        let attribution = Some(attribution);
+        self.with_envelope(|pool_id| Operation::AttributedDuplicate { pool_id, attribution })
+    }
+
+    fn with_envelope(&self, create_envelope: impl FnOnce(Hash) -> Operation) -> Self {
         let pool_id = self.decode_operation().and_then(|it| it.get_pool_id()).unwrap_or_default();
-        let header = (self.get_timestamp_ms(), Operation::Attributed { pool_id, attribution });
+        let header = (self.get_timestamp_ms(), create_envelope(pool_id));
         let header = postcard::to_stdvec(&header).expect("every operation is serializable");
         Self::from_bytes(&[&header, self.get_operation_bytes()].concat())
     }
@@ -327,7 +345,7 @@ impl Record {
         // It borrows the texts of an `Attribution`, since every decoder comes through here.
         type Header<'a> = (u32, Hash, Option<(u32, &'a [u8], bool, [Option<&'a [u8]>; 2])>);
         let Ok((_, bytes)) = postcard::take_from_bytes::<u64>(self.as_bytes()) else { return &[] };
-        if postcard::from_bytes(bytes) != Ok(ATTRIBUTED_KIND) {
+        if !postcard::from_bytes(bytes).is_ok_and(|kind| ATTRIBUTED_KINDS.contains(&kind)) {
             return bytes;
         }
         postcard::take_from_bytes::<Header>(bytes).map_or(&[], |(_, bytes)| bytes)
@@ -336,9 +354,18 @@ impl Record {
     /// Returns `None` for a record without attribution, and `Some(None)` if another record of its write has it.
     pub fn decode_attribution(&self) -> Option<Option<Attribution>> {
         match postcard::from_bytes::<(u64, Operation)>(self.as_bytes()) {
-            Ok((_, Operation::Attributed { attribution, .. })) => Some(attribution),
+            Ok((
+                _,
+                Operation::Attributed { attribution, .. }
+                | Operation::AttributedDuplicate { attribution, .. },
+            )) => Some(attribution),
             _ => None,
         }
+    }
+
+    /// Returns whether the record's kind is [`Operation::AttributedDuplicate`].
+    pub fn is_attributed_duplicate(&self) -> bool {
+        matches!(postcard::from_bytes::<(u64, u32)>(self.as_bytes()), Ok((_, kind)) if kind == ATTRIBUTED_KINDS[1])
     }
 
     /// Returns the operation, and the bytes that follow it.
@@ -355,7 +382,9 @@ impl Record {
                 (Operation::PurgeObserved(purge), details)
             }
             (Operation::RepeatPin(pin, _), details) => (Operation::Pin(pin), details),
-            (Operation::Attributed { .. }, _) => return None,
+            (Operation::Attributed { .. } | Operation::AttributedDuplicate { .. }, _) => {
+                return None;
+            }
             decoded => decoded,
         })
     }

@@ -1,7 +1,7 @@
 //! Attributes the new records of a plan, once it is final. No plan depends on the result, so a retry
 //! with another message or token is a duplicate like any other.
 
-use mergemesh_crdt::{Attribution, Author, Operation, Record, rank_in_write};
+use mergemesh_crdt::{Attribution, Author, MAX_ATTRIBUTION_SIZE, Operation, Record, rank_in_write};
 use mergemesh_types::WriteAction;
 
 use super::{
@@ -39,8 +39,14 @@ impl WriteRequest {
 }
 
 /// Marks the new records of a duplicate as unlisted, if they only advance heads. Returns
-/// whether it has.
-pub(super) fn mark_duplicate_records(planned: &mut [Record], records: &Records) -> bool {
+/// whether it has. A slot write keeps `author` if the message has room, since it may beat a concurrent write.
+pub(super) fn mark_duplicate_records(
+    planned: &mut [Record],
+    records: &Records,
+    request: &WriteRequest,
+    author: &Author,
+) -> bool {
+    let mut free_size = MAX_PREPARE_SIZE.saturating_sub(compute_message_size(planned));
     let new_records = planned.iter_mut().filter(|it| !records.get_stored().has_record(it.get_id()));
     let new_records = Vec::from_iter(new_records);
     let is_unlisted = records.get_fleet_facts().is_finalized(6)
@@ -57,7 +63,15 @@ pub(super) fn mark_duplicate_records(planned: &mut [Record], records: &Records) 
             )
         });
     for record in new_records.into_iter().filter(|_| is_unlisted) {
-        *record = record.with_attribution(None);
+        let is_slot_write = matches!(record.decode_operation(), Some(Operation::WriteSlots(_)));
+        *record = match free_size.checked_sub(MAX_ATTRIBUTION_SIZE) {
+            Some(remaining_size) if is_slot_write && records.get_fleet_facts().is_finalized(7) => {
+                free_size = remaining_size;
+                let (action, author) = (request.get_action(), author.clone());
+                record.with_duplicate_attribution(Attribution { action, author })
+            }
+            _ => record.with_attribution(None),
+        };
     }
     is_unlisted
 }

@@ -6,7 +6,7 @@ use mergemesh_api::{
     ApiError, AuditEntry, AuditPage, AuditParameters, DEFAULT_PAGE_LIMIT, ErrorCode, PoolAddress,
     TimeCursor, parse_time, quote_text,
 };
-use mergemesh_crdt::Record;
+use mergemesh_crdt::{Operation, Record};
 use mergemesh_types::{Hash, WriteAction};
 
 use self::entries::create_entry;
@@ -69,6 +69,17 @@ impl Node {
         records
     }
 
+    /// A write that has only advanced heads matters only beside a concurrent one, which it may have beaten.
+    fn is_unlisted_duplicate(&self, record: &Record) -> bool {
+        let has_concurrent_write = || {
+            let Operation::WriteSlots(part) = record.decode_operation()? else { return None };
+            let core = &self.read_state().core;
+            let set = &core.get_pools().get_pool(&part.pool_id)?.contributions;
+            Some(part.writes.iter().any(|write| set.has_concurrent_write(write)))
+        };
+        record.is_attributed_duplicate() && has_concurrent_write() != Some(true)
+    }
+
     /// Without `address`, it lists the writes that concern no pool.
     pub async fn list_writes(
         &self,
@@ -97,7 +108,9 @@ impl Node {
             let records = self.read_record_batch(&pool_id, start..end.max(start));
             for record in &records {
                 let entry = create_entry(&pool_id, record);
-                if let Some(entry) = entry.filter(|entry| matches_filters(entry, &parameters)) {
+                if let Some(entry) = entry.filter(|entry| matches_filters(entry, &parameters))
+                    && !self.is_unlisted_duplicate(record)
+                {
                     if writes.len() == limit || size > MAX_PAGE_SIZE {
                         return BatchResult::PageFull;
                     }

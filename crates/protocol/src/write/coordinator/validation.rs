@@ -126,7 +126,8 @@ impl Write {
         let facts =
             Vec::from_iter(facts.map(|it| Record::new(context.unix_ms, &it.into_operation())));
         if let Some(WriteToken { author, .. }) = &self.token
-            && !(plan.is_duplicate && mark_duplicate_records(&mut plan.records, view.records))
+            && !(plan.is_duplicate
+                && mark_duplicate_records(&mut plan.records, view.records, &self.request, author))
         {
             attribute_records(&mut plan.records, &facts, view.records, &self.request, author)?;
         }
