@@ -17,6 +17,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Slow members of a cell](slow-members.md)
 - [Pipelined stripes](pipelined-stripes.md)
 - [Sets that few members ask for](derived-sets.md)
+- [Where a shared version waits](where-a-shared-version-waits.md)
 - [Shared merges](shared-merges.md)
 - [The order of payloads on limited links](payload-order.md)
 - [The decode queue](decode-queue.md)

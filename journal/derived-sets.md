@@ -35,3 +35,6 @@ Each figure is one run of a script with 16 processes, on 20 cores that other bui
 | The same, later pushes | 55 (27.6 s) | Up to 2.5 (0.94 s) |
 
 The first push after a resumption did not gain. The resumed member is an owner again at once, with sums that it must rebuild, and its replacements have none either.
+With the requester's changes of `7d8514ce` too, it took 3.5 and 3.3 s, and 3.1 s in the control, which restarts the member.
+
+The first version delayed derivations on owners that merge locally too, and let an overdue own job wait behind the paused stripe of another set. Both were found by reading, and have unit tests.
