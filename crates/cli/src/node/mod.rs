@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use credentials::CredentialFiles;
 use mergemesh_api::{quote_text, validate_region_name};
@@ -30,7 +30,7 @@ use tokio::{
     sync::watch,
 };
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use crate::{
     log_queue::{QueuedStderr, start_log_queue},
@@ -150,7 +150,12 @@ fn cancel_after(token: &CancellationToken, event: impl Future + Send + 'static) 
 /// Returns `text` without surrounding whitespace. The host is resolved at each connection.
 fn parse_host_and_port(flag: &str, text: &str) -> Result<String> {
     let is_valid = text.trim().rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok_and(|port| port != 0)
+        let is_name = !host.is_empty()
+            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+        // A link-local address has a zone.
+        let address = host.trim_matches(['[', ']']).split('%').next();
+        let is_ipv6 = address.is_some_and(|it| it.parse::<std::net::Ipv6Addr>().is_ok());
+        (is_name || is_ipv6) && port.parse::<u16>().is_ok_and(|port| port != 0)
     });
     ensure!(is_valid, "{flag} must be HOST:PORT, got {}", quote_text(text));
     Ok(text.trim().to_owned())
@@ -171,7 +176,9 @@ fn create_node_config(
     let advertise = settings.advertise.as_ref();
     let region = settings.region.clone().unwrap_or_else(|| "default".to_owned());
     validate_region_name(&region)?;
-    let seeds = settings.seed.iter().filter(|seed| !seed.trim().is_empty());
+    // The parser of the flags splits their values, and that of the config file does not.
+    let seeds = settings.seed.iter().flat_map(|text| text.split(','));
+    let seeds = seeds.filter(|seed| !seed.trim().is_empty());
     let retention_percent = settings.retention_percent.unwrap_or(DEFAULT_RETENTION_PERCENT);
     ensure!(
         retention_percent <= 100,
@@ -247,9 +254,26 @@ fn create_http_config(
     })
 }
 
+/// `EnvFilter` alone takes an unknown level for a target, and logs nothing of the other targets.
+fn parse_log_filter(text: &str) -> Result<EnvFilter> {
+    let directives = Vec::from_iter(text.split(',').map(str::trim).filter(|it| !it.is_empty()));
+    let is_level = |text: &&str| text.parse::<LevelFilter>().is_ok();
+    let is_target =
+        |text: &str| text.contains(['=', ':', '[', ']']) || text.starts_with("mergemesh");
+    if let Some(word) = directives.iter().find(|it| !is_level(it) && !is_target(it)) {
+        bail!(
+            "{} is no level; use error, warn, info, debug, trace or off, or TARGET=LEVEL",
+            quote_text(word)
+        );
+    }
+    let default_level = if directives.is_empty() { "info" } else { "error" };
+    let default_level = (!directives.iter().any(is_level)).then_some(default_level);
+    Ok(EnvFilter::try_new(Vec::from_iter(default_level.into_iter().chain(directives)).join(","))?)
+}
+
 fn initialize_logging(settings: &NodeSettings) -> Result<()> {
-    let level = settings.log_level.as_deref().unwrap_or("info");
-    let filter = EnvFilter::try_new(level)
+    let level = settings.log_level.as_deref().unwrap_or_default();
+    let filter = parse_log_filter(level)
         .with_context(|| format!("invalid --log-level {}", quote_text(level)))?;
     start_log_queue().context("cannot start the log's thread")?;
     // The subscriber would report its errors with `eprintln!`, which can block or panic.
@@ -272,4 +296,30 @@ fn parse_bandwidth(text: &str) -> Result<std::num::NonZeroU64> {
         "--max-bandwidth must be at least 1MB, got {text:?}"
     );
     Ok(rate)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_filter_never_disables_errors_by_mistake() {
+        let get_filter = |text| parse_log_filter(text).unwrap().to_string();
+        assert_eq!(["", " ", "WARN", "off"].map(get_filter), ["info", "info", "warn", "off"]);
+        assert_eq!(get_filter("mergemesh_http=debug"), "mergemesh_http=debug,error");
+        assert_eq!(get_filter("info, mergemesh_http=debug"), "mergemesh_http=debug,info");
+        for text in ["warning", "verbose", "warning,mergemesh_http=debug", "mergemesh=warning"] {
+            assert!(parse_log_filter(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_host_is_one_name_or_address() {
+        for text in ["node-1.a_b.:7400", "10.0.0.1:1", "[::1]:7400", "[fe80::1%2]:7400"] {
+            assert_eq!(parse_host_and_port("--seed", text).unwrap(), text);
+        }
+        for text in ["a:7400,b:7400", "a:7400 b:7400", "a:7400;b:7400", "a:1:7400", ":7400"] {
+            assert!(parse_host_and_port("--seed", text).is_err(), "{text}");
+        }
+    }
 }

@@ -183,7 +183,7 @@ impl NodeSettings {
             tls_key: self.tls_key.or(file.tls_key.map(resolve)),
             allow_plaintext_http: self.allow_plaintext_http.or(file.allow_plaintext_http),
             log_format: self.log_format.or(file.log_format),
-            log_level: self.log_level.or(file.log_level),
+            log_level: self.log_level.filter(|text| !text.trim().is_empty()).or(file.log_level),
         })
     }
 }

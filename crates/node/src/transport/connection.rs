@@ -143,7 +143,8 @@ pub(super) async fn dial(
     lane: Lane,
     nonce: u64,
 ) -> io::Result<Connection> {
-    let mut targets = resolve_address(address).await?;
+    let result = resolve_address(address).await;
+    let mut targets = result.inspect_err(|error| transport.log_lookup_error(address, error))?;
     order_targets(&mut targets, nonce);
     let socket = connect_socket(transport.source_ip, &targets).await?;
     let keyring = transport.keys.get_keyring();

@@ -112,6 +112,7 @@ pub(crate) struct Transport {
     chunk_events: ChunkEvents,
     owner_connections: OwnerConnections,
     last_rejection_log: Mutex<Option<Instant>>,
+    last_lookup_log: Mutex<Option<Instant>>,
     /// Runs the bulk connections. It is `None` only during the drop.
     bulk_runtime: Option<Runtime>,
 }
@@ -189,6 +190,7 @@ impl Transport {
             chunk_events: ChunkEvents::default(),
             owner_connections: OwnerConnections::default(),
             last_rejection_log: Mutex::default(),
+            last_lookup_log: Mutex::default(),
             bulk_runtime: Some(bulk_runtime),
         })
     }
@@ -207,6 +209,14 @@ impl Transport {
     }
 
     /// A misconfigured peer is worth a warning, but it retries forever.
+    fn log_lookup_error(&self, address: &str, error: &io::Error) {
+        let mut last_log = self.last_lookup_log.lock();
+        if last_log.is_none_or(|time| time.elapsed() > REJECTION_LOG_INTERVAL) {
+            *last_log = Some(Instant::now());
+            tracing::warn!(address, "cannot resolve the name of a seed or a member: {error}");
+        }
+    }
+
     fn log_handshake_error(&self, peer: &dyn std::fmt::Display, error: &io::Error) {
         let mut last_log = self.last_rejection_log.lock();
         if error.kind() == io::ErrorKind::PermissionDenied
