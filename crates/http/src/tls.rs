@@ -14,7 +14,9 @@ use x509_cert::{
 #[derive(Clone)]
 pub struct Certificate {
     pub(crate) config: Arc<ServerConfig>,
-    /// Of the chain's first certificate, which is the server's.
+    /// The latest start of a certificate of the chain.
+    pub starts_at_ms: u64,
+    /// The earliest expiry of a certificate of the chain.
     pub expires_at_ms: u64,
 }
 
@@ -24,11 +26,15 @@ pub fn load_certificate(certificate_path: &Path, key_path: &Path) -> anyhow::Res
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read PEM certificates from {certificate_path:?}"))?;
     ensure!(!certificates.is_empty(), "{certificate_path:?} contains no PEM certificate");
-    // `Raw` accepts what only violates the profile of RFC 5280, as clients do.
-    let certificate = CertificateInner::<Raw>::from_der(&certificates[0])
-        .with_context(|| format!("{certificate_path:?} contains an invalid certificate"))?;
-    let expires_at_ms =
-        certificate.tbs_certificate().validity().not_after.to_unix_duration().as_secs() * 1000;
+    let (mut starts_at_ms, mut expires_at_ms) = (0, u64::MAX);
+    for bytes in &certificates {
+        // `Raw` accepts what only violates the profile of RFC 5280, as clients do.
+        let certificate = CertificateInner::<Raw>::from_der(bytes)
+            .with_context(|| format!("{certificate_path:?} contains an invalid certificate"))?;
+        let validity = certificate.tbs_certificate().validity();
+        starts_at_ms = starts_at_ms.max(validity.not_before.to_unix_duration().as_secs() * 1000);
+        expires_at_ms = expires_at_ms.min(validity.not_after.to_unix_duration().as_secs() * 1000);
+    }
     let key = PrivateKeyDer::from_pem_file(key_path)
         .with_context(|| format!("cannot read an unencrypted PEM private key from {key_path:?}"))?;
     let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
@@ -37,5 +43,5 @@ pub fn load_certificate(certificate_path: &Path, key_path: &Path) -> anyhow::Res
         .with_single_cert(certificates, key)
         .with_context(|| format!("cannot use {certificate_path:?} with the key {key_path:?}"))?;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Certificate { config: Arc::new(config), expires_at_ms })
+    Ok(Certificate { config: Arc::new(config), starts_at_ms, expires_at_ms })
 }

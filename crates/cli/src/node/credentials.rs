@@ -19,6 +19,17 @@ pub struct CredentialFiles {
     tls_paths: Option<(PathBuf, PathBuf)>,
 }
 
+/// Permits a chain that is no worse than `current`, whose validity must not prevent a change of keys.
+fn check_validity(new: &Certificate, current: &Certificate) -> Result<()> {
+    let unix_ms = get_unix_time_ms();
+    if new.expires_at_ms < unix_ms.min(current.expires_at_ms) {
+        bail!("a certificate of --tls-cert expired at {}", format_time(new.expires_at_ms));
+    } else if new.starts_at_ms > unix_ms.max(current.starts_at_ms) {
+        bail!("a certificate of --tls-cert is not valid before {}", format_time(new.starts_at_ms));
+    }
+    Ok(())
+}
+
 impl CredentialFiles {
     pub fn new(settings: &NodeSettings) -> Result<Self> {
         let accepts_cluster_key_tokens = settings.refuse_cluster_key_tokens != Some(true);
@@ -54,14 +65,11 @@ impl CredentialFiles {
     /// Applies every file or none.
     fn apply_files(&self, node: &Node, state: &watch::Sender<ReloadState>) -> Result<()> {
         let (keyring, certificate) = (self.read_keyring()?, self.read_certificate()?);
-        let get_expiry = |it: &Option<Certificate>| it.as_ref().map(|it| it.expires_at_ms);
-        let (expiry, current_expiry) =
-            (get_expiry(&certificate), get_expiry(&state.borrow().certificate));
-        // The expiry of the certificate in use must not prevent a change of keys.
-        if let Some(time) = expiry.filter(|&it| it < get_unix_time_ms() && expiry < current_expiry)
+        if let Some((new, current)) = certificate.as_ref().zip(state.borrow().certificate.as_ref())
         {
-            bail!("the certificate of --tls-cert expired at {}", format_time(time));
+            check_validity(new, current)?;
         }
+        let expiry = certificate.as_ref().map(|it| it.expires_at_ms);
         node.replace_keyring(keyring)?;
         state.send_replace(ReloadState { certificate, has_failed: false });
         let keys = node.describe_keys();

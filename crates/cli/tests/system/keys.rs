@@ -30,9 +30,14 @@ fn read_fingerprints(directory: &Path, names: &[&str]) -> Value {
 
 /// Writes `NAME.pem` and `NAME.pem.key`. The certificate expires at the start of `year`.
 fn write_certificate(directory: &Path, name: &str, year: i32) {
+    write_certificate_for_years(directory, name, 1975..year);
+}
+
+fn write_certificate_for_years(directory: &Path, name: &str, years: std::ops::Range<i32>) {
     let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
     parameters.distinguished_name.push(rcgen::DnType::CommonName, name);
-    parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
+    parameters.not_before = rcgen::date_time_ymd(years.start, 1, 1);
+    parameters.not_after = rcgen::date_time_ymd(years.end, 1, 1);
     let key = rcgen::KeyPair::generate().unwrap();
     let certificate = parameters.self_signed(&key).unwrap();
     fs::write(directory.join(format!("{name}.pem")), certificate.pem()).unwrap();
@@ -223,6 +228,9 @@ fn a_reload_with_a_bad_file_changes_nothing() {
         run_command(&mut build_command(directory, &format!("keygen --output {name}.key")));
         write_certificate(directory, name, year);
     }
+    write_certificate_for_years(directory, "early", 2099..2101);
+    write_certificate(directory, "intermediate", 2002);
+    concatenate_files(directory, &["new.pem", "intermediate.pem"], "chain.pem");
     fs::write(directory.join("text"), "password\n").unwrap();
     install_certificate(directory, "old");
     concatenate_files(directory, &["old.key"], "cluster.key");
@@ -241,6 +249,8 @@ fn a_reload_with_a_bad_file_changes_nothing() {
         (&["old.key", "new.key"], "text", "new.pem.key", "no PEM certificate"),
         (&["old.key", "new.key"], "new.pem", "old.pem.key", "cannot use"),
         (&["old.key", "new.key"], "expired.pem", "expired.pem.key", "expired at 2001"),
+        (&["old.key", "new.key"], "chain.pem", "new.pem.key", "expired at 2002"),
+        (&["old.key", "new.key"], "early.pem", "early.pem.key", "not valid before 2099"),
     ] {
         concatenate_files(directory, key_names, "cluster.key");
         concatenate_files(directory, &[certificate_name], "node.pem");
