@@ -199,7 +199,7 @@ impl Pool {
                 return Some(Change::Contributions(keep.pool_id, change));
             }
             Operation::Add(add) | Operation::Stage(Stage { add, .. }) => {
-                self.recent_pushes.apply_add(record, &add);
+                self.count_push(record, &add);
                 let change = self.contributions.apply_add(record, &add);
                 return Some(Change::Contributions(add.pool_id, change));
             }
