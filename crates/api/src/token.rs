@@ -65,11 +65,12 @@ pub fn format_time(unix_ms: u64) -> String {
 
 /// Returns the Unix milliseconds of the RFC 3339 time in the parameter `parameter_name`.
 pub fn parse_time(parameter_name: &str, text: &str) -> Result<u64, ApiError> {
-    let time = humantime::parse_rfc3339(text).map_err(|_| {
+    let time = chrono::DateTime::parse_from_rfc3339(text).map_err(|_| {
         let text = quote_text(text);
-        let message =
-            format!("{parameter_name} must be a UTC time like 2026-03-01T09:30:00Z, got {text}");
+        let message = format!(
+            "{parameter_name} must be an RFC 3339 time like 2026-03-01T09:30:00Z, got {text}"
+        );
         ApiError::new(ErrorCode::InvalidParameter, message)
     })?;
-    Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+    Ok(u64::try_from(time.timestamp_millis()).unwrap_or(0))
 }

@@ -12,6 +12,8 @@ use crate::{ApiError, ErrorCode, RecipeParameters, parse_hash, quote_text, valid
 pub const NODE_ID_HEADER: &str = "x-node-id";
 pub const SET_DIGEST_HEADER: &str = "x-set-digest";
 pub const MODEL_HASH_HEADER: &str = "x-model-hash";
+/// The BLAKE3 hash of a request's body.
+pub const BODY_HASH_HEADER: &str = "x-body-hash";
 /// The first few of a version's contributions that have been retracted, comma-separated.
 pub const RETRACTED_HEADER: &str = "x-retracted";
 pub const RETRACTED_COUNT_HEADER: &str = "x-retracted-count";

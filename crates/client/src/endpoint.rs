@@ -4,7 +4,10 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use mergemesh_api::{ErrorResponse, NodeStatus, quote_text, validate_write_message};
+use mergemesh_api::{
+    ApiError, BODY_HASH_HEADER, ErrorCode, ErrorResponse, NodeStatus, quote_text,
+    validate_write_message,
+};
 use parking_lot::Mutex;
 use reqwest::{
     Body, Method, RequestBuilder, Response, StatusCode,
@@ -25,6 +28,7 @@ use crate::{
     file_watch::FileWatch,
     health::HealthProbe,
     http_client::{HttpClient, HttpOptions},
+    output::hash_file,
 };
 
 pub(crate) const UPLOAD_BUFFER_SIZE: usize = 512 * 1024;
@@ -223,6 +227,10 @@ impl Endpoint {
         let create_error = |error| ClientError::ReadFile(path.into(), error);
         let (file, size) = open_file(path).await.map_err(create_error)?;
         let watch = Arc::new(FileWatch::new(&file).await.map_err(create_error)?);
+        let file_hash = hash_file(path).await.map(|blob| blob.hash);
+        let file_hash =
+            file_hash.ok_or_else(|| create_error(std::io::Error::other("cannot hash the file")))?;
+        let request = request.header(BODY_HASH_HEADER, file_hash.to_string());
         let (mut position, body_watch) = (0, watch.clone());
         let body =
             ReaderStream::with_capacity(file.take(size), UPLOAD_BUFFER_SIZE).map(move |bytes| {
@@ -281,6 +289,16 @@ impl Endpoint {
         let response = result.map_err(|error| self.convert_error(error))?;
         if response.status().is_success() || response.status() == StatusCode::NOT_MODIFIED {
             return Ok(response);
+        }
+        // The HTTP server or a proxy answers these without an error body, before any route runs.
+        if let status @ (StatusCode::URI_TOO_LONG | StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE) =
+            response.status()
+        {
+            let message = format!(
+                "{} answered {status}, so the request's URL or headers exceed its limit; nothing was changed",
+                self.url
+            );
+            return Err(ApiError::new(ErrorCode::TooLarge, message).into());
         }
         let mut error = self.read_json::<ErrorResponse>(response).await?.error;
         // A node of this release knows every route and parameter that this client uses.

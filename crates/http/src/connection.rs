@@ -31,7 +31,8 @@ use crate::{
 
 /// How long a new connection waits for an evicted one to close, before another is evicted.
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_HEADER_SIZE: usize = 16 * 1024;
+/// The 64 requirements of a promotion take up to 27 KiB of its URL.
+const MAX_HEADER_SIZE: usize = 32 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LINGER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -4,6 +4,7 @@
 mod activity;
 mod admission;
 mod authentication;
+mod body_hash;
 mod connection;
 mod download;
 mod error;

@@ -35,8 +35,8 @@ use mergemesh_api::{ErrorCode, MAX_PAGE_LIMIT, quote_text};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    admission::admit_request, authentication::authenticate_request, error::HttpError,
-    middleware::observe_request, openapi::complete_document,
+    admission::admit_request, authentication::authenticate_request, body_hash::verify_body_hash,
+    error::HttpError, middleware::observe_request, openapi::complete_document,
     response_memory::limit_response_memory, state::ServerState,
     synchronization::synchronize_request, write_counting::count_failed_preparation,
 };
@@ -128,6 +128,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(from_fn(limit_response_memory))
+        .layer(from_fn(verify_body_hash))
         .layer(from_fn(synchronize_request))
         .layer(from_fn(count_failed_preparation))
         .layer(from_fn_with_state(state.clone(), admit_request))
