@@ -161,8 +161,12 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
         }
     };
     let (model, existing_lockfile) = run_until_terminated(update_output).await?;
-    let (value, mut rows) =
-        pull.describe_result(&model, &list_retracted(client, &pull.pool, &model).await?);
+    let retracted = match version.has_recipe() && model.retracted_count > 0 {
+        // A model of another recipe is no version of the pool, so its digest selects no manifest.
+        true => BTreeSet::from_iter(client.get_manifest(&pull.pool, &version).await?.retracted),
+        false => list_retracted(client, &pull.pool, &model).await?,
+    };
+    let (value, mut rows) = pull.describe_result(&model, &retracted);
     if let Some(path) = existing_lockfile {
         let note = format!("{} (--version latest updates it)", path.display());
         rows.extend(format_fields!("locked by" => note));
