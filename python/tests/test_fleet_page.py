@@ -612,6 +612,8 @@ def test_plots_annotations_and_lists_writes_as_text(tmp_path, open_page):
         expect(get_cells(page, "audit", "Message")).to_have_text([MARKUP_LABEL] * 3)
         expect(get_cells(page, "audit", "Subject")).to_have_text([MARKUP_LABEL[:70]] * 3)
         expect(page.locator("img")).to_have_count(0)
+        page.fill("#search", "action:set policy")
+        expect(page.locator("#audit")).to_contain_text("No write matches.")
         page.fill("#search", "channel:production")
         expect(get_cells(page, "audit", "Message")).to_have_text(["first release"])
         page.close()
@@ -639,20 +641,18 @@ def open_plot(open_page, node, key):
     return plot
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tick has a fixed width")
 def test_a_plot_shows_every_digit_of_its_ticks(scored_node, open_page):
     plot = open_plot(open_page, scored_node, "tokens")
     left_edges = [tick.bounding_box()["x"] for tick in plot.locator("svg text").all()]
     assert min(left_edges) >= plot.locator("svg").bounding_box()["x"]
+    assert plot.locator("svg text").all_text_contents() == ["123456789012", "370370367036"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the x axis is the annotation's time")
 def test_a_plot_has_the_oldest_version_first(scored_node, open_page):
     titles = open_plot(open_page, scored_node, "loss").locator("circle title").all_text_contents()
     assert [title.split()[0] for title in titles] == ["3", "2", "1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="collectScores skips nan")
 def test_a_plot_has_a_gap_or_a_mark_for_nan(scored_node, open_page):
     plot = open_plot(open_page, scored_node, "norm")
     lines = [line.get_attribute("points").split() for line in plot.locator("polyline").all()]

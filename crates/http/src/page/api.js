@@ -5,6 +5,7 @@ import { formatUrl } from "./format.js";
 const TOKEN_KEY = "mergemesh-token";
 const REQUEST_TIMEOUT_MS = 20000;
 const READINESS_TIMEOUT_MS = 2000;
+const MAX_TOKEN_LENGTH = 4096;
 const MAX_PAGE_LIMIT = 10000;
 
 // The time of each node's last response, by its id. Behind a load balancer there are several.
@@ -23,6 +24,9 @@ export function storeToken(token) {
     throw new Error(
       `The token is malformed: it has "${character}", but must be ASCII without spaces.`,
     );
+  }
+  if (token.length > MAX_TOKEN_LENGTH) {
+    throw new Error(`The token is malformed: it has ${token.length} characters, which no token has.`);
   }
   sessionStorage.setItem(TOKEN_KEY, token);
 }

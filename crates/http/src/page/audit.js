@@ -31,7 +31,10 @@ const COLUMNS = [
 function parseFilters(query) {
   const terms = query.trim().split(FILTER_START).filter(Boolean);
   const pairs = terms.map((term) => term.match(/^(\w+):\s*(.*)$/)?.slice(1) ?? []);
-  return pairs.every(([name]) => FILTERS.includes(name)) ? Object.fromEntries(pairs) : null;
+  if (!pairs.every(([name]) => FILTERS.includes(name))) return null;
+  const filters = Object.fromEntries(pairs);
+  // The table spells an action with spaces.
+  return { ...filters, action: filters.action?.replaceAll(" ", "_") };
 }
 
 function createResults(poller, route, filters) {
