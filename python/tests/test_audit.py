@@ -101,6 +101,36 @@ def test_lists_each_write_once_with_its_actor_and_message_on_another_node(fleet)
     assert revocation.message == HOSTILE_TEXT
 
 
+def test_filters_find_every_write_to_their_target_and_no_duplicate(fleet):
+    admin, digest = create_pool(fleet.nodes[0], "filters")
+    team = create_team_client(fleet, fleet.nodes[0], "vision", "job")
+    team.push("filters", create_tensors(3), wait="fleet")
+    admin.rollback("filters", digest, message="rollback")
+    live_id = team.push("filters", create_tensors(4)).contribution_id
+    staged_id = team.push("filters", create_tensors(5), stage=True).contribution_id
+    assert team.push("filters", create_tensors(5), stage=True, message="duplicate").duplicate
+    fleet.nodes[0].run_command("deactivate", "filters", "--team=vision", "--message=removal")
+    for client in (team, admin):
+        assert client.deactivate("filters", live_id, message="duplicate").duplicate
+
+    def list_messages(*flags):
+        writes = fleet.nodes[0].run_command("audit", "filters", *flags)["writes"]
+        return [write["message"] for write in writes if write.get("message")]
+
+    assert "duplicate" not in list_messages()
+    assert list_messages(f"--version={digest}") == ["rollback"]
+    for contribution_id in (live_id, staged_id):
+        assert list_messages(f"--contribution={contribution_id}") == ["removal"]
+
+
+def test_a_promotion_takes_the_longest_requirements(fleet):
+    admin, digest = create_pool(fleet.nodes[0], "long")
+    keys = [f"{index:02}" + "\u8a55" * 42 for index in range(64)]
+    admin.annotate("long", digest, dict.fromkeys(keys, 1))
+    flags = [f"--require={key}>=0.5" for key in keys]
+    assert fleet.nodes[0].run_command("promote", "long", "production", *flags)["sequence"] == 1
+
+
 def test_pages_continue_at_any_node_and_have_a_channels_whole_history(fleet):
     admin, _ = create_pool(fleet.nodes[0], "pages")
     digests = []

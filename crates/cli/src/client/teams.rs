@@ -18,7 +18,7 @@ pub struct TargetArguments {
     /// The contribution id, or a unique prefix of it
     #[arg(required_unless_present = "team")]
     id: Option<String>,
-    /// All contributions of this team instead, except those that another team also owns
+    /// All contributions of this team instead. One that another team also owns stays in that team's slots
     #[arg(long, value_name = "TEAM", conflicts_with = "id")]
     team: Option<String>,
 }

@@ -33,7 +33,7 @@ fn retracts_a_team_in_one_version_and_keeps_shared_contributions() {
     let sequences = list_sequences(&cluster);
     let response = cluster.run_json("retract chat --team a --wait fleet");
     assert_eq!(list_sequences(&cluster), sequences.map(|sequence| sequence + 1));
-    assert_eq!((&response["kept_ids"], &response["live_count"]), (&json!([shared_id]), &json!(1)));
+    assert_eq!((&response["kept_ids"], &response["live_count"]), (&json!([shared_id]), &json!(0)));
     assert_eq!(response["contribution_ids"].as_array().unwrap().len(), 5);
     assert_eq!(list_states(&cluster, [&replaced_id, &staged_id]), ["retracted"; 2]);
     assert_eq!(list_states(&cluster, live_ids.each_ref()), ["retracted"; 3]);
@@ -43,6 +43,9 @@ fn retracts_a_team_in_one_version_and_keeps_shared_contributions() {
         &mut cluster.build_team_command("a", "push chat delta.safetensors --resubmit"),
         "only an admin may resubmit",
     );
+    cluster.run_json("pool policy chat --block a");
+    assert_eq!(cluster.run_json("retract chat --team b --wait fleet")["kept_ids"], json!([]));
+    assert_eq!(list_states(&cluster, [&shared_id, &other_id]), ["retracted"; 2]);
 }
 
 #[test]

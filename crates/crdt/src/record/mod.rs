@@ -303,6 +303,19 @@ impl Record {
         Self::from_bytes(&[&header, self.get_operation_bytes()].concat())
     }
 
+    /// Returns this part of a rollback with the digest of its target, which only the audit reads.
+    pub fn with_rollback_target(&self, set_digest: Hash) -> Self {
+        Self::from_bytes(&[self.as_bytes(), &set_digest.0].concat())
+    }
+
+    /// Returns `None` unless this is the result of [`Self::with_rollback_target`].
+    pub fn decode_rollback_target(&self) -> Option<Hash> {
+        let (Operation::WriteSlots(part), details) = self.split_operation()? else { return None };
+        let decoded = postcard::from_bytes::<(Vec<crate::RollbackPrerequisite>, Hash)>(details);
+        let is_rollback = derive_rollback_id(part.write_id) == part.write_id;
+        decoded.ok().filter(|_| is_rollback).map(|(_, set_digest)| set_digest)
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(ThinArc::from_header_and_slice((Hash::hash_bytes(bytes), None), bytes))
     }

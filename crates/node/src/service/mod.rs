@@ -52,6 +52,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         | WriteError::Slot(SlotError::RetractedSinceAttempt { .. }) => ErrorCode::OutcomeUnknown,
         WriteError::Slot(SlotError::DeactivatedByAdmin { .. })
         | WriteError::DeactivatedInAncestor { .. } => ErrorCode::Forbidden,
+        WriteError::Slot(SlotError::WeightRequired { .. }) => ErrorCode::InvalidPayload,
         WriteError::Slot(SlotError::SlotNotObserved { .. }) => ErrorCode::NotObserved,
         WriteError::PoolNotFound | WriteError::Pool(PoolError::Purged) => ErrorCode::PoolNotFound,
         WriteError::Pool(PoolError::TooManyBlockedTeams { .. }) => ErrorCode::InvalidParameter,
@@ -85,6 +86,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::Channel(
             ChannelError::Retracted { .. } | ChannelError::RetractedBase { .. },
         ) => ErrorCode::Retracted,
+        WriteError::Annotation(AnnotationError::ForeignKey { .. }) => ErrorCode::Forbidden,
         WriteError::Annotation(AnnotationError::TooManyKeys { .. }) => ErrorCode::TooLarge,
         WriteError::Pin(_) | WriteError::Channel(_) | WriteError::Annotation(_) => {
             ErrorCode::Conflict

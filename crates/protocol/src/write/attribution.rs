@@ -50,17 +50,20 @@ pub(super) fn mark_duplicate_records(
     let new_records = planned.iter_mut().filter(|it| !records.get_stored().has_record(it.get_id()));
     let new_records = Vec::from_iter(new_records);
     let is_unlisted = records.get_fleet_facts().is_finalized(6)
-        && new_records.iter().all(|it| {
-            matches!(
-                it.decode_operation(),
-                Some(
-                    Operation::WriteSlots(_)
-                        | Operation::Pin(_)
-                        | Operation::Unpin { .. }
-                        | Operation::SoftDeletePool(_)
-                        | Operation::RestorePool { .. }
-                )
-            )
+        && new_records.iter().all(|it| match it.decode_operation() {
+            Some(Operation::Keep(keep)) => keep.heads.is_empty(),
+            Some(Operation::RestrictActivation { pool_id, payload_hash, sequence }) => {
+                let pool = records.get_pools().get_pool(&pool_id).filter(|_| sequence % 2 == 1);
+                pool.is_some_and(|pool| pool.contributions.is_activation_restricted(&payload_hash))
+            }
+            Some(
+                Operation::WriteSlots(_)
+                | Operation::Pin(_)
+                | Operation::Unpin { .. }
+                | Operation::SoftDeletePool(_)
+                | Operation::RestorePool { .. },
+            ) => true,
+            _ => false,
         });
     for record in new_records.into_iter().filter(|_| is_unlisted) {
         let is_slot_write = matches!(record.decode_operation(), Some(Operation::WriteSlots(_)));
@@ -74,6 +77,20 @@ pub(super) fn mark_duplicate_records(
         };
     }
     is_unlisted
+}
+
+/// Returns whether `operation` restricts a contribution that a team's deactivation removes from no
+/// slot, so that no other record of the write names it.
+fn is_sole_restriction(operation: &Operation, request: &WriteRequest, records: &Records) -> bool {
+    let (
+        Operation::RestrictActivation { pool_id, payload_hash, .. },
+        WriteRequest::DeactivateTeam(_),
+    ) = (operation, request)
+    else {
+        return false;
+    };
+    let pool = records.get_pools().get_pool(pool_id);
+    pool.is_some_and(|pool| pool.contributions.get_live(payload_hash).is_none())
 }
 
 /// Attributes those of `planned` that are new. `founding` are the records that a new fleet adds to them.
@@ -109,14 +126,22 @@ pub(super) fn attribute_records(
     for author in without_message.iter().chain([author]) {
         let attribution = Attribution { action: request.get_action(), author: author.clone() };
         for (index, operation) in &new_operations {
-            let rank = rank_in_write(operation);
+            let rank = match is_sole_restriction(operation, request, records) {
+                true => max_rank,
+                false => rank_in_write(operation),
+            };
             // A record of the lowest rank is listed only if it is attributed, so it needs no mark.
             if rank == 0 && max_rank > 0 {
                 continue;
             }
             let record = &mut planned[*index];
-            let attributed =
+            let mut attributed =
                 record.with_attribution((rank == max_rank).then(|| attribution.clone()));
+            if let (WriteRequest::Rollback { set_digest, .. }, Operation::WriteSlots(_), None) =
+                (request, operation, record.decode_rollback_target())
+            {
+                attributed = attributed.with_rollback_target(*set_digest);
+            }
             let added_size = attributed.as_bytes().len() - record.as_bytes().len();
             if let Some(remaining_size) = free_size.checked_sub(added_size) {
                 (*record, free_size) = (attributed, remaining_size);

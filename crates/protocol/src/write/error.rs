@@ -3,7 +3,7 @@
 use std::fmt;
 
 use mergemesh_crdt::{AssignmentError, PinOwner};
-use mergemesh_types::{Hash, PayloadId, Weight};
+use mergemesh_types::{Hash, Norm, PayloadId, Weight};
 
 use super::policy::{PolicyError, UnmetRequirement};
 use super::tuning::{
@@ -239,6 +239,10 @@ pub enum AnnotationError {
         "a write after sequence {observed_sequence} has set key {key:?} to {value:?}; this attempt has changed nothing"
     )]
     KeyChanged { key: String, value: String, observed_sequence: u64 },
+    #[error(
+        "{author} has set key {key:?} to {value:?}, and only its author or an admin may write that key again; nothing was changed"
+    )]
+    ForeignKey { key: String, value: String, author: String },
     #[error("sequence is {observed_sequence}, but the version's is only {current_sequence}")]
     SequenceNotObserved { observed_sequence: u64, current_sequence: u64 },
     #[error("the version would have {key_count} keys, and the limit is {MAX_KEYS_PER_VERSION}")]
@@ -319,7 +323,7 @@ pub enum SlotError {
         .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
     Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },
     #[error(
-        "an admin has deactivated payload {payload_hash}, so only an admin may make it live again; nothing was changed"
+        "an admin has deactivated payload {payload_hash}, so only an admin may make it live again, or pin or promote a version that has it; nothing was changed"
     )]
     DeactivatedByAdmin { payload_hash: Hash },
     #[error(
@@ -342,6 +346,10 @@ pub enum SlotError {
         "contribution {contribution_id} was deactivated in several slots with different weights; push with --slot instead of --replaces, or add --weight to take all those slots; nothing was changed"
     )]
     AmbiguousReplacement { contribution_id: Hash },
+    #[error(
+        "the delta's L2 norm is {norm}, so an element multiplied by the inherited weight {weight} may reach 2^60; push with --weight, which checks each element; nothing was changed"
+    )]
+    WeightRequired { norm: Norm, weight: Weight },
     #[error("the delta is contribution {contribution_id} itself, so nothing was replaced")]
     ReplacesItself { contribution_id: Hash },
     #[error(

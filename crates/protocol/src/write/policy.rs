@@ -33,6 +33,10 @@ pub enum PolicyError {
     LiveCountExceeded { limit: u32, team: String, live_count: usize },
     #[error("require has {0}")]
     Unmet(UnmetRequirement),
+    #[error(
+        "{cause}; the version has contribution {contribution_id} with weight {weight}, which is not live like that, so only an admin may pin or promote it"
+    )]
+    ContributionNotLive { contribution_id: Hash, weight: Weight, cause: Box<PolicyError> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +95,21 @@ pub fn check_requirements(
     let requirements = policy.into_iter().flat_map(|policy| &policy.require);
     Ok(UnmetRequirement::check_version(pool, set_digest, requirements)
         .map_err(PolicyError::Unmet)?)
+}
+
+/// Returns whether the removal of `team` by `requester` covers the whole contribution, and not only
+/// that team's slots. For an admin, a blocked team that does not have it live is no owner.
+pub fn is_removed_with_team(
+    set: &OrSet,
+    policy: Option<&Policy>,
+    contribution_id: &Hash,
+    team: &str,
+    requester: &Requester,
+) -> bool {
+    match policy.filter(|_| requester.is_admin) {
+        Some(policy) => set.is_last_owner(contribution_id, team, &policy.block),
+        None => set.is_sole_owner(contribution_id, team),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,7 +180,7 @@ impl Action {
         slots.iter().filter(|slot| !set.is_slot_live(slot)).skip(moved.len()).cloned().collect()
     }
 
-    fn check_team(&self, policy: &Policy, team: &str) -> Result<(), PolicyError> {
+    pub(super) fn check_team(&self, policy: &Policy, team: &str) -> Result<(), PolicyError> {
         if policy.block.contains(team) {
             return Err(PolicyError::Blocked { team: team.to_owned() });
         } else if policy.freeze {
@@ -185,6 +204,11 @@ impl Action {
             return Ok(());
         };
         self.check_team(policy, &requester.team)?;
+        self.check_values(policy)?;
+        check_live_count(pool, &self.filled_slots, [].into_iter())
+    }
+
+    pub(super) fn check_values(&self, policy: &Policy) -> Result<(), PolicyError> {
         if let Some((limit, weight)) = policy.max_weight.zip(self.weight)
             && weight.to_f32() > limit.to_f32()
         {
@@ -194,6 +218,6 @@ impl Action {
         {
             return Err(PolicyError::NormExceeded { limit, norm });
         }
-        check_live_count(pool, &self.filled_slots, [].into_iter())
+        Ok(())
     }
 }

@@ -151,6 +151,8 @@ pub enum WriteRequest {
     },
     Rollback {
         pool_id: Hash,
+        /// The digest of `contributions`, for the audit.
+        set_digest: Hash,
         contributions: ContributionSet,
         slots: VersionSlots,
         /// The observed heads of `OrSet::plan_rollback`. A slot with another head is left unchanged.
@@ -213,7 +215,7 @@ pub struct AnnotateRequest {
     pub requester: Requester,
 }
 
-/// One write to the contributions of a team. It leaves out those that another team also owns.
+/// One write to the contributions of a team. Of one that another team keeps, it only empties the team's slots.
 #[derive(Clone, Debug)]
 pub struct TeamRequest {
     pub pool_id: Hash,
@@ -283,6 +285,9 @@ pub struct PromoteRequest {
     pub is_uploaded: bool,
     /// The set of `version`.
     pub contributions: ContributionSet,
+    /// The digest and the set of the channel's current version. A team may keep those contributions
+    /// in the channel, whatever has restricted them since.
+    pub current_set: Option<(Hash, ContributionSet)>,
     pub expected_digest: Option<Hash>,
     /// What the version's annotations must meet, besides the policy's requirements.
     pub requirements: Vec<Requirement>,

@@ -80,6 +80,7 @@ impl World {
             version,
             is_uploaded: pool.iter_pinned().all(|(.., pinned)| pinned != version),
             contributions: recent.contributions.iter().copied().collect(),
+            current_set: None,
             expected_digest: current_digest.filter(|_| (1..4).contains(&guard_kind)),
             requirements: Vec::new(),
             skipped_blobs: BTreeSet::new(),

@@ -69,7 +69,7 @@ impl World {
         });
     }
 
-    /// Lists all that a random node has of a team. The entry node must leave out the shared ones.
+    /// Lists all that a random node has of a team. The entry node must leave the shared ones to their other owners.
     fn draw_team_write(&mut self, pool_id: Hash) {
         let (node, team) = (self.draw_node(), create_requester(self.draw_team()).team);
         let requester =

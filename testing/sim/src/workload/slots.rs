@@ -174,7 +174,14 @@ impl World {
             assignment.map(|it| set.plan_rollback(&contributions, &it)).unwrap_or_default();
         let heads = set.list_rollback_heads(&writes).into_iter().collect();
         self.observe_head_read(node, request_id);
-        let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
+        let request = WriteRequest::Rollback {
+            pool_id,
+            set_digest: Hash::default(),
+            contributions,
+            slots,
+            heads,
+            request_id,
+        };
         self.send_guarded_request(request);
         if let Some(write) = writes.choose(&mut self.rng)
             && self.draw_bool(0.3)

@@ -175,7 +175,12 @@ fn describe_target(operation: Operation) -> AuditTarget {
 }
 
 /// Returns `None` unless `record` stands for a write to `pool_id`, which is zero for the fleet.
-pub(super) fn create_entry(pool_id: &Hash, record: &Record) -> Option<AuditEntry> {
+/// `list_payload_ids` lists the pool's contributions with a payload hash.
+pub(super) fn create_entry(
+    pool_id: &Hash,
+    record: &Record,
+    list_payload_ids: impl Fn(&Hash) -> Vec<Hash>,
+) -> Option<AuditEntry> {
     let operation = record.decode_operation()?;
     if operation.get_pool_id().unwrap_or_default() != *pool_id {
         return None;
@@ -190,6 +195,15 @@ pub(super) fn create_entry(pool_id: &Hash, record: &Record) -> Option<AuditEntry
     let admin = author.as_ref().map(|author| author.is_admin);
     let (subject, message) = author.map(|it| (it.subject, it.message)).unwrap_or_default();
     let (time_ms, record_id) = record.get_sort_key();
-    let target = describe_target(operation);
+    let restricted_ids = match &operation {
+        Operation::RestrictActivation { payload_hash, .. } => list_payload_ids(payload_hash),
+        _ => Vec::new(),
+    };
+    let mut target = describe_target(operation);
+    target.contribution_ids.extend(restricted_ids);
+    if let Some(set_digest) = record.decode_rollback_target() {
+        target.description = format!("to {set_digest:.12}: {}", target.description);
+        target.set_digest = Some(set_digest);
+    }
     Some(AuditEntry { record_id, time_ms, action, team, admin, subject, message, target })
 }

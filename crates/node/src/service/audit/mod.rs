@@ -7,7 +7,7 @@ use mergemesh_api::{
     TimeCursor, parse_time, quote_text,
 };
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_types::{Hash, WriteAction};
+use mergemesh_types::{Hash, WriteAction, derive_contribution_id};
 
 use self::entries::create_entry;
 use super::{check_caught_up, pools::lifecycle::find_pool_or_deleted};
@@ -17,6 +17,8 @@ use crate::Node;
 const BATCH_LENGTH: usize = 256;
 /// Bounds the time of a request whose filters match few records.
 const MAX_BATCH_COUNT: usize = 64;
+/// Bounds the ids of an entry that names a payload.
+const MAX_REVISION_COUNT: usize = 16;
 /// A page ends once its entries come from this many bytes.
 pub(super) const MAX_PAGE_SIZE: usize = 2 << 20;
 
@@ -80,6 +82,16 @@ impl Node {
         record.is_attributed_duplicate() && has_concurrent_write() != Some(true)
     }
 
+    /// Lists the ids of the payload's latest revisions.
+    fn list_payload_ids(&self, pool_id: &Hash, payload_hash: &Hash) -> Vec<Hash> {
+        let core = &self.read_state().core;
+        let Some(pool) = core.get_pools().get_pool(pool_id) else { return Vec::new() };
+        let set = &pool.contributions;
+        let revisions = (0..=set.get_open_revision(payload_hash)).rev().take(MAX_REVISION_COUNT);
+        let ids = revisions.map(|revision| derive_contribution_id(payload_hash, revision));
+        ids.filter(|id| set.get_tag(id).is_some()).collect()
+    }
+
     /// Without `address`, it lists the writes that concern no pool.
     pub async fn list_writes(
         &self,
@@ -107,7 +119,8 @@ impl Node {
         let mut read_batch = || {
             let records = self.read_record_batch(&pool_id, start..end.max(start));
             for record in &records {
-                let entry = create_entry(&pool_id, record);
+                let entry =
+                    create_entry(&pool_id, record, |hash| self.list_payload_ids(&pool_id, hash));
                 if let Some(entry) = entry.filter(|entry| matches_filters(entry, &parameters))
                     && !self.is_unlisted_duplicate(record)
                 {

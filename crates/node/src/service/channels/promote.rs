@@ -150,11 +150,35 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         let has_earlier_attempt =
             || self.has_matching_promotion(pool_id, name, &principal.team, &parameters);
-        let result =
-            self.write_promotion(address, pool_id, name, principal, parameters.clone()).await;
+        let mut missing_digest = None;
+        let write = async |missing_digest: &mut _| {
+            let parameters = parameters.clone();
+            self.write_promotion(address, pool_id, name, principal, parameters, missing_digest)
+                .await
+        };
+        let mut result = write(&mut missing_digest).await;
+        // Only a refusal waits for the current manifest, so that a channel that has lost it moves on.
+        if let (Err(ApiError { code: ErrorCode::Forbidden, .. }), Some(set_digest)) =
+            (&result, missing_digest)
+            && self.wait_for_pinned_description(pool_id, set_digest).await.is_ok()
+        {
+            result = write(&mut missing_digest).await;
+        }
         result.map_err(|error| convert_retry_error(error, has_earlier_attempt))
     }
 
+    /// Returns `None` for an admin, whose promotion does not depend on the channel's current set.
+    fn find_current_digest(
+        &self,
+        pool_id: Hash,
+        name: &str,
+        principal: &Principal,
+    ) -> Option<Hash> {
+        let current = self.find_promoted(pool_id, name, |channel| Some(channel.get_head()))?;
+        (!create_requester(principal).is_admin).then_some(current.set_digest)
+    }
+
+    /// Sets `missing_digest` to the channel's current digest, if this node lacks its manifest.
     async fn write_promotion(
         &self,
         address: &PoolAddress,
@@ -162,6 +186,7 @@ impl Node {
         name: &str,
         principal: &Principal,
         parameters: PromoteParameters,
+        missing_digest: &mut Option<Hash>,
     ) -> Result<PromoteResponse, ApiError> {
         let PromoteParameters {
             mut version,
@@ -196,6 +221,12 @@ impl Node {
                 self.check_requirements(&pool_id, name, set_digest, &requirements, principal)?;
             }
         }
+        let mut current_set = None;
+        if let Some(set_digest) = self.find_current_digest(pool_id, name, principal) {
+            let description = self.find_local_description(pool_id, set_digest).await;
+            current_set = description.map(|it| (set_digest, it.contributions));
+            *missing_digest = current_set.is_none().then_some(set_digest);
+        }
         let mut skipped_blobs = BTreeSet::new();
         let (ack, requested) = loop {
             let create_request = |version, contributions, is_uploaded| {
@@ -205,6 +236,7 @@ impl Node {
                     version,
                     is_uploaded,
                     contributions,
+                    current_set: current_set.clone(),
                     expected_digest: expect,
                     requirements: requirements.clone(),
                     skipped_blobs: skipped_blobs.clone(),

@@ -43,8 +43,8 @@ impl Node {
             weight, label, revision, slot, replaces, stage, head, request_id, ..
         } = parameters.clone();
         let target = slot.map(SlotTarget::Named).or(replaces.map(SlotTarget::Replaces));
-        // The slot's weight is known only at the commit, so the elements must fit with any.
-        let max_weight = weight.unwrap_or(if target.is_some() { Weight::MAX } else { Weight::ONE });
+        // The slot's weight is known only at the commit, so the write's plan checks that one.
+        let max_weight = weight.unwrap_or(Weight::ONE);
         let rules = DeltaRules {
             pool_id,
             team: principal.team.clone(),

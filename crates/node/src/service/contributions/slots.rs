@@ -328,7 +328,8 @@ impl Node {
         let VersionDescription { pool_id, set_digest, contributions, .. } = version;
         let heads = BTreeSet::from_iter(heads);
         let request_id = compute_rollback_request_id(set_digest, request_id.as_deref(), &heads);
-        let request = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
+        let request =
+            WriteRequest::Rollback { pool_id, set_digest, contributions, slots, heads, request_id };
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } = self
             .wait_for_result(result)

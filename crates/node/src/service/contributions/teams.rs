@@ -6,8 +6,8 @@ use mergemesh_api::{
     ApiError, MAX_TEAM_PLAN_LENGTH, PoolAddress, Principal, TeamAction, TeamPlan, TeamResponse,
     validate_team_name,
 };
-use mergemesh_crdt::{Membership, OrSet, Status};
-use mergemesh_protocol::{Core, TeamRequest, WriteRequest};
+use mergemesh_crdt::{Membership, OrSet, Pool, Status};
+use mergemesh_protocol::{Core, Requester, TeamRequest, WriteRequest, is_removed_with_team};
 use mergemesh_types::{Hash, PayloadId};
 
 use crate::{
@@ -24,23 +24,25 @@ struct TeamContribution {
     is_shared: bool,
     is_restricted: bool,
     is_held: bool,
-    /// The heads of the slots in which it is live.
+    /// The heads of the team's slots in which it is live.
     heads: Vec<Hash>,
 }
 
 fn describe_contribution(
     core: &Core,
-    set: &OrSet,
-    team: &str,
+    pool: &Pool,
+    (team, requester): (&str, &Requester),
     id: Hash,
 ) -> Option<TeamContribution> {
+    let set = &pool.contributions;
     let tag = set.get_tag(&id).filter(|tag| !set.is_removed(&tag.payload_hash, tag.revision))?;
     tag.decode_adds().find(|(_, add)| add.team == team)?;
     let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
-    let heads = live.map(|own| set.get_slot_head(&own.slot)).collect();
+    let heads =
+        live.filter(|own| own.slot.team == team).map(|own| set.get_slot_head(&own.slot)).collect();
     let is_restricted = set.is_activation_restricted(&tag.payload_hash);
     let is_held = core.get_file(&PayloadId(tag.payload_hash)).is_some();
-    let is_shared = !set.is_sole_owner(&id, team);
+    let is_shared = !is_removed_with_team(set, pool.policy.get_policy(), &id, team, requester);
     Some(TeamContribution { id, is_shared, is_restricted, is_held, heads })
 }
 
@@ -99,23 +101,24 @@ impl Node {
         let pool_id = self.resolve_pool(address).await?;
         self.refresh_heads().await?;
         let rollback_head = self.read_set(address, &pool_id, OrSet::get_rollback_head)?;
-        let is_admin = create_requester(principal).is_admin;
-        let ids = if action == TeamAction::Deactivate && !is_admin {
+        let requester = create_requester(principal);
+        let ids = if action == TeamAction::Deactivate && !requester.is_admin {
             self.read_set(address, &pool_id, |set| set.iter_live_ids().copied().collect())?
         } else {
             self.list_team_ids(address, pool_id, team).await?
         };
         let is_removable =
             |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
-        let describe = |core: &Core, set: &OrSet, id: &Hash| {
-            describe_contribution(core, set, team, *id)
+        let describe = |core: &Core, _: &OrSet, id: &Hash| {
+            let pool = core.get_pools().get_pool(&pool_id)?;
+            describe_contribution(core, pool, (team, &requester), *id)
                 .filter(|it| is_removable(it) || !it.is_restricted)
         };
         let (shared, mut owned): (Vec<_>, Vec<_>) = self
             .map_in_batches(pool_id, &ids, describe)
             .await
             .into_iter()
-            .partition(|it| it.is_shared);
+            .partition(|it| it.is_shared && it.heads.is_empty());
         owned.sort_by_key(|contribution| (contribution.heads.is_empty(), !contribution.is_held));
         let create_plan = |start_index: usize| {
             let end_index = owned.len().min(start_index + MAX_TEAM_PLAN_LENGTH);

@@ -185,6 +185,7 @@ fn plan_rollback_records(writer: &Node, payloads: &[u8]) -> Vec<Record> {
     let set = &writer.records.get_pools().get_pool(&writer.pool_id).unwrap().contributions;
     let get_entry = |number: &u8| set.get_saved_by_id(&get_id(*number)).unwrap().contribution;
     let request = WriteRequest::Rollback {
+        set_digest: Hash::default(),
         pool_id: writer.pool_id,
         contributions: payloads.iter().map(get_entry).collect(),
         slots: Default::default(),

@@ -2,28 +2,47 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Annotation, AnnotationSet, Operation};
+use mergemesh_crdt::{Annotation, AnnotationSet, Operation, Record};
 
 use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
     error::{AnnotationError, PoolError, WriteError},
-    request::AnnotateRequest,
+    request::{AnnotateRequest, Requester},
     tuning::MAX_KEYS_PER_VERSION,
 };
 
-/// Fails if one of the request's keys has got another value since `observed_sequence`, or if the
-/// version would have too many keys. Writes of other keys are no conflict.
+/// Returns the author of `write`, unless `requester` may replace its values.
+fn find_foreign_author(
+    record: &Record,
+    write: &Annotation,
+    requester: &Requester,
+) -> Option<String> {
+    let is_by_admin = record.decode_attribution().flatten().is_some_and(|it| it.author.is_admin);
+    let is_foreign = !requester.is_admin && (is_by_admin || write.team != requester.team);
+    let role = if is_by_admin { "an admin of " } else { "" };
+    is_foreign.then(|| format!("{role}team {:?}", write.team))
+}
+
+/// Fails if one of the request's keys has got another value since `observed_sequence` or has another
+/// author, or if the version would have too many keys. Writes of other keys are no conflict.
 fn check_keys(
     annotations: &AnnotationSet,
     request: &AnnotateRequest,
     observed_sequence: u64,
 ) -> Result<(), AnnotationError> {
     let mut keys = BTreeSet::new();
-    for (_, write) in annotations.iter_writes(&request.set_digest) {
+    for (record, write) in annotations.iter_writes(&request.set_digest) {
+        let foreign_author = find_foreign_author(record, &write, &request.requester);
         for (key, value) in write.values.into_iter().filter(|(key, _)| keys.insert(key.clone())) {
             let is_different = request.values.get(&key).is_some_and(|own| *own != value);
             if is_different && write.sequence > observed_sequence {
                 return Err(AnnotationError::KeyChanged { key, value, observed_sequence });
+            }
+            // An equal value would make the requester the key's author.
+            if let Some(author) =
+                foreign_author.clone().filter(|_| request.values.contains_key(&key))
+            {
+                return Err(AnnotationError::ForeignKey { key, value, author });
             }
         }
     }

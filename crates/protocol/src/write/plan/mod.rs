@@ -10,6 +10,7 @@ mod files;
 mod fleet;
 mod fork;
 mod inactive_payloads;
+mod named_versions;
 mod overlap;
 mod pinned_payloads;
 mod pins;
@@ -25,7 +26,7 @@ mod topics;
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
-use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
+use mergemesh_types::{BlobRef, Hash, PayloadId, Policy, Weight};
 
 pub(super) use self::sizes::compute_message_size;
 use self::{contributions::check_weight, slots::SlotPlanner};
@@ -166,7 +167,7 @@ impl<'a> Planner<'a> {
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_deactivation(*contribution_id, requester, *guard)
                 })?,
-            WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id } => self
+            WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id, .. } => self
                 .plan_slots(*pool_id, |planner| {
                     planner.plan_rollback(contributions, slots, heads, *request_id)
                 })?,
@@ -180,11 +181,13 @@ impl<'a> Planner<'a> {
             }
             WriteRequest::Promote(request) => self.plan_promotion(request)?,
             WriteRequest::Annotate(request) => self.plan_annotation(request)?,
-            WriteRequest::RetractTeam(request) => {
-                self.plan_slots(request.pool_id, |planner| planner.plan_team_retraction(request))?
-            }
+            WriteRequest::RetractTeam(request) => self.plan_slots(request.pool_id, |planner| {
+                planner.plan_team_retraction(self.get_policy(&request.pool_id), request)
+            })?,
             WriteRequest::DeactivateTeam(request) => {
-                self.plan_slots(request.pool_id, |planner| planner.plan_team_deactivation(request))?
+                self.plan_slots(request.pool_id, |planner| {
+                    planner.plan_team_deactivation(self.get_policy(&request.pool_id), request)
+                })?
             }
             WriteRequest::Fork(request) => self.plan_fork(request)?,
             WriteRequest::SetPolicy { pool_id, head, request_id, team, policy } => {
@@ -199,6 +202,7 @@ impl<'a> Planner<'a> {
                 })?,
         };
         self.check_policy(request, &mut plan)?;
+        self.check_named_set(request, &plan)?;
         let ancestor_payload_hashes = self.check_overlap(request, &plan)?;
         self.lease_inactive_payloads(request, &mut plan)?;
         sizes::check_record_sizes(&plan.records)?;
@@ -209,6 +213,10 @@ impl<'a> Planner<'a> {
         }));
         plan.guard = self.create_guard(request, &plan, ancestor_payload_hashes);
         Ok(plan)
+    }
+
+    fn get_policy(&self, pool_id: &Hash) -> Option<&'a Policy> {
+        self.pools.get_pool(pool_id)?.policy.get_policy()
     }
 
     fn plan_slots(

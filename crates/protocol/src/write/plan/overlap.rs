@@ -4,9 +4,9 @@
 use std::collections::{BTreeSet, HashMap};
 
 use mergemesh_crdt::{BaseContents, Operation, Pools, SlotAction, SlotKey, UnknownRun};
-use mergemesh_types::{ContributionSet, Hash, derive_contribution_id};
+use mergemesh_types::{Hash, derive_contribution_id};
 
-use super::{Plan, Planner, contributions::is_retracted_by_admin};
+use super::{Plan, Planner, contributions::is_retracted_by_admin, named_versions::NamedSet};
 use crate::write::{
     error::WriteError,
     request::{Requester, SlotPush, WriteRequest},
@@ -94,15 +94,6 @@ pub fn check_equivalent_payload(
     check_ancestor_restrictions(pools, pool_id, payload_hash, requester)
 }
 
-/// Returns the requester of a pin or a promotion, and the set to which it gives a name.
-fn get_named_set(request: &WriteRequest) -> Option<(&Requester, &ContributionSet)> {
-    match request {
-        WriteRequest::Pin { requester, contributions, .. } => Some((requester, contributions)),
-        WriteRequest::Promote(request) => Some((&request.requester, &request.contributions)),
-        _ => None,
-    }
-}
-
 impl Planner<'_> {
     /// Checks the plan's new records, so that it covers every request that adds, selects or names a
     /// contribution, and refuses no retry. Returns the payload hashes that it has checked in the ancestors.
@@ -156,10 +147,12 @@ impl Planner<'_> {
                 payload_hashes.extend(selected.map(|tag| tag.payload_hash));
                 Some(requester)
             }
-            _ => get_named_set(request).filter(|_| has_new_record).map(|(requester, entries)| {
-                payload_hashes.extend(entries.iter().map(|entry| entry.payload_hash));
-                requester
-            }),
+            _ => (self.pools.get_pool(&pool_id).filter(|_| has_new_record))
+                .and_then(|pool| NamedSet::from_request(pool, request))
+                .map(|named| {
+                    payload_hashes.extend(named.iter_changed().map(|entry| entry.payload_hash));
+                    named.requester
+                }),
         };
         if let Some(requester) = requester.filter(|it| !it.is_admin) {
             // A retraction in the ancestor has named this pool if the payload is live here.

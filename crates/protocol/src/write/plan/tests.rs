@@ -19,6 +19,7 @@ mod annotations;
 mod attribution;
 mod concurrency;
 mod governance;
+mod named_versions;
 mod overlap;
 mod repetitions;
 
@@ -250,6 +251,7 @@ fn create_promotion(node: &Node, pool_id: Hash, digest: u8, team: &str) -> Promo
         version: PinnedVersion { set_digest: blob.hash, model: blob, manifest: blob },
         is_uploaded: true,
         contributions: Default::default(),
+        current_set: None,
         expected_digest: None,
         requirements: Vec::new(),
         skipped_blobs: BTreeSet::new(),

@@ -27,6 +27,7 @@ fn create_promotion(pool_id: Hash, number: u8) -> WriteRequest {
         version: create_version(number),
         is_uploaded: true,
         contributions: Default::default(),
+        current_set: None,
         expected_digest: None,
         requirements: Vec::new(),
         skipped_blobs: BTreeSet::new(),

@@ -86,7 +86,14 @@ fn find_failed_check(is_rollback_published: bool, numbers: &[u8]) -> Option<Chec
     if !is_rollback_published {
         world.scenario.merge_time = long_merge_time;
     }
-    world.run_write(WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id });
+    world.run_write(WriteRequest::Rollback {
+        pool_id,
+        set_digest: Hash::default(),
+        contributions,
+        slots,
+        heads,
+        request_id,
+    });
     world.scenario.merge_time = long_merge_time;
     world.push_to_team_slot(pool_id, 0, 3);
 
@@ -165,7 +172,14 @@ fn no_job_may_return_a_predecessor_to_a_slot_that_a_retraction_and_a_waiting_rol
         set.plan_rollback(&contributions, &set.assign_slots(&contributions, &slots).unwrap());
     let (heads, request_id) =
         (set.list_rollback_heads(&writes).into_iter().collect(), Hash([9; 32]));
-    world.run_write(WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id });
+    world.run_write(WriteRequest::Rollback {
+        pool_id,
+        set_digest: Hash::default(),
+        contributions,
+        slots,
+        heads,
+        request_id,
+    });
     let (contribution_id, requester) =
         (derive_contribution_id(&Hash([2; 32]), 0), create_requester(0));
     world.run_write(WriteRequest::Retract {
@@ -200,7 +214,14 @@ fn a_cut_may_add_a_contribution_to_an_empty_slot_that_a_waiting_rollback_empties
     let writes =
         set.plan_rollback(&contributions, &set.assign_slots(&contributions, &slots).unwrap());
     let heads = set.list_rollback_heads(&writes).into_iter().collect();
-    world.run_write(WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id });
+    world.run_write(WriteRequest::Rollback {
+        pool_id,
+        set_digest: Hash::default(),
+        contributions,
+        slots,
+        heads,
+        request_id,
+    });
 
     // A version from before the payload's arrival may have had the rollback, or neither write.
     let observation = &mut world.get_process(0).unwrap().observation;

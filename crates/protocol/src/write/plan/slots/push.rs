@@ -16,6 +16,21 @@ use crate::write::{
     request::{SlotGuard, SlotPush, SlotTarget},
 };
 
+/// Half of the merge's limit for `|weight * element|`, which leaves room for the norm's rounding.
+const MAX_WEIGHTED_NORM: f32 = (1u64 << 59) as f32;
+
+/// The elements of a push without a weight were verified with weight 1. No element exceeds the norm, so
+/// that shows whether they fit the inherited `weight`.
+fn check_unverified_weight(push: &SlotPush, weight: Weight) -> Result<(), SlotError> {
+    let is_verified = push.weight.is_some() || weight.to_f32() <= 1.0;
+    match push.details.norm {
+        Some(norm) if !is_verified && f32::from(norm) * weight.to_f32() >= MAX_WEIGHTED_NORM => {
+            Err(SlotError::WeightRequired { norm, weight })
+        }
+        _ => Ok(()),
+    }
+}
+
 impl SlotPlanner<'_> {
     pub(in crate::write) fn plan_slot_push(mut self, push: &SlotPush) -> Result<Plan, WriteError> {
         let SlotPush { pool_id, payload, requester, target, guard, .. } = push;
@@ -92,6 +107,7 @@ impl SlotPlanner<'_> {
             slots.swap(0, index);
         }
         let weight = self.select_push_weight(push, &slots[0]);
+        check_unverified_weight(push, weight)?;
         let add = Add { team: slots[0].team.clone(), weight, ..add };
         if push.is_staged && !Defect::SelectStaged.is_active() {
             return self.plan_staging(add, slots.swap_remove(0), push);

@@ -4,19 +4,24 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Membership, Operation, SlotAction, Status};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, Policy};
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
     error::{PoolError, SlotError, WriteError},
     plan::{Plan, pools::limit_record_size},
+    policy::is_removed_with_team,
     request::TeamRequest,
     tuning::MAX_BULK_RECORD_SIZE,
 };
 
 impl SlotPlanner<'_> {
-    /// Returns the requested contributions that no other team owns.
-    fn select_team_ids(&self, request: &TeamRequest) -> Result<Vec<Hash>, WriteError> {
+    /// Returns the requested contributions that no other team keeps.
+    fn select_team_ids(
+        &self,
+        policy: Option<&Policy>,
+        request: &TeamRequest,
+    ) -> Result<Vec<Hash>, WriteError> {
         let TeamRequest { team, contribution_ids, requester, .. } = request;
         if !requester.is_admin && requester.team != *team {
             return Err(WriteError::ForeignTeam { team: team.clone() });
@@ -26,40 +31,59 @@ impl SlotPlanner<'_> {
         if let Some(&contribution_id) = contribution_ids.iter().find(|id| !has_add(id)) {
             return Err(WriteError::NotObserved { contribution_id });
         }
-        Ok(contribution_ids.iter().copied().filter(|id| self.set.is_sole_owner(id, team)).collect())
+        let ids = contribution_ids.iter().copied();
+        Ok(ids.filter(|id| is_removed_with_team(self.set, policy, id, team, requester)).collect())
     }
 
-    /// Empties the live slots of `ids` whose heads are `is_observed`, unless an earlier attempt has.
-    /// With `is_restricting`, only an admin may activate their contributions, and the `ids` that are not live.
+    /// Empties the team's live slots of the requested contributions, unless an earlier attempt has. It
+    /// leaves those whose heads the request lacks, except with `is_retracting` those of the sorted
+    /// `ids`. After an admin's deactivation, only an admin may activate those of `ids` that are not live.
     fn add_deselections(
         &mut self,
         write_id: Hash,
+        request: &TeamRequest,
         ids: &[Hash],
-        is_observed: impl Fn(&Hash) -> bool,
-        is_restricting: bool,
+        is_retracting: bool,
     ) {
-        let set = self.set;
-        if let Some(batch) = set.find_batch(write_id) {
+        let (set, is_owned) = (self.set, |id: &Hash| ids.binary_search(id).is_ok());
+        let shared_write_id = compute_write_id(&("leave shared", write_id));
+        let batches = [write_id, shared_write_id].map(|id| set.find_batch(id));
+        self.plan
+            .records
+            .extend(batches[1].iter().flat_map(|it| set.iter_batch_records(*it)).cloned());
+        if let Some(batch) = batches[0] {
             self.plan.records.extend(set.iter_batch_records(batch).cloned());
             self.plan.slots.write_id = Some(write_id);
             return;
         }
         let mut writes = Vec::new();
-        for id in ids.iter().filter(|id| self.check_saved(**id).is_ok()) {
+        for id in request.contribution_ids.iter().filter(|id| self.check_saved(**id).is_ok()) {
             let live = set.list_memberships(id).into_iter().filter(Membership::is_live);
+            let live = live.filter(|own| own.slot.team == request.team);
             writes.extend(live.map(|own| {
                 set.create_minor_write(own.slot, SlotAction::Deselect, *id, own.weight)
             }));
         }
-        writes.retain(|write| is_observed(&write.observed_head));
+        writes.retain(|write| {
+            request.heads.contains(&write.observed_head)
+                || is_retracting && is_owned(&write.contribution_id)
+        });
+        // These leave the live set as it is, so a wait must not take them for lost removals.
+        let (mut shared_writes, writes): (Vec<_>, Vec<_>) = writes.into_iter().partition(|write| {
+            let memberships = set.list_memberships(&write.contribution_id);
+            memberships.iter().any(|other| other.is_live() && other.slot.team != request.team)
+        });
+        shared_writes.retain(|_| batches[1].is_none());
         let inactive_ids = ids.iter().filter(|id| set.get_status(id) < Some(Status::Live));
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
-        let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
+        let is_restricting = request.requester.is_admin && !is_retracting;
+        let tags = (restricted_ids.filter(|id| is_restricting && is_owned(id)))
+            .filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
             self.add_restriction(payload_hash, write_id, (!writes.is_empty()).then_some(write_id));
         }
         // With a lost payload the batch is unleased, so each of the others needs a `Keep`.
-        for write in &writes {
+        for write in writes.iter().chain(&shared_writes) {
             let (id, lost_ids) = (write.contribution_id, &self.plan.lost_ids);
             let payload_id = set.get_saved_by_id(&id).map(|it| it.contribution.get_payload_id());
             if !lost_ids.is_empty() && payload_id.is_some_and(|it| !lost_ids.contains(&it)) {
@@ -68,6 +92,10 @@ impl SlotPlanner<'_> {
         }
         if !writes.is_empty() {
             self.add_batch(write_id, writes, INACTIVE, ());
+        }
+        if !shared_writes.is_empty() {
+            self.plan.slots.changed_count += shared_writes.len();
+            self.plan.records.extend(self.create_batch(shared_write_id, shared_writes, ()));
         }
     }
 
@@ -86,14 +114,16 @@ impl SlotPlanner<'_> {
 
     pub(in crate::write) fn plan_team_retraction(
         mut self,
+        policy: Option<&Policy>,
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
         self.plan.omit_base();
-        let (set, ids) = (self.set, self.select_team_ids(request)?);
-        let write_id =
-            compute_write_id(&("retract team", &request.team, &request.contribution_ids));
-        self.add_deselections(write_id, &ids, |_| true, false);
-        let mut is_duplicate = true;
+        let (set, ids) = (self.set, self.select_team_ids(policy, request)?);
+        // The team can activate a shared contribution again, which only the heads show.
+        let TeamRequest { team, contribution_ids, heads, .. } = request;
+        let write_id = compute_write_id(&("retract team", team, contribution_ids, heads));
+        self.add_deselections(write_id, request, &ids, true);
+        let mut is_duplicate = self.plan.slots.changed_count == 0;
         for tag in ids.iter().filter_map(|id| set.get_tag(id)) {
             is_duplicate &= self.add_retraction(tag, &request.requester);
         }
@@ -103,14 +133,15 @@ impl SlotPlanner<'_> {
 
     pub(in crate::write) fn plan_team_deactivation(
         mut self,
+        policy: Option<&Policy>,
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
-        let ids = self.select_team_ids(request)?;
+        let ids = self.select_team_ids(policy, request)?;
         let TeamRequest { team, contribution_ids, heads, requester, .. } = request;
         // Only an admin's request restricts, so it is no retry of the team's request with an equal plan.
         let kind = if requester.is_admin { "restrict team" } else { "deactivate team" };
         let write_id = compute_write_id(&(kind, team, contribution_ids, heads));
-        self.add_deselections(write_id, &ids, |head| heads.contains(head), requester.is_admin);
+        self.add_deselections(write_id, request, &ids, false);
         let is_duplicate = self.plan.slots.changed_count == 0;
         if !is_duplicate && !self.set.is_rollback_in_plan(|head| heads.contains(head)) {
             return Err(SlotError::UnobservedRollback.into());

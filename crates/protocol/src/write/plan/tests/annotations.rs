@@ -5,7 +5,9 @@ use mergemesh_types::Policy;
 use super::*;
 use crate::{
     wire::Topic,
-    write::{AnnotateRequest, AnnotationError, PolicyError, PoolError},
+    write::{
+        AnnotateRequest, AnnotationError, PolicyError, PoolError, attribution::attribute_records,
+    },
 };
 
 fn create_annotation(pool_id: Hash, digest: u8, sequence: u64, pair: &str) -> WriteRequest {
@@ -81,4 +83,33 @@ fn a_promotion_needs_its_own_requirements_and_a_teams_needs_the_policys() {
     assert!(plan_promotion(&node, 2, "serving", &[]).is_ok());
     commit_write(&mut node, create_annotation(pool_id, 3, 2, "loss=9"));
     assert!(node.plan_write(&saved).unwrap().is_duplicate);
+}
+
+#[test]
+fn a_team_writes_no_key_of_another_author() {
+    for (team, is_admin) in [("review", false), ("evaluation", true)] {
+        let (mut node, pool_id) = create_finalized_node();
+        let create_request = |sequence, pair, team: &str, is_admin| {
+            let mut request = create_annotation(pool_id, 2, sequence, pair);
+            if let WriteRequest::Annotate(request) = &mut request {
+                request.requester = Requester { team: team.to_owned(), is_admin };
+            }
+            request
+        };
+        let request = create_request(0, "accuracy=0.2", team, is_admin);
+        let mut records = node.plan_write(&request).unwrap().records;
+        let author = mergemesh_crdt::Author { team: team.into(), is_admin, ..Default::default() };
+        attribute_records(&mut records, &[], &node.records, &request, &author).unwrap();
+        node.records.restore_records(&records);
+        for pair in ["accuracy=0.99", "accuracy=0.2"] {
+            let error = node.plan_write(&create_annotation(pool_id, 2, 1, pair)).err();
+            assert!(matches!(
+                error,
+                Some(WriteError::Annotation(AnnotationError::ForeignKey { .. }))
+            ));
+            assert!(node.plan_write(&create_request(1, pair, team, is_admin)).is_ok());
+            assert!(node.plan_write(&create_request(1, pair, "operators", true)).is_ok());
+        }
+        assert!(node.plan_write(&create_annotation(pool_id, 2, 1, "loss=3")).is_ok());
+    }
 }

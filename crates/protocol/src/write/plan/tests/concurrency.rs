@@ -217,6 +217,7 @@ fn a_repeated_rollback_confirms_the_earlier_one_after_a_later_batch() {
     let (mut node, _, pool_id, shared) = create_partition();
     let id = derive_contribution_id(&create_payload(2).hash, 0);
     let create_rollback = |heads, number| WriteRequest::Rollback {
+        set_digest: Hash::default(),
         slots: Default::default(),
         pool_id,
         contributions: Default::default(),

@@ -6,7 +6,12 @@ use mergemesh_types::Policy;
 use super::*;
 use crate::{SlotError, SlotPush, SlotTarget, TeamRequest, write::error::PoolError};
 
-fn commit_slot_push(node: &mut Node, pool_id: Hash, payload: u8, is_staged: bool) -> Hash {
+pub(super) fn commit_slot_push(
+    node: &mut Node,
+    pool_id: Hash,
+    payload: u8,
+    is_staged: bool,
+) -> Hash {
     let push = SlotPush {
         pool_id,
         payload: BlobRef { hash: Hash([payload; 32]), size: 8 },
@@ -22,7 +27,7 @@ fn commit_slot_push(node: &mut Node, pool_id: Hash, payload: u8, is_staged: bool
     commit_write(node, WriteRequest::SlotPush(push)).0
 }
 
-fn create_deactivation(
+pub(super) fn create_deactivation(
     pool_id: Hash,
     contribution_id: Hash,
     team: &str,
@@ -41,7 +46,7 @@ fn create_team_deactivation(pool_id: Hash, contribution_id: Hash) -> WriteReques
     })
 }
 
-fn create_policy_change(node: &Node, pool_id: Hash, policy: Policy) -> WriteRequest {
+pub(super) fn create_policy_change(node: &Node, pool_id: Hash, policy: Policy) -> WriteRequest {
     let head = node.records.get_pools().get_pool(&pool_id).unwrap().policy.get_head_id();
     WriteRequest::SetPolicy { pool_id, head, request_id: None, team: "admin".into(), policy }
 }
@@ -282,4 +287,60 @@ fn a_rate_is_refused_before_the_finalization() {
         result.err(),
         Some(PoolError::RequiresFinalization { feature: "max-rate or require" }.into())
     );
+}
+
+#[test]
+fn the_removal_of_each_owner_removes_a_shared_contribution() {
+    use mergemesh_crdt::Status;
+    let inactive = Status::Inactive { is_conflict: false };
+    for (is_retraction, is_blocked) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let (mut node, pool_id) = create_finalized_node();
+        let teams = ["vision", "speech"];
+        let [id, _] = teams.map(|team| commit_write(&mut node, create_push(pool_id, 0, team)).0);
+        let block = teams.into_iter().filter(|_| is_blocked).map(str::to_owned).collect();
+        let change = create_policy_change(&node, pool_id, Policy { block, ..Policy::default() });
+        commit_write(&mut node, change);
+        let states = teams.map(|team| {
+            let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+            let request = TeamRequest {
+                pool_id,
+                team: team.into(),
+                contribution_ids: [id].into(),
+                heads: set.list_slots(&id).iter().map(|slot| set.get_slot_head(slot)).collect(),
+                requester: create_requester("admin"),
+            };
+            let create_request = if is_retraction {
+                WriteRequest::RetractTeam
+            } else {
+                WriteRequest::DeactivateTeam
+            };
+            commit_write(&mut node, create_request(request));
+            let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+            (set.get_status(&id).unwrap(), set.is_activation_restricted(&BLOB.hash))
+        });
+        let last = match is_retraction && is_blocked {
+            true => (Status::Retracted, false),
+            false => (inactive, is_blocked),
+        };
+        assert_eq!(states, [(Status::Live, false), last]);
+    }
+}
+
+#[test]
+fn an_inherited_weight_is_refused_only_if_an_element_may_exceed_the_limit() {
+    let (mut node, pool_id) = create_finalized_node();
+    let create_request = |payload, weight: Option<Weight>| {
+        let norm = Some(((1u64 << 40) as f32).try_into().unwrap());
+        WriteRequest::SlotPush(SlotPush {
+            weight,
+            details: mergemesh_crdt::AddDetails { norm, ..Default::default() },
+            ..super::overlap::create_slot_push(pool_id, payload, "run", None)
+        })
+    };
+    commit_write(&mut node, create_request(2, Some(1000.0.try_into().unwrap())));
+    commit_write(&mut node, create_request(3, None));
+    commit_write(&mut node, create_request(4, Some(Weight::MAX)));
+    let error = node.plan_write(&create_request(5, None)).err();
+    assert!(matches!(error, Some(WriteError::Slot(SlotError::WeightRequired { .. }))));
 }

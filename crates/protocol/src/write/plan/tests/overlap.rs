@@ -17,7 +17,12 @@ fn compute_base_digest(node: &Node, pool_id: &Hash) -> Hash {
     get_pool(node, pool_id).get_definition().unwrap().compute_base_digest()
 }
 
-fn create_slot_push(pool_id: Hash, payload: u8, slot: &str, parent: Option<Hash>) -> SlotPush {
+pub(super) fn create_slot_push(
+    pool_id: Hash,
+    payload: u8,
+    slot: &str,
+    parent: Option<Hash>,
+) -> SlotPush {
     SlotPush {
         pool_id,
         payload: create_blob(payload),
@@ -134,7 +139,14 @@ fn a_rollback_cannot_select_a_checkpoint_of_a_folded_run() {
     let contributions = [set.get_saved_by_id(&id).unwrap().contribution].into_iter().collect();
     let heads = set.list_slots(&id).iter().map(|slot| set.get_slot_head(slot)).collect();
     let (slots, request_id) = Default::default();
-    let rollback = WriteRequest::Rollback { pool_id, contributions, slots, heads, request_id };
+    let rollback = WriteRequest::Rollback {
+        pool_id,
+        set_digest: Hash::default(),
+        contributions,
+        slots,
+        heads,
+        request_id,
+    };
     assert_eq!(node.plan_write(&rollback).err(), create_error(folded_id, "p"));
 }
 
@@ -246,4 +258,23 @@ fn an_upload_that_equals_a_version_has_its_contributions() {
     assert_eq!(node.records.get_pools().list_base_retractions(&pool_id).len(), 1);
     let repeated = node.plan_write(&creation).unwrap().records;
     assert!(records.iter().all(|record| repeated.contains(record)));
+}
+
+#[test]
+fn a_channel_keeps_what_an_admin_has_removed_in_an_ancestor() {
+    let (mut node, source_id) = create_finalized_node();
+    let id = commit_push(&mut node, create_slot_push(source_id, 10, "run", None));
+    let fork = create_fork(&node, source_id, BaseOrigin::Upload, 2, 2);
+    let pool_id = commit_write(&mut node, fork).0;
+    let live = get_pool(&node, &pool_id).contributions.iter_live().map(|it| it.contribution);
+    let contributions: mergemesh_types::ContributionSet = live.collect();
+    commit_promotion(&mut node, pool_id, 20);
+    commit_push(&mut node, create_slot_push(pool_id, 11, "run", None));
+    commit_write(&mut node, create_retraction(source_id, id, "admin"));
+    let results = [Some((Hash([20; 32]), contributions.clone())), None].map(|current_set| {
+        let mut request = create_promotion(&node, pool_id, 21, "serving");
+        (request.contributions, request.current_set) = (contributions.clone(), current_set);
+        node.plan_write(&WriteRequest::Promote(request.into())).err()
+    });
+    assert!(matches!(results, [None, Some(WriteError::RetractedInAncestor { .. })]));
 }
