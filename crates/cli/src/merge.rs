@@ -301,9 +301,10 @@ fn explain_missing_input(
 ) -> anyhow::Error {
     let OfflineError::MissingDeltas { first, .. } = &error else { return error.into() };
     let origin = describe_origin(lockfile, first.contribution_id);
+    let message = format!("{error}, and --parent if they were trained from a merged version");
     let error = match conversion_error {
-        Some(cause) => cause.context(error),
-        None => error.into(),
+        Some(cause) => cause.context(message),
+        None => anyhow::Error::msg(message),
     };
     match origin {
         Some(origin) => error.context(format!("the input of {origin} is missing")),

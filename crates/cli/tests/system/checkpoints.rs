@@ -127,7 +127,10 @@ fn reproduces_a_lockfile_from_a_checkpoint_and_a_delta() {
 
     let merge = "merge --base base --output offline.safetensors tuned delta";
     let locked_merge = format!("{merge} --lockfile lock.json");
-    assert_command_fails(&mut cluster.build_command(&locked_merge), "need --checkpoint");
+    assert_command_fails(
+        &mut cluster.build_command(&locked_merge),
+        "need --checkpoint, and --parent",
+    );
     let merged = cluster.run_json(&format!("{locked_merge} --checkpoint"));
     assert_eq!(merged["model_hash"], pulled["model_hash"]);
     let unlocked_merge = format!("{merge} --strategy average --checkpoint");

@@ -154,7 +154,7 @@ impl SlotPlanner<'_> {
         Record::with_details(self.unix_ms, &retraction, details)
     }
 
-    /// Lists the batch of `write_id`, and those that have replaced or deactivated the contribution. A node
+    /// Lists the batches of `write_id` and [`Plan::shared_write_id`], and those that have replaced or deactivated the contribution. A node
     /// without them would remove a part of a team, or take the contribution for the winner and empty its slot.
     pub(super) fn list_prerequisites(
         &self,
@@ -166,7 +166,10 @@ impl SlotPlanner<'_> {
         let replacements = heads.filter(|head| {
             head.get_selection().is_none_or(|it| it.contribution_id != contribution_id)
         });
-        let write_ids = write_id.iter().chain(replacements.map(|it| &it.batch.write_id));
+        let write_ids = write_id
+            .iter()
+            .chain(&self.plan.shared_write_id)
+            .chain(replacements.map(|it| &it.batch.write_id));
         write_ids.take(MAX_PREREQUISITE_COUNT).map(BatchPrefix::from_write_id).collect()
     }
 

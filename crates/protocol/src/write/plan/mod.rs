@@ -63,6 +63,8 @@ pub(super) struct Plan {
     /// Whether the duplicate is of this activation, rollback or fork, and not of another request.
     pub has_earlier_attempt: bool,
     pub slots: SlotAck,
+    /// The batch by which a team's removal empties its slots of contributions that stay live.
+    pub shared_write_id: Option<Hash>,
     /// The slots by which a push or an activation raises its team's count of live ones.
     pub filled_slots: Vec<SlotKey>,
     /// Those of `filled_slots` that a policy counts, each with the pool id.

@@ -51,6 +51,7 @@ impl SlotPlanner<'_> {
         self.plan
             .records
             .extend(batches[1].iter().flat_map(|it| set.iter_batch_records(*it)).cloned());
+        self.plan.shared_write_id = batches[1].map(|_| shared_write_id);
         if let Some(batch) = batches[0] {
             self.plan.records.extend(set.iter_batch_records(batch).cloned());
             self.plan.slots.write_id = Some(write_id);
@@ -74,6 +75,9 @@ impl SlotPlanner<'_> {
             memberships.iter().any(|other| other.is_live() && other.slot.team != request.team)
         });
         shared_writes.retain(|_| batches[1].is_none());
+        if !shared_writes.is_empty() {
+            self.plan.shared_write_id = Some(shared_write_id);
+        }
         let inactive_ids = ids.iter().filter(|id| set.get_status(id) < Some(Status::Live));
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
         let is_restricting = request.requester.is_admin && !is_retracting;

@@ -28,8 +28,14 @@ fn find_error(node: &Node, pool_id: Hash, team: &str, entries: &[(u8, f32)]) -> 
     let PinnedVersion { set_digest, model, manifest } = promotion.version;
     let (name, requester) = ("paper".to_owned(), create_requester(team));
     let pin = Pin { pool_id, name, set_digest, revision: 0, model, manifest, team: team.into() };
-    let pin =
-        WriteRequest::Pin { pin, is_digest_explicit: true, head: None, requester, contributions };
+    let pin = WriteRequest::Pin {
+        pin,
+        is_digest_explicit: true,
+        head: None,
+        request_id: None,
+        requester,
+        contributions,
+    };
     let error = node.plan_write(&WriteRequest::Promote(promotion.into())).err();
     assert_eq!(node.plan_write(&pin).err(), error);
     error
