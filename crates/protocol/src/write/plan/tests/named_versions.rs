@@ -32,7 +32,7 @@ fn find_error(node: &Node, pool_id: Hash, team: &str, entries: &[(u8, f32)]) -> 
         pin,
         is_digest_explicit: true,
         head: None,
-        request_id: None,
+        request_id: 0,
         requester,
         contributions,
     };
