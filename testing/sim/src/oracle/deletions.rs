@@ -73,6 +73,9 @@ pub(super) struct RetainedBlobs {
     pub kept: BTreeSet<Hash>,
     /// The others, whose period has not ended. The size limit applies to them.
     pub evictable: BTreeSet<Hash>,
+    /// The other replaced payloads of deleted pools, each with a manifest hash of its pool. They are
+    /// `evictable` on a node that lacks that manifest, which may have them.
+    pub unclassified: BTreeSet<(Hash, Hash)>,
 }
 
 impl Deletion {
@@ -375,6 +378,9 @@ impl World {
                     || is_pinned && config.deleted_pool_period > MAX_AWAITED_PERIOD
                 {
                     blobs.evictable.insert(tag.payload_hash);
+                } else if is_deleted && config.deleted_pool_period > MAX_AWAITED_PERIOD {
+                    let manifests = iter_manifests(ledger, pool_id);
+                    blobs.unclassified.extend(manifests.map(|hash| (tag.payload_hash, hash)));
                 }
             }
             if !ledger.is_pool_deleted(&pool_id) {

@@ -297,12 +297,16 @@ impl World {
                     || other.content == file.content
                         && !(may_be_replica(other) && may_be_replica(file))
             };
+            let is_unclassified = || {
+                (state.retained.unclassified.iter())
+                    .any(|(payload, manifest)| *payload == hash && !disk.has_intact_copy(*manifest))
+            };
             evictable_size += if is_kept { 0 } else { file.size };
             if evictable_size > self.scenario.retention.max_size {
                 return Err(format!(
                     "retains at least {evictable_size} bytes, which exceeds its limit"
                 ));
-            } else if !is_kept && !state.retained.evictable.contains(&hash)
+            } else if !is_kept && !state.retained.evictable.contains(&hash) && !is_unclassified()
                 || disk.iter_copies(hash).any(|it| !std::ptr::eq(it, file) && is_duplicate(it))
             {
                 return Err(format!("keeps the unneeded file {file_id} of blob {hash:?}"));
