@@ -91,7 +91,7 @@ def test_lists_each_write_once_with_its_actor_and_message_on_another_node(fleet)
     assert list_actions(team="vision") == list_actions(subject=HOSTILE_TEXT) == team_actions
     assert list_actions(action="retract", contribution=second.contribution_id[:8]) == ["retract"]
     assert list_actions(contribution=first.contribution_id) == ["push", "activate", "rollback"]
-    assert list_actions(version=writes[2].set_digest) == ["pin", "promote", "unpin"]
+    assert list_actions(version=writes[2].set_digest) == ["pin", "promote", "rollback", "unpin"]
     time = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=writes[3].time_ms)
     assert (list_actions(until=time), list_actions(since=time)) == (expected[:3], expected[3:])
     assert list_actions(since=time, until=time - timedelta(days=1)) == []
