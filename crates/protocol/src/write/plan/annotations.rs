@@ -7,6 +7,7 @@ use mergemesh_crdt::{Annotation, AnnotationSet, Operation, Record};
 use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
     error::{AnnotationError, PoolError, WriteError},
+    policy::{Action, ActionKind},
     request::{AnnotateRequest, Requester},
     tuning::MAX_KEYS_PER_VERSION,
 };
@@ -61,8 +62,8 @@ impl Planner<'_> {
         if !self.records.get_fleet_facts().is_finalized(6) {
             return Err(PoolError::RequiresFinalization { feature: "an annotation" }.into());
         }
-        let annotations =
-            &self.pools.get_pool(&pool_id).ok_or(WriteError::PoolNotFound)?.annotations;
+        let pool = self.pools.get_pool(&pool_id).ok_or(WriteError::PoolNotFound)?;
+        let annotations = &pool.annotations;
         let current_sequence = annotations.get_sequence(&set_digest);
         let observed_sequence = request.observed_sequence.unwrap_or(current_sequence);
         if observed_sequence > current_sequence {
@@ -86,6 +87,8 @@ impl Planner<'_> {
         plan.records.push(match attempt {
             Some((record, _)) => record.clone(),
             None => {
+                // The policy's refusal comes first, since no other key would pass it.
+                Action::new(ActionKind::Annotation).check_policy(pool, &request.requester)?;
                 check_keys(annotations, request, observed_sequence)?;
                 self.create_record(&Operation::Annotate(annotation))
             }
