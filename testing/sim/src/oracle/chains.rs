@@ -8,7 +8,7 @@ use mergemesh_types::{BlobFile, Hash, PayloadId};
 use super::{Ledger, ledger::Tag};
 use crate::{
     Check,
-    disk::File,
+    disk::{Disk, File},
     driver::Process,
     world::{Host, World},
 };
@@ -21,6 +21,12 @@ const MAX_FINAL_LINK_COUNT: usize = 7;
 /// Returns whether a pool has retracted the payload, and no pool has any other use for it.
 fn is_retracted_everywhere(ledger: &Ledger, payload_hash: Hash) -> bool {
     is_removed_everywhere(ledger, payload_hash, |_| false)
+}
+
+fn has_unretracted_dependent(disk: &Disk, ledger: &Ledger, link_hash: &Hash) -> bool {
+    disk.files.values().filter_map(File::get_payload_hash).any(|hash| {
+        !is_retracted_everywhere(ledger, hash) && disk.list_needed_hashes(hash).contains(link_hash)
+    })
 }
 
 /// Like [`is_retracted_everywhere`], where a pool that `is_purged` has removed all its payloads.
@@ -64,13 +70,11 @@ impl World {
         let link_hashes = Vec::from_iter(link_ids.map(|id| id.0));
         let is_writing = core.count_writes() + core.count_leases() > 0;
         let is_retracted = |hash: Hash| is_retracted_everywhere(&observation.ledger, hash);
-        let has_unretracted_dependent = |hash: &Hash| {
-            let mut others = disk.files.values().filter_map(File::get_payload_hash);
-            others
-                .any(|other| !is_retracted(other) && disk.list_needed_hashes(other).contains(hash))
-        };
-        let retracted = (link_hashes.iter())
-            .filter(|hash| !is_writing && is_retracted(**hash) && !has_unretracted_dependent(hash));
+        let retracted = (link_hashes.iter()).filter(|hash| {
+            !is_writing
+                && is_retracted(**hash)
+                && !has_unretracted_dependent(disk, &observation.ledger, hash)
+        });
         observation.retracted_links = retracted
             .map(|hash| (*hash, *observation.retracted_links.get(hash).unwrap_or(&now)))
             .collect();
@@ -89,6 +93,7 @@ impl World {
         let hash = file.get_payload_id().0;
         if observation.retracted_links.get(&hash).is_some_and(|time| self.now > *time + REVIEW_TIME)
             && is_retracted_everywhere(&observation.ledger, hash)
+            && !has_unretracted_dependent(&self.hosts[node].disk, &observation.ledger, &hash)
             && core.count_writes() + core.count_leases() == 0
             && !self.oracle.reuploaded_payloads.contains(&hash)
         {
