@@ -202,7 +202,7 @@ impl Checker<'_> {
             .clone()
             .filter_map(|write| Some((*write, find_addition(write, id)?)))
             .collect();
-        let mut removals = effective.filter_map(|write| match &write.action {
+        let removals = effective.filter_map(|write| match &write.action {
             GovernedAction::RemoveTeam { team, contribution_ids }
                 if contribution_ids.contains(id) =>
             {
@@ -219,20 +219,23 @@ impl Checker<'_> {
             let teams: BTreeSet<_> =
                 all_pushes.filter_map(|write| find_addition(write, id)?).collect();
             let is_removed = removals
+                .clone()
                 .any(|(write, team)| write.response.is_acknowledged() && teams == [team].into());
             self.require(Check::TeamWriteIsExact, !is_removed, describe);
         }
         if let Some((_, team)) =
             additions.iter().find(|(write, _)| write.response.is_acknowledged())
         {
-            let may_remove = |(removal, team): (&Write, &str)| {
+            // An owner keeps the contribution until its own removal.
+            let is_kept_by = |owner: &str| removals.clone().all(|(_, team)| team != owner);
+            let may_remove = |(removal, _): (&Write, &str)| {
                 let is_other_owner = |&(push, other): &(&Write, Option<&str>)| {
-                    other.is_some_and(|other| other != team) && self.has_stored(removal, push)
+                    other.is_some_and(is_kept_by) && self.has_stored(removal, push)
                 };
                 !additions.iter().any(is_other_owner)
             };
             let check = if team.is_some() { Check::TeamWriteIsExact } else { Check::ForkIsWhole };
-            self.require(check, is_served || removals.any(may_remove), describe);
+            self.require(check, is_served || removals.clone().any(may_remove), describe);
         }
     }
 }
