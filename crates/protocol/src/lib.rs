@@ -77,8 +77,8 @@ pub use self::{
     records::{RecordSnapshot, RefreshOutcome, ReplayedRecords},
     replication::SingleRegionCounts,
     share::{
-        BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeMode,
-        MergeSize, OPEN_TIMEOUT, OwnerSchedule, ShareOutcome, SharedMerge, StripeDemand,
+        Abstention, BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts,
+        MergeMode, MergeSize, OPEN_TIMEOUT, OwnerSchedule, ShareOutcome, SharedMerge, StripeDemand,
         StripeLayout, StripePatch, StripeQuery, StripeReply, StripeRequest, StripeTask, Suspects,
         WaitingSession,
     },

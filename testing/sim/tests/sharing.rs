@@ -189,3 +189,14 @@ fn a_slow_processor_delays_no_other_member_of_a_small_cell() {
         assert_others_are_not_delayed("--nodes 7 --writes 8 --seed 1", "--slow-resource processor");
     assert_eq!(report.group.sharing.fallback_count, 0, "{report}");
 }
+
+#[test]
+fn slow_paused_or_lagging_members_delay_no_other_member() {
+    let faults = ["processor --slow-node-count 2", "process --slow-node-count 2", "link"];
+    faults.into_par_iter().for_each(|fault| {
+        let arguments = format!("--slow-factor 5 --slow-seconds 20 --slow-resource {fault}");
+        let report = assert_others_are_not_delayed("--writes 14 --without-retention", &arguments);
+        // A pause takes 20 s, and a local merge 13 s at the full rate.
+        assert!(report.faulty_times.last() < Some(&Duration::from_secs(33)), "{report}");
+    });
+}

@@ -52,8 +52,8 @@ pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every running member has reported a write this long after the first one.
 pub const RECORD_SPREAD_TIME: Duration = Duration::from_millis(600);
 /// Once nearly all members hold a write's payload, its cut waits this long for the others. The fleet
-/// serves it no sooner without them, and each would ask the owners for a set of its own.
-pub const LATE_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// serves it no sooner without them, and other members would compute their stripes without sums.
+pub const LATE_PAYLOAD_TIMEOUT: Duration = MAX_PACING_INTERVAL;
 /// A member that has missed that timeout delays no write for this long, so a slow one rarely does.
 pub const LATE_MEMBER_LIFETIME: Duration = Duration::from_secs(60);
 /// A ready write waits for a cut as long as a local merge takes, which is the cost of going on alone,
@@ -63,6 +63,8 @@ pub const CUT_TIMEOUTS: Range<Duration> = Duration::from_secs(2)..Duration::from
 pub const CUT_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds the pause between two versions while payloads arrive.
 pub const MAX_PACING_INTERVAL: Duration = Duration::from_millis(1500);
+/// A node that has handled no event for this long, four idle ticks, was paused.
+pub const MIN_PROCESS_PAUSE: Duration = Duration::from_secs(2);
 /// The pause is as long as the shortest of this many merges, since the others waited for owners.
 pub const MERGE_TIME_SAMPLE_COUNT: usize = 7;
 /// A transfer with progress this recently competes with patches.

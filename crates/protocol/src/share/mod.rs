@@ -9,6 +9,7 @@
 //! These types run inside one merge job, and not in [`Core`](crate::Core), whose lock they would
 //! hold for hundreds of replies. They do no I/O either.
 
+mod abstention;
 mod cell;
 mod cost;
 mod message;
@@ -20,8 +21,8 @@ mod suspects;
 mod tests;
 mod tuning;
 
-pub(crate) use self::{cell::count_max_stragglers, tuning::OWNER_COUNT};
 pub use self::{
+    abstention::Abstention,
     cell::{Cell, StripeLayout},
     cost::{MergeCosts, MergeMode, MergeSize},
     message::{
@@ -32,3 +33,4 @@ pub use self::{
     suspects::Suspects,
     tuning::{BUSY_INTERVAL, MIN_SHARED_MODEL_SIZE, OPEN_TIMEOUT},
 };
+pub(crate) use self::{cell::count_max_stragglers, tuning::OWNER_COUNT};

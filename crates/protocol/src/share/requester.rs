@@ -15,9 +15,10 @@ use mergemesh_types::Hash;
 use super::{
     Cell, StripeLayout, StripeQuery, StripeReply, StripeRequest, count_max_stragglers,
     stripe::{Candidate, Content, Fetch, Stripe},
+    suspects::count_max_suspects,
     tuning::{
-        FETCH_TIMEOUT, MAX_ASKED_COUNT, MIN_FALLBACK_DELAY, MIN_FETCH_LIMIT, MIN_HEDGE_DELAY,
-        MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, MIN_SUSPECT_LIMIT, OPEN_TIMEOUT, OWNER_COUNT,
+        COLD_STRIPE_DIVISOR, FETCH_TIMEOUT, MAX_ASKED_COUNT, MIN_FALLBACK_DELAY, MIN_FETCH_LIMIT,
+        MIN_HEDGE_DELAY, MIN_LATE_DELAY, MIN_STRAGGLER_DELAY, OPEN_TIMEOUT, OWNER_COUNT,
         PATCH_SIZE_DIVISOR, STALL_TIMEOUT,
     },
 };
@@ -90,6 +91,8 @@ pub struct SharedMerge {
     /// The bytes of patches that may be in flight or wait for a thread.
     fetch_limit: u64,
     is_refused: bool,
+    /// Whether the node asks itself only in a fallback.
+    is_abstaining: bool,
 }
 
 impl SharedMerge {
@@ -126,6 +129,7 @@ impl SharedMerge {
             fetched_size: 0,
             fetched_count: 0,
             is_refused: false,
+            is_abstaining: false,
             fetch_limit: MIN_FETCH_LIMIT.max(patch_size * u64::from(layout.count_stripes())),
         }
     }
@@ -143,20 +147,33 @@ impl SharedMerge {
         self
     }
 
+    /// While its [`Abstention`](super::Abstention) is active, the node takes its own stripes from two peers.
+    pub fn set_abstention(mut self, is_active: bool) -> Self {
+        self.is_abstaining = is_active;
+        self.members[self.own_index].is_suspect |= is_active;
+        self
+    }
+
     /// Returns whether the node must compute its own stripes before those of its peers. Peers with
     /// many distinct sets would otherwise delay its fallback by one merge each.
     pub fn needs_priority(&self, now: Duration) -> bool {
         now > self.priority_time
     }
 
-    /// Returns true once, when the node must compute most stripes because no peer is left to ask, or the
-    /// wait for them has ended. The driver then sends [`Event::MergeRefused`](crate::Event::MergeRefused).
+    /// Returns true once, when the node must compute so many stripes that the cell's next set would take less
+    /// time: no peer is left to ask, or the wait for them has ended. The driver then sends
+    /// [`Event::MergeRefused`](crate::Event::MergeRefused).
     pub fn poll_refusal(&mut self, now: Duration) -> bool {
         let has_wait_ended = self.has_wait_ended(now);
         let is_unanswered = |stripe: &Stripe| has_wait_ended && stripe.count_votes().is_none();
         let missing = (self.stripes.iter())
             .filter(|it| (it.is_fallback || is_unanswered(it)) && !it.is_accepted());
-        2 * missing.count() > self.stripes.len().max(2)
+        let lacks_sums = |stripe: &&Stripe| {
+            !stripe.ranking.iter().take(OWNER_COUNT).any(|it| *it == self.own_index)
+        };
+        let cold_count = missing.clone().filter(|it| it.is_fallback).filter(lacks_sums).count();
+        (2 * missing.count() > self.stripes.len().max(2)
+            || cold_count > (self.stripes.len() / COLD_STRIPE_DIVISOR).max(2))
             && !std::mem::replace(&mut self.is_refused, true)
     }
 
@@ -283,7 +300,7 @@ impl SharedMerge {
 
     /// Returns the outcome once every stripe is in the model file.
     pub fn get_outcome(&self, now: Duration) -> Option<ShareOutcome> {
-        let suspect_limit = MIN_SUSPECT_LIMIT.max(count_max_stragglers(self.members.len()));
+        let suspect_limit = count_max_suspects(self.members.len());
         let mut outcome = ShareOutcome { suspect_limit, ..ShareOutcome::default() };
         for (stripe_index, stripe) in (0..).zip(&self.stripes) {
             let Content::Accepted(hash) = stripe.content else { return None };
@@ -535,7 +552,8 @@ impl SharedMerge {
             stripe.candidates.iter().filter(|other| !self.is_unreachable(now, other.member));
         let is_exhausted = stripe.is_fallback || asked.count() >= MAX_ASKED_COUNT;
         let reachable = (stripe.ranking.iter().copied().enumerate())
-            .filter(|(_, it)| !is_exhausted && is_new(it) && !self.is_unreachable(now, *it));
+            .filter(|(_, it)| !is_exhausted && is_new(it) && !self.is_unreachable(now, *it))
+            .filter(|(_, it)| !self.is_abstaining || *it != self.own_index);
         // A slow member is asked for its own stripes, but is the last choice of a replacement.
         let is_preferred = |&(rank, member): &(usize, usize)| {
             let Member { is_suspect, is_overdue, .. } = self.members[member];

@@ -11,9 +11,14 @@ use std::{
 };
 
 use super::{
-    ShareOutcome,
-    tuning::{SUSPECT_DURATIONS, SUSPECT_HISTORY_LIFETIME},
+    Cell, ShareOutcome, count_max_stragglers,
+    tuning::{MIN_SUSPECT_LIMIT, SUSPECT_DURATIONS, SUSPECT_HISTORY_LIFETIME},
 };
+
+/// Returns how many late members a cell can replace in advance.
+pub(super) fn count_max_suspects(member_count: usize) -> usize {
+    MIN_SUSPECT_LIMIT.max(count_max_stragglers(member_count))
+}
 
 #[derive(Default)]
 struct History {
@@ -26,11 +31,27 @@ struct History {
 pub struct Suspects {
     addresses: BTreeSet<Arc<str>>,
     histories: BTreeMap<Arc<str>, History>,
+    /// The addresses of the cell at the last merge.
+    members: BTreeSet<Arc<str>>,
 }
 
 impl Suspects {
     pub fn get_addresses(&self) -> &BTreeSet<Arc<str>> {
         &self.addresses
+    }
+
+    /// Call it before each merge. A member that has joined, restarted or resumed lacks current sums and
+    /// probably payloads, so the merge does not wait to find it late.
+    pub fn record_cell(&mut self, cell: &Cell) {
+        let members = cell.get_members().iter().map(|member| member.address.clone()).collect();
+        let previous = std::mem::replace(&mut self.members, members);
+        let new_members = Vec::from_iter(self.members.difference(&previous));
+        if !previous.is_empty() && new_members.len() <= count_max_suspects(self.members.len()) {
+            for address in new_members {
+                self.histories.entry(address.clone()).or_default();
+                self.addresses.insert(address.clone());
+            }
+        }
     }
 
     pub fn record_outcome(&mut self, now: Duration, outcome: &ShareOutcome) {

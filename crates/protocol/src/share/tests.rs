@@ -8,7 +8,8 @@ use mergemesh_types::Hash;
 
 use super::{
     tuning::{
-        FETCH_TIMEOUT, MIN_LATE_DELAY, OPEN_TIMEOUT, SAMPLE_COUNT, STALL_TIMEOUT, SUSPECT_DURATIONS,
+        ABSTENTION_DURATION, FETCH_TIMEOUT, MIN_LATE_DELAY, OPEN_TIMEOUT, SAMPLE_COUNT,
+        STALL_TIMEOUT, SUSPECT_DURATIONS,
     },
     *,
 };
@@ -662,6 +663,65 @@ fn a_node_whose_patches_wait_for_its_processor_computes_no_further_stripes_at_th
     }
     assert_eq!(merge.poll_requests(STALL_TIMEOUT), []);
     assert!(!merge.poll_refusal(STALL_TIMEOUT));
+}
+
+#[test]
+fn a_node_that_must_compute_some_stripes_without_sums_reports_a_refusal() {
+    let mut behaviors = [Behavior::Correct; 16];
+    behaviors[1..12].fill(Behavior::WrongPatch);
+    let run = run_merge(&behaviors, &BTreeSet::new());
+    let outcome = run.outcome.unwrap();
+    assert!(run.refusal_time.is_some() && outcome.fallback_size < MODEL_SIZE / 2, "{outcome:?}");
+}
+
+#[test]
+fn an_abstaining_member_takes_its_own_stripes_from_two_peers() {
+    let (fleet, layout) = (create_fleet(&[16]), StripeLayout::new(MODEL_SIZE));
+    let cell = Cell::new(&fleet[0], fleet.iter(), MODEL_SIZE);
+    let mut merge =
+        SharedMerge::new(&cell, layout, &BTreeSet::new(), Duration::ZERO).set_abstention(true);
+    let mut query_counts = [0; 64];
+    for (member, request) in merge.poll_requests(Duration::ZERO) {
+        let StripeRequest::Compute(queries) = request else { panic!("{request:?}") };
+        assert_ne!(member, cell.get_own_index());
+        queries.iter().for_each(|query| query_counts[query.stripe_index as usize] += 1);
+    }
+    assert_eq!(query_counts, [2; 64]);
+    // It can still merge alone.
+    let requests = merge.poll_requests(STALL_TIMEOUT + TICK);
+    assert!(requests.iter().any(|(member, _)| *member == cell.get_own_index()));
+}
+
+#[test]
+fn a_member_abstains_after_two_late_merges_unless_too_many_others_are_late() {
+    let cases: [(&[&[&str]], bool); 5] = [
+        (&[&["own"]], false),
+        (&[&["own"], &[], &["own"]], false),
+        (&[&["own"], &["own", "a"], &["a"]], true),
+        (&[&["own"], &["own", "a", "b"]], false),
+        (&[&["own"], &["own"], &["a", "b"]], false),
+    ];
+    for (late_members, expected) in cases {
+        let mut abstention = Abstention::default();
+        for addresses in late_members {
+            let late = addresses.iter().map(|it| Arc::from(*it)).collect();
+            let outcome = ShareOutcome { late, suspect_limit: 2, ..ShareOutcome::default() };
+            abstention.record_outcome(TICK, &outcome, "own");
+        }
+        assert_eq!(abstention.is_active(ABSTENTION_DURATION), expected, "{late_members:?}");
+        assert!(!abstention.is_active(ABSTENTION_DURATION + TICK));
+    }
+}
+
+#[test]
+fn a_member_that_enters_the_cell_is_a_suspect_until_it_answers_in_time() {
+    let (fleet, mut suspects) = (create_fleet(&[19]), Suspects::default());
+    for (member_count, expected_count) in [(15, 0), (16, 1), (16, 0), (19, 0)] {
+        suspects.record_cell(&Cell::new(&fleet[0], fleet[..member_count].iter(), MODEL_SIZE));
+        assert_eq!(suspects.get_addresses().len(), expected_count, "{member_count} members");
+        let run = run_merge(&vec![Behavior::Correct; member_count], suspects.get_addresses());
+        suspects.record_outcome(TICK, &run.outcome.unwrap());
+    }
 }
 
 #[test]

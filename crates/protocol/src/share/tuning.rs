@@ -48,8 +48,13 @@ pub const SUSPECT_DURATIONS: [Duration; 3] =
     [Duration::ZERO, Duration::from_secs(120), Duration::from_secs(600)];
 /// Exceeds those durations.
 pub const SUSPECT_HISTORY_LIFETIME: Duration = Duration::from_secs(1200);
+/// A member that finds itself slow computes no stripes for this long. Its replacements keep their sums
+/// for longer, and its own keep the payloads that they must subtract.
+pub const ABSTENTION_DURATION: Duration = Duration::from_secs(30);
 /// After this many members were asked for a stripe, the node relies on its own result.
 pub const MAX_ASKED_COUNT: usize = 4;
+/// Without sums, this fraction of the stripes takes a node about as long as a whole shared merge.
+pub const COLD_STRIPE_DIVISOR: usize = 32;
 /// After this long without a hash or a patch from a peer, the node computes stripes itself.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node waits this long for its peers even if a local merge is faster. It covers new connections,

@@ -15,8 +15,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use mergemesh_merge::{Engine, PayloadReader};
 use mergemesh_protocol::{
-    Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize, StripeDemand,
-    StripeLayout, Suspects,
+    Abstention, Cell, MIN_SHARED_MODEL_SIZE, MergeCosts, MergeJob, MergeMode, MergeSize,
+    StripeDemand, StripeLayout, Suspects,
 };
 use mergemesh_types::Hash;
 
@@ -28,6 +28,7 @@ use super::{Merger, PoolMerger};
 pub(super) struct SharingState {
     pub costs: MergeCosts,
     suspects: Suspects,
+    abstention: Abstention,
     /// Whether the last merge failed. If the node's model is wrong, no patch applies to it, so the
     /// next merge takes patches against the base.
     is_reference_suspect: bool,

@@ -166,18 +166,14 @@ impl OwnerSession {
             self.payload_hold = Some(self.merger.storage.hold_payloads(payload_ids));
         }
         let pool = self.merger.pools.lock().get(&task.pool_id).cloned();
+        let (now, is_own) = (self.merger.start.elapsed(), self.stripe_handler.is_some());
+        let pool = pool.filter(|pool| is_own || !pool.sharing.lock().abstention.is_active(now));
         // A node without an engine has just started, and would have to read every delta.
         let Some((engine, pool)) = pool.and_then(|pool| Some((pool.get_engine()?, pool))) else {
             return handler(StripeReply::Refused);
         };
         handler(StripeReply::Accepted);
-        let session = Session::new(
-            self.merger.start.elapsed(),
-            &engine,
-            task,
-            handler,
-            self.stripe_handler.take(),
-        );
+        let session = Session::new(now, &engine, task, handler, self.stripe_handler.take());
         self.open = Some((pool, session));
     }
 }

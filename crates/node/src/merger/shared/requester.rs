@@ -146,8 +146,10 @@ impl Merger {
             let mut sharing = pool.sharing.lock();
             let work = engine.estimate_work(job.contributions.len()).rebuild;
             let local_time = sharing.costs.estimate_local_time(work, self.thread_count);
+            sharing.suspects.record_cell(&cell);
             let merge = SharedMerge::new(&cell, layout, sharing.suspects.get_addresses(), start)
-                .limit_wait(local_time, job.discarded_time);
+                .limit_wait(local_time, job.discarded_time)
+                .set_abstention(sharing.abstention.is_active(start));
             (merge, local_time, sharing.start_shared_merge(start, &own_stripes, is_once))
         };
         let open_payload = |hash: &Hash| self.open_payload(hash);
@@ -177,9 +179,14 @@ impl Merger {
         let (outcome, chunk_hashes) = result?;
 
         let set_digest = engine.compute_set_digest(&job.contributions);
+        let is_abstaining = {
+            let (abstention, now) = (&mut pool.sharing.lock().abstention, self.start.elapsed());
+            abstention.record_outcome(now, &outcome, &self.transport.get_identity().address);
+            abstention.is_active(now)
+        };
         if is_once {
             sessions.own.start_warm_up((0..layout.count_stripes()).collect());
-        } else {
+        } else if !is_abstaining {
             // Others were faster, or a stripe was derived or cached. The next merge needs the sums.
             let mut stale_stripes = own_stripes;
             stale_stripes.retain(|&it| pool.stripe_sums.lock().get_digest(it) != Some(&set_digest));

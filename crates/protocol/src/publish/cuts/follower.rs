@@ -13,7 +13,7 @@ use crate::{
     publish::{
         tuning::{
             APPROVAL_LIFETIME, CUT_ROUND_TRIP, CUT_TIMEOUTS, MAX_PACING_INTERVAL,
-            MERGE_TIME_SAMPLE_COUNT, PROPOSER_TIMEOUT, REPORT_INTERVAL,
+            MERGE_TIME_SAMPLE_COUNT, MIN_PROCESS_PAUSE, PROPOSER_TIMEOUT, REPORT_INTERVAL,
         },
         write_groups::{DeferredWrites, Item, WriteGroup},
     },
@@ -51,6 +51,9 @@ pub(in crate::publish) struct Follower {
     merge_times: VecDeque<Duration>,
     /// When the last job succeeded.
     idle_time: Duration,
+    /// When the node last handled an event, and when it last resumed after a pause of its process.
+    event_time: Option<Duration>,
+    resume_time: Option<Duration>,
 
     groups: Vec<ReadyGroup>,
     /// The start of a job that has just ended, if `groups` did not follow the writes during it.
@@ -64,6 +67,8 @@ pub(in crate::publish) struct Follower {
     job_keys: BTreeSet<WriteKey>,
     /// Whether the owners have refused the running job.
     is_refused: bool,
+    /// Whether the running job has no retraction, and a set that the owners must compute for this member alone.
+    is_job_outdated: bool,
     /// The number of the newest cut in the last job, and in the published version.
     job_cut_number: u64,
     published_cut_number: u64,
@@ -109,7 +114,7 @@ impl Follower {
         self.untracked_time = self.groups.is_empty().then(|| now.saturating_sub(duration));
         self.proposed_keys.clear();
         self.job_keys.clear();
-        self.is_refused = false;
+        (self.is_refused, self.is_job_outdated) = (false, false);
         let Some(output) = output else { return };
         self.idle_time = now;
         let local_time = output.local_time.filter(|_| output.shared_model_size.is_some());
@@ -117,6 +122,12 @@ impl Follower {
         self.cut_timeout = local_time.map(|time| time.clamp(CUT_TIMEOUTS.start, CUT_TIMEOUTS.end));
         self.merge_times.truncate(MERGE_TIME_SAMPLE_COUNT - 1);
         self.merge_times.push_front(duration);
+    }
+
+    pub fn record_event(&mut self, now: Duration) {
+        if self.event_time.replace(now).is_some_and(|time| now >= time + MIN_PROCESS_PAUSE) {
+            self.resume_time = Some(now);
+        }
     }
 
     pub fn record_refusal(&mut self) {
@@ -128,7 +139,12 @@ impl Follower {
     /// up to a newer cut. It abandons further jobs only for a cut's timeout, so that versions cannot starve.
     pub fn poll_abandonment(&mut self, now: Duration) -> bool {
         let timeout = self.cut_timeout.unwrap_or_default();
-        if !self.is_refused || self.abandonment_time.is_some_and(|time| now >= time + timeout) {
+        // Owners give such a set only their spare time. It gets as long as the last version took.
+        let is_delayed = self.is_job_outdated
+            && now >= self.job.1 + self.merge_times.front().copied().unwrap_or_default();
+        if !(self.is_refused || is_delayed)
+            || self.abandonment_time.is_some_and(|time| now >= time + timeout)
+        {
             return false;
         }
         let limit = self.find_cut_number(now, &self.pending_keys).unwrap_or(u64::MAX);
@@ -137,7 +153,7 @@ impl Follower {
         let min_number = self.job_cut_number.max(self.published_cut_number);
         let is_due = new_number.is_some_and(|number| number.max(min_number) < limit);
         if is_due {
-            self.is_refused = false;
+            (self.is_refused, self.is_job_outdated) = (false, false);
             self.abandonment_time.get_or_insert(now);
         }
         is_due
@@ -207,6 +223,12 @@ impl Follower {
         now: Duration,
         is_receiving: impl FnOnce() -> bool,
     ) -> Option<DeferredWrites> {
+        // A resumed node first reads old messages, so the cell has long left the first set that it completes.
+        if self.resume_time.is_some_and(|time| now < time + MAX_PACING_INTERVAL)
+            && !self.groups.iter().any(|group| group.writes.is_mandatory)
+        {
+            return None;
+        }
         let cut_limit = self.update_pauses(now);
         let is_due = |group: &ReadyGroup| {
             group.writes.is_mandatory
@@ -235,6 +257,12 @@ impl Follower {
         self.job_keys = included.iter().flat_map(|group| &group.keys).copied().collect();
         let cut_numbers = included.iter().filter_map(|it| self.find_cut_number(now, &it.keys));
         self.job_cut_number = cut_numbers.max().unwrap_or(0);
+        let incomplete_number = self.find_cut_number(now, &self.pending_keys);
+        self.is_job_outdated = !included.iter().any(|group| group.writes.is_mandatory)
+            && incomplete_number.is_some_and(|number| {
+                number <= self.job_cut_number.max(self.published_cut_number)
+                    || self.resume_time > Some(self.idle_time) && self.abandonment_time.is_none()
+            });
         self.job = (included.iter().flat_map(|it| it.writes.items.iter().cloned()).collect(), now);
         Some(DeferredWrites::new(deferred.iter().map(|group| &group.writes)))
     }

@@ -8,8 +8,8 @@ use crate::{
     publish::{
         tuning::{
             CUT_ROUND_TRIP, CUT_TIMEOUTS, LATE_MEMBER_LIFETIME, LATE_PAYLOAD_TIMEOUT,
-            MAX_PACING_INTERVAL, PROPOSER_TIMEOUT, RECORD_SPREAD_TIME, REPORT_LIFETIME,
-            STRAGGLER_TIMEOUT,
+            MAX_PACING_INTERVAL, MIN_PROCESS_PAUSE, PROPOSER_TIMEOUT, RECORD_SPREAD_TIME,
+            REPORT_LIFETIME, STRAGGLER_TIMEOUT,
         },
         write_groups::{Item, WriteGroup},
     },
@@ -289,6 +289,34 @@ fn a_resumed_member_does_not_start_with_the_first_payload_that_arrives() {
     assert_eq!(follower.list_deferred(arrival_time, true), None);
     follower.set_pushes(arrival_time + STEP, &[1, 2, 3], &[]);
     assert_eq!(follower.list_deferred(arrival_time + STEP, true), Some(vec![]));
+}
+
+#[test]
+fn a_member_whose_process_was_paused_reads_its_messages_for_one_pause() {
+    for (gap, delay) in
+        [(MIN_PROCESS_PAUSE - STEP, Duration::ZERO), (MIN_PROCESS_PAUSE, MAX_PACING_INTERVAL)]
+    {
+        let mut follower = Follower::create_lagging(&[&[1]], &[1], &[]);
+        follower.record_event(START - gap);
+        let first_delay = (0..200).map(|index| STEP * index).find(|delay| {
+            follower.record_event(START + *delay);
+            follower.list_deferred(START + *delay, false).is_some()
+        });
+        assert_eq!(first_delay, Some(delay));
+    }
+}
+
+#[test]
+fn only_a_job_with_a_set_of_its_own_is_abandoned_without_a_refusal() {
+    for (cuts, expected) in [([&[1][..], &[2]], false), ([&[2], &[1]], true)] {
+        let mut follower = Follower::create_lagging(&cuts, &[1], &[2]);
+        let start_time = START + MAX_PACING_INTERVAL;
+        assert_eq!(follower.list_deferred(start_time, true), Some(vec![]));
+        assert!(!follower.poll_abandonment(start_time + MERGE_TIME));
+        follower.set_pushes(start_time, &[1, 2], &[]);
+        assert!(!follower.poll_abandonment(start_time + MERGE_TIME - STEP));
+        assert_eq!(follower.poll_abandonment(start_time + MERGE_TIME), expected);
+    }
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl Publisher {
             context.emit_effect(Effect::CancelMerge { pool_id: self.pool_id });
         }
         self.update_prerequisites(view);
+        self.cuts.follower.record_event(context.now);
         if let Some(cell) = &mut cell {
             self.update_follower(view);
             self.send_cut_messages(context, view, cell);

@@ -8,7 +8,7 @@ mod session;
 
 use std::time::Duration;
 
-use mergemesh_protocol::{MergeJob, StripeLayout, Suspects};
+use mergemesh_protocol::{Abstention, MergeJob, StripeLayout, Suspects};
 use mergemesh_types::Hash;
 
 use self::{owner::Owner, requester::Requester};
@@ -25,6 +25,7 @@ pub(crate) struct SharingState {
     /// When the processor has run the turns that it has been given.
     processor_end: Duration,
     suspects: Suspects,
+    abstention: Abstention,
     /// Whether no patch of a stripe applied in the last merge, so that the next has no reference.
     is_reference_suspect: bool,
 }

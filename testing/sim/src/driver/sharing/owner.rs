@@ -111,15 +111,20 @@ impl World {
 
     pub(super) fn handle_stripe_request(&mut self, session: Rc<Session>, request: StripeRequest) {
         let (node, pool_id) = (session.owner.node, session.job.pool_id);
+        let now = self.now;
+        let is_abstaining = session.requester.node != node
+            && self
+                .get_sharing_state(node, &pool_id)
+                .is_some_and(|it| it.abstention.is_active(now));
         let owner = self.get_owner(node, &pool_id).filter(|owner| owner.has_engine);
         match (request, owner) {
             (StripeRequest::Cut { .. }, _) => unreachable!("a cut message has no session"),
             (StripeRequest::Close, _) => session.is_open.set(false),
-            (StripeRequest::Open(_), Some(_)) => {
+            (StripeRequest::Open(_), Some(_)) if !is_abstaining => {
                 session.is_open.set(true);
                 self.send_stripe_frame(&session, Frame::Reply(StripeReply::Accepted));
             }
-            (StripeRequest::Open(_), None) => self.refuse_session(&session),
+            (StripeRequest::Open(_), _) => self.refuse_session(&session),
             _ if !session.is_open.get() => {}
             (StripeRequest::Compute(queries), Some(owner)) => {
                 match owner.requests.iter_mut().find(|(other, _)| Rc::ptr_eq(other, &session)) {

@@ -102,13 +102,15 @@ impl World {
         let Some(pool) = process.pools.get_mut(&key.pool_id) else { return };
         let own_stripes = cell.list_own_stripes(layout.count_stripes());
         pool.sharing.owner.retain_sums(now, cell.get_members().len(), &own_stripes);
+        pool.sharing.suspects.record_cell(&cell);
         pool.sharing.requester = Some(Requester {
             job_id,
             key,
             set_digest: hash_set(&job.definition.compute_recipe_hash(), &job.contributions),
             job: Rc::new(job),
             merge: SharedMerge::new(&cell, layout, pool.sharing.suspects.get_addresses(), now)
-                .limit_wait(local_time, discarded_time),
+                .limit_wait(local_time, discarded_time)
+                .set_abstention(pool.sharing.abstention.is_active(now)),
             cell,
             reference: pool
                 .latest
@@ -298,8 +300,12 @@ impl World {
         report.fallback_count += u64::from(outcome.fallback_size > 0);
         report.late_owner_count += u64::from(!outcome.late.is_empty());
         report.outvoted_count += outcome.outvoted.len() as u64;
-        self.start_warm_up(node, job, job_start, own_stripes);
-        let now = self.now;
+        let (now, address) = (self.now, self.hosts[node].get_identity().address);
+        let abstention = &mut self.get_sharing_state(node, &pool_id)?.abstention;
+        abstention.record_outcome(now, &outcome, &address);
+        if !abstention.is_active(now) {
+            self.start_warm_up(node, job, job_start, own_stripes);
+        }
         let process = self.get_process(node)?;
         let state = &mut process.pools.get_mut(&pool_id)?.sharing;
         if outcome.outvoted.contains(&process.core.get_identity().address) {
