@@ -19,11 +19,12 @@ use super::{
     state::{FileOrigin, Naming, Phase, Transfer, get_nominal_duration},
     stragglers::ImportTimer,
     tuning::{
-        BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW, MIN_REFILL_COUNT,
-        REMOTE_LINK_WINDOW, SATURATED_BACKUP_DELAY, STRIPE_COUNT, UPSTREAM_WINDOW,
+        BACKUP_LINK_WINDOW, CANDIDATE_COUNT, LOCAL_WINDOW, MAX_LOCAL_WINDOW, MIN_LOCAL_LINK_WINDOW,
+        MIN_REFILL_COUNT, REMOTE_LINK_WINDOW, SATURATED_BACKUP_DELAY, STRIPE_COUNT,
+        UPSTREAM_WINDOW,
     },
 };
-use crate::{ChunkSet, Effect, LinkId, Message, context::Context};
+use crate::{ChunkSet, Effect, LinkId, Message, context::Context, wire::Availability};
 
 /// One pass over the queue. Each transfer gets what the more urgent ones have left of the windows.
 pub(super) struct Pass<'a> {
@@ -224,11 +225,20 @@ impl<'a> Pass<'a> {
     }
 
     fn list_candidates(&self, transfer: &Transfer) -> Vec<Candidate> {
-        let needed = transfer.get_all_chunks() - &transfer.present - &transfer.requested;
+        let all_chunks = transfer.get_all_chunks();
+        let needed = &all_chunks - &transfer.present - &transfer.requested;
+        // The nodes that send in place of slow ones can fall behind them. An entry node is always ahead.
+        let is_ahead = |link: LinkId, availability: &Availability| {
+            transfer.route.is_offered
+                && transfer.seed_link != Some(link)
+                && availability.select_chunks(&all_chunks).len()
+                    > transfer.present.len() + MAX_LOCAL_WINDOW
+        };
         let candidates = transfer.holders.iter().map(|(link, availability)| Candidate {
             link: *link,
             is_remote_region: self.view.links.is_remote_region(*link),
-            is_slow: self.view.links.get_link(*link).is_some_and(|link| link.is_peer_slow()),
+            is_slow: self.view.links.get_link(*link).is_some_and(|link| link.is_peer_slow())
+                && !is_ahead(*link, availability),
             chunks: availability.select_chunks(&needed),
         });
         candidates.filter(|candidate| !candidate.chunks.is_empty()).collect()

@@ -65,3 +65,23 @@ fn stripes_leave_an_upstream_peer_that_becomes_slow_unless_all_are() {
         assert_eq!(take_requests(&mut transfers, context, view), expected);
     }
 }
+
+#[test]
+fn a_slow_neighbor_supplies_common_chunks_only_if_it_is_far_ahead() {
+    for (held_count, is_expected) in [(MAX_LOCAL_WINDOW, false), (MAX_LOCAL_WINDOW + 1, true)] {
+        let (context, mut peers, blobs) =
+            (&mut create_context(), create_peers(&[1, 2]), create_blobs());
+        let summary = Summary { is_caught_up: true, delegate_key: Some(0), ..Summary::default() };
+        peers.record_summary(LinkId(2), &summary, context.now);
+        let (view, mut transfers) = (create_view(&peers, &blobs), Transfers::default());
+        transfers.handle_offer(context, view, LinkId(1), create_upload_offer(1000, 1));
+        let file = create_partial_file(&mut transfers, context, view);
+        let indexes = Vec::from_iter(0..held_count as u32);
+        for link in [LinkId(1), LinkId(2)] {
+            transfers.handle_have_chunks(context, view, link, file.blob, &indexes, false);
+        }
+        let requests = take_requests(&mut transfers, context, view);
+        assert!(requests.iter().any(|(link, _)| *link == 1));
+        assert_eq!(requests.iter().any(|(link, _)| *link == 2), is_expected);
+    }
+}
