@@ -69,7 +69,21 @@ A small shortage also waits for a gap between transfers, and rebases no file tha
 
 In the simulation, with only dense payloads and no space beside the headroom, 51 of 55 pushes are chained instead of none, for 45 rebases on each node.
 
-**Cost.** Links take up to half of the headroom for 60 to 80 s plus their rebases, which only concurrent pushes did before. At 13 CPU s for a rebase, `train` pays about 2.5 CPU s for each write and node, at the lowest priority.
+**On the machines,** one run of each commit with the same seed. The later one also has other changes of merges and transfers, and its hosts withheld more CPU time.
+
+| | `3e43869e` | `a3e7c985` |
+|---|---|---|
+| Stored payloads, in times the entropy | 1.96 | 1.30 |
+| Rebases of a node for 51 checkpoints | 0 | 18 to 21 |
+| A checkpoint's acknowledgement, p50 / maximum, s | 4.8 / 13.3 | 3.9 / 10.6 |
+| Time to fleet, p50 / p99, s | 5.7 / 19.4 | 5.8 / 17.6 |
+| CPU s for a write on the median node | 8.1 | 11.0 |
+
+The model had the rebases right, but bursts became CPU-bound. **My wrong guess was that niceness 19 makes a rebase free.** Most nodes began one 2 s before a sweep, and half of them stayed at over 90% CPU for 14 s.
+A merge then took 10.5 s on one node, which had also started a set of its own. The virtual cores are hyperthreads, which no niceness separates. So such a rebase now pauses, in its first 30 s, while its node has
+a transfer, a lease or a merge. The gain of that was not measured.
+
+**Cost.** Links take up to half of the headroom for 60 to 80 s plus their rebases and pauses, which only concurrent pushes did before. `train` pays about 3 CPU s for each write and node.
 
 ## A merge that failed after an eviction
 

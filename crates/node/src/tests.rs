@@ -96,6 +96,10 @@ impl SpaceHost for RecordingHost {
 }
 
 impl StorageHost for RecordingHost {
+    fn should_pause_rebase(&self) -> bool {
+        false
+    }
+
     fn is_caught_up(&self) -> bool {
         true
     }

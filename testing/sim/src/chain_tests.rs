@@ -582,6 +582,26 @@ fn a_dense_link_takes_at_most_half_of_the_free_space_and_is_rebased_after_a_dela
 }
 
 #[test]
+fn the_rebase_of_a_long_chain_pauses_during_a_transfer_until_a_write_lacks_space() {
+    let mut fleet = Fleet::start(0);
+    fleet.select_checkpoints(PAYLOAD_SIZE);
+    fleet.world.faults.edit_condition(5).disk_delay = Duration::from_secs(1);
+    let is_paused =
+        |fleet: &Fleet| fleet.world.hosts[5].process.as_ref().unwrap().core.should_pause_rebase();
+    (0..9).for_each(|_| fleet.replace_slot());
+    let deadline = fleet.world.now + TIMEOUT;
+    // Another pool keeps the node busy.
+    let pool_id = fleet.world.create_pool_everywhere("other").unwrap();
+    while !is_paused(&fleet) {
+        assert!(fleet.world.now < deadline, "the rebase has not paused");
+        fleet.world.push_through_node(0, pool_id, 1000);
+        fleet.world.run_for(Duration::from_millis(250)).unwrap();
+    }
+    fleet.world.deliver_event(5, Event::SpaceRefused { size: PAYLOAD_SIZE });
+    assert!(!is_paused(&fleet));
+}
+
+#[test]
 fn a_node_with_a_smaller_limit_rebases_the_chain_that_frees_the_most_after_a_delay() {
     let mut fleet = Fleet::start_with_period(0, Duration::MAX);
     [1, 1, 2, 2, 2, 2, 3, 3].into_iter().for_each(|team| fleet.replace_team_slot(team));

@@ -237,6 +237,10 @@ impl StorageHost for DriverHandle {
         })
     }
 
+    fn should_pause_rebase(&self) -> bool {
+        self.read_core(|core| core.should_pause_rebase())
+    }
+
     fn is_caught_up(&self) -> bool {
         self.call_driver(|driver| Some(driver.read_state().core.is_caught_up())).unwrap_or(true)
     }

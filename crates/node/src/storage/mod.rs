@@ -7,6 +7,7 @@ mod holds;
 mod local_models;
 mod manifests;
 mod payloads;
+mod rebase_pause;
 mod rebases;
 mod records;
 mod summaries;
@@ -68,6 +69,7 @@ pub(crate) trait StorageHost: EventSink {
     /// Makes the blob held, or returns it if it is held already.
     fn add_staged_blob(&self, staged: StagedBlob) -> Option<StagedBlob>;
     fn is_caught_up(&self) -> bool;
+    fn should_pause_rebase(&self) -> bool;
     /// Returns `None` once the node is dropped.
     fn create_record_snapshot(&self) -> Option<mergemesh_protocol::RecordSnapshot>;
     /// Returns the records that may use the reserve, and the others.

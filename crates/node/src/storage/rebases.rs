@@ -17,7 +17,11 @@ use mergemesh_tensor::{
 };
 use mergemesh_types::{BlobFile, CHUNK_SIZE, Hash, StoredBlob, StoredForm, UploadKey};
 
-use super::{StagedBlob, Storage, report_result};
+use super::{
+    StagedBlob, Storage,
+    rebase_pause::{PausingSource, RebasePause},
+    report_result,
+};
 use crate::{
     blob::PayloadContent,
     space::{Demand, SpaceLoan, lacks_space},
@@ -35,11 +39,12 @@ fn run_in_background<T: Send>(
     run_at_niceness("rebase", if cause.is_urgent() { URGENT_NICENESS } else { IDLE_NICENESS }, work)
 }
 
-/// The disk space that a rebase may take beyond the free one.
+/// The disk space that a rebase may take beyond the free one, and when it may take the processor.
 struct RebaseBudget {
     /// A rebase for space serves a write that may still be refused, and one for a long chain can wait.
     may_evict: bool,
     loan: SpaceLoan,
+    pause: RebasePause,
     /// What the end of the rebase frees, less what it has borrowed from the reserve.
     remaining_loan_size: AtomicU64,
 }
@@ -104,6 +109,7 @@ impl RebaseWriter<'_> {
 
 impl Write for RebaseWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.budget.pause.wait_until_resumed();
         if self.storage.tasks.is_shut_down() {
             return Err(io::Error::other("the node is stopping"));
         } else if self.last_chunk.len() == CHUNK_SIZE && !bytes.is_empty() {
@@ -125,6 +131,7 @@ impl Storage {
             let budget = RebaseBudget {
                 may_evict: cause.is_urgent(),
                 loan: storage.create_loan(),
+                pause: RebasePause::start(storage, cause),
                 remaining_loan_size: max_loan_size.into(),
             };
             let mut new_file = None;
@@ -160,6 +167,11 @@ impl Storage {
         let new =
             self.open_payload(staged.file, BlobStore::open_reader).map_err(io::Error::other)?;
         if let PayloadContent::Encoded(decoder) = new.content {
+            let source =
+                PausingSource(self.disk.blobs.open_reader(staged.file)?, budget.pause.clone());
+            let (container, base) = (decoder.get_container().clone(), staged.file.blob.get_base());
+            let (decoder, _) =
+                self.open_decoder(Arc::new(source), container, base).map_err(io::Error::other)?;
             let verify =
                 || decoder.verify_payload(None, self.thread_count).map_err(io::Error::other);
             let verified = run_in_background(cause, verify)?;

@@ -19,7 +19,7 @@ use super::{
     hold::{BlobUsers, CollectorView, Hold},
     tuning::{
         CHAIN_SIZE_FACTOR, LINK_DELETION_TIMEOUT, LONG_CHAIN_DELAY, MAX_PUSHED_LINK_COUNT,
-        REBASE_LINK_COUNT, REBASE_RETRY_DELAYS,
+        MAX_REBASE_PAUSE, REBASE_LINK_COUNT, REBASE_RETRY_DELAYS,
     },
 };
 use crate::{Effect, context::Context};
@@ -50,6 +50,8 @@ impl RebaseCause {
 pub(super) struct Rebases {
     /// The files that are being rebased, by [`RebaseCause::is_urgent`].
     running: BTreeMap<bool, BlobFile>,
+    /// Until when the running rebase that is not urgent may pause.
+    pause_deadline: Duration,
     /// By file id, when each chain was first found to be long.
     long_chain_times: BTreeMap<u64, Duration>,
     /// By file id, the time of the next attempt and the delay before it.
@@ -68,6 +70,9 @@ impl Rebases {
     }
 
     pub fn record_space_shortage(&mut self, min_file_age: Duration) {
+        if min_file_age.is_zero() {
+            self.pause_deadline = Duration::ZERO;
+        }
         let age = self.shortage_file_age.map_or(min_file_age, |age| age.min(min_file_age));
         (self.shortage_file_age, self.is_review_due) = (Some(age), true);
     }
@@ -133,6 +138,13 @@ impl Collector {
         self.rebases.schedule_review();
     }
 
+    /// Returns whether the running rebase that is not urgent can wait. It cannot once its file is deleted
+    /// or a write lacks space, since it keeps that file open.
+    pub fn may_pause_rebase(&self, now: Duration, blobs: &Blobs) -> bool {
+        let is_held = |file: &BlobFile| blobs.get_file(&file.get_payload_id()) == Some(*file);
+        now < self.rebases.pause_deadline && self.rebases.running.get(&false).is_some_and(is_held)
+    }
+
     pub fn is_rebase_review_due(&self) -> bool {
         self.rebases.is_review_due
     }
@@ -162,6 +174,7 @@ impl Collector {
 
     /// Notes that a write was refused for lack of `size` bytes, if rebases would let it evict them.
     pub fn handle_space_refusal(&mut self, view: &CollectorView<impl BlobUsers>, size: u64) {
+        self.rebases.pause_deadline = Duration::ZERO;
         let missing_size = size - self.compute_evictable_size(view, size, false, true);
         let files = view.blobs.iter_chained_files();
         let freed_size: u64 = files.map(|file| self.compute_freed_size(view, file)).sum();
@@ -211,6 +224,7 @@ impl Collector {
         let (now, rebases) = (view.now, self.list_rebases(view));
         let file_ids = BTreeSet::from_iter(rebases.iter().map(|(_, file)| file.file_id));
         let state = &mut self.rebases;
+        let may_pause = state.shortage_file_age.is_none_or(|age| !age.is_zero());
         (state.shortage_file_age, state.is_review_due) = (None, !rebases.is_empty());
         state.long_chain_times.retain(|file_id, _| file_ids.contains(file_id));
         // A shortage is reported less often than the reviews run, so a retry outlasts its cause.
@@ -227,6 +241,9 @@ impl Collector {
             if !is_delayed && !is_blocked {
                 tracing::info!(payload_hash = %file.get_payload_id(), ?cause, "rebasing a payload");
                 state.running.insert(cause.is_urgent(), file);
+                if !cause.is_urgent() {
+                    state.pause_deadline = now + MAX_REBASE_PAUSE * u32::from(may_pause);
+                }
                 let max_loan_size = match cause {
                     RebaseCause::PurgedBase | RebaseCause::LongChain => 0,
                     _ => self.compute_exclusive_size(view, file),

@@ -88,6 +88,8 @@ pub const MIN_DENSE_SIZE: u64 = 32_000_000;
 pub const BURST_GAP: Duration = Duration::from_secs(5);
 /// The rebase for a small shortage waits at most this long for the end of a burst.
 pub const MAX_BURST_POSTPONEMENT: Duration = Duration::from_secs(20);
+/// A running rebase pauses for transfers and merges until it is this old, which covers a sweep of pushes.
+pub const MAX_REBASE_PAUSE: Duration = Duration::from_secs(30);
 /// The most links of a pushed payload. Pushes that outpace the rebases then start a new chain.
 pub const MAX_PUSHED_LINK_COUNT: usize = 16;
 /// The most links of a held file, which the codec's limit must cover. A longer chain waits for a rebase.

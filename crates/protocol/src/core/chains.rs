@@ -68,6 +68,15 @@ impl Core {
         self.blobs.check_dependencies(blob)
     }
 
+    /// Returns whether the rebase that is not urgent should leave the processor and the memory bus to a
+    /// transfer, a write's decoding or a merge.
+    pub fn should_pause_rebase(&self) -> bool {
+        self.collector.may_pause_rebase(self.context.now, &self.blobs)
+            && (self.transfers.is_busy()
+                || self.leases.count_leases() > 0
+                || self.publishers.is_merging())
+    }
+
     /// Returns whether the payload is retracted or purged, so that no client may get its file.
     pub fn is_payload_removed(&self, payload_id: &PayloadId) -> bool {
         collector_view!(self).is_removed_by_records(payload_id)

@@ -243,6 +243,10 @@ impl Publishers {
         })
     }
 
+    pub fn is_merging(&self) -> bool {
+        self.publishers.values().any(Publisher::is_merging)
+    }
+
     /// Returns whether a cut, or the answer to a report, is awaited.
     pub fn is_busy(&self) -> bool {
         self.publishers.values().any(Publisher::has_cut_timeout)

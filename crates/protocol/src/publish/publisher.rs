@@ -189,6 +189,10 @@ impl Publisher {
         self.slots.iter_backlogs()
     }
 
+    pub fn is_merging(&self) -> bool {
+        self.jobs.is_running()
+    }
+
     /// Returns whether the published version, the running job or the ready set has the payload.
     pub fn is_in_version(&self, set: &OrSet, payload_id: &PayloadId) -> bool {
         // A pool that requires an upgrade has no version, now or later.
