@@ -72,7 +72,7 @@ impl Core {
     /// transfer, a write's decoding or a merge.
     pub fn should_pause_rebase(&self) -> bool {
         self.collector.may_pause_rebase(self.context.now, &self.blobs)
-            && (self.transfers.is_busy()
+            && (self.transfers.has_activity()
                 || self.leases.count_leases() > 0
                 || self.publishers.is_merging())
     }

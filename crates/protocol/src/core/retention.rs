@@ -100,7 +100,7 @@ impl Core {
     }
 
     pub(super) fn restore_headroom(&mut self, usage: DiskUsage) {
-        if self.transfers.is_busy() {
+        if self.transfers.has_activity() {
             self.collector.observe_transfers(self.context.now);
         }
         let (view, usage) = (collector_view!(self), self.add_offered_size(usage));

@@ -40,6 +40,11 @@ fn create_offer(
 }
 
 impl Transfers {
+    /// Returns whether this node has chunks to fetch or to seed, or any node has an upload without a record.
+    pub fn has_activity(&self) -> bool {
+        self.is_busy() || self.offers.iter_protecting_offers().next().is_some()
+    }
+
     pub fn is_offered(&self, payload_id: &PayloadId) -> bool {
         self.offers.is_protected(payload_id)
     }
