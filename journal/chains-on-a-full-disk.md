@@ -81,7 +81,7 @@ In the simulation, with only dense payloads and no space beside the headroom, 51
 
 The model had the rebases right, but bursts became CPU-bound. **My wrong guess was that niceness 19 makes a rebase free.** Most nodes began one 2 s before a sweep, and half of them stayed at over 90% CPU for 14 s.
 A merge then took 10.5 s on one node, which had also started a set of its own. The virtual cores are hyperthreads, which no niceness separates. So such a rebase now pauses, in its first 30 s, while its node has
-an offer, a transfer, a lease or a merge. Without the offers, an upload that its client paced did not count, since the queue of transfers is empty between its chunks. The gain of that was not measured.
+an offer, a transfer, a lease or a merge. Without the offers, an upload that its client paced did not count, since the queue of transfers is empty between its chunks. On three real nodes, a continuous upload postponed a rebase by 20 s and paused it for 30 s. The gain on machines was not measured.
 
 **Cost.** Links take up to half of the headroom for 60 to 80 s plus their rebases and pauses, which only concurrent pushes did before. `train` pays about 3 CPU s for each write and node.
 
