@@ -9,6 +9,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [The training load](training-load.md)
 - [One design for the training load](training-load-design.md)
 - [The training load on separate machines](training-load-on-machines.md)
+- [The tail of the training load on separate machines](slow-members-on-machines.md)
 - [Where a burst's time goes on real links](bursts-on-real-links.md)
 - [The time of one shared version](version-latency.md)
 - [The bytes of patches between nodes](patch-bytes.md)
@@ -180,6 +181,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [The checks of publishing](checks-of-publishing.md)
 - [Review of replaced checks](review-of-replaced-checks.md)
 - [Review of replaced checks for wire 7](review-of-replaced-checks-for-wire-7.md)
+- [Review of replaced checks for slow members and guards](review-of-replaced-checks-for-slow-members-and-guards.md)
 - [The baseline](baseline.md)
 - [Benchmarks on hundreds of machines](large-benchmarks.md)
 - [Earlier benchmarks](earlier-benchmarks.md)

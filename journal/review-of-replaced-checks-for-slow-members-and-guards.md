@@ -1,0 +1,50 @@
+# Review of replaced checks for slow members and guards
+
+These are independent model-run reviews of the checks that changed, and the scripts that were deleted, up to `4be833dd`. No reader wrote the change that it reviewed.
+The verdicts describe the checks as reviewed, before any tightening. Each reader also ran the deleted scripts of its part on that commit, and they passed.
+
+## Storage and pins
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `check_delayed_requests` on a finalized node | As strict | The seeds and assertions stay. It no longer runs the unfinalized branch of `plan_pin`, but no node lists a head before the finalization |
+| The bound of 128 revisions for a repeated pin, in the manual | **Weaker** | It also applied to a team's first pin of a pinned name (`unpin_after_repetitions_removes_pin_of_other_team`). No test had the boundary, or the loss beyond it |
+| `damaged_base_of_node_blocks_backup`, deleted | As strict | The Rust test adds a missing base and a restore. Its node is stopped, which excludes a repair |
+| `reweighted_round_cannot_be_repaired`, deleted | As strict | The Rust test has more weights, and compares the result with that before the loss of the history |
+| `repeated_pin_changes_listed_team`, deleted | Nearly | The unit test calls `find_earliest_live_record`. No test read `pinned_at_ms` from a listing |
+| `e2767db0`: a final `pool delete` became `--purge` | Follows a new rule | A new unit test has the expiry after a deletion, and the system test gains a restore |
+| `9eeda709` | As strict | The base is still trained from the version, now by two updates, and the message is the same |
+| `9bf63784` | As strict | Both assertions stay. It proves the refusal only after the reservation, but an earlier one would fail it |
+
+## Followers and Hub clients
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `test_vllm_refuses_no_request_during_a_reload` | **Weaker** | It required no refusal at all. Its replacement is strict for the load, and accepts refusals during the drain, which so lost its expected failure. The mock follows a reading of vLLM that nobody has verified |
+| `a_refused_download_by_commit_prevents_the_use_of_local_files` | Follows a new rule | It reverses the earlier test, and is stricter for the new rule. Keeping old files was worse, but [downloads by commit](bugs/hub-download-by-commit-is-not-retried.md) are again not retried. It hard-codes `redirected=true` |
+| The promise for Hub loads by commit | **Weaker, and untrue** | huggingface_hub 0.26.5 ignores `force_download=True` after a lost connection (`forced_hub_download_keeps_retracted_directory`). No test covered that sentence |
+| `follower_stays_at_cut_off_node`, deleted | As strict | The tests add `watch` and a deactivation. None covered the new promise for a single URL, which did not hold |
+| `follower_regains_deactivated_delta_of_two_slots`, deleted | As strict | The test starts a new follower instead of a failover, and the same check decides |
+| `running_follower_ignores_restore`, deleted | Nearly | The test has one URL, no real restore and no later retraction. The script's 3 URLs took the other branch of `read_stream` |
+| `shared_output_changes_during_exec`, deleted | **Too loose** | No test had two followers with commands, or their state after a retraction. `waiting_pull_writes_retracted_version` is in that gap |
+| `orphaned_hook_mislabels_server`, deleted | As strict for the cause | The tests add SIGKILL and `watch`. None checks that the restarted follower resumes the paused server with the right label |
+| `lockfile_differs_from_output`, deleted | Different | The test accepts a refusal after any of 4 renames. It checks neither that `pending_versions` has the output's hash, nor that `merge` refuses |
+| `reformatted_lockfile_is_refused`, deleted | As strict | The test adds a refusal, and omits `merge --lockfile` |
+| `live_model_keeps_other_caches`, deleted | As strict | The test has the same four kinds, and a refusal no longer passes |
+| `update_during_session_breaks_batching_manager`, deleted | As strict | The test compares exact log-probabilities in both sessions. It omits a later `generate_batch` with that manager |
+
+## Guards and the audit
+
+| Check | Verdict | Reason, and the proposed tightening |
+|---|---|---|
+| `406804d4`: `audit --version` | As strict | The list is still exact, and the added rollback is the fix |
+| `12623fb6`: `live_count` of the removed team, 0 instead of 1 | As strict | It is exact, and the shared contribution must still be live |
+| `12623fb6`: the oracle's `check_team_operation` | **Too loose** | `is_last_owner` copied the product's rule, so it accepted `team_retraction_deletes_suspended_teams_contribution`. Allow a retraction only if every other owner's retraction has covered the id, and inject defects for both arms |
+| `d11f5cd7`: the history check `team-write-is-exact` | **Too loose** | Any removal of the other owner excused the loss, whatever its time or outcome, and the original bug still passed. Require absence once every owner has an acknowledged removal, and count only removals after the owner's push |
+| `0df5b06f`: the oracle's `NoLeak` | Nearly | The manual also requires that the node's history lacks the version. Add that condition, and an injected defect |
+| `audit_filters_omit_writes`, `audit_lists_duplicate_writes`, `co_owner_defeats_team_removal`, `reload_accepts_unusable_certificate`, deleted | As strict | The tests have all triggers |
+| `long_requirements_give_unknown_outcome`, deleted | As strict | The test has longer keys. None had 414 or 431 |
+| `writer_scores_own_promotion`, deleted | Nearly | The unit test checks neither the error code nor the promotion |
+| `max_rate_ignores_frequent_pushes`, deleted | Nearly | The unit tests call `count_push`, and none sends over 256 pushes through a node |
+| `unknown_log_level_disables_log`, deleted | Nearly | Only `parse_log_filter` was tested, and not a start or an empty variable |
+| `audit_ignores_time_zone_offset`, deleted | Nearly | Only the command line's parser was tested |
