@@ -37,7 +37,7 @@ A recipe variant's digest covers its recipe, so no history has it. A fork onto i
 | **For a base that names an unknown version, refuse a significant slope on the contributions** | Chosen, from a quarter of their share in an average. It is not applied to other bases: a model's next release differs by far more than the deltas, so a correlation of 0.05 can give that slope |
 | **Refuse a correlation of 0.45 with the sum of up to 64 contributions, or with one** | Chosen. It holds for any lambda. A uniform offset and weight decay are excluded first; without that, any two constant shifts were refused. Bases with a common fold are exempt, since a repair resembles the next round's deltas |
 
-On that distilgpt2, at 2e-4 and 3e-3, all 8 variants are refused: `--lambda 0.9`, `task_arithmetic`, `ties` and `dare_linear`. False refusals were not measured on a real model.
+On that distilgpt2, at 2e-4 and 3e-3, all 8 variants are refused: `--lambda 0.9`, `task_arithmetic`, `ties` and `dare_linear`. Independent runs of that model reach the slope too, so [the mark of an original base is ignored](bugs/fork-refuses-pulled-independent-base.md).
 A variant that has lost its digest, as the base of a pool without a config has, is missed if its rounding exceeds the deltas.
 
 ## Retractions in other rounds

@@ -42,3 +42,21 @@ other seeds give nearly orthogonal products. The callback is exempt, since a `Tr
 | Let the callback refuse weights that differ from the base that their mark names | Refuses a run that continues from its own checkpoint of this round. It is done only if `parent=` is a directory or a channel, which the callback would turn into a declaration |
 | Lower the slope at which a delta reverts the fold | For an average of two independent runs of equal norm, the restored run's slope is 0 |
 | Ask a `PeftModel` whether its factors were loaded | PEFT 0.22 leaves a private attribute on a loaded config, but `load_state_dict` and a resumed `Trainer` leave none |
+
+### Adapters from an earlier checkpoint
+
+A continuation of an earlier checkpoint of the folded run has a low slope on the folded delta, so a correlation of 0.5 refuses it too. The limit was chosen from these runs: distilgpt2, rank 8, a folded run of 12 steps,
+and one run for each cell. The statistics are those of the whole deltas, computed outside the node.
+
+| Adapter in round 2 | Slope and correlation at 2e-4 | At 1e-3 |
+|---|---|---|
+| Restored from step 3, and 2 more steps | 0.38, 0.74 | 0.27, 0.63 |
+| From step 3, and 12 more | 0.76, 0.66 | 0.64, 0.58 |
+| From step 6, and 2 more | 0.64, 0.89 | 0.50, 0.82 |
+| From step 6, and 12 more | 1.04, 0.77 | 0.91, 0.66 |
+| New, with the same seed and batches | 0.99, 1.00 | 0.71, 0.84 |
+| New, with the same seed and other batches of the text | 0.44, 0.46 | 0.33, 0.38 |
+| New, with the same seed and another text | 0.22, 0.21 | 0.15, 0.14 |
+| New, with another seed | 0.02, 0.03 | 0.13, 0.16 |
+
+A new adapter with the same seed and batches resembles the folded one at least as much as the restored ones, so no limit separates them.

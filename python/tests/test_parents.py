@@ -395,19 +395,20 @@ def test_refuses_restored_weights_under_the_mark_of_the_next_round(strategy, adm
     admin.create_pool(pool, "large", strategy=strategy)
     admin.push(pool, {"lm_head.weight": torch.randn(1024, 16) * 1e-3}, wait="fleet")
 
-    def push_checkpoint(pool, start, weight, deviation, **options):
+    def push_checkpoint(pool, start, weight, deviation, slot="run", **options):
         model = load_model(start)
         model.lm_head.weight.data = weight + torch.randn(1024, 16) * deviation
         model.save_pretrained("step")
-        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet", **options)
+        client.push(pool, "step", checkpoint=True, slot=slot, wait="fleet", **options)
         return model.lm_head.weight.data
 
     folded = push_checkpoint(pool, "large", load_model("large").lm_head.weight, 3e-3, parent="base")
     admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet")
     admin.pull(f"{pool}-2", "next")
-    for parent in None, "next":
+    cases = [(None, False), ("next", False), ("next", True)]
+    for (parent, force), slot in product(cases, ["run", "second", None]):
         with pytest.raises(mergemesh.InvalidInputError, match="would cancel that version's"):
-            push_checkpoint(f"{pool}-2", "next", folded, 2e-4, parent=parent)
+            push_checkpoint(f"{pool}-2", "next", folded, 2e-4, slot, parent=parent, force=force)
     for parent in None, "next":
         push_checkpoint(f"{pool}-2", "next", load_model("next").lm_head.weight, 3e-3, parent=parent)
 
@@ -443,6 +444,52 @@ def test_refuses_reloaded_factors_under_the_mark_of_the_next_round(admin, client
             client.push(pool, model, slot="run", parent=parent)
         client.push(pool, new_model, slot="run", parent=parent, wait="fleet")
     client.push(pool, model, slot="run", parent="base")
+
+
+@pytest.mark.parametrize("case", ["earlier-checkpoint", "earlier-round", "purged-round"])
+def test_refuses_restored_factors_that_differ_from_the_last_folded_payload(
+    case, admin, client, pool
+):
+    config = load_model("base").config
+    config.hidden_size, config.head_dim = 128, 64
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    pool = first_pool = admin.create_pool(case, "large", strategy="average").pool
+    # A purge keeps a payload that the pool of another case has too.
+    torch.manual_seed(sum(case.encode()))
+
+    def create_adapter():
+        admin.pull(pool, "next")
+        model = peft.get_peft_model(load_model("next"), peft.LoraConfig(target_modules=["q_proj"]))
+        return perturb_parameters(model)
+
+    def fold_adapter(model):
+        client.push(pool, model, slot="run", wait="fleet")
+        return admin.fork_pool(pool, f"{pool}n", fold=True, wait="fleet").pool
+
+    model = create_adapter()
+    model.save_pretrained("restored")
+    if case == "earlier-checkpoint":
+        for name, parameter in model.named_parameters():
+            if "lora_B" in name:
+                parameter.data *= 2
+    pool = fold_adapter(model)
+    if case == "earlier-round":
+        pool = fold_adapter(create_adapter())
+    new_model, cause = create_adapter(), "resembles its slot's folded delta"
+    client.push(pool, new_model, slot="run", wait="fleet")
+    model = peft.PeftModel.from_pretrained(load_model("next"), "restored", is_trainable=True)
+    perturb_parameters(model, 1e-3)
+
+    def get_refusal():
+        with pytest.raises(mergemesh.InvalidInputError, match="pass --parent base") as error:
+            client.push(pool, model, slot="run")
+        return str(error.value)
+
+    if case == "purged-round":
+        admin.delete_pool(first_pool, purge=True)
+        cause = "whose round was deleted or purged"
+    wait_until(get_refusal, lambda message: cause in message)
+    client.push(pool, perturb_parameters(new_model), slot="run", parent="base")
 
 
 def test_a_stale_mark_does_not_skip_the_sample(admin, client, pool):
@@ -756,6 +803,32 @@ def test_a_fork_refuses_a_variant_whose_rounding_exceeds_its_deltas(admin, tmp_p
     path = admin.pull(pool, tmp_path / "model.safetensors", recipe={"lambda": 0.9}).path
     with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
         admin.fork_pool(pool, f"{pool}-fork", base=path)
+
+
+def test_a_fork_accepts_a_pulled_base_unless_that_is_a_variant(admin, pool):
+    config, pool = load_model("base").config, "pulled-base"
+    config.vocab_size = 4096
+    model = AutoModelForCausalLM.from_config(config)
+    model.save_pretrained("large")
+    admin.create_pool(pool, "large", strategy="average")
+    delta = torch.randn(4096, 16) * 1e-3
+    admin.push(pool, {"lm_head.weight": delta}, wait="fleet")
+    admin.pull(pool, "variant", recipe={"lambda": 0.9})
+
+    # Both have a significant slope on the delta, and a correlation below the limit.
+    model.lm_head.weight.data += 0.5 * delta + torch.randn(4096, 16) * 3e-3
+    model.save_pretrained("release")
+    model = load_model("variant")
+    model.lm_head.weight.data += torch.randn(4096, 16) * 3e-3
+    model.save_pretrained("derived")
+    for name in "release", "derived":
+        admin.create_pool(f"{pool}-{name}", name, strategy="average")
+        admin.pull(f"{pool}-{name}", f"pulled-{name}")
+    with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
+        admin.fork_pool(pool, f"{pool}-fork", base="pulled-derived")
+    admin.fork_pool(pool, f"{pool}-fork", base="pulled-release")
+    admin.create_pool(f"{pool}-copy", "pulled-release", strategy="task_arithmetic")
+    admin.fork_pool(pool, f"{pool}-fork-2", base_pool=f"{pool}-copy")
 
 
 def test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version(admin, pool):

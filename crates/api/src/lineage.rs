@@ -40,12 +40,15 @@ pub struct ParentResponse {
     /// exclude it. It is absent if the slot has a run that has started from the base.
     #[schema(value_type = Option<String>)]
     pub unsampled_version: Option<Hash>,
-    /// The sample of the slot's last contribution that the base contains, if this node holds it.
+    /// The samples of the team's latest contributions that the base contains, as far as this node holds them.
     #[serde(default)]
-    pub folded_tensors: Vec<TensorSample>,
-    /// Whether the base contains such a contribution, and no sample excludes that the delta has it too.
+    pub folded_samples: Vec<Vec<TensorSample>>,
+    /// Whether the base contains a contribution of the slot, and no sample excludes that the delta has it too.
     #[serde(default)]
     pub may_repeat_folded: bool,
+    /// Whether this node lacks the payload of the slot's last contribution that the base contains.
+    #[serde(default)]
+    pub lacks_folded_payload: bool,
     /// The versions that the team has last downloaded from this node, the latest first.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

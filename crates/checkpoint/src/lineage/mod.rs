@@ -126,9 +126,11 @@ impl Sample {
         self
     }
 
-    /// Returns whether the samples fail to exclude that this delta continues the delta `earlier`.
+    /// Returns whether the samples fail to exclude that this delta continues the run of the delta `earlier`.
+    /// A continuation of an earlier checkpoint of that run has a lower slope, but a high correlation.
     pub fn may_contain(&self, earlier: &Self) -> bool {
-        Comparison::new(self, earlier).may_be_parent()
+        let comparison = Comparison::new(self, earlier);
+        comparison.may_be_parent() || comparison.may_be_same_run()
     }
 
     pub fn into_tensors(self) -> Vec<TensorSample> {

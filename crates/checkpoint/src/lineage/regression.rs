@@ -13,6 +13,9 @@ const SLOPE_MARGIN: f64 = 0.6;
 /// A run keeps the noise of its parent, but does not amplify it.
 const MAX_NOISE_SLOPE: f64 = 1.4;
 const MIN_EVIDENT_CORRELATION: f64 = 0.45;
+/// Real adapters had at least 0.58 if restored, and at most 0.46 if new and trained on other batches;
+/// see `journal/run-starts.md`.
+const MIN_SAME_RUN_CORRELATION: f64 = 0.5;
 /// A model is no start of a checkpoint whose slope is `EXCLUSION_ERROR_COUNT` standard errors
 /// below this one. Real continuations had at least 0.99; see `journal/lineage.md`.
 const MAX_EXCLUDED_SLOPE: f64 = 0.75;
@@ -134,8 +137,17 @@ impl Comparison {
 
     /// Returns whether the merged delta, at any positive scale, is much of the delta.
     pub fn is_evidently_correlated(&self) -> bool {
-        self.fit_residuals()
-            .is_some_and(|fit| fit.is_significant() && fit.correlation >= MIN_EVIDENT_CORRELATION)
+        self.find_significant_correlation() >= MIN_EVIDENT_CORRELATION
+    }
+
+    /// Returns whether the two deltas correlate like two checkpoints of one run.
+    pub(super) fn may_be_same_run(&self) -> bool {
+        self.find_significant_correlation() >= MIN_SAME_RUN_CORRELATION
+    }
+
+    /// Returns 0 unless the slope is significant.
+    fn find_significant_correlation(&self) -> f64 {
+        self.fit_residuals().filter(Fit::is_significant).map_or(0.0, |fit| fit.correlation)
     }
 
     /// Returns whether the excluded deltas explain the whole merged delta.

@@ -28,8 +28,16 @@ pub async fn check_restored_factors(
     upload: &Upload,
 ) -> Result<()> {
     let (_, query) = create_parent_query(upload, parameters)?;
-    if client.find_parent(pool, &query).await?.may_repeat_folded {
-        let cause = "it may have been loaded onto its model after an earlier training";
+    let response = client.find_parent(pool, &query).await?;
+    if response.may_repeat_folded {
+        let cause = match response.lacks_folded_payload {
+            true => {
+                "it may have been loaded onto its model after an earlier training (the node cannot compare it with its slot's folded delta, whose round was deleted or purged)"
+            }
+            false => {
+                "it may have been loaded onto its model after an earlier training (it resembles its slot's folded delta, as does a new adapter with the same seed and similar data)"
+            }
+        };
         bail!(describe_unknown_round("the adapter", cause));
     }
     Ok(())
@@ -44,6 +52,6 @@ pub async fn check_restored_weights(
     base: &PoolBase,
 ) -> Result<()> {
     let (sample, query) = create_parent_query(upload, parameters)?;
-    let folded_delta = Sample::from_iter(client.find_parent(pool, &query).await?.folded_tensors);
-    base.check_previous_base(client, &sample, &[folded_delta]).await
+    let response = client.find_parent(pool, &query).await?;
+    base.check_previous_base(client, &sample, response.folded_samples).await
 }

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use mergemesh_api::{
     ApiError, ErrorCode, ParentQuery, ParentResponse, PoolAddress, PushParameters, PushResponse,
 };
-use mergemesh_checkpoint::{CheckpointError, Sample, Source, find_named_base_path};
+use mergemesh_checkpoint::{CheckpointError, Source, find_named_base_path};
 use mergemesh_client::{Client, Upload};
 use mergemesh_codec::{PayloadSource, compute_payload_hash};
 use mergemesh_merge::compute_set_digest;
@@ -251,7 +251,7 @@ impl<'a> Evidence<'a> {
         };
         let selection = Selection::resolve(client, pool, bases, text).await?;
         let is_movable = selection.kind == ParentKind::Movable;
-        let has_weights = !self.has_only_factors && !is_forced;
+        let has_weights = !self.has_only_factors;
         let lineage = self.confirm_parent(selection, is_forced).await?;
         if !is_movable {
             return Ok((lineage, None));
@@ -449,8 +449,7 @@ pub async fn push_unless_inherited(
             )));
         }
         if let Some(base) = &base {
-            let folded_delta = Sample::from_iter(response.folded_tensors);
-            base.check_previous_base(client, &sample, &[folded_delta]).await?;
+            base.check_previous_base(client, &sample, response.folded_samples).await?;
         }
         let _ = sender.take().map(|sender| sender.send(()));
         Ok(())

@@ -5,7 +5,7 @@ use std::{collections::HashSet, io, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use mergemesh_api::{ApiError, ErrorCode, LogParameters, PoolAddress};
+use mergemesh_api::{ApiError, ErrorCode, LogParameters, PoolAddress, TensorSample};
 use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_client::Client;
 use mergemesh_codec::compute_payload_hash;
@@ -105,24 +105,29 @@ impl PoolBase {
     }
 
     /// Fails if this base is a version of another pool, and `delta` reverts it to that pool's base.
-    /// A checkpoint that continues `folded_deltas` reverts only the version's other contributions.
+    /// A checkpoint that continues one of `folded_samples` reverts only the version's other contributions.
     pub(super) async fn check_previous_base(
         &self,
         client: &Client,
         delta: &Sample,
-        folded_deltas: &[Sample],
+        folded_samples: Vec<Vec<TensorSample>>,
     ) -> Result<()> {
+        let folded_deltas = Vec::from_iter(folded_samples.into_iter().map(Sample::from_iter));
         let base_sample = Sample::read(&*self.reader, self.reader.get_layout())?;
         let checkpoint = SampledCheckpoint::new(base_sample, delta);
         let find_reverted_version = async |pool: PoolAddress| {
             // An error of another pool only weakens the check.
             let request = self.fetch_other_sample(client, &pool, delta);
             let sample = timeout(SAMPLE_TIMEOUT, request).await.ok()?.ok()?;
-            let mut comparison = checkpoint.compare_with(&sample?);
-            if !comparison.contains_model_once() {
-                comparison.exclude_deltas(folded_deltas);
-                comparison.contains_model_once().then_some(())?;
-            }
+            let comparison = checkpoint.compare_with(&sample?);
+            // Together, the team's deltas may explain the whole version.
+            let reverts_others = |folded_delta: &[Sample]| {
+                let mut comparison = comparison.clone();
+                comparison.exclude_deltas(folded_delta);
+                comparison.contains_model_once()
+            };
+            (comparison.contains_model_once() || folded_deltas.chunks(1).any(reverts_others))
+                .then_some(())?;
             self.find_version(client, &pool).await.ok()?
         };
         let mut pools = client.list_pools().await?.pools;

@@ -13,6 +13,7 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{CONFIG_NAME, Source};
 use mergemesh_client::{BaseReference, Client};
+use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
 
 use super::{read_version_digest, store_pool_files};
@@ -53,7 +54,7 @@ pub struct ForkArguments {
     wait: WaitArguments,
 }
 
-async fn fetch_config_mark(client: &Client, pool: &PoolAddress) -> Result<Option<Hash>> {
+async fn fetch_config(client: &Client, pool: &PoolAddress) -> Result<Option<Vec<u8>>> {
     let mut files = client.list_local_files(pool).await?;
     files.retain(|file| file.name == CONFIG_NAME);
     if files.is_empty() {
@@ -61,7 +62,35 @@ async fn fetch_config_mark(client: &Client, pool: &PoolAddress) -> Result<Option
     }
     let directory = create_cache_directory()?.join(FILE_DIRECTORY);
     let paths = client.fetch_files(pool, &files, &BTreeMap::new(), &directory).await?;
-    Ok(find_mark(&fs::read(&paths[CONFIG_NAME])?))
+    Ok(Some(fs::read(&paths[CONFIG_NAME])?))
+}
+
+/// Returns whether `mark` names only a base that has no origin in the fleet: it is the empty version of
+/// a pool without ancestors, whose config has no mark or another such one.
+async fn is_original_base(client: &Client, mut mark: Hash) -> Result<bool> {
+    let mut pools = client.list_pools().await?.pools;
+    loop {
+        // A fork onto that base has the same empty version, but the config of its source or of a pull.
+        let has_mark = |it: &mut PoolSummary| {
+            it.ancestors.is_empty() && compute_set_digest(&it.recipe_hash, &[]) == mark
+        };
+        let named_pools = Vec::from_iter(pools.extract_if(.., has_mark));
+        if named_pools.is_empty() {
+            return Ok(false);
+        }
+        let mut base_marks = BTreeSet::new();
+        for pool in named_pools {
+            // The canonical form of a base omits the digest of its header.
+            let Some(config) = fetch_config(client, &pool.get_address()).await? else {
+                return Ok(false);
+            };
+            base_marks.extend(find_mark(&config));
+        }
+        match (base_marks.pop_first(), base_marks.is_empty()) {
+            (Some(base_mark), true) => mark = base_mark,
+            (base_mark, _) => return Ok(base_mark.is_none()),
+        }
+    }
 }
 
 /// Returns a version that the base of `pool` is or was trained from, preferably one of `source`.
@@ -85,7 +114,8 @@ async fn fetch_base_mark(
     let other_pools = creators.map(PoolSummary::get_address).filter(|it| it != pool);
     let mut first_mark = None;
     for pool in [pool.clone()].into_iter().chain(other_pools) {
-        let mark = fetch_config_mark(client, &pool).await?.filter(|it| Some(*it) != first_mark);
+        let config = fetch_config(client, &pool).await?.unwrap_or_default();
+        let mark = find_mark(&config).filter(|it| Some(*it) != first_mark);
         if let Some(set_digest) = mark
             && find_model_hash(client, source, set_digest).await? != Err(ErrorCode::VersionNotFound)
         {
@@ -106,13 +136,19 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
     };
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
-    let base_version = match (&base, &base_pool) {
+    let mut base_version = match (&base, &base_pool) {
         (Some(base), _) => (find_origin_digest(client, &source, &base.list_shard_paths()[0])
             .await?)
             .or_else(|| read_version_digest(base)),
         (None, Some(pool)) => fetch_base_mark(client, &source, pool).await?,
         (None, None) => None,
     };
+    // The node suspects a recipe variant behind any digest that the source does not know.
+    if let Some(mark) = base_version
+        && is_original_base(client, mark).await?
+    {
+        base_version = None;
+    }
     let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;
     let parameters = ForkParameters {
         name,

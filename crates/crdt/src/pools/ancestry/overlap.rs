@@ -130,6 +130,20 @@ impl BaseContents<'_> {
         self.find_start(slot, None, |_| true)
     }
 
+    /// Yields the payload hash and the slots of each contribution of `team`, the latest fold first.
+    pub fn iter_team_payloads(
+        &self,
+        team: &str,
+    ) -> impl Iterator<Item = (Hash, BTreeSet<SlotKey>)> {
+        self.folds.iter().flat_map(move |fold| {
+            let set = self.pools.get_pool(&fold.source_id).map(|pool| &pool.contributions);
+            fold.contributions.iter().filter_map(move |(payload_hash, revision)| {
+                let slots = set?.list_slots(&derive_contribution_id(payload_hash, *revision));
+                slots.iter().any(|it| it.team == team).then_some((*payload_hash, slots))
+            })
+        })
+    }
+
     /// Searches the folds after `first_base_hash` for a contribution of `slot` with a matching start.
     fn find_start(
         &self,

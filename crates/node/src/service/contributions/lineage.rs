@@ -33,6 +33,8 @@ const RECENT_PUSH_COUNT: usize = 8;
 const MAX_PAYLOAD_COUNT: usize = 64;
 /// Of the others' payloads, this many are compared with a checkpoint that lacks the version's noise.
 const INSTRUMENT_COUNT: usize = 8;
+/// Of the folded payloads of the target slot and of the team's other slots, this many each are sampled.
+const FOLDED_PAYLOAD_COUNT: usize = 4;
 const CONCURRENT_READ_COUNT: usize = 8;
 
 /// What a search for the parent is given.
@@ -251,13 +253,23 @@ impl Node {
         self.read_set(address, &pool_id, continues_run)
     }
 
-    /// Returns the payload hash of the last contribution of `slot` that the pool's base contains.
-    fn find_folded_payload(&self, pool_id: &Hash, slot: &SlotKey) -> Option<Hash> {
+    /// Lists the latest payloads of `team` that the pool's base contains: those of `slot`, and the others.
+    fn list_folded_payloads(
+        &self,
+        pool_id: &Hash,
+        team: &str,
+        slot: Option<&SlotKey>,
+    ) -> [Vec<Hash>; 2] {
         let state = self.read_state();
-        let pools = state.core.get_pools();
-        let overlap = pools.get_base_contents(pool_id).find_slot(slot).ok()??;
-        let set = &pools.get_pool(&overlap.source_id)?.contributions;
-        Some(set.get_tag(&overlap.contribution_id)?.payload_hash)
+        let contents = state.core.get_pools().get_base_contents(pool_id);
+        let mut lists = [Vec::new(), Vec::new()];
+        for (payload_hash, slots) in contents.iter_team_payloads(team) {
+            let list = &mut lists[usize::from(slot.is_none_or(|it| !slots.contains(it)))];
+            if list.len() < FOLDED_PAYLOAD_COUNT {
+                list.push(payload_hash);
+            }
+        }
+        lists
     }
 
     /// Finds a version with other teams' contributions from which `team` may have trained the checkpoint.
@@ -295,22 +307,22 @@ impl Node {
             (may_have_retracted, unsampled_version) = (false, None);
         }
         let slot = self.read_set(address, &pool_id, |set| find_target_slot(set, team, &target))?;
-        let (folded_sample, may_repeat_folded) =
-            match slot.and_then(|it| self.find_folded_payload(&pool_id, &it)) {
-                Some(payload_hash) => {
-                    let sample = self.sample_payload(payload_hash, &delta).await;
-                    let may_repeat = sample.as_ref().is_none_or(|it| delta.may_contain(it));
-                    (sample, may_repeat)
-                }
-                None => (None, false),
-            };
+        let [slot_hashes, other_hashes] = self.list_folded_payloads(&pool_id, team, slot.as_ref());
+        let hashes = slot_hashes.iter().chain(&other_hashes);
+        let samples =
+            futures::future::join_all(hashes.map(|it| self.sample_payload(*it, &delta))).await;
+        let slot_samples = &samples[..slot_hashes.len()];
+        let lacks_folded_payload = slot_samples.first().is_some_and(Option::is_none);
+        let may_repeat_folded =
+            lacks_folded_payload || slot_samples.iter().flatten().any(|it| delta.may_contain(it));
         Ok(ParentResponse {
             parent: versions.remove(&ParentMatch::Continuation),
             may_have_retracted,
             parent_unless_duplicate: versions.remove(&ParentMatch::EqualSample),
             unsampled_version,
-            folded_tensors: folded_sample.unwrap_or_default().into_tensors(),
+            folded_samples: samples.into_iter().flatten().map(Sample::into_tensors).collect(),
             may_repeat_folded,
+            lacks_folded_payload,
             downloaded_versions,
         })
     }

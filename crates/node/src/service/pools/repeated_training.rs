@@ -83,7 +83,7 @@ impl Node {
             return Ok(());
         }
         let message = format!(
-            "a sample of the new base has training of version {}, which the fork would add again; use --fold, or create a pool with that base and push to it the deltas that it lacks",
+            "a sample of the new base has training of version {}, which the fork would add again; use --fold, or create a pool with that base and push to it the deltas that it lacks (all of them, if the base was trained independently on similar data)",
             version.set_digest
         );
         Err(ApiError::new(ErrorCode::Conflict, message))
