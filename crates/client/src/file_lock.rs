@@ -60,6 +60,7 @@ impl Drop for FileLock {
 
 /// The lock of an output's weights. A command that reads them shares it, and an update takes it alone.
 /// It lasts until every duplicate of its file is closed.
+#[derive(Debug)]
 pub struct OutputLock(pub File);
 
 impl OutputLock {

@@ -1021,6 +1021,42 @@ fn no_pull_changes_the_output_while_its_command_runs() {
 }
 
 #[test]
+fn selects_the_version_again_after_a_wait_for_a_command() {
+    let cluster = TestCluster::start_with_pool();
+    let cases = [("served", ""), ("served.safetensors", ""), ("followed", "--follow")];
+    for (index, (output, flags)) in cases.into_iter().enumerate() {
+        let arguments = format!("pull chat --output {output}");
+        let mut command = cluster.build_command(&format!("{arguments} --follow --exec"));
+        let mut follower = Follower::start(command.arg(format!("touch {index}; read line")));
+        let expected = follower.read_update().unwrap();
+        wait_until_equal(|| cluster.get_path(&index.to_string()).exists(), true);
+        let id = cluster.push_as_team("red", 2.0 + index as f32, "");
+        let warnings = fs::File::create(cluster.get_path("warnings")).unwrap();
+        let mut command = cluster.build_command(&format!("{arguments} {flags}"));
+        let mut pull = Follower::start(command.stderr(warnings));
+        let read_warnings = || fs::read_to_string(cluster.get_path("warnings")).unwrap();
+        wait_until_equal(|| read_warnings().contains("--exec command"), true);
+        cluster.run_json(&format!("retract chat {id} --wait fleet"));
+        drop(follower);
+        assert_eq!(pull.read_update().unwrap()["set_digest"], expected["set_digest"], "{output}");
+    }
+}
+
+#[test]
+fn refuses_a_pull_of_the_output_from_its_own_command() {
+    let cluster = TestCluster::start_with_pool();
+    let base_digest = get_latest_digest(&cluster);
+    cluster.push_as_team("red", 2.0, "");
+    let mut command = cluster.build_command("pull chat --follow --output served --exec");
+    let pull = format!("{:?} pull chat --version {base_digest}", command.get_program());
+    let script = format!("{pull} --output other && {pull} --output served 2>log; mv log error");
+    let _follower = Follower::start(command.arg(script));
+    wait_until_equal(|| cluster.get_path("error").exists(), true);
+    let error = fs::read_to_string(cluster.get_path("error")).unwrap();
+    assert!(error.contains("from the --exec command of its follower"), "{error}");
+}
+
+#[test]
 fn repeats_no_command_for_a_version_that_the_output_no_longer_has() {
     let cluster = TestCluster::start_with_pool();
     cluster.run_json("pull chat --output earlier.safetensors");
@@ -1037,8 +1073,12 @@ fn repeats_no_command_for_a_version_that_the_output_no_longer_has() {
 fn a_running_command_ends_with_its_follower() {
     let cluster = TestCluster::start_with_pool();
     for arguments in ["pull chat --follow --output served --exec", "watch chat --exec"] {
-        for signal in [Signal::TERM, Signal::KILL] {
-            let script = "sh -c 'echo $$ >new-pid; mv new-pid pid; exec sleep 100'; true";
+        // `timeout` creates another process group.
+        for (signal, prefix) in
+            [(Signal::TERM, ""), (Signal::KILL, ""), (Signal::KILL, "timeout 100")]
+        {
+            let script =
+                format!("{prefix} sh -c 'echo $$ >new-pid; mv new-pid pid; exec sleep 100'; true");
             let mut follower = Follower::start(cluster.build_command(arguments).arg(script));
             wait_until_equal(|| cluster.get_path("pid").exists(), true);
             let pid = fs::read_to_string(cluster.get_path("pid")).unwrap();

@@ -10,7 +10,7 @@ use mergemesh_client::{Client, ClientError, DownloadedModel, VersionSubscriber, 
 use mergemesh_types::Hash;
 use tokio::time::{Instant, timeout_at};
 
-use super::{list_retracted, progress_log::ProgressLog};
+use super::{list_retracted, progress_log::ProgressLog, update::OutputReleased};
 use crate::{
     client::followed_pool::{FollowedPool, RETRY_DELAY},
     output::print_warning,
@@ -269,11 +269,16 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
                 None => self.wait_for_version().await?,
             };
             let current = self.current.as_ref();
-            let model = if let Some(channel) = &self.channel {
+            let result = if let Some(channel) = &self.channel {
                 let record_move = || record_move(&mut self.log, channel, event.sequence);
-                self.output.pull_digest(event.set_digest, current, record_move).await?
+                self.output.pull_digest(event.set_digest, current, record_move).await
             } else {
-                self.output.pull_latest(current, &mut self.log).await?
+                self.output.pull_latest(current, &mut self.log).await
+            };
+            let model = match result {
+                // This drops the lock, since there may be no next event.
+                Err(error) if error.is::<OutputReleased>() => continue,
+                result => result?,
             };
             let is_changed =
                 self.current.as_ref().is_none_or(|it| it.model_hash != model.model_hash);

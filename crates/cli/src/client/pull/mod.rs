@@ -156,11 +156,17 @@ pub async fn pull_model(client: &Client, arguments: PullArguments, output: Outpu
             };
             match pull.pull_version(&version, None, check_model).await {
                 Err(error) if error.is::<LockfileCreated>() => {}
+                Err(error) if error.is::<update::OutputReleased>() => {
+                    pull.target.held_lock = error.downcast::<update::OutputReleased>()?.0;
+                    version = select_version(client, &pull.pool, &arguments).await?;
+                    pull.lockfile.clone_from(&arguments.lockfile);
+                }
                 result => return Ok((result?, existing_lockfile)),
             }
         }
     };
     let (model, existing_lockfile) = run_until_terminated(update_output).await?;
+    pull.target.held_lock = None;
     let retracted = match version.has_recipe() && model.retracted_count > 0 {
         // A model of another recipe is no version of the pool, so its digest selects no manifest.
         true => BTreeSet::from_iter(client.get_manifest(&pull.pool, &version).await?.retracted),

@@ -5,7 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use mergemesh_api::{DIFFUSERS_FILE_NAME, FileEntry, MODEL_FILE_NAME, PoolAddress};
 use mergemesh_checkpoint::{CONFIG_NAME, select_weights_name};
 use mergemesh_client::{
@@ -23,6 +24,7 @@ use crate::{
     client::{
         lockfile::FileHashes,
         parent::read_set_digest,
+        shell::is_locked_by_own_command,
         version_mark::{add_mark, create_updated_config, remove_mark},
     },
     module_files::read_module_files,
@@ -35,8 +37,19 @@ pub struct PullOutput {
     pub is_directory: bool,
     /// Whether the directory gets a model card. Each request must then have `old_ids`, for the manifest.
     pub has_card: bool,
+    /// The lock of an earlier [`OutputReleased`], which keeps commands from delaying the next update.
+    pub held_lock: Option<OutputLock>,
     weights: PulledWeights,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("a follower's --exec command reads the output")]
+struct OutputInUse;
+
+/// The update has waited for a command and changed nothing. Its version must be selected again.
+#[derive(Debug, thiserror::Error)]
+#[error("the version may be outdated after the wait for a follower's --exec command")]
+pub struct OutputReleased(pub Option<OutputLock>);
 
 pub(super) fn get_sidecar_path(model_path: &Path, suffix: &str) -> PathBuf {
     const MAX_FILE_NAME_SIZE: usize = 255;
@@ -82,6 +95,7 @@ impl PullOutput {
             model_path: if is_directory { path.join(MODEL_FILE_NAME) } else { path },
             is_directory,
             has_card: false,
+            held_lock: None,
             weights: PulledWeights::default(),
         }
     }
@@ -102,15 +116,30 @@ impl PullOutput {
         FileLock::lock_file(get_sidecar_path(&self.model_path, "lock")).await
     }
 
-    /// Waits until no follower's command reads the output, and keeps one from starting.
-    async fn exclude_commands(&self) -> Option<OutputLock> {
+    /// Keeps every follower's command from starting. Fails with [`OutputInUse`] if one runs.
+    fn exclude_commands(&self) -> Result<Option<OutputLock>, OutputInUse> {
+        if self.held_lock.is_some() {
+            return Ok(None);
+        }
+        OutputLock::lock_file(&self.find_model_path(), false, || ())
+            .now_or_never()
+            .ok_or(OutputInUse)
+    }
+
+    /// The caller must hold no other lock of the output, since a command may wait for that.
+    async fn wait_for_commands(&self) -> Result<OutputReleased> {
         let path = self.find_model_path();
+        ensure!(
+            !is_locked_by_own_command(&path),
+            "cannot change {path:?} from the --exec command of its follower; pull to another \
+             --output, or move the followed channel"
+        );
         let report_wait = || {
             print_warning(&format!(
                 "waiting for another follower's --exec command, which reads {path:?}"
             ))
         };
-        OutputLock::lock_file(&path, false, report_wait).await
+        Ok(OutputReleased(OutputLock::lock_file(&path, false, report_wait).await))
     }
 
     /// Keeps every pull from changing the output. Returns `None` if that is not the version `set_digest`.
@@ -121,8 +150,21 @@ impl PullOutput {
 
     /// Downloads and verifies every file that differs, runs `check`, and only then replaces any. No other
     /// pull changes the output between those two steps. It does not yield after `check`, so a cancellation
-    /// cannot separate the change from the caller's next step.
+    /// cannot separate the change from the caller's next step. Fails with [`OutputReleased`] after a wait
+    /// for a command.
     pub async fn update(
+        &self,
+        client: &Client,
+        request: ModelRequest<'_>,
+        check: impl AsyncFnOnce(&DownloadedModel, Option<SelectedVersion>, FileHashes) -> Result<()>,
+    ) -> Result<DownloadedModel> {
+        match self.replace_files(client, request, check).await {
+            Err(error) if error.is::<OutputInUse>() => Err(self.wait_for_commands().await?.into()),
+            result => result,
+        }
+    }
+
+    async fn replace_files(
         &self,
         client: &Client,
         mut request: ModelRequest<'_>,
@@ -140,7 +182,7 @@ impl PullOutput {
             let _locks = match file {
                 Some(_) => Some((
                     self.lock_file().await.with_context(describe_failure)?,
-                    self.exclude_commands().await,
+                    self.exclude_commands()?,
                 )),
                 None => None,
             };
@@ -220,7 +262,7 @@ impl PullOutput {
             }
         }
         changes.extend(file.map(|file| (model_name.into(), Some(file))));
-        let _output_lock = if changes.is_empty() { None } else { self.exclude_commands().await };
+        let _output_lock = if changes.is_empty() { None } else { self.exclude_commands()? };
         check(&model, version, file_hashes).await?;
         // After a crash, the files of either version must count as pulled.
         write_inventory(directory, &(&read_inventory(directory) | &inventory))?;
