@@ -95,7 +95,8 @@ impl Endpoint {
 
         let uses_tls = urls.iter().any(|url| url.scheme() == "https");
         let build = |uses_proxy| {
-            HttpClient::new(HttpOptions { ca_file: config.ca_file.clone(), uses_tls, uses_proxy })
+            let ca_file = config.ca_file.clone();
+            HttpClient::new(HttpOptions { ca_file, uses_tls, uses_proxy, reuses_connections: true })
         };
         let (direct_client, proxy_client) = (build(false)?, build(true)?);
         let create_endpoint = |url| {
@@ -112,6 +113,10 @@ impl Endpoint {
             }
         };
         Ok(urls.into_iter().map(create_endpoint).collect())
+    }
+
+    pub fn create_unpooled(&self) -> Result<Self, ClientError> {
+        Ok(Self { http_client: self.http_client.create_unpooled()?, ..self.clone() })
     }
 
     /// Returns `endpoints`, each with all others as its alternatives.

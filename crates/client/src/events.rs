@@ -10,7 +10,7 @@ use sse_stream::SseStream;
 
 use crate::{
     Client, ClientError, VersionSource, failover::Operation, node_comparison::NodeComparison,
-    transfer::parse_header,
+    removals::MAX_BALANCED_REQUEST_COUNT, transfer::parse_header,
 };
 
 type EventStream = BoxStream<'static, Result<VersionEvent, ClientError>>;
@@ -24,6 +24,8 @@ pub struct VersionSubscriber {
     comparison: NodeComparison,
     events: Option<EventStream>,
     node_id: Option<Hash>,
+    /// The last node that stayed behind another one. A load balancer may select it again.
+    lagging_node_id: Option<Hash>,
     /// Whether the stream has given an event.
     has_event: bool,
 }
@@ -37,6 +39,7 @@ impl VersionSubscriber {
             parameters,
             events: None,
             node_id: None,
+            lagging_node_id: None,
             has_event: false,
         }
     }
@@ -44,7 +47,12 @@ impl VersionSubscriber {
     /// Opens a new stream, which starts with the version that its node serves.
     pub async fn open_stream(&mut self) -> Result<(), ClientError> {
         self.close_stream();
-        let (events, node_id) = self.client.open_event_stream(&self.pool, &self.parameters).await?;
+        let (events, node_id) = self
+            .client
+            .open_event_stream(&self.pool, &self.parameters, self.lagging_node_id)
+            .await?;
+        // The URL leads to no other node.
+        self.lagging_node_id.take_if(|id| Some(*id) == node_id);
         (self.events, self.node_id, self.has_event) = (Some(events), node_id, false);
         Ok(())
     }
@@ -67,7 +75,7 @@ impl VersionSubscriber {
             event = events.try_next() => {
                 let Some(event) = event? else { return Ok(None) };
                 let is_first = !std::mem::replace(&mut self.has_event, true);
-                self.comparison.record_event(&event, is_first);
+                self.comparison.record_event(&event, is_first, self.node_id);
                 // Only the first event is certain to be the node's current version.
                 match is_first.then(|| self.comparison.find_later_node()).flatten() {
                     Some(index) => index,
@@ -77,14 +85,31 @@ impl VersionSubscriber {
             index = self.comparison.wait_for_later_node(), if self.has_event => index,
         };
         self.client.preferred_index.store(later_index, Ordering::Relaxed);
+        self.lagging_node_id = self.node_id.filter(|_| self.client.count_nodes() == 1);
         self.close_stream();
         Ok(None)
     }
 }
 
 impl Client {
-    /// Also returns the id of the stream's node.
+    /// Also returns the id of the stream's node. That is `avoided_node_id` only if repeated requests
+    /// reach no other.
     pub(crate) async fn open_event_stream(
+        &self,
+        pool: &PoolAddress,
+        parameters: &EventParameters,
+        avoided_node_id: Option<Hash>,
+    ) -> Result<(EventStream, Option<Hash>), ClientError> {
+        for _ in 1..avoided_node_id.map_or(0, |_| MAX_BALANCED_REQUEST_COUNT) {
+            let (events, node_id) = self.request_events(pool, parameters).await?;
+            if node_id != avoided_node_id {
+                return Ok((events, node_id));
+            }
+        }
+        self.request_events(pool, parameters).await
+    }
+
+    async fn request_events(
         &self,
         pool: &PoolAddress,
         parameters: &EventParameters,

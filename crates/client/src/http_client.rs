@@ -16,6 +16,7 @@ pub(crate) struct HttpOptions {
     pub ca_file: Option<PathBuf>,
     pub uses_tls: bool,
     pub uses_proxy: bool,
+    pub reuses_connections: bool,
 }
 
 impl HttpOptions {
@@ -29,6 +30,9 @@ impl HttpOptions {
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .redirect(redirect::Policy::none());
+        if !self.reuses_connections {
+            builder = builder.pool_max_idle_per_host(0);
+        }
         if !self.uses_proxy {
             builder = builder.no_proxy();
         }
@@ -52,6 +56,11 @@ impl HttpClient {
     pub fn new(options: HttpOptions) -> Result<Self, ClientError> {
         let client = Mutex::new(options.build_client()?);
         Ok(Self(Arc::new((options, client))))
+    }
+
+    /// Returns a client that opens a connection for each request.
+    pub fn create_unpooled(&self) -> Result<Self, ClientError> {
+        Self::new(HttpOptions { reuses_connections: false, ..self.0.0.clone() })
     }
 
     pub fn get_client(&self) -> reqwest::Client {

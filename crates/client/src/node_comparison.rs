@@ -8,7 +8,9 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use mergemesh_api::{ContributionState, EventParameters, PoolAddress, VersionEvent};
+use mergemesh_api::{
+    ContributionEntry, ContributionState, EventParameters, PoolAddress, VersionEvent,
+};
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
 use tokio::{
@@ -17,7 +19,9 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, RETRACTION_SEQUENCE, removals::may_return};
+use crate::{
+    Client, RETRACTION_SEQUENCE, VersionSource, failover::Operation, removals::may_return,
+};
 
 /// The time between two comparisons, and the timeout of one.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,6 +31,7 @@ const MAX_LAG: Duration = Duration::from_secs(5);
 /// The version of the last event of the reader's node.
 #[derive(Default)]
 struct OwnVersion {
+    node_id: Option<Hash>,
     set_digest: Hash,
     sequence: u64,
     ids: HashSet<Hash>,
@@ -71,14 +76,14 @@ impl NodeComparison {
     }
 
     /// The first event of a stream lists the whole set.
-    pub fn record_event(&self, event: &VersionEvent, is_first: bool) {
+    pub fn record_event(&self, event: &VersionEvent, is_first: bool, node_id: Option<Hash>) {
         let own = &mut *self.own_version.lock();
         if is_first {
             own.ids.clear();
         }
         own.ids.extend(&event.added);
         event.removed.iter().for_each(|id| _ = own.ids.remove(id));
-        (own.set_digest, own.sequence) = (event.set_digest, event.sequence);
+        (own.node_id, own.set_digest, own.sequence) = (node_id, event.set_digest, event.sequence);
         own.retracted.clone_from(&event.retracted);
     }
 
@@ -109,11 +114,16 @@ impl Comparer {
     /// Asks the other URLs in turn. A single URL is asked again, since it may be a load balancer's.
     async fn compare_nodes(self, sender: mpsc::Sender<(usize, LaterWrite)>) {
         let node_count = self.client.count_nodes();
+        let mut unpooled_client = None;
         for offset in (1..node_count.max(2)).cycle() {
             sleep(COMPARISON_INTERVAL).await;
             let own_index = self.client.preferred_index.load(Ordering::Relaxed);
             let index = (own_index + offset) % node_count;
-            let [own_node, node] = [own_index, index].map(|it| self.client.restrict_to_node(it));
+            if node_count == 1 && unpooled_client.is_none() {
+                unpooled_client = self.client.create_unpooled(index).ok();
+            }
+            let client = unpooled_client.as_ref().unwrap_or(&self.client);
+            let [own_node, node] = [own_index, index].map(|it| client.restrict_to_node(it));
             let search = timeout(COMPARISON_INTERVAL, self.find_later_write(&own_node, &node));
             if let Ok(Some(write)) = search.await {
                 sleep(MAX_LAG).await;
@@ -130,7 +140,11 @@ impl Comparer {
         if !is_channel && node.get_version(pool).await.ok()?.set_digest == self.get_own_digest() {
             return None;
         }
-        let (mut events, _) = node.open_event_stream(pool, &self.parameters).await.ok()?;
+        let own_node_id = self.own_version.lock().node_id;
+        // A channel's comparison starts with this request, so a load balancer varies its node.
+        let avoided_node_id = own_node_id.filter(|_| !is_channel);
+        let (mut events, node_id) =
+            node.open_event_stream(pool, &self.parameters, avoided_node_id).await.ok()?;
         let event = events.try_next().await.ok()??;
         drop(events);
         if is_channel {
@@ -138,14 +152,23 @@ impl Comparer {
             return self.own_version.lock().lacks_write(&write).then_some(write);
         }
         let missing_ids = &self.own_version.lock().ids - &HashSet::from_iter(event.added);
-        let removals = node.list_removals(pool, &missing_ids, true, None).await.ok()?;
+        let source = VersionSource { node_id, set_digest: event.set_digest };
+        let removals = node.list_removals(pool, &missing_ids, true, Some(source)).await.ok()?;
         if let Some((key, _)) = removals.iter().find(|(_, it)| **it == RETRACTION_SEQUENCE) {
             return Some(LaterWrite::Removal(key.contribution_id));
         }
         for key in removals.keys().filter(|key| key.slot.is_none()) {
             // The reader's node may have the removal and wait for a payload, or have a later activation.
-            let entry = own_node.get_contribution(pool, &key.contribution_id).await.ok()?;
-            if matches!(entry.state, ContributionState::Live | ContributionState::Pending)
+            let segments =
+                ["pools", &pool.to_string(), "contributions", &key.contribution_id.to_string()];
+            let (entry, node_id): (ContributionEntry, _) = own_node
+                .run_with_failover(Operation::Read, |it| it.fetch_with_node_id(&segments, &()))
+                .await
+                .ok()?;
+            // Behind a load balancer, another node's entry does not show that.
+            let is_selected =
+                matches!(entry.state, ContributionState::Live | ContributionState::Pending);
+            if (is_selected || node_id != own_node_id)
                 && !may_return(&entry, false, |key| removals.get(&key).copied())
             {
                 return Some(LaterWrite::Removal(key.contribution_id));

@@ -27,6 +27,17 @@ impl Client {
         }
     }
 
+    /// Returns a client of the URL at `index` that reuses no connection, so that a TCP load balancer
+    /// selects a node for each request.
+    pub(crate) fn create_unpooled(&self, index: usize) -> Result<Self, crate::ClientError> {
+        let endpoints: Arc<[_]> = [self.endpoints[index].create_unpooled()?].into();
+        Ok(Self {
+            monitored_endpoints: endpoints.clone(),
+            endpoints,
+            ..self.restrict_to_node(index)
+        })
+    }
+
     /// Makes the next request start at the node after the one that answered last.
     pub fn prefer_next_node(&self) {
         let index = self.preferred_index.load(Ordering::Relaxed);

@@ -18,7 +18,7 @@ use crate::{Client, ClientError, endpoint::Endpoint, failover::Operation, transf
 
 const CONCURRENT_REQUEST_COUNT: usize = 4;
 /// How often a request is sent to a load balancer that passes it to unsuitable nodes.
-const MAX_BALANCED_REQUEST_COUNT: usize = 8;
+pub(crate) const MAX_BALANCED_REQUEST_COUNT: usize = 8;
 /// No write follows a retraction.
 pub const RETRACTION_SEQUENCE: u64 = u64::MAX;
 
@@ -131,7 +131,7 @@ impl Client {
 }
 
 impl Endpoint {
-    async fn fetch_with_node_id<T: DeserializeOwned>(
+    pub(crate) async fn fetch_with_node_id<T: DeserializeOwned>(
         &self,
         segments: &[&str],
         query: &(impl Serialize + Sync),
