@@ -210,6 +210,56 @@ class CachedObject(CachedScale):
     unwrap_scale = staticmethod(lambda it: it.value)
 
 
+class CachedPartial(CachedScale):
+    wrap_scale = staticmethod(lambda it: functools.partial(float, it))
+    unwrap_scale = staticmethod(lambda it: it())
+
+
+def wrap_method(method):
+    return lambda *arguments: method(*arguments)
+
+
+class DecoratedMethod(CachingLayer):
+    wrap_scale = unwrap_scale = staticmethod(float)
+    get_matrix = wrap_method(CachedScale.get_matrix)
+
+
+class FloatProperty(CachingLayer):
+    @functools.cached_property
+    def scale(self):
+        return float(self.weight.sum())
+
+    def get_matrix(self):
+        return self.weight * self.scale
+
+
+class ComputedName(CachingLayer):
+    def get_matrix(self, name="scale"):
+        if not hasattr(self, name):
+            setattr(self, name, float(self.weight.sum()))
+        return self.weight * self.scale
+
+
+class FlaggedList(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.scales, self.is_cached = [], False
+
+    def get_matrix(self):
+        if not self.is_cached:
+            self.scales.append(float(self.weight.sum()))
+            self.is_cached = True
+        return self.weight * self.scales[0]
+
+
+class CountingLayer(CachingLayer):
+    request_count = 0
+
+    def get_matrix(self):
+        self.request_count += 1
+        return self.weight
+
+
 class PreallocatedBuffer(CachingLayer):
     def __init__(self):
         super().__init__()
@@ -265,6 +315,17 @@ class KeyedByCounter(CachingLayer):
         (CachedScale, False),
         (CachedArray, False),
         (CachedObject, False),
+        (CachedPartial, False),
+        (DecoratedMethod, False),
+        (FlaggedList, False),
+        (FloatProperty, True),
+        pytest.param(
+            ComputedName,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the cache looks like a setting"
+            ),
+        ),
         (PreallocatedBuffer, False),
         (ComputedByEval, True),
         (CachedProperty, True),
@@ -283,13 +344,28 @@ def test_a_module_with_a_cache_equals_a_fresh_load(create_module_pool, module_ty
     check_updates(create_module_pool(module_type), lambda model: model(INPUTS), is_warm=is_warm)
 
 
-def test_an_update_keeps_the_attributes_that_a_server_sets(create_module_pool):
-    pool = create_module_pool(lambda: torch.nn.Linear(4, 4))
+@pytest.mark.parametrize(
+    "module_type",
+    [
+        functools.partial(torch.nn.Linear, 4, 4),
+        CountingLayer,
+        LazyAttribute,
+        LazyBuffer,
+        NestedContainers,
+        CachedScale,
+    ],
+)
+def test_an_update_keeps_the_attributes_that_a_server_sets(create_module_pool, module_type):
+    pool = create_module_pool(module_type)
     model = pool.load_model()
+    model.top_k, model.stop_words = 1, []
     with pool.follow_model(model) as follower:
-        model.temperature = 0.5
+        model.temperature, model.top_k = 0.5, 2
+        model.stop_words.append("end")
+        with follower.hold_version():
+            model(INPUTS)
         pool.push_delta(follower)
-    assert model.temperature == 0.5
+    assert (model.temperature, model.top_k, model.stop_words) == (0.5, 2, ["end"])
 
 
 def test_a_recurrent_and_a_scripted_module_equal_a_fresh_load(create_module_pool):

@@ -18,6 +18,7 @@ from mergemesh._rescaling import RESCALED_FLAG
 
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _MUTABLE_TYPES = (dict, list, set)
+_INSERTION_METHODS = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
 
 
 def create_refusal(cause: str) -> InvalidInputError:
@@ -27,10 +28,11 @@ def create_refusal(cause: str) -> InvalidInputError:
 def _get_attributes(module: Any) -> dict[str, Any]:
     """Return the data of `module` that its state dict lacks, without that of `Module` itself."""
     buffer_names = module._non_persistent_buffers_set
+    assigned_names = _list_assigned_names(module.__class__)
     return {name: module._buffers[name] for name in buffer_names if name in module._buffers} | {
         name: value
         for name, value in vars(module).items()
-        if name not in _MODULE_ATTRIBUTES and not callable(value)
+        if name not in _MODULE_ATTRIBUTES and (name in assigned_names or not callable(value))
     }
 
 
@@ -62,26 +64,55 @@ def _is_unset(value: Any) -> bool:
 
 
 @functools.cache
-def _list_assigned_names(module_type: type) -> frozenset[str]:
-    """Return the attribute names that `forward`, or a method or property that it names, assigns."""
+def _list_forward_code(module_type: type) -> frozenset[CodeType]:
+    """Return the code of `forward`, and of the methods and properties that it names."""
     owners = [it for it in module_type.__mro__ if it not in torch.nn.Module.__mro__]
 
-    def list_code(name: str) -> list[CodeType]:
+    def list_members(name: str) -> list[Any]:
         members = [vars(owner)[name] for owner in owners if name in vars(owner)]
-        functions = [it.fget if isinstance(it, property) else it for it in members]
-        functions = [inspect.unwrap(it) for it in functions if inspect.isfunction(it)]
-        return [it.__code__ for it in functions if inspect.isfunction(it)]
+        return [it.fget if isinstance(it, property) else it for it in members]
 
-    pending, visited_names, assigned_names = list_code("forward"), {"forward", "__init__"}, set()
+    pending, visited_names, visited = list_members("forward"), {"forward", "__init__"}, set()
     while pending:
-        code = pending.pop()
-        instructions = dis.get_instructions(code)
-        assigned_names |= {it.argval for it in instructions if it.opname == "STORE_ATTR"}
-        pending += [it for it in code.co_consts if isinstance(it, CodeType)]
-        pending += [it for name in set(code.co_names) - visited_names for it in list_code(name)]
-        visited_names.update(code.co_names)
+        value = pending.pop()
+        if not (inspect.isfunction(value) or isinstance(value, CodeType)) or value in visited:
+            continue
+        visited.add(value)
+        if isinstance(value, CodeType):
+            pending += value.co_consts
+            pending += [
+                it for name in set(value.co_names) - visited_names for it in list_members(name)
+            ]
+            visited_names.update(value.co_names)
+        else:
+            pending += [value.__code__, inspect.unwrap(value)]
+            # A decorator without `functools.wraps` has its function only in the closure.
+            for cell in value.__closure__ or ():
+                with suppress(ValueError):
+                    pending.append(cell.cell_contents)
+    return frozenset(it for it in visited if isinstance(it, CodeType))
+
+
+@functools.cache
+def _list_assigned_names(module_type: type) -> frozenset[str]:
+    """Return the attribute names that the code of `forward` assigns."""
+    instructions = [it for code in _list_forward_code(module_type) for it in dis.Bytecode(code)]
     # An update applies RWKV's rescaling itself.
-    return frozenset(assigned_names - {RESCALED_FLAG})
+    return frozenset(it.argval for it in instructions if it.opname == "STORE_ATTR") - {
+        RESCALED_FLAG
+    }
+
+
+@functools.cache
+def _list_filled_names(module_type: type) -> frozenset[str]:
+    """Return the names in those functions of `forward` that insert into any container."""
+    return frozenset(
+        name
+        for code in _list_forward_code(module_type)
+        if _INSERTION_METHODS.intersection(code.co_names)
+        or any(it.opname == "STORE_SUBSCR" for it in dis.Bytecode(code))
+        for name in code.co_names
+    )
 
 
 class _ModuleSnapshot:
@@ -89,20 +120,33 @@ class _ModuleSnapshot:
 
     def __init__(self, module: Any) -> None:
         self._module, self._attributes = module, _get_attributes(module)
-        self._tensors = _find_tensors(self._attributes)
-        self._containers: list[tuple[Any, Any]] = [
-            (value, dict(value) if isinstance(value, dict) else list(value))
-            for value in _walk_values(tuple(self._attributes.values()))
-            if isinstance(value, _MUTABLE_TYPES)
-        ]
+        self._tensors = {name: _find_tensors(it) for name, it in self._attributes.items()}
+        self._containers: dict[str, list[tuple[Any, Any]]] = {
+            name: [
+                (value, dict(value) if isinstance(value, dict) else list(value))
+                for value in _walk_values(attribute)
+                if isinstance(value, _MUTABLE_TYPES)
+            ]
+            for name, attribute in self._attributes.items()
+        }
 
-    def has_cache(self) -> bool:
-        """Return whether the module has other tensors, or its `forward` has assigned a value."""
-        attributes = _get_attributes(self._module)
-        return _find_tensors(attributes).keys() != self._tensors.keys() or any(
-            attributes.get(name) is not self._attributes.get(name)
-            for name in _list_assigned_names(self._module.__class__)
-        )
+    def list_cache_names(self) -> set[str]:
+        """Return the attributes of the module's caches, with their keys, lengths and flags."""
+        attributes, module_type = _get_attributes(self._module), self._module.__class__
+        names = attributes.keys() | self._attributes.keys()
+        changed_names = {it for it in names if attributes.get(it) is not self._attributes.get(it)}
+        tensor_names = {
+            name
+            for name in names
+            if _find_tensors(attributes.get(name)).keys() != self._tensors.get(name, {}).keys()
+        }
+        assigned_names = names & _list_assigned_names(module_type)
+        if not tensor_names and not assigned_names & changed_names:
+            return set()
+        # A container that other code has replaced is a setting.
+        cache_names = assigned_names | ((names - changed_names) & _list_filled_names(module_type))
+        # Any attribute may be the key of a tensor that unknown code has stored.
+        return cache_names if tensor_names <= cache_names else names
 
     def list_changed_flags(self) -> list[str]:
         return [
@@ -111,20 +155,21 @@ class _ModuleSnapshot:
             if isinstance(value, bool) and value is not self._attributes.get(name, False)
         ]
 
-    def restore_attributes(self) -> None:
-        """Restore all of them, since a cache is valid only with its keys, lengths and flags."""
-        for name in _get_attributes(self._module).keys() - self._attributes.keys():
+    def restore_attributes(self, names: set[str]) -> None:
+        for name in names - self._attributes.keys():
             delattr(self._module, name)
-        for name, value in self._attributes.items():
-            _set_attribute(self._module, name, value)
-        for container, contents in self._containers:
-            container.clear()
-            if isinstance(container, dict):
-                # A `ModelOutput` has no `update`.
-                for key, value in contents.items():
-                    container[key] = value
-            else:
-                (container.extend if isinstance(container, list) else container.update)(contents)
+        for name in names & self._attributes.keys():
+            _set_attribute(self._module, name, self._attributes[name])
+            for container, contents in self._containers[name]:
+                container.clear()
+                if isinstance(container, dict):
+                    # A `ModelOutput` has no `update`.
+                    for key, value in contents.items():
+                        container[key] = value
+                elif isinstance(container, list):
+                    container.extend(contents)
+                else:
+                    container.update(contents)
 
 
 class _WriteGuard(TorchDispatchMode):  # type: ignore[misc]
@@ -151,7 +196,7 @@ class _WriteGuard(TorchDispatchMode):  # type: ignore[misc]
 
 
 def _clear_method_caches(modules: Iterable[Any]) -> None:
-    """Clear the results of `functools.lru_cache` and the tensors of `functools.cached_property`."""
+    """Clear the results of `functools.lru_cache` and `functools.cached_property`."""
 
     @functools.cache
     def list_cached_members(module_type: Any) -> list[tuple[str, Any]]:
@@ -163,8 +208,8 @@ def _clear_method_caches(modules: Iterable[Any]) -> None:
         for name, member in list_cached_members(module.__class__):
             if not isinstance(member, functools.cached_property):
                 member.cache_clear()
-            elif _find_tensors(vars(module).get(name)):
-                del vars(module)[name]
+            else:
+                vars(module).pop(name, None)
 
 
 def _list_python_modules(model: Any) -> dict[str, Any]:
@@ -253,6 +298,6 @@ class DerivedState:
     def reset_caches(self) -> None:
         """Discard what the modules have stored since the start, and the declared caches."""
         # Modules may share a container, so all are compared before one is restored.
-        for snapshot in [it for it in self._snapshots.values() if it.has_cache()]:
-            snapshot.restore_attributes()
+        for snapshot, names in [(it, it.list_cache_names()) for it in self._snapshots.values()]:
+            snapshot.restore_attributes(names)
         self._clear_declared_caches()
