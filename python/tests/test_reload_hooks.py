@@ -134,6 +134,11 @@ def test_vllm_finishes_its_requests_and_queues_new_ones_during_the_load(tmp_path
     ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it refuses them during the drain")
+def test_vllm_refuses_no_request_during_a_reload(tmp_path):
+    assert not any(refuses_requests for _, refuses_requests in run_hook("vllm", tmp_path).calls)
+
+
 def test_vllm_refuses_requests_after_a_failed_load(tmp_path):
     assert run_hook("vllm", tmp_path, is_failing=True).refuses_requests
 
