@@ -35,4 +35,10 @@ A repetition first was a `Pin` of its team. An unpin of its revision then [also 
 | An unpin names the records that it has observed | Rejected. Two attempts of one request can have two records, and the unobserved one would undo the unpin |
 | A repetition names its request, and counts as a team of its own | Chosen. `Unpin` keeps its format |
 
-An unpin must name every repetition, and a job may repeat a pin for years. So a pin's state has only the repetitions of its last 128 revisions.
+An unpin must name every repetition, and a job may repeat a pin for years. So a pin's state must forget repetitions.
+
+| Option | Result |
+|---|---|
+| Forget each one after 128 revisions | Failed. An unpin that was further ahead [removed a pin that it had not observed](bugs/unpin-after-repetitions-removes-pin-of-other-team.md) |
+| A team's first pin is also a plain `Pin` | Rejected. Its later repetitions would keep the bound |
+| A repetition names those that it has observed, and only such a one is forgotten, after 128 revisions | Chosen. An unpin names the recent ones too, so a node that lacks a superseding record still removes them |

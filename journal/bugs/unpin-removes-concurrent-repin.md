@@ -4,5 +4,5 @@
 - **Symptom:** One side of a partition repeated a pin and unpinned. That also removed a repin or a repeated pin on the other side, with its model. It was a regression of d2848965.
 - **Cause:** A repetition and a repin of one team both took the next revision, so the unpin named both.
 - **Fix:** A repetition is a record of its own kind with its request's id, and an unpin names it separately. See [the design](../unchanged-pins-and-restores.md#concurrent-repetitions).
-- **Cost:** Record kind 26, and the parameter `request_id`. A repetition does not survive an unpin that is more than 128 revisions ahead of it.
+- **Cost:** Record kind 26, and the parameter `request_id`.
 - **Test:** `an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team`.

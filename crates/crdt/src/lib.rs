@@ -43,9 +43,9 @@ pub use record::{
     BatchPrefix, BundledFile, ChannelVersion, Deletion, ExtendedRules, FleetFact,
     FoldedContribution, Keep, MAX_ATTRIBUTED_RECORD_SIZE, MAX_ATTRIBUTION_SIZE, MAX_RECORD_SIZE,
     Operation, Pin, PinnedVersion, PolicyDetails, PolicyWrite, PoolDefinition, PoolFiles,
-    Promotion, Purge, Record, RestrictionId, RetractionDetails, Revocation, RevokedTokens,
-    SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite, Stage, derive_rollback_id,
-    rank_in_write, split_batch,
+    Promotion, Purge, Record, Repetition, RestrictionId, RetractionDetails, Revocation,
+    RevokedTokens, SlotAction, SlotBatchPart, SlotKey, SlotName, SlotOrder, SlotWrite, Stage,
+    derive_rollback_id, rank_in_write, split_batch,
 };
 pub use record_set::{RecordRoot, RecordSet, RecordSetSnapshot, SortKey};
 pub use retention::BlobUse;

@@ -2,13 +2,17 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use mergemesh_types::{BlobRef, Hash};
 
-use crate::{Operation, Pin, Record};
+use crate::{Operation, Pin, Record, Repetition};
 
 /// Keeps an unpin within one record.
 const MAX_OBSERVED_TEAM_COUNT: usize = 512;
 
-/// A repetition is forgotten after this many further revisions, so that an unpin can name all others.
+/// A superseded or unpinned repetition is forgotten after this many further revisions, so that an unpin can
+/// name all others. Until then an unpin names it, since a node may lack the record that supersedes it.
 const REPETITION_REVISION_COUNT: u32 = 128;
+
+/// Keeps a repetition within one record. The next one supersedes the rest.
+const MAX_SUPERSEDED_COUNT: usize = 128;
 
 /// No team's name has it.
 const REPETITION_SEPARATOR: char = '/';
@@ -55,6 +59,8 @@ pub struct PinElement {
     team_pins: BTreeMap<String, Option<(u32, Record)>>,
     /// The highest unpinned revision of each team. `None` stands for all of them.
     unpinned_revisions: BTreeMap<Option<String>, u32>,
+    /// By the name of a repetition, its highest revision that another one has observed.
+    superseded_revisions: BTreeMap<String, u32>,
 }
 
 impl PinElement {
@@ -84,6 +90,25 @@ impl PinElement {
             }
         }
         (self.team_pins.len() <= MAX_OBSERVED_TEAM_COUNT).then_some((teams, earlier_teams))
+    }
+
+    /// Returns a repetition that supersedes the live ones that no other supersedes.
+    pub fn create_repetition(&self, request_id: u64) -> Repetition {
+        let superseded = self.iter_repetitions().filter(|(name, it)| !self.is_obsolete(name, *it));
+        let superseded = superseded.map(|(name, revision)| (name.clone(), revision));
+        Repetition { request_id, superseded: superseded.take(MAX_SUPERSEDED_COUNT).collect() }
+    }
+
+    /// Iterates over the names and revisions of the repetitions.
+    fn iter_repetitions(&self) -> impl Iterator<Item = (&String, u32)> {
+        let repetitions = self.team_pins.iter().filter(|(name, _)| is_repetition_name(name));
+        repetitions.filter_map(|(name, pin)| Some((name, pin.as_ref()?.0)))
+    }
+
+    /// Returns whether a later repetition or an unpin has observed the repetition `name`.
+    fn is_obsolete(&self, name: &str, revision: u32) -> bool {
+        self.superseded_revisions.get(name) >= Some(&revision)
+            || !self.is_team_pin_live(name, revision)
     }
 
     /// Returns the revision of the unpin that has removed the team's last pin.
@@ -116,8 +141,14 @@ impl PinElement {
     }
 
     pub(crate) fn apply_pin(&mut self, record: &Record, pin: Pin) {
-        let request_id = record.decode_repetition_id();
-        let name = request_id.map(|id| format_repetition_name(&pin.team, id)).unwrap_or(pin.team);
+        let mut name = pin.team;
+        if let Some(Repetition { request_id, superseded }) = record.decode_repetition() {
+            name = format_repetition_name(&name, request_id);
+            for (other_name, revision) in superseded {
+                let superseded_revision = self.superseded_revisions.entry(other_name).or_default();
+                *superseded_revision = revision.max(*superseded_revision);
+            }
+        }
         record.replace_if_prevailing(pin.revision, self.team_pins.entry(name).or_default());
         self.select_pin();
     }
@@ -136,13 +167,16 @@ impl PinElement {
         self.select_pin();
     }
 
-    /// A later pin keeps the version in their place, or a later unpin removes them.
+    /// A repetition that no later record has observed stays, however old it is.
     fn forget_old_repetitions(&mut self) {
         let revisions = self.team_pins.values().chain([&self.unpin]).flatten().map(|(it, _)| *it);
         let min_revision = revisions.max().unwrap_or(0).saturating_sub(REPETITION_REVISION_COUNT);
-        self.team_pins.retain(|name, pin| {
-            !is_repetition_name(name) || pin.as_ref().is_some_and(|(it, _)| *it >= min_revision)
+        let old = (self.iter_repetitions()).filter(|(name, revision)| {
+            *revision < min_revision && self.is_obsolete(name, *revision)
         });
+        for name in Vec::from_iter(old.map(|(name, _)| name.clone())) {
+            self.team_pins.remove(&name);
+        }
     }
 
     fn select_pin(&mut self) {

@@ -106,6 +106,7 @@ pub(crate) fn open_disk(
             .unwrap_or_default(),
         decoded_file_ids: disk.list_decoded_files(&files.durable),
         has_unverified_rebases: !disk.directory.get_path(VERIFIED_REBASES_FILE).exists(),
+        has_unidentified_files: disk.blobs.has_unreadable_files(),
         durable_files: files.durable,
         damaged_files: files.damaged,
         partial_files: files.partial,

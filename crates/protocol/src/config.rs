@@ -42,6 +42,8 @@ pub struct RestoredState {
     pub decoded_file_ids: BTreeSet<u64>,
     /// Whether the disk lacks the mark of [`Effect::MarkRebasesVerified`](crate::Effect::MarkRebasesVerified).
     pub has_unverified_rebases: bool,
+    /// Whether a read error has kept a file out of these lists. Its blob is unknown.
+    pub has_unidentified_files: bool,
     /// Files of interrupted transfers, with unknown content.
     pub partial_files: Vec<BlobFile>,
     /// By pool id, the set of the last published version that the disk has recorded.

@@ -131,6 +131,7 @@ impl Core {
             && core.get_fleet_id().is_some();
         core.peers.apply_removals(&mut core.context, core.records.get_fleet_facts(), false);
         core.peers.supersede_former_processes(&restored.former_addresses, now);
+        core.blobs.has_unidentified_files = restored.has_unidentified_files;
         core.mark_undecoded_files(&restored.durable_files, &restored.decoded_file_ids);
         if restored.has_unverified_rebases {
             let files = restored.durable_files.iter().chain(&restored.partial_files);
@@ -259,6 +260,7 @@ impl Core {
             Event::FileScanned { file, valid_chunks, has_io_error } => {
                 self.handle_file_scanned(file, valid_chunks, has_io_error)
             }
+            Event::AllFilesIdentified => self.blobs.has_unidentified_files = false,
             Event::FileFound(file) => self.restore_file(file, false),
             Event::FileSynced { file, is_durable } => self.handle_file_synced(file, is_durable),
             Event::SpaceRefused { size } => {
@@ -443,6 +445,7 @@ impl Core {
             Message::BindingRequest(request) => self.handle_binding_request(link, *request),
 
             Message::RetentionRequest { cursor } => self.handle_retention_request(link, cursor),
+            Message::UnidentifiedFiles => self.collector.handle_unidentified_files(),
             Message::RetentionPage { cursor, entries } => {
                 self.collector.handle_retention_page(collector_view!(self), link, cursor, entries);
                 self.advance_backfill();

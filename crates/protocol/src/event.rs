@@ -101,6 +101,8 @@ pub enum Event {
     },
     /// A partial or packed file that a read error kept out of the restored state.
     FileFound(BlobFile),
+    /// Ends [`RestoredState::has_unidentified_files`](crate::RestoredState::has_unidentified_files).
+    AllFilesIdentified,
     FileSynced {
         file: BlobFile,
         is_durable: bool,

@@ -24,7 +24,7 @@ pub use self::{
     deletion::{Deletion, Purge},
     files::{BundledFile, PoolFiles},
     fleet_fact::FleetFact,
-    pin::{ChannelVersion, Pin, PinnedVersion, Promotion},
+    pin::{ChannelVersion, Pin, PinnedVersion, Promotion, Repetition},
     policy::{ExtendedRules, PolicyDetails, PolicyWrite},
     revocation::{Revocation, RevokedTokens},
     slot_write::{
@@ -138,9 +138,9 @@ pub enum Operation {
     /// A `SetAncestry` whose folded contributions also count as retracted once any ancestor retracts
     /// them. It needs wire version 7.
     SetTransitiveAncestry(Ancestry),
-    /// A `Pin` of a live pin, as which [`Record::decode_operation`] returns it, and the id of its request.
+    /// A `Pin` of a live pin, as which [`Record::decode_operation`] returns it.
     /// An `Unpin` names it separately from its team's other pins. It needs wire version 7.
-    RepeatPin(Pin, u64),
+    RepeatPin(Pin, Repetition),
     /// An `Attributed` for a write that only advances heads. It needs wire version 7.
     AttributedDuplicate {
         pool_id: Hash,
@@ -496,10 +496,10 @@ impl Record {
         }
     }
 
-    /// Returns the request id of a [`Operation::RepeatPin`].
-    pub(crate) fn decode_repetition_id(&self) -> Option<u64> {
+    /// Returns the second field of a [`Operation::RepeatPin`].
+    pub(crate) fn decode_repetition(&self) -> Option<Repetition> {
         match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
-            Ok(Operation::RepeatPin(_, request_id)) => Some(request_id),
+            Ok(Operation::RepeatPin(_, repetition)) => Some(repetition),
             _ => None,
         }
     }

@@ -102,3 +102,11 @@ impl Promotion {
         [&self.current].into_iter().chain(&self.previous).take(PINNED_VERSION_COUNT)
     }
 }
+
+/// Identifies a `RepeatPin` and its predecessors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repetition {
+    pub request_id: u64,
+    /// The names and revisions of repetitions that it has observed. An unpin of this one stands for them too.
+    pub superseded: Vec<(String, u32)>,
+}

@@ -281,6 +281,7 @@ impl Storage {
             let files = run_and_wait(move || disk.blobs.retry_unreadable_files()).await;
             self.host.send_events(&mut files.into_iter().map(Event::FileFound));
         }
+        self.host.send_events(&mut std::iter::once(Event::AllFilesIdentified));
     }
 
     pub fn sync_file(self: &Arc<Self>, file: BlobFile) {

@@ -27,6 +27,8 @@ pub(super) enum Backfill {
         start_time: Option<Duration>,
         /// Whether a peer that has caught up was linked at any time.
         had_peer: bool,
+        /// Whether a peer's page may lack a file that the peer has.
+        has_incomplete_page: bool,
         /// `None` once the peer has sent its last page.
         requests: BTreeMap<LinkId, Option<PageRequest>>,
         entries: BTreeMap<PayloadId, Entry>,
@@ -44,7 +46,13 @@ pub(super) struct PageRequest {
 impl Default for Backfill {
     fn default() -> Self {
         let (requests, entries) = Default::default();
-        Self::Listing { start_time: None, had_peer: false, requests, entries }
+        Self::Listing {
+            start_time: None,
+            had_peer: false,
+            has_incomplete_page: false,
+            requests,
+            entries,
+        }
     }
 }
 
@@ -135,6 +143,13 @@ impl Collector {
         }
     }
 
+    /// Makes the listing end with a search for the blobs that no page has.
+    pub fn handle_unidentified_files(&mut self) {
+        if let Backfill::Listing { has_incomplete_page, .. } = &mut self.backfill {
+            *has_incomplete_page = true;
+        }
+    }
+
     pub fn observe_links(&mut self, links: &Links) {
         if let Backfill::Listing { had_peer, .. } = &mut self.backfill {
             *had_peer |= links.iter().any(|(_, state)| state.can_peer_be_replica());
@@ -151,7 +166,8 @@ impl Collector {
         links: &Links,
         unlinked: &UnlinkedMembers,
     ) -> Option<(QueryId, Vec<PayloadId>)> {
-        let Backfill::Listing { start_time, had_peer, requests, entries } = &mut self.backfill
+        let Backfill::Listing { start_time, had_peer, has_incomplete_page, requests, entries } =
+            &mut self.backfill
         else {
             self.restart_search(context.now, &unlinked.down_ids);
             return self.backfill_search.poll_query(context);
@@ -178,6 +194,7 @@ impl Collector {
         } else if matches!(self.backfill_search, BackfillSearch::NotStarted) {
             // A peer that is silent or still catching up may be the only survivor of its fleet.
             let has_unasked_members = unlinked.has_live_members
+                || *has_incomplete_page
                 || links
                     .iter_persistent()
                     .any(|(link, _)| !matches!(requests.get(link), Some(None)));

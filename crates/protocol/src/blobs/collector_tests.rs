@@ -736,6 +736,27 @@ fn a_new_node_copies_the_retained_payloads_that_only_unlinked_nodes_hold() {
 }
 
 #[test]
+fn a_new_node_searches_for_the_retained_payloads_that_an_incomplete_page_lacks() {
+    for is_incomplete in [false, true] {
+        let mut fixture = Fixture::new(u64::MAX);
+        [1, 2].into_iter().for_each(|number| fixture.select_payload(number));
+        let (view, peers) = (create_view!(fixture), create_peers(&[]));
+        let mut collector = Collector::new(fixture.config, Vec::new());
+        collector.handle_catch_up(&mut fixture.context, view);
+        if is_incomplete {
+            collector.handle_unidentified_files();
+        }
+        let query = collector.advance_listing(
+            &mut fixture.context,
+            view,
+            peers.get_links(),
+            &Default::default(),
+        );
+        assert_eq!(query.map(|(_, ids)| ids), is_incomplete.then(|| vec![get_id(1)]));
+    }
+}
+
+#[test]
 fn the_search_for_retained_payloads_is_repeated_after_a_restart_and_for_a_silent_member() {
     let mut fixture = Fixture::new(u64::MAX);
     [1, 2, 3].into_iter().for_each(|number| fixture.select_payload(number));

@@ -68,6 +68,8 @@ pub(crate) struct Blobs {
     /// The file of each blob that was durable until a read failed, and has not been fsynced since.
     /// It may be a replica's copy and still intact, so only a durable file replaces it.
     repaired_files: BTreeMap<PayloadId, u64>,
+    /// Whether a read error hides the blob of a file since the start.
+    pub has_unidentified_files: bool,
     undecoded: UndecodedBlobs,
     syncs: SyncQueue,
     scrub: Scrub,
@@ -139,6 +141,7 @@ impl Blobs {
             dependencies: DependencyIndex::default(),
             removed_links: RemovedLinks::new(),
             repaired_files: BTreeMap::new(),
+            has_unidentified_files: false,
             undecoded: UndecodedBlobs::default(),
             syncs: SyncQueue::new(own_key),
             scrub: Scrub::new(scrub_interval),

@@ -1,7 +1,8 @@
 //! The background scrub: verifies every held blob, one at a time and at a bounded rate.
 //!
 //! Release 3e43869e may have rebased a file against a damaged base. Such a file matches its stored hash, so the scrub
-//! also decodes each one that may be a rebase of that release, until one decoding succeeds.
+//! also decodes each one that may be a rebase of that release, until one decoding succeeds. No write or handover
+//! counts it before that.
 
 use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
@@ -37,6 +38,14 @@ impl Scrub {
             next_file: Duration::ZERO,
             unverified_rebases: None,
         }
+    }
+
+    pub fn is_unverified_rebase(&self, file: &BlobFile) -> bool {
+        may_be_rebase(file)
+            && self
+                .unverified_rebases
+                .as_ref()
+                .is_some_and(|ids| ids.contains(&file.get_payload_id()))
     }
 
     /// Notes that the payload has been decoded or deleted.
@@ -99,7 +108,7 @@ impl Blobs {
             let mut read_size = blob.size + SCRUB_FILE_OVERHEAD;
             if !may_be_rebase(&held.file) {
                 scrub.remove_unverified_rebase(&payload_id);
-            } else if scrub.unverified_rebases.as_ref().is_some_and(|ids| ids.contains(&payload_id))
+            } else if scrub.is_unverified_rebase(&held.file)
                 && held.repeated_decoding != RepeatedDecoding::Running
             {
                 held.repeated_decoding = RepeatedDecoding::Running;

@@ -31,14 +31,22 @@ impl UndecodedBlobs {
 }
 
 impl Blobs {
-    /// Returns the payload's held file, if this node has not decoded it.
+    /// Returns the held file that this node must decode before it counts as the payload's replica: the
+    /// payload's own, or an unverified rebase at the start of its chain.
     pub fn get_undecoded_file(&self, payload_id: &PayloadId) -> Option<BlobFile> {
-        self.get_file(payload_id).filter(|file| self.undecoded.0.contains_key(&get_key(&file.blob)))
+        let mut file = self.get_file(payload_id)?;
+        if self.undecoded.0.contains_key(&get_key(&file.blob)) {
+            return Some(file);
+        }
+        while let Some(reference_id) = file.blob.get_reference_id() {
+            file = self.get_file(&reference_id)?;
+        }
+        self.scrub.is_unverified_rebase(&file).then_some(file)
     }
 
-    /// Returns when the running decoding of the payload's held file started.
+    /// Returns when the running decoding of [`Self::get_undecoded_file`] started.
     pub fn get_decoding_start(&self, payload_id: &PayloadId) -> Option<Duration> {
-        *self.undecoded.0.get(&get_key(&self.get_file(payload_id)?.blob))?
+        *self.undecoded.0.get(&get_key(&self.get_undecoded_file(payload_id)?.blob))?
     }
 
     pub fn is_decoding_held_file(&self) -> bool {
@@ -54,7 +62,7 @@ impl Blobs {
     /// don't wait for that, but the deletion of an alternate copy does.
     pub fn repeat_decoding(&mut self, context: &mut Context, file: BlobFile) {
         if !file.blob.is_canonical()
-            && self.get_undecoded_file(&file.get_payload_id()).is_none()
+            && self.get_undecoded_file(&file.get_payload_id()) != Some(file)
             && let Some(held) = self.get_held(file)
             && held.repeated_decoding == RepeatedDecoding::NotStarted
         {
@@ -70,6 +78,11 @@ impl Blobs {
             || self.held.get(payload_id).is_some_and(is_running)
     }
 
+    /// Accepts this node's binding of `blob`. That verifies no rebase, since 3e43869e may have stored it.
+    pub fn mark_decoded(&mut self, blob: &StoredBlob) {
+        self.undecoded.0.remove(&get_key(blob));
+    }
+
     pub fn mark_all_decoded(&mut self) {
         self.undecoded.0.clear();
     }
@@ -83,8 +96,11 @@ impl Blobs {
             held.repeated_decoding = RepeatedDecoding::Finished;
         }
         if is_success {
-            self.undecoded.0.remove(&get_key(blob));
-            self.scrub.remove_unverified_rebase(&blob.get_payload_id());
+            self.mark_decoded(blob);
+            // The decoding of an upload in another form says nothing about the held file.
+            if self.get_file(&blob.get_payload_id()).is_none_or(|held| held.blob == *blob) {
+                self.scrub.remove_unverified_rebase(&blob.get_payload_id());
+            }
         } else {
             self.undecoded.0.entry(get_key(blob)).and_modify(|start| *start = None);
         }

@@ -40,9 +40,7 @@ impl Core {
         let Some((file, verification)) = self.transfers.get_verification(blob) else { return };
         let (now, verdict) = (self.context.now, self.bindings.get_verdict(blob));
         match (verification, verdict) {
-            (Verification::Deferred { .. }, Verdict::Decoded) => {
-                self.blobs.finish_decoding(blob, true)
-            }
+            (Verification::Deferred { .. }, Verdict::Decoded) => self.blobs.mark_decoded(blob),
             (Verification::Deferred { .. }, _) if self.should_decode_blob(blob) => {
                 self.transfers.start_decoding(&mut self.context, file);
                 return self.advance_verification(blob);
@@ -124,7 +122,7 @@ impl Core {
         }
     }
 
-    /// Decodes one of the payloads that this node holds by a binding alone, unless one is being decoded.
+    /// Decodes one of the payloads that this node has yet to decode, unless one is being decoded.
     /// One at a time, so that little work is left over once other nodes have served the need.
     pub(super) fn decode_next_held_file(&mut self, payload_ids: &[PayloadId]) {
         let next_file = payload_ids.iter().find_map(|id| self.blobs.get_undecoded_file(id));

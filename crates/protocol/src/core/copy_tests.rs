@@ -329,6 +329,49 @@ fn the_first_scrub_after_an_upgrade_decodes_each_file_that_may_be_a_wrong_rebase
 }
 
 #[test]
+fn a_replica_decodes_an_unverified_rebase_before_it_confirms_that_file_or_its_dependent() {
+    let rebased_link = create_file(6, StoredForm::Encoded { payload: LINK, base: Some(BASE) });
+    for files in [[LINK_FILE, REBASED_FILE], [CHAINED_FILE, rebased_link]] {
+        for is_malformed in [false, true] {
+            let mut node = Node::start_with_file(files[0], &[LINK, PAYLOAD]);
+            if files[0] == CHAINED_FILE {
+                let (payload_id, cause) = (LINK.get_payload_id(), RebaseCause::LongChain);
+                node.send_event(Event::FileRebased { payload_id, cause, new_file: Some(files[1]) });
+            } else {
+                node.upload_file(files[1]);
+            }
+            node.run_for(20);
+            // The scrub's pass has ended, so only the lease can start the decoding.
+            node.fixture.core.blobs.add_unverified_rebases(files.iter());
+            node.malformed_files.extend(is_malformed.then_some(files[1]));
+            assert_eq!(node.is_push_confirmed(), !is_malformed, "{:?}", files[1]);
+        }
+    }
+}
+
+#[test]
+fn a_node_with_an_unidentified_file_answers_no_search_with_an_absence() {
+    let (records, durable_files) = (create_records(&[PAYLOAD]), vec![BASE_FILE]);
+    let restored = RestoredState { records, durable_files, ..Default::default() };
+    let mut node = Node::new(RestoredState { has_unidentified_files: true, ..restored });
+    let is_absent = |node: &Node, blob: BlobRef| {
+        let core = &node.fixture.core;
+        !core.transfers.may_have_unreadable_file(&core.blobs, &blob.get_payload_id())
+    };
+    node.run_for(10);
+    node.fixture.receive_message(1, Message::RetentionRequest { cursor: None });
+    node.run_step();
+    let is_notice =
+        |it: &Effect| matches!(it, Effect::Send { message: Message::UnidentifiedFiles, .. });
+    assert!(node.effects.iter().any(is_notice));
+    assert!(!is_absent(&node, PAYLOAD) && !is_absent(&node, LINK));
+    node.send_event(Event::FileFound(LINK_FILE));
+    node.send_event(Event::AllFilesIdentified);
+    // The scan of `LINK_FILE` has not ended.
+    assert!(is_absent(&node, PAYLOAD) && !is_absent(&node, LINK));
+}
+
+#[test]
 fn a_second_file_of_a_start_outlasts_a_read_error_and_replaces_the_damaged_first() {
     let second_file = BlobFile { file_id: 9, ..CANONICAL_FILE };
     let durable_files = vec![BASE_FILE, CANONICAL_FILE, second_file];

@@ -7,7 +7,7 @@ use mergemesh_types::{BlobFile, Hash, PayloadId};
 
 use super::Core;
 use crate::{
-    DiskUsage, EvictionScope, LinkId, WriteError, WriteRequest,
+    DiskUsage, EvictionScope, LinkId, Message, WriteError, WriteRequest,
     blobs::{Deferral, UnlinkedMembers, collect_reachable_ids},
     transfer::SearchAction,
     write::check_write,
@@ -28,7 +28,10 @@ impl Core {
 
     pub(super) fn handle_retention_request(&mut self, link: LinkId, cursor: Option<PayloadId>) {
         if let Some(page) = self.collector.create_retention_page(collector_view!(self), cursor) {
-            self.peers.get_links().send_message(&mut self.context, link, page);
+            let notice = self.blobs.has_unidentified_files.then_some(Message::UnidentifiedFiles);
+            for message in notice.into_iter().chain([page]) {
+                self.peers.get_links().send_message(&mut self.context, link, message);
+            }
         }
     }
 

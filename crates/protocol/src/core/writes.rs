@@ -210,9 +210,11 @@ impl Core {
         }
     }
 
-    /// Tells the leases of a blob that this node has decoded it.
+    /// Tells the leases of a blob and of its dependents that this node has decoded it.
     pub(super) fn advance_decoding_leases(&mut self, payload_id: &PayloadId) {
-        for key in self.leases.list_with_blob(payload_id) {
+        let ids =
+            crate::blobs::collect_reachable_ids(*payload_id, |id| self.blobs.iter_dependents(&id));
+        for key in BTreeSet::from_iter(ids.iter().flat_map(|id| self.leases.list_with_blob(id))) {
             self.advance_lease(key, false);
         }
     }

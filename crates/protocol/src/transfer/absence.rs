@@ -145,6 +145,11 @@ impl Transfers {
         })
     }
 
+    /// A file that the node cannot identify may be that of any blob.
+    pub fn may_have_unreadable_file(&self, blobs: &Blobs, payload_id: &PayloadId) -> bool {
+        blobs.has_unidentified_files || self.is_unreadable(payload_id)
+    }
+
     fn is_searchable(
         &self,
         view: TransferView,

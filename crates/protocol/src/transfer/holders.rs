@@ -34,7 +34,7 @@ const UNREADABLE_INDEX_OFFSET: u32 = 1 << 31;
 #[derive(Default)]
 pub(crate) struct BackfillAnswers {
     pub held_indexes: RoaringBitmap,
-    /// Those of which a node has a file that it cannot read now.
+    /// Those of which a node may have a file that it cannot read now.
     pub unreadable_indexes: RoaringBitmap,
     pub is_complete: bool,
 }
@@ -207,8 +207,8 @@ impl Transfers {
                     }
                 }
                 let held = (0..).zip(&payload_ids).filter_map(|(index, id)| {
-                    let unreadable =
-                        self.is_unreadable(id).then(|| index + UNREADABLE_INDEX_OFFSET);
+                    let is_unknown = self.may_have_unreadable_file(view.blobs, id);
+                    let unreadable = is_unknown.then(|| index + UNREADABLE_INDEX_OFFSET);
                     self.is_holder(view.blobs, now, id).then_some(index).or(unreadable)
                 });
                 let answer = SearchAnswer {

@@ -152,12 +152,10 @@ impl Transfers {
 
     /// Continues a transfer that a restart has interrupted.
     pub fn restore_file(&mut self, context: &mut Context, file: BlobFile) {
-        self.table.insert(Transfer::for_file(
-            file,
-            FileOrigin::Restored,
-            Phase::Verifying,
-            context.now,
-        ));
+        let mut transfer =
+            Transfer::for_file(file, FileOrigin::Restored, Phase::Verifying, context.now);
+        transfer.unreadable_file_id = Some(file.file_id);
+        self.table.insert(transfer);
         context.emit_effect(Effect::ScanFile(file));
     }
 

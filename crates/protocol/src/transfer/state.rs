@@ -26,7 +26,7 @@ pub(super) struct Transfer {
     pub selected_at: Duration,
     /// Whether `blob` is known to decode to its payload.
     pub is_decoded: bool,
-    /// The id of the file whose last scan had an I/O error.
+    /// The id of the file whose last scan had an I/O error, or of a restored one before its first scan.
     pub unreadable_file_id: Option<u64>,
     /// What its intact, encoded file waits for. It counts only in [`Phase::Verifying`].
     pub verification: Option<Verification>,

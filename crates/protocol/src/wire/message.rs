@@ -250,6 +250,9 @@ pub enum Message {
     MajorityMissing,
 
     Reservation(Box<ReservationMessage>),
+
+    /// Precedes a `RetentionPage` that may be incomplete, since the sender cannot identify one of its files.
+    UnidentifiedFiles,
 }
 
 impl Message {

@@ -56,10 +56,14 @@ impl Planner<'_> {
                 let create_own_record = |revision, is_repetition| {
                     let unix_ms = self.unix_ms.max(record.get_timestamp_ms().saturating_add(1));
                     let pin = Pin { team: pin.team.clone(), revision, ..other.clone() };
-                    match is_repetition && self.records.get_fleet_facts().is_finalized(7) {
-                        true => Record::new(unix_ms, &Operation::RepeatPin(pin, request_id)),
-                        false => Record::new(unix_ms, &Operation::Pin(pin)),
-                    }
+                    let is_finalized = self.records.get_fleet_facts().is_finalized(7);
+                    let operation = match element.filter(|_| is_repetition && is_finalized) {
+                        Some(element) => {
+                            Operation::RepeatPin(pin, element.create_repetition(request_id))
+                        }
+                        None => Operation::Pin(pin),
+                    };
+                    Record::new(unix_ms, &operation)
                 };
                 if is_head_current == Some(true) {
                     let revision = other.revision.saturating_add(1);

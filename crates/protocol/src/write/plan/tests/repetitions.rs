@@ -164,13 +164,17 @@ fn a_pin_survives_a_concurrent_unpin_and_a_restore_a_concurrent_deletion() {
 #[test]
 fn an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team() {
     const PIN: Option<&str> = Some("vision");
-    let cases: [(usize, &[_], usize); 6] = [
+    let cases: [(usize, &[_], usize); 10] = [
         (1, &[], 0),
         (600, &[], 0),
         (1, &[None, PIN], 1),
         (3, &[None, PIN], 1),
         (1, &[PIN], 1),
         (3, &[PIN, None], 0),
+        (130, &[Some("speech")], 1),
+        (600, &[PIN], 1),
+        (600, &[PIN, PIN], 1),
+        (600, &[PIN, None], 0),
     ];
     for (repetition_count, other_writes, expected_count) in cases {
         for earlier_count in [1, 600] {
