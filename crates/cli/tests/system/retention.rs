@@ -137,6 +137,10 @@ fn check_repair_without_history(weights: [&[u32]; 2]) {
     set_weights(weights[1]);
     push_delta(&cluster, 3.0, "--slot run");
     cluster.run_json(&format!("retract chat {harmful_id} --wait fleet"));
+    check_repair_after_history_loss(cluster, &digest, &harmful_id);
+}
+
+fn check_repair_after_history_loss(cluster: TestCluster, digest: &str, harmful_id: &str) {
     let repair_version = |cluster: &TestCluster| {
         let path = cluster.get_path("repaired.safetensors");
         cluster.run_json(&format!(
@@ -161,6 +165,26 @@ fn a_folded_version_can_be_repaired_without_any_history() {
 #[test]
 fn a_folded_version_can_be_repaired_without_any_history_after_changes_of_a_weight() {
     check_repair_without_history([&[2, 4], &[5]]);
+}
+
+#[test]
+fn a_folded_variant_can_be_repaired_without_any_history() {
+    let cluster = start_cluster();
+    let push_and_get_id =
+        |value, flags| get_text(&push_delta(&cluster, value, flags)["contribution_id"]).to_owned();
+    let first_id = push_and_get_id(2.0, "--slot run");
+    cluster.run_json("pin chat evaluated");
+    cluster.run_json(&format!("activate chat {first_id} --weight 3 --wait fleet"));
+    let second_id = push_and_get_id(6.0, "--slot other");
+    cluster.run_json(&format!("activate chat {second_id} --weight 2 --wait fleet"));
+    // The variant's weights, 1 and 2, have never been current together.
+    let variant = cluster.run_json(&format!(
+        "pull chat --version evaluated --with {second_id} --output variant.safetensors"
+    ));
+    let digest = get_text(&variant["set_digest"]);
+    cluster.run_json(&format!("pool fork chat round-2 --fold --version {digest} --wait fleet"));
+    cluster.run_json(&format!("retract chat {first_id} --wait fleet"));
+    check_repair_after_history_loss(cluster, digest, &first_id);
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Ancestry {
 impl Ancestry {
     /// This many contributions fit in [`MAX_RECORD_SIZE`](crate::MAX_RECORD_SIZE).
     pub const MAX_FOLDED_COUNT: usize = 1700;
+    /// This many fit with their weights.
+    pub const MAX_WEIGHTED_COUNT: usize = 1500;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

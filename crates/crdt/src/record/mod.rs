@@ -136,7 +136,7 @@ pub enum Operation {
     /// each `CreatePool` whose id prefix it does not list. It needs wire version 7.
     PurgeObservedCreations(Purge, Vec<[u8; 8]>),
     /// A `SetAncestry` whose folded contributions also count as retracted once any ancestor retracts
-    /// them. It needs wire version 7.
+    /// them. Its details are their weights. It needs wire version 7.
     SetTransitiveAncestry(Ancestry),
     /// A `Pin` of a live pin, as which [`Record::decode_operation`] returns it.
     /// An `Unpin` names it separately from its team's other pins. It needs wire version 7.
@@ -493,6 +493,14 @@ impl Record {
         match postcard::from_bytes::<Operation>(self.get_operation_bytes()) {
             Ok(Operation::PurgeObservedCreations(_, prefixes)) => Some(prefixes),
             _ => None,
+        }
+    }
+
+    /// Returns the weights of the contributions of a [`Operation::SetTransitiveAncestry`], in their order.
+    pub fn decode_folded_weights(&self) -> Vec<Weight> {
+        match postcard::from_bytes(self.get_operation_bytes()) {
+            Ok((Operation::SetTransitiveAncestry(_), weights)) => weights,
+            _ => Vec::new(),
         }
     }
 

@@ -7,31 +7,40 @@ use std::{
 };
 
 use mergemesh_crdt::{BaseOrigin, FoldedContribution, Operation, Pools, SlotAction, SlotWrite};
-use mergemesh_types::{Contribution, ContributionSet, Hash, derive_contribution_id};
+use mergemesh_types::{Contribution, ContributionSet, Hash, Weight, derive_contribution_id};
 
 use crate::{Node, VersionDescription, threads::run_and_wait};
 
 /// How many records are read under the lock at a time.
 const RECORD_BATCH_SIZE: usize = 256;
 
-/// Returns `None` if no fold has the version.
+/// Returns each contribution with its weight, if its record has one. Returns `None` if no fold has the version.
 fn list_folded_contributions(
     pools: &Pools,
     pool_id: Hash,
     set_digest: Hash,
-) -> Option<BTreeSet<FoldedContribution>> {
+) -> Option<BTreeMap<FoldedContribution, Option<Weight>>> {
     let mut folds =
         pools.iter_created().flat_map(|(id, ..)| pools.iter_origins(id).map(move |it| (id, it)));
     let (fold_id, origin) = folds.find(|(_, it)| {
         (it.source_id, it.set_digest, it.base_origin) == (pool_id, set_digest, BaseOrigin::Fold)
     })?;
-    let records = pools.list_ancestry_records(fold_id).into_iter();
-    let parts = records.filter_map(|record| record.decode_operation()?.get_ancestry().cloned());
-    Some(parts.filter(|part| part.get_origin() == *origin).flat_map(|part| part.folded).collect())
+    let mut contributions = BTreeMap::new();
+    for record in pools.list_ancestry_records(fold_id) {
+        let part = record.decode_operation().and_then(|it| it.get_ancestry().cloned());
+        let mut weights = record.decode_folded_weights().into_iter();
+        for folded in
+            part.into_iter().filter(|it| it.get_origin() == *origin).flat_map(|it| it.folded)
+        {
+            let weight: &mut Option<Weight> = contributions.entry(folded).or_default();
+            *weight = weights.next().or(*weight);
+        }
+    }
+    Some(contributions)
 }
 
-/// The records of a fold have no weights. So this gives the contributions those of their adds, and
-/// those of their last slot writes.
+/// A `SetAncestry` has no weights. So this gives its contributions those of their adds, and those of their
+/// last slot writes.
 fn list_candidate_sets(
     pools: &Pools,
     pool_id: Hash,
@@ -39,13 +48,16 @@ fn list_candidate_sets(
 ) -> Option<[ContributionSet; 2]> {
     let set = &pools.get_pool(&pool_id)?.contributions;
     let (mut added, mut written) = (Vec::new(), Vec::new());
-    for (payload_hash, revision) in list_folded_contributions(pools, pool_id, set_digest)? {
+    for ((payload_hash, revision), weight) in list_folded_contributions(pools, pool_id, set_digest)?
+    {
         let contribution_id = derive_contribution_id(&payload_hash, revision);
         let (_, add) = set.get_tag(&contribution_id)?.decode_adds().next()?;
         let last = set.list_memberships(&contribution_id).into_iter().max_by_key(|it| it.order);
-        let entry = Contribution { contribution_id, payload_hash, weight: add.weight };
+        let entry =
+            Contribution { contribution_id, payload_hash, weight: weight.unwrap_or(add.weight) };
         added.push(entry);
-        written.push(Contribution { weight: last.map_or(add.weight, |it| it.weight), ..entry });
+        let weight = weight.or(last.map(|it| it.weight)).unwrap_or(add.weight);
+        written.push(Contribution { weight, ..entry });
     }
     Some([added, written].map(ContributionSet::from_iter))
 }

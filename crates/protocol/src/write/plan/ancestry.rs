@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use mergemesh_crdt::{
     Ancestry, BaseOrigin, FoldedContribution, Operation, Origin, PolicyRegister, Pool, Record,
 };
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{Contribution, Hash, Weight};
 
 use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
@@ -37,9 +37,12 @@ impl Planner<'_> {
         self.check_ancestry_support()?;
         let BaseVersion { pool_id: source_id, set_digest, ref contributions } = *version;
         let source = self.pools.get_pool(&source_id).ok_or(WriteError::PoolNotFound)?;
-        let get_folded = |&Contribution { contribution_id, payload_hash, .. }| {
+        let get_folded = |&Contribution { contribution_id, payload_hash, weight }| {
             let tag = source.contributions.get_tag(&contribution_id);
-            Ok((payload_hash, tag.ok_or(WriteError::NotObserved { contribution_id })?.revision))
+            Ok((
+                (payload_hash, tag.ok_or(WriteError::NotObserved { contribution_id })?.revision),
+                weight,
+            ))
         };
         let folded: Vec<_> =
             contributions.iter().map(get_folded).collect::<Result<_, WriteError>>()?;
@@ -47,22 +50,28 @@ impl Planner<'_> {
         let ancestor_ids = self.pools.list_ancestor_ids(&source_id);
         let ancestors =
             Vec::from_iter(ancestor_ids.iter().filter_map(|id| self.pools.get_pool(id)));
-        let is_transitive = |(payload_hash, revision): &FoldedContribution| {
+        let is_transitive = |((payload_hash, revision), _): &(FoldedContribution, Weight)| {
             self.records.get_fleet_facts().is_finalized(7)
                 && !ancestors.iter().any(|it| it.contributions.is_removed(payload_hash, *revision))
         };
         let (transitive, direct): (Vec<_>, Vec<_>) = folded.into_iter().partition(is_transitive);
-        let create_part = |part: &[FoldedContribution]| {
-            let (base_origin, folded) = (BaseOrigin::Fold, part.to_vec());
+        let create_part = |part: &[(FoldedContribution, Weight)]| {
+            let (base_origin, folded) =
+                (BaseOrigin::Fold, part.iter().map(|(it, _)| *it).collect());
             Ancestry { pool_id, source_id, set_digest, base_origin, folded }
         };
         let empty_part = contributions.is_empty().then_some(&[][..]);
         let direct = direct.chunks(Ancestry::MAX_FOLDED_COUNT).chain(empty_part).map(create_part);
-        let transitive = transitive.chunks(Ancestry::MAX_FOLDED_COUNT).map(create_part);
-        let operations = direct
-            .map(Operation::SetAncestry)
-            .chain(transitive.map(Operation::SetTransitiveAncestry));
-        Ok(operations.map(|operation| self.create_record(&operation)).collect())
+        let direct = direct.map(|part| self.create_record(&Operation::SetAncestry(part)));
+        let transitive = transitive.chunks(Ancestry::MAX_WEIGHTED_COUNT).map(|part| {
+            let weights = Vec::from_iter(part.iter().map(|(_, weight)| *weight));
+            Record::with_details(
+                self.unix_ms,
+                &Operation::SetTransitiveAncestry(create_part(part)),
+                weights,
+            )
+        });
+        Ok(direct.chain(transitive).collect())
     }
 
     /// Returns the fork's own ancestry records, and the policy of a fork onto another base.

@@ -1,0 +1,9 @@
+# A folded variant could not be repaired
+
+- **Found by:** an independent model-run test of the fixes for storage.
+- **Symptom:** After a restore from a backup, the repair of a folded variant gave `version_not_found` if its weights had never been current together.
+- **Cause:** A fold's records had no weights, and [the replay of the slot writes](reweighted-round-cannot-be-repaired.md) never gives such a combination.
+- **Fix:** Record kind 25 has the weights of its contributions.
+- **Still open:** Kind 23 has none. It holds the folds of 3e43869e, those before the finalization, and the contributions that an ancestor had retracted. The replay was the attempt for those. Only the set digest shows the weights, so a complete search takes the product of each contribution's number of weights, which is exponential. A search with a bound was not tried.
+- **Cost:** 4 bytes for each folded contribution, which count toward the size limit of a fork's records.
+- **Test:** The system test `a_folded_variant_can_be_repaired_without_any_history`. The script `previous_folded_variant_cannot_be_repaired` is an expected failure.
