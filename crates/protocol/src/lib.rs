@@ -95,7 +95,7 @@ pub use self::{
         ForkAncestry, ForkRequest, GONE_TIMEOUT, GoneBlobs, PinError, PolicyError, PoolError,
         PromoteRequest, Requester, SlotAck, SlotError, SlotGuard, SlotPush, SlotTarget,
         TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken, check_equivalent_payload,
-        check_folded_run, check_requirements, compute_rollback_write_id, is_removed_with_team,
+        check_folded_run, check_requirements, compute_rollback_write_id,
     },
 };
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use mergemesh_crdt::Author;
 use mergemesh_protocol::{
     ChannelError, Event, MAX_QUERY_TIMEOUT, PromoteRequest, QueryRequest, QueryScope, RequestId,
-    SlotError, SlotPush, WriteAck, WriteError, WriteRequest, WriteToken,
+    SlotError, SlotPush, TeamRequest, WriteAck, WriteError, WriteRequest, WriteToken,
 };
-use mergemesh_types::BlobRef;
+use mergemesh_types::{BlobRef, Hash};
 
 use crate::{Defect, world::World};
 
@@ -109,6 +109,22 @@ impl World {
             (Some(Defect::GrantTeamRights), WriteRequest::DeactivateTeam(request)) => {
                 request.requester.is_admin = true
             }
+            (Some(Defect::RetractSharedContribution), WriteRequest::RetractTeam(removal)) => {
+                if let Some((contribution_id, _)) = self.find_other_owner(node, removal) {
+                    let (pool_id, requester) = (removal.pool_id, removal.requester.clone());
+                    request = WriteRequest::Retract {
+                        pool_id,
+                        contribution_id,
+                        conflict_id: None,
+                        requester,
+                    };
+                }
+            }
+            (Some(Defect::DeselectOtherOwner), WriteRequest::DeactivateTeam(removal)) => {
+                if let Some((_, team)) = self.find_other_owner(node, removal) {
+                    removal.team = team;
+                }
+            }
             (Some(Defect::OmitPinnedIds), WriteRequest::RestorePool { pinned_ids, .. }) => {
                 pinned_ids.clear()
             }
@@ -128,6 +144,15 @@ impl World {
         }
         let token = self.create_token(node, request_id).map(Box::new);
         self.deliver_event(node, Event::Write { request_id, request, upload_time, token });
+    }
+
+    /// Returns a shared contribution of an admin's `request`, and another team that has pushed it.
+    fn find_other_owner(&self, node: usize, request: &TeamRequest) -> Option<(Hash, String)> {
+        let set = self.get_contributions(node, &request.pool_id)?;
+        request.contribution_ids.iter().filter(|_| request.requester.is_admin).find_map(|id| {
+            let mut teams = set.get_tag(id)?.decode_adds().map(|(_, add)| add.team);
+            Some((*id, teams.find(|team| *team != request.team)?))
+        })
     }
 
     /// Each attempt has another author. Some have none, like the writes of an earlier release.

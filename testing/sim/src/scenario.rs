@@ -178,6 +178,10 @@ pub enum Defect {
     IgnorePolicy,
     /// Lets every team deactivate all contributions of another.
     GrantTeamRights,
+    /// An admin's retraction of a team retracts a contribution that another team also owns.
+    RetractSharedContribution,
+    /// An admin's deactivation of a team empties another owner's slot.
+    DeselectOtherOwner,
     /// Leaves one contribution out of a fork.
     DropForkEntry,
     /// Merges a served contribution beside its successor.

@@ -322,6 +322,8 @@ fn the_oracle_reports_each_deliberate_defect_of_governance() {
     let cases = [
         (Defect::IgnorePolicy, Check::PolicyIsEnforced),
         (Defect::GrantTeamRights, Check::TeamRights),
+        (Defect::RetractSharedContribution, Check::TeamRights),
+        (Defect::DeselectOtherOwner, Check::TeamRights),
         (Defect::DropForkEntry, Check::ForkEqualsVersion),
     ];
     let is_unreported = |&(defect, check): &(Defect, Check)| {

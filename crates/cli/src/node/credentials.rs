@@ -19,13 +19,16 @@ pub struct CredentialFiles {
     tls_paths: Option<(PathBuf, PathBuf)>,
 }
 
-/// Permits a chain that is no worse than `current`, whose validity must not prevent a change of keys.
+/// Exempts the certificates of `current`, whose validity must not prevent a change of keys.
 fn check_validity(new: &Certificate, current: &Certificate) -> Result<()> {
     let unix_ms = get_unix_time_ms();
-    if new.expires_at_ms < unix_ms.min(current.expires_at_ms) {
-        bail!("a certificate of --tls-cert expired at {}", format_time(new.expires_at_ms));
-    } else if new.starts_at_ms > unix_ms.max(current.starts_at_ms) {
-        bail!("a certificate of --tls-cert is not valid before {}", format_time(new.starts_at_ms));
+    for (_, validity) in new.chain.iter().filter(|entry| !current.chain.contains(entry)) {
+        let (start_ms, end_ms) = (*validity.start(), *validity.end());
+        if end_ms < unix_ms {
+            bail!("a certificate of --tls-cert expired at {}", format_time(end_ms));
+        } else if start_ms > unix_ms {
+            bail!("a certificate of --tls-cert is not valid before {}", format_time(start_ms));
+        }
     }
     Ok(())
 }

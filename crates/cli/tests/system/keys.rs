@@ -263,6 +263,29 @@ fn a_reload_with_a_bad_file_changes_nothing() {
 }
 
 #[test]
+fn an_expired_certificate_in_use_exempts_no_other_from_the_check_of_a_reload() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    run_command(&mut build_command(directory, "keygen --output cluster.key"));
+    write_certificate(directory, "cross", 2001);
+    let install_chain = |year: i32| {
+        write_certificate(directory, "leaf", year);
+        install_certificate(directory, "leaf");
+        concatenate_files(directory, &["leaf.pem", "cross.pem"], "node.pem");
+    };
+    install_chain(2100);
+    let arguments = format!(
+        "{NODE_COMMAND} --cluster-key-file cluster.key --tls-cert node.pem --tls-key node.pem.key"
+    );
+    let (process, _) = start_node(directory, &mut build_command(directory, &arguments));
+    for (year, expected_text) in [(2002, "expired at 2002"), (2101, "reloaded the keys")] {
+        install_chain(year);
+        send_signal(process.0.id(), Signal::HUP);
+        wait_until_equal(|| read_log(directory).contains(expected_text), true);
+    }
+}
+
+#[test]
 fn nodes_with_a_public_key_accept_and_revoke_its_tokens_and_may_refuse_others() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = &temporary_directory.path().to_owned();

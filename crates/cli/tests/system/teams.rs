@@ -44,8 +44,54 @@ fn retracts_a_team_in_one_version_and_keeps_shared_contributions() {
         "only an admin may resubmit",
     );
     cluster.run_json("pool policy chat --block a");
-    assert_eq!(cluster.run_json("retract chat --team b --wait fleet")["kept_ids"], json!([]));
-    assert_eq!(list_states(&cluster, [&shared_id, &other_id]), ["retracted"; 2]);
+    assert_eq!(
+        cluster.run_json("retract chat --team b --wait fleet")["kept_ids"],
+        json!([shared_id])
+    );
+    assert_eq!(list_states(&cluster, [&shared_id, &other_id]), ["inactive", "retracted"]);
+    for (id, expected_count) in [(&shared_id, 2), (&other_id, 1), (&live_ids[0], 1)] {
+        let audit = cluster.run_json(&format!("audit chat --action retract --contribution {id}"));
+        assert_eq!(audit["writes"].as_array().unwrap().len(), expected_count, "{audit}");
+    }
+}
+
+#[test]
+fn a_retraction_keeps_the_contribution_of_a_suspended_team() {
+    let cluster = TestCluster::start_with_pool();
+    let id = cluster.push_as_team("a", 2.0, "--slot run");
+    cluster.run_json("pool policy chat --block a");
+    cluster.run_json("deactivate chat --team a --wait fleet");
+    cluster.push_as_team("b", 2.0, "--stage");
+    assert_eq!(cluster.run_json("retract chat --team b --wait fleet")["kept_ids"], json!([id]));
+    cluster.run_json(&format!("activate chat {id} --wait fleet"));
+    assert_eq!(list_states(&cluster, [&id]), ["live"]);
+}
+
+#[test]
+fn an_admins_deactivation_restricts_a_shared_contribution_that_leaves_the_model() {
+    let cluster = TestCluster::start_with_pool();
+    let id = cluster.push_as_team("a", 2.0, "--slot run");
+    cluster.push_as_team("b", 2.0, "--stage");
+    let response = cluster.run_json("deactivate chat --team a --wait fleet");
+    assert_eq!(response["contribution_ids"], json!([id]));
+    let mut activation = cluster.build_team_command("a", &format!("activate chat {id}"));
+    assert_command_fails(&mut activation, "only an admin");
+}
+
+#[test]
+fn the_audit_lists_a_deactivation_only_for_the_revision_that_it_restricted() {
+    let cluster = TestCluster::start_with_pool();
+    let first_id = cluster.push_as_team("a", 2.0, "");
+    run_command(
+        &mut cluster.build_team_command("a", &format!("retract chat {first_id} --wait fleet")),
+    );
+    let second_id = cluster.push_as_team("a", 2.0, "--stage --resubmit");
+    cluster.run_json("deactivate chat --team a");
+    for (id, expected_count) in [(first_id, 0), (second_id, 1)] {
+        let audit =
+            cluster.run_json(&format!("audit chat --action deactivate --contribution {id}"));
+        assert_eq!(audit["writes"].as_array().unwrap().len(), expected_count, "{audit}");
+    }
 }
 
 #[test]

@@ -78,23 +78,10 @@ impl OrSet {
 
     /// Returns whether `team` has pushed the contribution, and no other team has.
     pub fn is_sole_owner(&self, contribution_id: &Hash, team: &str) -> bool {
-        self.is_last_owner(contribution_id, team, &BTreeSet::new())
-    }
-
-    /// Does what [`Self::is_sole_owner`] does, but ignores those of `blocked_teams` that have the
-    /// contribution live in no slot.
-    pub fn is_last_owner(
-        &self,
-        contribution_id: &Hash,
-        team: &str,
-        blocked_teams: &BTreeSet<String>,
-    ) -> bool {
         let adds = self.get_tag(contribution_id).into_iter().flat_map(|tag| tag.decode_adds());
-        let teams = Vec::from_iter(adds.map(|(_, add)| add.team));
-        teams.iter().any(|other| other == team)
-            && teams.iter().all(|other| other == team || blocked_teams.contains(other))
-            && self.list_memberships(contribution_id).iter().all(|it| {
-                it.slot.team == team || !it.is_live() && blocked_teams.contains(&it.slot.team)
-            })
+        let mut teams = adds.map(|(_, add)| add.team).peekable();
+        teams.peek().is_some()
+            && teams.all(|other| other == team)
+            && self.list_memberships(contribution_id).iter().all(|own| own.slot.team == team)
     }
 }

@@ -79,18 +79,20 @@ pub(super) fn mark_duplicate_records(
     is_unlisted
 }
 
-/// Returns whether `operation` restricts a contribution that a team's deactivation removes from no
-/// slot, so that no other record of the write names it.
-fn is_sole_restriction(operation: &Operation, request: &WriteRequest, records: &Records) -> bool {
-    let (
-        Operation::RestrictActivation { pool_id, payload_hash, .. },
-        WriteRequest::DeactivateTeam(_),
-    ) = (operation, request)
-    else {
-        return false;
-    };
-    let pool = records.get_pools().get_pool(pool_id);
-    pool.is_some_and(|pool| pool.contributions.get_live(payload_hash).is_none())
+/// Returns whether `operation` changes a contribution that no other record of a team's removal names:
+/// it restricts one that is not live, or deselects a shared one, which is not retracted.
+fn needs_own_entry(operation: &Operation, request: &WriteRequest, records: &Records) -> bool {
+    let pool = operation.get_pool_id().and_then(|pool_id| records.get_pools().get_pool(&pool_id));
+    let Some(set) = pool.map(|pool| &pool.contributions) else { return false };
+    match (operation, request) {
+        (Operation::RestrictActivation { payload_hash, .. }, WriteRequest::DeactivateTeam(_)) => {
+            set.get_live(payload_hash).is_none()
+        }
+        (Operation::WriteSlots(part), WriteRequest::RetractTeam(request)) => {
+            part.writes.iter().any(|it| !set.is_sole_owner(&it.contribution_id, &request.team))
+        }
+        _ => false,
+    }
 }
 
 /// Attributes those of `planned` that are new. `founding` are the records that a new fleet adds to them.
@@ -126,7 +128,7 @@ pub(super) fn attribute_records(
     for author in without_message.iter().chain([author]) {
         let attribution = Attribution { action: request.get_action(), author: author.clone() };
         for (index, operation) in &new_operations {
-            let rank = match is_sole_restriction(operation, request, records) {
+            let rank = match needs_own_entry(operation, request, records) {
                 true => max_rank,
                 false => rank_in_write(operation),
             };

@@ -36,7 +36,7 @@ pub use self::{
         WriteError,
     },
     plan::{check_equivalent_payload, check_folded_run, compute_rollback_write_id},
-    policy::{Action, ActionKind, PolicyError, check_requirements, is_removed_with_team},
+    policy::{Action, ActionKind, PolicyError, check_requirements},
     request::{
         AnnotateRequest, BaseVersion, ForkAncestry, ForkRequest, PromoteRequest, Requester,
         SlotAck, SlotGuard, SlotPush, SlotTarget, TeamRequest, WriteAck, WriteRequest, WriteToken,

@@ -97,21 +97,6 @@ pub fn check_requirements(
         .map_err(PolicyError::Unmet)?)
 }
 
-/// Returns whether the removal of `team` by `requester` covers the whole contribution, and not only
-/// that team's slots. For an admin, a blocked team that does not have it live is no owner.
-pub fn is_removed_with_team(
-    set: &OrSet,
-    policy: Option<&Policy>,
-    contribution_id: &Hash,
-    team: &str,
-    requester: &Requester,
-) -> bool {
-    match policy.filter(|_| requester.is_admin) {
-        Some(policy) => set.is_last_owner(contribution_id, team, &policy.block),
-        None => set.is_sole_owner(contribution_id, team),
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ActionKind {
     /// A push that is not staged, or an activation.

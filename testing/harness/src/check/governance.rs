@@ -218,19 +218,27 @@ impl Checker<'_> {
                 self.history.governed_writes.iter().filter(|it| it.response.may_take_effect());
             let teams: BTreeSet<_> =
                 all_pushes.filter_map(|write| find_addition(write, id)?).collect();
-            let is_removed = removals
-                .clone()
-                .any(|(write, team)| write.response.is_acknowledged() && teams == [team].into());
+            let has_removal = |owner: &&str| {
+                removals
+                    .clone()
+                    .any(|(write, team)| write.response.is_acknowledged() && team == *owner)
+            };
+            let is_removed = !teams.is_empty() && teams.iter().all(has_removal);
             self.require(Check::TeamWriteIsExact, !is_removed, describe);
         }
         if let Some((_, team)) =
             additions.iter().find(|(write, _)| write.response.is_acknowledged())
         {
-            // An owner keeps the contribution until its own removal.
-            let is_kept_by = |owner: &str| removals.clone().all(|(_, team)| team != owner);
+            // An owner keeps the contribution until its own removal, which lists no later push.
+            let is_kept_by = |owner: &str, push: &Write| {
+                (removals.clone()).all(|(removal, team)| {
+                    team != owner || removal.get_end() + self.tolerance < push.time
+                })
+            };
             let may_remove = |(removal, _): (&Write, &str)| {
                 let is_other_owner = |&(push, other): &(&Write, Option<&str>)| {
-                    other.is_some_and(is_kept_by) && self.has_stored(removal, push)
+                    other.is_some_and(|owner| is_kept_by(owner, push))
+                        && self.has_stored(removal, push)
                 };
                 !additions.iter().any(is_other_owner)
             };

@@ -184,20 +184,12 @@ fn check_team_operation(
     operation: &Operation,
 ) -> Result<(), Failure> {
     let TeamRequest { pool_id, team, requester, .. } = request;
-    let is_blocked = |other: &str| {
-        requester.is_admin && get_policy(ledger, pool_id).is_some_and(|it| it.block.contains(other))
-    };
-    let is_last_owner = |id: &Hash| {
-        ledger.get_slots(pool_id).is_some_and(|slots| {
-            let teams = slots.list_teams(*id);
-            teams.contains(team.as_str())
-                && teams.iter().all(|other| other == team || is_blocked(other))
-                && slots.list_selecting_slots(*id).iter().all(|slot| slot.team == *team)
-        })
+    let is_sole_owner = |id: &Hash| {
+        ledger.get_slots(pool_id).is_some_and(|it| it.list_teams(*id) == [team.as_str()].into())
     };
     let spares_other_teams = match operation {
         Operation::WriteSlots(part) => part.writes.iter().all(|write| write.slot.team == *team),
-        _ => list_removed_ids(operation).unwrap_or_default().iter().all(is_last_owner),
+        _ => list_removed_ids(operation).unwrap_or_default().iter().all(is_sole_owner),
     };
     let is_restriction = matches!(operation, Operation::RestrictResubmission { .. });
     if !requester.is_admin && (requester.team != *team || is_restriction) {

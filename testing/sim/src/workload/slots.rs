@@ -57,7 +57,7 @@ impl World {
         versions.take(count).choose(&mut self.rng).map(|(_, version)| version.clone())
     }
 
-    pub(super) fn get_contributions(&self, node: usize, pool_id: &Hash) -> Option<&OrSet> {
+    pub(crate) fn get_contributions(&self, node: usize, pool_id: &Hash) -> Option<&OrSet> {
         let process = self.hosts[node].process.as_ref()?;
         Some(&process.core.get_pools().get_pool(pool_id)?.contributions)
     }

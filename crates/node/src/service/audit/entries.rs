@@ -7,6 +7,8 @@ use mergemesh_crdt::{
 };
 use mergemesh_types::{Hash, WriteAction, derive_contribution_id};
 
+use crate::Node;
+
 const MAX_DESCRIBED_SLOT_COUNT: usize = 3;
 
 /// Returns the action and the team that a record without attribution shows, unless it only
@@ -175,13 +177,8 @@ fn describe_target(operation: Operation) -> AuditTarget {
 }
 
 /// Returns `None` unless `record` stands for a write to `pool_id`, which is zero for the fleet.
-/// `list_payload_ids` lists the pool's contributions with a payload hash.
-pub(super) fn create_entry(
-    pool_id: &Hash,
-    record: &Record,
-    list_payload_ids: impl Fn(&Hash) -> Vec<Hash>,
-) -> Option<AuditEntry> {
-    let operation = record.decode_operation()?;
+pub(super) fn create_entry(node: &Node, pool_id: &Hash, record: &Record) -> Option<AuditEntry> {
+    let mut operation = record.decode_operation()?;
     if operation.get_pool_id().unwrap_or_default() != *pool_id {
         return None;
     }
@@ -195,12 +192,17 @@ pub(super) fn create_entry(
     let admin = author.as_ref().map(|author| author.is_admin);
     let (subject, message) = author.map(|it| (it.subject, it.message)).unwrap_or_default();
     let (time_ms, record_id) = record.get_sort_key();
-    let restricted_ids = match &operation {
-        Operation::RestrictActivation { payload_hash, .. } => list_payload_ids(payload_hash),
-        _ => Vec::new(),
+    if let (WriteAction::Retract, Operation::WriteSlots(part)) = (action, &mut operation) {
+        node.retain_shared_writes(pool_id, &mut part.writes);
+    }
+    let restricted_id = match &operation {
+        Operation::RestrictActivation { payload_hash, .. } => {
+            node.find_payload_id(pool_id, payload_hash, time_ms)
+        }
+        _ => None,
     };
     let mut target = describe_target(operation);
-    target.contribution_ids.extend(restricted_ids);
+    target.contribution_ids.extend(restricted_id);
     if let Some(set_digest) = record.decode_rollback_target() {
         target.description = format!("to {set_digest:.12}: {}", target.description);
         target.set_digest = Some(set_digest);

@@ -6,7 +6,7 @@ use mergemesh_api::{
     ApiError, AuditEntry, AuditPage, AuditParameters, DEFAULT_PAGE_LIMIT, ErrorCode, PoolAddress,
     TimeCursor, parse_time, quote_text,
 };
-use mergemesh_crdt::{Operation, Record};
+use mergemesh_crdt::{Operation, OrSet, Record, SlotWrite};
 use mergemesh_types::{Hash, WriteAction, derive_contribution_id};
 
 use self::entries::create_entry;
@@ -17,7 +17,7 @@ use crate::Node;
 const BATCH_LENGTH: usize = 256;
 /// Bounds the time of a request whose filters match few records.
 const MAX_BATCH_COUNT: usize = 64;
-/// Bounds the ids of an entry that names a payload.
+/// Bounds the search for the contribution of an entry that names a payload.
 const MAX_REVISION_COUNT: usize = 16;
 /// A page ends once its entries come from this many bytes.
 pub(super) const MAX_PAGE_SIZE: usize = 2 << 20;
@@ -82,14 +82,38 @@ impl Node {
         record.is_attributed_duplicate() && has_concurrent_write() != Some(true)
     }
 
-    /// Lists the ids of the payload's latest revisions.
-    fn list_payload_ids(&self, pool_id: &Hash, payload_hash: &Hash) -> Vec<Hash> {
-        let core = &self.read_state().core;
-        let Some(pool) = core.get_pools().get_pool(pool_id) else { return Vec::new() };
-        let set = &pool.contributions;
-        let revisions = (0..=set.get_open_revision(payload_hash)).rev().take(MAX_REVISION_COUNT);
-        let ids = revisions.map(|revision| derive_contribution_id(payload_hash, revision));
-        ids.filter(|id| set.get_tag(id).is_some()).collect()
+    /// Returns `None` if this node lacks the pool.
+    fn read_contributions<T>(&self, pool_id: &Hash, read: impl FnOnce(&OrSet) -> T) -> Option<T> {
+        Some(read(&self.read_state().core.get_pools().get_pool(pool_id)?.contributions))
+    }
+
+    /// Returns the id of the payload's last revision that was pushed until `time_ms`.
+    fn find_payload_id(&self, pool_id: &Hash, payload_hash: &Hash, time_ms: u64) -> Option<Hash> {
+        self.read_contributions(pool_id, |set| {
+            let revisions = (0..=set.get_open_revision(payload_hash)).rev();
+            let ids = revisions.map(|revision| derive_contribution_id(payload_hash, revision));
+            let tags = ids.take(MAX_REVISION_COUNT).filter_map(|id| Some((id, set.get_tag(&id)?)));
+            let mut payload_id = None;
+            // If clock skew puts every push after `time_ms`, the result is the first revision.
+            for (id, tag) in tags {
+                payload_id = Some(id);
+                if tag.decode_adds().any(|(record, _)| record.get_timestamp_ms() <= time_ms) {
+                    break;
+                }
+            }
+            payload_id
+        })?
+    }
+
+    /// Omits the retracted contributions from the slot writes of a team's retraction, since each has an
+    /// entry of its own.
+    fn retain_shared_writes(&self, pool_id: &Hash, writes: &mut Vec<SlotWrite>) {
+        self.read_contributions(pool_id, |set| {
+            let is_shared = |it: &SlotWrite| !set.is_sole_owner(&it.contribution_id, &it.slot.team);
+            if writes.iter().any(is_shared) {
+                writes.retain(is_shared);
+            }
+        });
     }
 
     /// Without `address`, it lists the writes that concern no pool.
@@ -119,8 +143,7 @@ impl Node {
         let mut read_batch = || {
             let records = self.read_record_batch(&pool_id, start..end.max(start));
             for record in &records {
-                let entry =
-                    create_entry(&pool_id, record, |hash| self.list_payload_ids(&pool_id, hash));
+                let entry = create_entry(self, &pool_id, record);
                 if let Some(entry) = entry.filter(|entry| matches_filters(entry, &parameters))
                     && !self.is_unlisted_duplicate(record)
                 {

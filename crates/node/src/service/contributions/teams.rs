@@ -6,8 +6,8 @@ use mergemesh_api::{
     ApiError, MAX_TEAM_PLAN_LENGTH, PoolAddress, Principal, TeamAction, TeamPlan, TeamResponse,
     validate_team_name,
 };
-use mergemesh_crdt::{Membership, OrSet, Pool, Status};
-use mergemesh_protocol::{Core, Requester, TeamRequest, WriteRequest, is_removed_with_team};
+use mergemesh_crdt::{Membership, OrSet, Status};
+use mergemesh_protocol::{Core, TeamRequest, WriteRequest};
 use mergemesh_types::{Hash, PayloadId};
 
 use crate::{
@@ -30,11 +30,10 @@ struct TeamContribution {
 
 fn describe_contribution(
     core: &Core,
-    pool: &Pool,
-    (team, requester): (&str, &Requester),
+    set: &OrSet,
+    team: &str,
     id: Hash,
 ) -> Option<TeamContribution> {
-    let set = &pool.contributions;
     let tag = set.get_tag(&id).filter(|tag| !set.is_removed(&tag.payload_hash, tag.revision))?;
     tag.decode_adds().find(|(_, add)| add.team == team)?;
     let live = set.list_memberships(&id).into_iter().filter(Membership::is_live);
@@ -42,7 +41,7 @@ fn describe_contribution(
         live.filter(|own| own.slot.team == team).map(|own| set.get_slot_head(&own.slot)).collect();
     let is_restricted = set.is_activation_restricted(&tag.payload_hash);
     let is_held = core.get_file(&PayloadId(tag.payload_hash)).is_some();
-    let is_shared = !is_removed_with_team(set, pool.policy.get_policy(), &id, team, requester);
+    let is_shared = !set.is_sole_owner(&id, team);
     Some(TeamContribution { id, is_shared, is_restricted, is_held, heads })
 }
 
@@ -109,9 +108,8 @@ impl Node {
         };
         let is_removable =
             |it: &TeamContribution| action == TeamAction::Retract || !it.heads.is_empty();
-        let describe = |core: &Core, _: &OrSet, id: &Hash| {
-            let pool = core.get_pools().get_pool(&pool_id)?;
-            describe_contribution(core, pool, (team, &requester), *id)
+        let describe = |core: &Core, set: &OrSet, id: &Hash| {
+            describe_contribution(core, set, team, *id)
                 .filter(|it| is_removable(it) || !it.is_restricted)
         };
         let (shared, mut owned): (Vec<_>, Vec<_>) = self
@@ -187,9 +185,18 @@ impl Node {
         self.wait_for_local_copy(&ack).await?;
         let ((contribution_ids, mut kept_ids), live_count) =
             self.read_set(address, &pool_id, |set| {
+                // Concurrent writes can leave a shared contribution inactive without a restriction.
+                let is_unrestricted = |id: &Hash| {
+                    create_requester(principal).is_admin
+                        && !set.is_sole_owner(id, &team)
+                        && !set.is_retracted(id)
+                        && set.get_restriction_sequence(id).is_multiple_of(2)
+                };
                 let is_removed = |id: &Hash| match action {
                     TeamAction::Retract => set.get_status(id) == Some(Status::Retracted),
-                    TeamAction::Deactivate => set.get_status(id) != Some(Status::Live),
+                    TeamAction::Deactivate => {
+                        set.get_status(id) != Some(Status::Live) && !is_unrestricted(id)
+                    }
                 };
                 (
                     ids.into_iter().partition::<Vec<_>, _>(is_removed),

@@ -26,7 +26,7 @@ mod topics;
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Add, Operation, Pools, Record, SlotKey};
-use mergemesh_types::{BlobRef, Hash, PayloadId, Policy, Weight};
+use mergemesh_types::{BlobRef, Hash, PayloadId, Weight};
 
 pub(super) use self::sizes::compute_message_size;
 use self::{contributions::check_weight, slots::SlotPlanner};
@@ -183,13 +183,11 @@ impl<'a> Planner<'a> {
             }
             WriteRequest::Promote(request) => self.plan_promotion(request)?,
             WriteRequest::Annotate(request) => self.plan_annotation(request)?,
-            WriteRequest::RetractTeam(request) => self.plan_slots(request.pool_id, |planner| {
-                planner.plan_team_retraction(self.get_policy(&request.pool_id), request)
-            })?,
+            WriteRequest::RetractTeam(request) => {
+                self.plan_slots(request.pool_id, |planner| planner.plan_team_retraction(request))?
+            }
             WriteRequest::DeactivateTeam(request) => {
-                self.plan_slots(request.pool_id, |planner| {
-                    planner.plan_team_deactivation(self.get_policy(&request.pool_id), request)
-                })?
+                self.plan_slots(request.pool_id, |planner| planner.plan_team_deactivation(request))?
             }
             WriteRequest::Fork(request) => self.plan_fork(request)?,
             WriteRequest::SetPolicy { pool_id, head, request_id, team, policy } => {
@@ -215,10 +213,6 @@ impl<'a> Planner<'a> {
         }));
         plan.guard = self.create_guard(request, &plan, ancestor_payload_hashes);
         Ok(plan)
-    }
-
-    fn get_policy(&self, pool_id: &Hash) -> Option<&'a Policy> {
-        self.pools.get_pool(pool_id)?.policy.get_policy()
     }
 
     fn plan_slots(

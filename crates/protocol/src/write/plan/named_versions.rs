@@ -1,9 +1,9 @@
 //! A pin or a promotion may name a variant, which no push or activation has published. So a team's
 //! passes the checks of the activations that would publish its set.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{Operation, OrSet, Pool, SlotAction};
+use mergemesh_crdt::{Operation, OrSet, PinElement, Pool, SlotAction};
 use mergemesh_types::{Contribution, ContributionSet, Policy};
 
 use super::{Plan, Planner};
@@ -29,7 +29,9 @@ impl<'a> NamedSet<'a> {
         match request {
             WriteRequest::Pin { pin, requester, contributions, .. } => {
                 let is_kept = pool.iter_pinned().any(|(.., it)| it.set_digest == pin.set_digest);
-                Some(Self { requester, contributions, current: None, is_kept })
+                let element = pool.pins.get_element(&pin.name, pin.set_digest);
+                let current = element.and_then(PinElement::get_live).map(|_| contributions);
+                Some(Self { requester, contributions, current, is_kept })
             }
             WriteRequest::Promote(request) => {
                 let head = pool.channels.get_channel(&request.name).map(|it| &it.get_head().1);
@@ -71,12 +73,27 @@ fn was_selected(set: &OrSet, entry: &Contribution) -> bool {
     })
 }
 
+/// Counts each of `entries` for the teams that have it live, or else for its first pusher.
+fn count_team_entries(set: &OrSet, entries: &ContributionSet) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for Contribution { contribution_id, .. } in entries.iter() {
+        let live = set.list_memberships(contribution_id).into_iter().filter(|it| it.is_live());
+        let mut teams = BTreeSet::from_iter(live.map(|it| it.slot.team));
+        if teams.is_empty() {
+            let add = set.get_tag(contribution_id).and_then(|tag| tag.decode_adds().next());
+            teams.extend(add.map(|(_, add)| add.team));
+        }
+        for team in teams {
+            *counts.entry(team).or_default() += 1;
+        }
+    }
+    counts
+}
+
 fn check_limits(set: &OrSet, policy: &Policy, named: &NamedSet) -> Result<(), WriteError> {
-    let mut added_counts = BTreeMap::<String, usize>::new();
     for entry in named.iter_changed() {
         let (contribution_id, weight) = (entry.contribution_id, entry.weight);
-        let live_weight = set.get_live_weight(&contribution_id);
-        if live_weight == Some(weight) {
+        if set.get_live_weight(&contribution_id) == Some(weight) {
             continue;
         }
         let tag = set.get_tag(&contribution_id).filter(|tag| tag.has_add());
@@ -92,16 +109,13 @@ fn check_limits(set: &OrSet, policy: &Policy, named: &NamedSet) -> Result<(), Wr
         result.and_then(|()| action.check_values(policy)).map_err(|cause| {
             PolicyError::ContributionNotLive { contribution_id, weight, cause: cause.into() }
         })?;
-        if live_weight.is_none() {
-            *added_counts.entry(add.team).or_default() += 1;
-        }
     }
     let Some(limit) = policy.max_live else { return Ok(()) };
-    for (team, added_count) in added_counts {
-        let kept = set.iter_team_live_ids(&team).filter(|id| named.contributions.contains_id(id));
-        let live_count = kept.count() + added_count;
-        // A replacement of a live contribution is always allowed.
-        if live_count > set.count_live_slots(&team).max(limit as usize) {
+    let current_counts = named.current.map(|it| count_team_entries(set, it)).unwrap_or_default();
+    for (team, live_count) in count_team_entries(set, named.contributions) {
+        // A replacement of a contribution that is live, or that the name has, is always allowed.
+        let current_count = current_counts.get(&team).copied().unwrap_or_default();
+        if live_count > set.count_live_slots(&team).max(current_count).max(limit as usize) {
             return Err(PolicyError::LiveCountExceeded { limit, team, live_count }.into());
         }
     }

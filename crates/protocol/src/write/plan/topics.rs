@@ -9,7 +9,7 @@ use super::{Plan, Planner, policy::classify_request};
 use crate::{
     wire::{Guard, Topic},
     write::{
-        request::{SlotTarget, TeamRequest, WriteRequest},
+        request::{SlotTarget, WriteRequest},
         tuning::MAX_PREPARE_SIZE,
     },
 };
@@ -23,13 +23,6 @@ fn list_contribution_topics(set: &OrSet, id: &Hash) -> Vec<Topic> {
     let slots = set.list_slots(id).into_iter().map(Topic::Slot);
     let own = [Topic::Pushes(*id), Topic::Selections(*id)];
     slots.chain(own).chain(get_removal_topic(set, id)).collect()
-}
-
-/// The policy's block list decides whether an admin's request covers a shared contribution.
-fn list_blocking_topics(set: &OrSet, request: &TeamRequest) -> Option<Topic> {
-    let is_shared = |id: &Hash| !set.is_sole_owner(id, &request.team);
-    (request.requester.is_admin && request.contribution_ids.iter().any(is_shared))
-        .then_some(Topic::Policy)
 }
 
 /// A retraction does not depend on other retractions, so it waits for none. `is_gated` is whether a
@@ -68,13 +61,11 @@ fn list_request_topics(
         WriteRequest::Retract { contribution_id, .. } => vec![Topic::Pushes(*contribution_id)],
         WriteRequest::RetractTeam(request) => {
             let ids = request.contribution_ids.iter();
-            let topics = ids.flat_map(|id| [Topic::Pushes(*id), Topic::Selections(*id)]);
-            topics.chain(list_blocking_topics(set, request)).collect()
+            ids.flat_map(|id| [Topic::Pushes(*id), Topic::Selections(*id)]).collect()
         }
         WriteRequest::DeactivateTeam(request) => {
             let ids = request.contribution_ids.iter();
-            let topics = ids.flat_map(|id| list_contribution_topics(set, id));
-            topics.chain(list_blocking_topics(set, request)).collect()
+            ids.flat_map(|id| list_contribution_topics(set, id)).collect()
         }
         WriteRequest::Rollback { contributions, .. } => {
             contributions.iter().map(|entry| Topic::Removals(entry.payload_hash)).collect()

@@ -128,6 +128,22 @@ fn detects_a_wrong_final_pool() {
 }
 
 #[test]
+fn a_shared_contribution_is_served_until_each_owner_is_removed_after_its_push() {
+    for (seconds, final_ids, expected) in [
+        (10.0, &[3][..], &[][..]),
+        (10.0, &[2, 3], &[TeamWriteIsExact]),
+        (2.5, &[3], &[TeamWriteIsExact]),
+    ] {
+        assert_governance_failures(expected, |builder| {
+            let action =
+                GovernedAction::RemoveTeam { team: "b".into(), contribution_ids: list_ids(&[2]) };
+            builder.add_governed("source", seconds, action, build_acknowledgement(&[0, 1, 2]));
+            builder.set_final_pool("source", Some((block_team("a"), final_ids)));
+        });
+    }
+}
+
+#[test]
 fn detects_the_loss_of_a_concurrent_policy_change() {
     let limit = Policy { max_live: Some(9), ..block_team("c") };
     let combined = Policy { max_live: Some(9), ..block_team("a") };

@@ -4,24 +4,19 @@
 use std::collections::BTreeSet;
 
 use mergemesh_crdt::{Membership, Operation, SlotAction, Status};
-use mergemesh_types::{Hash, Policy};
+use mergemesh_types::Hash;
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
 use crate::write::{
     error::{PoolError, SlotError, WriteError},
     plan::{Plan, pools::limit_record_size},
-    policy::is_removed_with_team,
     request::TeamRequest,
     tuning::MAX_BULK_RECORD_SIZE,
 };
 
 impl SlotPlanner<'_> {
-    /// Returns the requested contributions that no other team keeps.
-    fn select_team_ids(
-        &self,
-        policy: Option<&Policy>,
-        request: &TeamRequest,
-    ) -> Result<Vec<Hash>, WriteError> {
+    /// Returns the requested contributions that no other team owns.
+    fn select_team_ids(&self, request: &TeamRequest) -> Result<Vec<Hash>, WriteError> {
         let TeamRequest { team, contribution_ids, requester, .. } = request;
         if !requester.is_admin && requester.team != *team {
             return Err(WriteError::ForeignTeam { team: team.clone() });
@@ -32,12 +27,12 @@ impl SlotPlanner<'_> {
             return Err(WriteError::NotObserved { contribution_id });
         }
         let ids = contribution_ids.iter().copied();
-        Ok(ids.filter(|id| is_removed_with_team(self.set, policy, id, team, requester)).collect())
+        Ok(ids.filter(|id| self.set.is_sole_owner(id, team)).collect())
     }
 
     /// Empties the team's live slots of the requested contributions, unless an earlier attempt has. It
     /// leaves those whose heads the request lacks, except with `is_retracting` those of the sorted
-    /// `ids`. After an admin's deactivation, only an admin may activate those of `ids` that are not live.
+    /// `ids`. An admin's deactivation restricts what leaves the live set, and those of `ids` that are not live.
     fn add_deselections(
         &mut self,
         write_id: Hash,
@@ -81,8 +76,7 @@ impl SlotPlanner<'_> {
         let inactive_ids = ids.iter().filter(|id| set.get_status(id) < Some(Status::Live));
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
         let is_restricting = request.requester.is_admin && !is_retracting;
-        let tags = (restricted_ids.filter(|id| is_restricting && is_owned(id)))
-            .filter_map(|id| set.get_tag(id));
+        let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
             self.add_restriction(payload_hash, write_id, (!writes.is_empty()).then_some(write_id));
         }
@@ -118,11 +112,10 @@ impl SlotPlanner<'_> {
 
     pub(in crate::write) fn plan_team_retraction(
         mut self,
-        policy: Option<&Policy>,
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
         self.plan.omit_base();
-        let (set, ids) = (self.set, self.select_team_ids(policy, request)?);
+        let (set, ids) = (self.set, self.select_team_ids(request)?);
         // The team can activate a shared contribution again, which only the heads show.
         let TeamRequest { team, contribution_ids, heads, .. } = request;
         let write_id = compute_write_id(&("retract team", team, contribution_ids, heads));
@@ -137,10 +130,9 @@ impl SlotPlanner<'_> {
 
     pub(in crate::write) fn plan_team_deactivation(
         mut self,
-        policy: Option<&Policy>,
         request: &TeamRequest,
     ) -> Result<Plan, WriteError> {
-        let ids = self.select_team_ids(policy, request)?;
+        let ids = self.select_team_ids(request)?;
         let TeamRequest { team, contribution_ids, heads, requester, .. } = request;
         // Only an admin's request restricts, so it is no retry of the team's request with an equal plan.
         let kind = if requester.is_admin { "restrict team" } else { "deactivate team" };

@@ -1141,7 +1141,7 @@ fn a_delayed_request_undoes_no_write_that_has_left_the_value_unchanged() {
             heads: [set.get_contribution_head(&id), set.get_rollback_head()].into(),
             requester: create_requester("a"),
         };
-        Box::new(move |node| node.write(|it| it.plan_team_deactivation(None, &request)))
+        Box::new(move |node| node.write(|it| it.plan_team_deactivation(&request)))
     };
     let roll_back: Client = |node, payload| {
         let saved = node.get_set().get_saved_by_id(&get_id(payload)).unwrap();

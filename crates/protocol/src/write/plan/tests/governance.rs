@@ -290,7 +290,7 @@ fn a_rate_is_refused_before_the_finalization() {
 }
 
 #[test]
-fn the_removal_of_each_owner_removes_a_shared_contribution() {
+fn the_removal_of_each_owner_deactivates_a_shared_contribution() {
     use mergemesh_crdt::Status;
     let inactive = Status::Inactive { is_conflict: false };
     for (is_retraction, is_blocked) in [(true, true), (true, false), (false, true), (false, false)]
@@ -319,11 +319,7 @@ fn the_removal_of_each_owner_removes_a_shared_contribution() {
             let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
             (set.get_status(&id).unwrap(), set.is_activation_restricted(&BLOB.hash))
         });
-        let last = match is_retraction && is_blocked {
-            true => (Status::Retracted, false),
-            false => (inactive, is_blocked),
-        };
-        assert_eq!(states, [(Status::Live, false), last]);
+        assert_eq!(states, [(Status::Live, false), (inactive, !is_retraction)]);
     }
 }
 

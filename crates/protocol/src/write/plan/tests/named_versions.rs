@@ -18,24 +18,26 @@ fn create_set(entries: &[(u8, f32)]) -> ContributionSet {
     entries.iter().map(create_entry).collect()
 }
 
-/// Returns the error of a promotion of `entries`, which must also be that of a pin.
-fn find_error(node: &Node, pool_id: Hash, team: &str, entries: &[(u8, f32)]) -> Option<WriteError> {
-    let contributions = create_set(entries);
-    let promotion = PromoteRequest {
-        contributions: contributions.clone(),
-        ..create_promotion(node, pool_id, 100, team)
-    };
-    let PinnedVersion { set_digest, model, manifest } = promotion.version;
-    let (name, requester) = ("paper".to_owned(), create_requester(team));
-    let pin = Pin { pool_id, name, set_digest, revision: 0, model, manifest, team: team.into() };
-    let pin = WriteRequest::Pin {
+fn create_pin_request(promotion: &PromoteRequest, head: Option<Hash>) -> WriteRequest {
+    let PromoteRequest { pool_id, version, requester, contributions, .. } = promotion.clone();
+    let PinnedVersion { set_digest, model, manifest } = version;
+    let (name, team) = ("paper".to_owned(), requester.team.clone());
+    let pin = Pin { pool_id, name, set_digest, revision: 0, model, manifest, team };
+    WriteRequest::Pin {
         pin,
         is_digest_explicit: true,
-        head: None,
+        head,
         request_id: 0,
         requester,
         contributions,
-    };
+    }
+}
+
+/// Returns the error of a promotion of `entries`, which must also be that of a pin.
+fn find_error(node: &Node, pool_id: Hash, team: &str, entries: &[(u8, f32)]) -> Option<WriteError> {
+    let contributions = create_set(entries);
+    let promotion = PromoteRequest { contributions, ..create_promotion(node, pool_id, 100, team) };
+    let pin = create_pin_request(&promotion, None);
     let error = node.plan_write(&WriteRequest::Promote(promotion.into())).err();
     assert_eq!(node.plan_write(&pin).err(), error);
     error
@@ -125,4 +127,39 @@ fn a_later_policy_does_not_keep_a_channel_from_moving_back() {
     assert!(node.plan_write(&create_move(&node, 10, 5.0)).is_ok());
     let error = node.plan_write(&create_move(&node, 12, 6.0)).err();
     assert!(matches!(error, Some(WriteError::Policy(PolicyError::ContributionNotLive { .. }))));
+}
+
+#[test]
+fn a_team_repeats_its_pin_after_an_admins_deactivation() {
+    let (mut node, pool_id) = create_finalized_node();
+    let id = commit_slot_push(&mut node, pool_id, 2, false);
+    let mut promotion = create_promotion(&node, pool_id, 100, "serving");
+    promotion.contributions = create_set(&[(2, 1.0)]);
+    commit_write(&mut node, create_pin_request(&promotion, None));
+    commit_write(&mut node, create_deactivation(pool_id, id, "admin", SlotGuard::default()));
+    let head = node.records.get_pools().get_pool(&pool_id).unwrap().pins.compute_head("paper");
+    assert!(node.plan_write(&create_pin_request(&promotion, Some(head))).unwrap().is_duplicate);
+}
+
+#[test]
+fn successive_promotions_do_not_accumulate_past_max_live() {
+    for is_staged in [true, false] {
+        let (mut node, pool_id) = create_finalized_node();
+        let policy = Policy { max_live: Some(1), ..Policy::default() };
+        let change = create_policy_change(&node, pool_id, policy);
+        commit_write(&mut node, change);
+        let create_move = |node: &Node, digest, entries: &[_]| {
+            let mut request = create_promotion(node, pool_id, digest, "serving");
+            (request.contributions, request.guard.request_id) = (create_set(entries), None);
+            request.current_set = Some((Hash([10; 32]), create_set(&[(2, 1.0)])));
+            WriteRequest::Promote(request.into())
+        };
+        commit_slot_push(&mut node, pool_id, 2, is_staged);
+        let first = create_move(&node, 10, &[(2, 1.0)]);
+        commit_write(&mut node, first);
+        commit_slot_push(&mut node, pool_id, 3, is_staged);
+        let error = node.plan_write(&create_move(&node, 11, &[(2, 1.0), (3, 1.0)])).err();
+        assert!(matches!(error, Some(WriteError::Policy(PolicyError::LiveCountExceeded { .. }))));
+        assert!(node.plan_write(&create_move(&node, 11, &[(3, 1.0)])).is_ok());
+    }
 }

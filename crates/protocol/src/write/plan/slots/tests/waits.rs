@@ -406,9 +406,9 @@ impl Fleet {
             23..28 => ("activation", planner.plan_activation(id, weight, &requester, guard)),
             28..33 => ("deactivation", planner.plan_deactivation(id, &requester, guard)),
             33..35 => ("retraction", planner.plan_retraction(id, &requester, None)),
-            35 => ("team deactivation", planner.plan_team_deactivation(None, &team_request)),
+            35 => ("team deactivation", planner.plan_team_deactivation(&team_request)),
             36 if rng.random_bool(0.5) => {
-                ("team retraction", planner.plan_team_retraction(None, &team_request))
+                ("team retraction", planner.plan_team_retraction(&team_request))
             }
             _ => {
                 let (target, slots) = self.versions.choose(rng).unwrap();
