@@ -230,14 +230,16 @@ impl Checker<'_> {
             additions.iter().find(|(write, _)| write.response.is_acknowledged())
         {
             // An owner keeps the contribution until its own removal, which lists no later push.
-            let is_kept_by = |owner: &str, push: &Write| {
-                (removals.clone()).all(|(removal, team)| {
-                    team != owner || removal.get_end() + self.tolerance < push.time
+            let is_kept_by = |owner: &str, push: &Write, removal: &Write| {
+                removals.clone().filter(|(_, team)| *team == owner).all(|(own, _)| {
+                    own.get_end() + self.tolerance < push.time
+                        || removal.response.is_acknowledged()
+                            && removal.get_end() + self.tolerance < own.time
                 })
             };
             let may_remove = |(removal, _): (&Write, &str)| {
                 let is_other_owner = |&(push, other): &(&Write, Option<&str>)| {
-                    other.is_some_and(|owner| is_kept_by(owner, push))
+                    other.is_some_and(|owner| is_kept_by(owner, push, removal))
                         && self.has_stored(removal, push)
                 };
                 !additions.iter().any(is_other_owner)
