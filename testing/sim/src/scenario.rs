@@ -220,6 +220,8 @@ pub enum Defect {
     /// Gives the state machine a retention period of 0 for replaced payloads.
     EvictReplacedAtOnce,
     NeverEvictReplaced,
+    /// Reads a deleted pool's manifest as if it had all contributions, so that no replaced payload expires.
+    PinAllOfDeletedPool,
     /// Evicts retained payloads for the files of offers and reads too.
     EvictForAnyFile,
     /// Resolves a channel to its newest version before the node holds it.

@@ -46,6 +46,24 @@ fn the_oracle_reports_an_eviction_for_a_read_or_an_offer() {
 }
 
 #[test]
+fn the_oracle_reports_a_replaced_payload_of_a_deleted_pool_whose_manifests_are_present() {
+    let retention =
+        RetentionConfig { replaced_period: Duration::from_secs(20), ..RetentionConfig::default() };
+    assert!((0..64).into_par_iter().any(|seed| {
+        let run_seed = |defect| {
+            run_scenario(
+                Scenario { defect, retention, ..create_scenario(seed, &[Fault::Kill]) },
+                None,
+            )
+        };
+        run_seed(Some(Defect::PinAllOfDeletedPool)).is_err_and(|violation| {
+            violation.check == Check::NoLeak
+                && violation.message.contains("keeps the unneeded file")
+        }) && run_seed(None).is_ok()
+    }));
+}
+
+#[test]
 fn replacing_every_node_loses_no_retained_blob() {
     let run_seed = |seed| {
         run_replacement(create_scenario(seed, &[Fault::RandomPartition]))

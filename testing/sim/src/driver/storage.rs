@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, DiskUsage, Event, EvictionScope, Member, RetentionAge};
-use mergemesh_types::{BlobFile, PayloadId};
+use mergemesh_types::{BlobFile, Hash, PayloadId};
 use rand::RngExt;
 
 use super::Process;
@@ -180,12 +180,28 @@ impl World {
         });
     }
 
+    fn list_manifest_ids(&self, node: usize, manifest_id: PayloadId) -> Vec<Hash> {
+        let mut ids = self.workload.manifests.get(&manifest_id).cloned().unwrap_or_default();
+        if self.scenario.defect == Some(Defect::PinAllOfDeletedPool) {
+            let pools =
+                self.hosts[node].process.iter().flat_map(|it| it.core.get_pools().iter_created());
+            for (.., pool) in pools.filter(|(.., pool)| pool.is_deleted()) {
+                if pool
+                    .iter_unpurged_versions()
+                    .any(|it| it.manifest.get_payload_id() == manifest_id)
+                {
+                    ids.extend(pool.contributions.iter_tags(None).map(|(id, _)| *id));
+                }
+            }
+        }
+        ids
+    }
+
     pub(super) fn read_manifest(&mut self, node: usize, manifest_id: PayloadId) {
         self.access_file(node, 0, move |world| {
             let is_read = !world.draw_io_error(node)
                 && world.get_process(node).is_some_and(|it| it.get_file(manifest_id.0).is_some());
-            let contribution_ids = is_read
-                .then(|| world.workload.manifests.get(&manifest_id).cloned().unwrap_or_default());
+            let contribution_ids = is_read.then(|| world.list_manifest_ids(node, manifest_id));
             Event::ManifestRead { manifest_id, contribution_ids }
         });
     }
