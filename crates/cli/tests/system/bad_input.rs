@@ -61,6 +61,10 @@ fn assert_nothing_remains(send_bad_uploads: impl FnOnce(&TestCluster)) {
     let has_history =
         |index| !list_files(&cluster.get_path(&format!("data/node-{index}/history"))).is_empty();
     wait_until_equal(|| (0..NODE_COUNT).all(has_history), true);
+    // It writes this file after the first write has finalized the fleet.
+    let has_mark =
+        |index| cluster.get_path(&format!("data/node-{index}/rebases-verified")).exists();
+    wait_until_equal(|| (0..NODE_COUNT).all(has_mark), true);
     let snapshots = take_snapshots(&cluster);
     send_bad_uploads(&cluster);
     wait_until_equal(|| take_snapshots(&cluster), snapshots);

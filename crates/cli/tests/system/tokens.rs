@@ -44,7 +44,7 @@ fn revokes_by_id_and_by_team_on_every_node_and_across_restarts() {
     for (arguments, expected_text) in [
         ("abc", "32 hex characters"),
         ("--team speech --issued-before 2999-01-01T00:00:00Z", "in the future"),
-        ("--team speech --issued-before yesterday", "UTC time"),
+        ("--team speech --issued-before yesterday", "RFC 3339 time"),
     ] {
         let mut command = cluster.build_command(&format!("token revoke {arguments}"));
         assert_command_fails(&mut command, expected_text);
