@@ -1,7 +1,7 @@
 # Review of replaced checks for slow members and guards
 
-These are independent model-run reviews of the checks that changed, and the scripts that were deleted, up to `4be833dd`. No reader wrote the change that it reviewed.
-The verdicts describe the checks as reviewed, before any tightening. Each reader also ran the deleted scripts of its part on that commit, and they passed.
+These are independent model-run reviews of the checks that changed, and the scripts that were deleted, up to `4be833dd`, and for cells up to `2901039b`. No reader wrote the change that it reviewed.
+The verdicts describe the checks as reviewed, before any tightening. The readers also ran the deleted scripts, which passed.
 
 ## Storage and pins
 
@@ -48,3 +48,26 @@ The verdicts describe the checks as reviewed, before any tightening. Each reader
 | `max_rate_ignores_frequent_pushes`, deleted | Nearly | The unit tests call `count_push`, and none sends over 256 pushes through a node |
 | `unknown_log_level_disables_log`, deleted | Nearly | Only `parse_log_filter` was tested, and not a start or an empty variable |
 | `audit_ignores_time_zone_offset`, deleted | Nearly | Only the command line's parser was tested |
+
+## Cells and slow members
+
+| Commit | Check | Verdict | Reason |
+|---|---|---|---|
+| `867135d6` | `an_owner_computes_the_set_of_its_cell_first_and_starves_no_other`, now the tests of `share/owner.rs` | Follows a new rule | That an overdue set passed all others was the bug. The turns and the share of an eighth now test starvation |
+| `867135d6`, `12d69ce2` | `the_requests_of_peers_do_not_starve_the_fallback_of_an_owner` | As strict after the second commit | The bound of 4 merges and the 1,000 requests stay. `old_requests_for_other_sets_make_no_member_fall_back` has the earlier load |
+| `7d8514ce` | `a_ready_write_of_a_cut_waits_for_no_other_payload`, and two tests of refusals | As strict as the promise | They ask after one pause of 1.5 s instead of at once, which promise 25 allows |
+| `7d8514ce` | `a_member_that_lacks_a_payload_of_a_cut_merges_all_other_cuts_after_one_pause` | As strict | The incomplete cut is now the first, and a new test has the complete ones |
+| `7d8514ce` | Two tests of deadlines, with 2 stalled members of 15 instead of 1 of 7 | As strict | The assertions stay |
+| `7d8514ce`, `91516d97` | The new tests of abandonment and of a paused process | Incomplete | None abandoned a job with a retraction (`slow_member_abandons_retraction_jobs`), or had a second pause (`repeatedly_paused_member_never_publishes`) |
+| `8f412cc9` | `slow_paused_or_lagging_members_delay_no_other_member`, split | **Too loose** | The bound of 1.2 was gone for slow processors and the slow link, and the seed changed from 0 to 1 after a failure. Restore both, as expected failures if they miss the bound |
+| `8f412cc9` | `resumed_member_moves_sums_of_cell`, no longer an expected failure | Weak evidence | It passed one run, at 3.8 times the usual time. Its limit is 4 times plus 1.5 s |
+
+## What was done
+
+| Finding | Change |
+|---|---|
+| The bound of 128 revisions | `ef8e66bb` removes it from the product and the manual |
+| vLLM's drain, and downloads by commit | `6f9276da` adds expected failures for both. The promise for a load by commit now holds only while a node answers, and `interrupted_hub_snapshot_lacks_weights` shows the rest |
+| A single URL, and two followers with commands | `ddfbeab4` and `711ffce0` fix the bugs in those gaps, with tests |
+| `check_team_operation` and `team-write-is-exact` | `3a9dce3c` undoes the rule for blocked owners, and tightens both. `8291ac53` lets only an earlier removal excuse an owner |
+| `NoLeak` | `5b04ed8a` adds the injected defect. Simulated nodes read no history, so the exception has no condition on it |
