@@ -52,7 +52,11 @@ fn the_oracle_reports_a_replaced_payload_of_a_deleted_pool_whose_manifests_are_p
     assert!((0..64).into_par_iter().any(|seed| {
         let run_seed = |defect| {
             run_scenario(
-                Scenario { defect, retention, ..create_scenario(seed, &[Fault::Kill]) },
+                Scenario {
+                    defect,
+                    retention,
+                    ..create_scenario(seed, &[Fault::Kill, Fault::RestartOfAllNodes])
+                },
                 None,
             )
         };

@@ -182,7 +182,8 @@ impl World {
 
     fn list_manifest_ids(&self, node: usize, manifest_id: PayloadId) -> Vec<Hash> {
         let mut ids = self.workload.manifests.get(&manifest_id).cloned().unwrap_or_default();
-        if self.scenario.defect == Some(Defect::PinAllOfDeletedPool) {
+        // An earlier read may precede a restore, after which the pool is no longer deleted.
+        if self.scenario.defect == Some(Defect::PinAllOfDeletedPool) && self.faults.has_ended {
             let pools =
                 self.hosts[node].process.iter().flat_map(|it| it.core.get_pools().iter_created());
             for (.., pool) in pools.filter(|(.., pool)| pool.is_deleted()) {
