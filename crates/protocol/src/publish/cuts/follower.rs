@@ -67,6 +67,8 @@ pub(in crate::publish) struct Follower {
     job_keys: BTreeSet<WriteKey>,
     /// Whether the owners have refused the running job.
     is_refused: bool,
+    /// Whether the last job has a retraction.
+    is_job_mandatory: bool,
     /// Whether the running job has no retraction, and a set that the owners must compute for this member alone.
     is_job_outdated: bool,
     /// The number of the newest cut in the last job, and in the published version.
@@ -136,9 +138,10 @@ impl Follower {
 
     /// Returns whether the running job must be cancelled. Owners refuse a set once they have deleted one of
     /// its replaced payloads, but have the stripes of their recent cuts. So the member needs every payload
-    /// up to a newer cut. It abandons further jobs only for a cut's timeout, so that versions cannot starve.
+    /// up to a newer cut. It abandons further jobs only for a cut's timeout, so that versions cannot starve,
+    /// and none that has a retraction.
     pub fn poll_abandonment(&mut self, now: Duration) -> bool {
-        let timeout = self.cut_timeout.unwrap_or_default();
+        let timeout = self.cut_timeout.filter(|_| !self.is_job_mandatory).unwrap_or_default();
         // Owners give such a set only their spare time. It gets as long as the last version took.
         let is_delayed = self.is_job_outdated
             && now >= self.job.1 + self.merge_times.front().copied().unwrap_or_default();
@@ -224,8 +227,12 @@ impl Follower {
         is_receiving: impl FnOnce() -> bool,
     ) -> Option<DeferredWrites> {
         // A resumed node first reads old messages, so the cell has long left the first set that it completes.
-        if self.resume_time.is_some_and(|time| now < time + MAX_PACING_INTERVAL)
-            && !self.groups.iter().any(|group| group.writes.is_mandatory)
+        // A write that was ready before `resume_time` keeps its deadline, or repeated pauses would starve it.
+        if let Some(time) = self.resume_time.filter(|time| now < *time + MAX_PACING_INTERVAL)
+            && self
+                .groups
+                .iter()
+                .all(|group| !group.writes.is_mandatory && group.ready_time >= time)
         {
             return None;
         }
@@ -258,7 +265,8 @@ impl Follower {
         let cut_numbers = included.iter().filter_map(|it| self.find_cut_number(now, &it.keys));
         self.job_cut_number = cut_numbers.max().unwrap_or(0);
         let incomplete_number = self.find_cut_number(now, &self.pending_keys);
-        self.is_job_outdated = !included.iter().any(|group| group.writes.is_mandatory)
+        self.is_job_mandatory = included.iter().any(|group| group.writes.is_mandatory);
+        self.is_job_outdated = !self.is_job_mandatory
             && incomplete_number.is_some_and(|number| {
                 number <= self.job_cut_number.max(self.published_cut_number)
                     || self.resume_time > Some(self.idle_time) && self.abandonment_time.is_none()

@@ -180,6 +180,21 @@ fn a_proposed_write_becomes_a_cut_once_members_hold_it_and_a_late_member_hears_i
     assert_eq!(answer, Some(list_keys(&[1])));
 }
 
+fn create_push(number: u8) -> WriteGroup {
+    let id = get_id(number);
+    WriteGroup {
+        items: [Item::Contribution(id)].into(),
+        published_entries: [(id, None)].into(),
+        added_ids: vec![id],
+        is_mandatory: false,
+    }
+}
+
+fn create_retraction(number: u8) -> WriteGroup {
+    let items = [Item::Contribution(get_id(number))].into();
+    WriteGroup { items, is_mandatory: true, ..WriteGroup::default() }
+}
+
 impl Follower {
     /// Returns a follower whose last merge was shared and ended at `end_time`.
     fn create_idle(end_time: Duration) -> Self {
@@ -206,12 +221,7 @@ impl Follower {
     }
 
     fn set_pushes(&mut self, now: Duration, ready: &[u8], pending: &[u8]) {
-        let groups = ready.iter().map(|number| get_id(*number)).map(|id| WriteGroup {
-            items: [Item::Contribution(id)].into(),
-            published_entries: [(id, None)].into(),
-            added_ids: vec![id],
-            is_mandatory: false,
-        });
+        let groups = ready.iter().copied().map(create_push);
         let pending_ids = Vec::from_iter(pending.iter().map(|number| get_id(*number)));
         self.set_writes(now, groups.collect(), &pending_ids);
     }
@@ -307,6 +317,21 @@ fn a_member_whose_process_was_paused_reads_its_messages_for_one_pause() {
 }
 
 #[test]
+fn a_process_pause_does_not_move_the_deadline_of_a_ready_write() {
+    let mut follower = Follower::create_lagging(&[&[1, 2]], &[1], &[]);
+    follower.record_event(START - MIN_PROCESS_PAUSE);
+    let pause_time = START + MAX_PACING_INTERVAL - STEP;
+    for now in [START, pause_time] {
+        follower.record_event(now);
+        assert_eq!(follower.list_deferred(now, false), None);
+    }
+    let resume_time = pause_time + MIN_PROCESS_PAUSE;
+    follower.record_event(resume_time);
+    follower.set_pushes(resume_time, &[1, 2], &[]);
+    assert_eq!(follower.list_deferred(resume_time, false), Some(vec![]));
+}
+
+#[test]
 fn only_a_job_with_a_set_of_its_own_is_abandoned_without_a_refusal() {
     for (cuts, expected) in [([&[1][..], &[2]], false), ([&[2], &[1]], true)] {
         let mut follower = Follower::create_lagging(&cuts, &[1], &[2]);
@@ -332,13 +357,29 @@ fn a_version_with_a_later_cut_leads_to_no_earlier_set_of_the_cell() {
 #[test]
 fn a_retraction_of_a_member_that_is_behind_waits_for_no_pause() {
     let mut follower = Follower::create_lagging(&[&[1]], &[], &[1]);
-    let retraction = WriteGroup {
-        items: [Item::Contribution(get_id(2))].into(),
-        is_mandatory: true,
-        ..WriteGroup::default()
-    };
-    follower.set_writes(START, vec![retraction], &[get_id(1)]);
+    follower.set_writes(START, vec![create_retraction(2)], &[get_id(1)]);
     assert_eq!(follower.list_deferred(START, true), Some(vec![]));
+}
+
+#[test]
+fn a_job_with_a_retraction_is_abandoned_at_most_once_for_each_version() {
+    let mut follower = Follower::create_lagging(&[], &[], &[1]);
+    let list_writes =
+        |newest| Vec::from_iter((1..=newest).map(create_push).chain([create_retraction(9)]));
+    follower.set_writes(START, list_writes(0), &[]);
+    for (newest, expected) in [(1, true), (2, false), (3, true), (4, false)] {
+        let now = START + STEP * u32::from(newest);
+        assert_eq!(follower.list_deferred(now, true), Some(vec![]));
+        follower.record_refusal();
+        follower.set_writes(now, list_writes(newest), &[]);
+        follower.handle_cut(now, &"a".into(), &list_keys(&[newest]));
+        assert_eq!(follower.poll_abandonment(now), expected, "cut {newest}");
+        if expected {
+            follower.end_job(now, STEP, None);
+        } else {
+            follower.publish_job(now);
+        }
+    }
 }
 
 #[test]
