@@ -172,17 +172,22 @@ fn a_link_that_is_not_yet_known_to_be_slow_delays_no_other_node() {
     });
 }
 
+/// Bounds a push on a faulty node. A pause takes 20 s, and a local merge 13 s at the full rate.
+const MAX_FAULTY_TIME: Duration = Duration::from_secs(33);
+
 /// Asserts that `fault_arguments` make the other nodes' slowest push at most 1.2 times as slow, and returns that run.
 fn assert_others_are_not_delayed(load_arguments: &str, fault_arguments: &str) -> TrainingReport {
     let measure = |arguments: &str| measure_training(&parse_training(arguments), None).unwrap();
     let arguments = format!("{load_arguments} {fault_arguments}");
     let (normal, faulty) = rayon::join(|| measure(load_arguments), || measure(&arguments));
+    // An expected failure of the last assertion must not hide these two.
+    assert!(faulty.max_retraction_time < Duration::from_secs(4), "{faulty}");
+    assert!(faulty.faulty_times.last() < Some(&MAX_FAULTY_TIME), "{faulty}");
     let max_time = normal.group.fleet_times.last().unwrap().mul_f64(1.2);
     assert!(
         faulty.group.fleet_times.last() < Some(&max_time),
         "the others are delayed: {normal}\n{faulty}"
     );
-    assert!(faulty.max_retraction_time < Duration::from_secs(4), "{faulty}");
     faulty
 }
 
@@ -193,26 +198,51 @@ fn a_slow_processor_delays_no_other_member_of_a_small_cell() {
     assert_eq!(report.group.sharing.fallback_count, 0, "{report}");
 }
 
-const EPISODE_LOAD: &str =
-    "--writes 14 --without-retention --seed 1 --slow-factor 5 --slow-seconds 20";
+/// Returns the arguments of a load whose faults last 20 s. Seed 1 has retractions, and seed 0 has none.
+fn format_episode_load(seed: u64) -> String {
+    format!("--writes 14 --without-retention --seed {seed} --slow-factor 5 --slow-seconds 20")
+}
+
+const SLOW_PROCESSORS: &str = "--slow-resource processor --slow-node-count 2";
+const PAUSED_MEMBERS: &str = "--slow-resource process --slow-node-count 2";
+const SLOW_LINK: &str = "--slow-resource link";
 
 #[test]
 fn slow_paused_or_lagging_members_merge_nothing_alone_and_delay_no_retraction() {
-    let faults = ["processor --slow-node-count 2", "process --slow-node-count 2", "link"];
-    faults.into_par_iter().for_each(|fault| {
-        let settings = parse_training(&format!("{EPISODE_LOAD} --slow-resource {fault}"));
+    [SLOW_PROCESSORS, PAUSED_MEMBERS, SLOW_LINK].into_par_iter().for_each(|fault| {
+        let settings = parse_training(&format!("{} {fault}", format_episode_load(1)));
         let report = measure_training(&settings, None).unwrap();
         assert_eq!(report.group.sharing.fallback_count, 0, "{report}");
         let retraction_times = Duration::from_millis(1)..Duration::from_secs(4);
         assert!(retraction_times.contains(&report.max_retraction_time), "{report}");
-        // A pause takes 20 s, and a local merge 13 s at the full rate.
-        assert!(report.faulty_times.last() < Some(&Duration::from_secs(33)), "{report}");
+        assert!(report.faulty_times.last() < Some(&MAX_FAULTY_TIME), "{report}");
     });
 }
 
 /// An expected failure. `journal/slow-members.md` describes it.
 #[test]
 #[should_panic(expected = "the others are delayed")]
+fn two_slow_processors_delay_no_other_member() {
+    assert_others_are_not_delayed(&format_episode_load(0), SLOW_PROCESSORS);
+}
+
+/// An expected failure. `journal/slow-members.md` describes it.
+#[test]
+#[should_panic(expected = "the others are delayed")]
+fn a_slow_link_delays_no_other_member() {
+    assert_others_are_not_delayed(&format_episode_load(0), SLOW_LINK);
+}
+
+/// An expected failure. `journal/slow-members.md` describes it.
+#[test]
+#[should_panic(expected = "the others are delayed")]
+fn two_paused_members_delay_no_other_member() {
+    assert_others_are_not_delayed(&format_episode_load(0), PAUSED_MEMBERS);
+}
+
+/// An expected failure. `journal/slow-members.md` describes it.
+#[test]
+#[should_panic(expected = "the others are delayed")]
 fn two_members_that_are_paused_in_a_burst_delay_no_other_member() {
-    assert_others_are_not_delayed(EPISODE_LOAD, "--slow-resource process --slow-node-count 2");
+    assert_others_are_not_delayed(&format_episode_load(1), PAUSED_MEMBERS);
 }
