@@ -71,3 +71,7 @@ The verdicts describe the checks as reviewed, before any tightening. The readers
 | A single URL, and two followers with commands | `ddfbeab4` and `711ffce0` fix the bugs in those gaps, with tests |
 | `check_team_operation` and `team-write-is-exact` | `3a9dce3c` undoes the rule for blocked owners, and tightens both. `8291ac53` lets only an earlier removal excuse an owner |
 | `NoLeak` | `5b04ed8a` adds the injected defect. Simulated nodes read no history, so the exception has no condition on it |
+| Abandonment and a paused process | `0ed5c844` fixes the bugs in both gaps, with tests |
+| The bound of 1.2 | `1eb503df` restores it and seed 0. Each of the three faults misses it, so each is an expected failure |
+
+The other remarks led to no change. The changed checks of this last table have had no second reader.
