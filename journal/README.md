@@ -15,6 +15,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [The bytes of patches between nodes](patch-bytes.md)
 - [The limits of the kernels](kernel-limits.md)
 - [Cuts: agreeing on the next set](cuts.md)
+- [`train-local` with slow members and small disks](train-local-with-slow-members.md)
 - [Slow members of a cell](slow-members.md)
 - [Pipelined stripes](pipelined-stripes.md)
 - [Sets that few members ask for](derived-sets.md)
