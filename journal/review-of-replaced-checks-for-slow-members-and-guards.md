@@ -75,3 +75,15 @@ The verdicts describe the checks as reviewed, before any tightening. The readers
 | The bound of 1.2 | `1eb503df` restores it and seed 0. Each of the three faults misses it, so each is an expected failure |
 
 The other remarks led to no change. The changed checks of this last table have had no second reader.
+
+## The last changes
+
+Another independent model-run review read these, and ran no Rust test.
+
+| Change | As strict? |
+|---|---|
+| 3a9dce3c, 5b04ed8a, 44cc8d70 and 3524ef37 | Yes, or stricter |
+| cabed3df | It excuses only the false report |
+| 8291ac53 | No weaker, but it has no test. A later removal of the other owner still excuses the loss of a shared contribution, and so does one with an unknown outcome |
+| 1eb503df | Stricter than 8f412cc9. Its bound of 1.2 is three expected failures |
+| `a_node_that_skips_links_on_a_slow_link_keeps_advancing` (e1e2dfc9) | **No, and it is not corrected yet.** Seed 0 had to pass step 200, and now only the mean of three seeds must. It needs a minimum for each seed that does not depend on the chain's phase |

@@ -78,3 +78,28 @@ My mistake: one more run started its new fleet while nodes of the previous one s
 
 The customer has 600 two-core machines, where cells lie inside regions and a payload passes several relays. No one machine holds more than 16 such nodes.
 Where does the time go at that size, and is the final model equal to the reference fold there? Only the full size answers that.
+
+## Result on 494 machines
+
+Only 500 machines were to be had, so the fleet has 494 two-core nodes and not 600, in regions of 197, 148, 99 and 50, with 6 clients' machines. It is **one run** of `af3b7508`: `train` with a 1 GB model,
+seed 2087311459, 102 writes and 2,000 earlier records. The median probed link carried 189 MB/s. `3e43869e` did not run on these machines. No check of the history failed, and the final model equals the reference fold.
+
+| | p50 / p99, s |
+|---|---|
+| **Time to fleet** | **3.0 / 8.4** |
+| The floor: 0.3 s plus a write's entropy through one first-in, first-out link | 0.34 / 0.96 |
+| The limit | 3.3 / 5.4 |
+| Acknowledgement | 1.7 / 7.0 |
+| Has the record: half of the nodes; 90%; the last | 1.3 / 6.7; 1.3 / 6.8; 1.6 / 6.8 |
+| Holds the payload | 1.4 / 6.7; 1.5 / 6.8; 1.9 / 7.0 |
+| Serves the write | 2.1 / 7.4; 2.4 / 7.5; 3.0 / 8.4 |
+| The long tail, from 90% to the last | 0.4 / 2.2 |
+| Retractions, p50 / maximum | 1.6 / 2.6 |
+| Up to the 90%: computing; sending; on disk; without CPU from the host | 44%; 6%; 0%; 1% |
+| Waiting for the client and the commit; for the payload; for the version | **41%**; 1%; 7% |
+| CPU s for a write on the median node; received, in times the entropy of 2.1 GB | 0.85; 2.34 |
+
+- **The acknowledgement is the tail here.** Five of the six slowest writes were acknowledged after 6 to 7 s, and the whole fleet served them at most 3 s later. They had at most 126 MB of entropy, which a link carries in 0.7 s.
+  I did not separate its upload, its decoding on two cores and its replicas. Those decodings are my guess, and come next.
+- **The last nodes were slower machines.** For 15 of the 24 slowest writes, the host took 30 to 61% of the last node's CPU time. No node was last for more than 7 writes, and none computed a stripe as a fallback.
+- While the earlier records were written as a stream of pushes and retractions, nodes logged 70 merges that failed on a deleted payload. None did during the load. I did not diagnose that.

@@ -19,6 +19,9 @@ from mergemesh._rescaling import RESCALED_FLAG
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _MUTABLE_TYPES = (dict, list, set)
 _INSERTION_METHODS = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
+_REMOVAL_METHODS = frozenset({"clear", "discard", "pop", "popitem", "remove"})
+# With these, code can store an attribute that no instruction names.
+_REFLECTION_NAMES = frozenset({"__dict__", "__setattr__", "delattr", "setattr", "vars"})
 
 
 def create_refusal(cause: str) -> InvalidInputError:
@@ -105,12 +108,12 @@ def _list_assigned_names(module_type: type) -> frozenset[str]:
 
 @functools.cache
 def _list_filled_names(module_type: type) -> frozenset[str]:
-    """Return the names in those functions of `forward` that insert into any container."""
+    """Return the names in those functions of `forward` that change any container."""
     return frozenset(
         name
         for code in _list_forward_code(module_type)
-        if _INSERTION_METHODS.intersection(code.co_names)
-        or any(it.opname == "STORE_SUBSCR" for it in dis.Bytecode(code))
+        if (_INSERTION_METHODS | _REMOVAL_METHODS).intersection(code.co_names)
+        or any(it.opname in ("STORE_SUBSCR", "DELETE_SUBSCR") for it in dis.Bytecode(code))
         for name in code.co_names
     )
 
@@ -146,7 +149,12 @@ class _ModuleSnapshot:
         # A container that other code has replaced is a setting.
         cache_names = assigned_names | ((names - changed_names) & _list_filled_names(module_type))
         # Any attribute may be the key of a tensor that unknown code has stored.
-        return cache_names if tensor_names <= cache_names else names
+        if not tensor_names <= cache_names or any(
+            _REFLECTION_NAMES.intersection(code.co_names)
+            for code in _list_forward_code(module_type)
+        ):
+            return names
+        return cache_names
 
     def list_changed_flags(self) -> list[str]:
         return [
