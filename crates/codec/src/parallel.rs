@@ -25,9 +25,12 @@ pub(crate) fn map_in_order<S: Default, T: Send, E: Send>(
     mut consume: impl FnMut(T) -> Result<(), E>,
 ) -> Result<(), E> {
     let thread_count = resolve_thread_count(thread_count).min(item_count);
-    if thread_count <= 1 {
+    let map_serially = |consume: &mut dyn FnMut(T) -> Result<(), E>| {
         let mut state = S::default();
-        return (0..item_count).try_for_each(|index| consume(compute(&mut state, index)?));
+        (0..item_count).try_for_each(|index| consume(compute(&mut state, index)?))
+    };
+    if thread_count <= 1 {
+        return map_serially(&mut consume);
     }
     // A free thread takes the next index, so a thread that shares its core does not pace the others.
     let (queue, receivers) = mpsc::sync_channel(QUEUE_CAPACITY * thread_count);
@@ -46,7 +49,11 @@ pub(crate) fn map_in_order<S: Default, T: Send, E: Send>(
         }
     };
     thread::scope(|scope| {
-        (0..thread_count).for_each(|_| _ = scope.spawn(run_worker));
+        let start_thread = |_| thread::Builder::new().spawn_scoped(scope, run_worker).ok();
+        // If a thread cannot be created, the others do its work.
+        if (0..thread_count).map_while(start_thread).count() == 0 {
+            return map_serially(&mut consume);
+        }
         (receivers.into_iter().take(item_count))
             .try_for_each(|receiver| consume(receiver.recv().expect("a worker panicked")?))
     })

@@ -1,6 +1,15 @@
 //! How a component reports to the state machine.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use mergemesh_protocol::Event;
+
+/// Runs the work of an effect, and returns `failure` if that panics. The state machine waits for
+/// exactly one result of each effect, so `work` returns its result, and the caller sends it.
+pub(crate) fn run_effect<T>(failure: T, work: impl FnOnce() -> T) -> T {
+    // The panic hook has logged the cause.
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or(failure)
+}
 
 /// Delivers events on the calling thread. A method that the driver calls to dispatch an effect must
 /// not use it, since the state is locked then; such a method returns its event or spawns the work.

@@ -20,6 +20,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The kernel answers at most two window probes a second, so the first ones may stay unanswered.
 const MIN_RETRY_COUNT: u8 = 3;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The default of `net.ipv4.tcp_base_mss`, to which MTU probing falls back after repeated timeouts.
+const BASE_SEGMENT_SIZE: u32 = 1024;
 
 /// What the kernel reports of the bytes that were written to a socket.
 #[derive(Clone, Copy)]
@@ -28,6 +30,7 @@ struct SendState {
     has_pending_bytes: bool,
     /// The consecutive retransmission timeouts or window probes without an answer.
     retry_count: u8,
+    segment_size: u32,
 }
 
 fn read_send_state(socket: &impl AsFd) -> io::Result<SendState> {
@@ -45,6 +48,7 @@ fn read_send_state(socket: &impl AsFd) -> io::Result<SendState> {
         acknowledged_size: info.tcpi_bytes_acked,
         has_pending_bytes: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
         retry_count: info.tcpi_retransmits.max(info.tcpi_probes),
+        segment_size: info.tcpi_snd_mss,
     })
 }
 
@@ -54,6 +58,10 @@ pub struct StallDetector {
     timer: Option<Pin<Box<Sleep>>>,
     /// The acknowledged size, and the check that first saw it.
     progress: Option<(u64, Instant)>,
+    /// As of the last check.
+    segment_size: u32,
+    /// The segment size that did not arrive, once the kernel has fallen back to a smaller one.
+    pub(crate) dropped_segment_size: Option<u32>,
 }
 
 impl StallDetector {
@@ -83,6 +91,10 @@ impl StallDetector {
     }
 
     fn detect_stall(&mut self, state: SendState, now: Instant) -> bool {
+        let old_size = std::mem::replace(&mut self.segment_size, state.segment_size);
+        if state.segment_size <= BASE_SEGMENT_SIZE && old_size > BASE_SEGMENT_SIZE {
+            self.dropped_segment_size = Some(old_size);
+        }
         self.progress.take_if(|(size, _)| *size != state.acknowledged_size);
         state.has_pending_bytes
             && now >= self.progress.get_or_insert((state.acknowledged_size, now)).1 + STALL_TIMEOUT
@@ -109,12 +121,33 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn reports_a_fallback_to_the_base_segment_size_once() {
+        let mut detector = StallDetector::default();
+        let reports = [1448, 1400, 1012, 1012, 1300].map(|segment_size| {
+            let state = SendState {
+                acknowledged_size: 0,
+                has_pending_bytes: false,
+                retry_count: 0,
+                segment_size,
+            };
+            detector.detect_stall(state, Instant::now());
+            detector.dropped_segment_size.take()
+        });
+        assert_eq!(reports, [None, None, Some(1400), None, None]);
+    }
+
+    #[test]
     fn a_stall_needs_retries_and_a_timeout_without_progress() {
         let find_stall_second = |bytes_per_second: u64, retry_count| {
             let (mut detector, start) = (StallDetector::default(), Instant::now());
             (0..600).find(|&second| {
                 let acknowledged_size = second * bytes_per_second;
-                let state = SendState { acknowledged_size, has_pending_bytes: true, retry_count };
+                let state = SendState {
+                    acknowledged_size,
+                    has_pending_bytes: true,
+                    retry_count,
+                    segment_size: 1448,
+                };
                 detector.detect_stall(state, start + Duration::from_secs(second))
             })
         };

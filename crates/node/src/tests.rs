@@ -337,6 +337,22 @@ fn create_unpacked_bytes() -> Vec<u8> {
 }
 
 #[test]
+fn an_effect_whose_worker_panics_yields_one_failure() {
+    let (fixture, file) = (Fixture::new(true), create_blob_file(&[7; 100], 1));
+    let held_files = &*fixture.host.held_files;
+    // The poisoned mutex makes each call of `get_file` panic.
+    let _ = std::panic::catch_unwind(|| {
+        let _guard = held_files.lock();
+        std::panic::resume_unwind(Box::new(()))
+    });
+    fixture.storage.rebase_file(file, mergemesh_protocol::RebaseCause::PurgedBase, 0);
+    assert!(matches!(fixture.receive_event(), Event::FileRebased { new_file: None, .. }));
+    fixture.storage.read_manifest(file.get_payload_id());
+    assert!(matches!(fixture.receive_event(), Event::ManifestRead { contribution_ids: None, .. }));
+    assert!(fixture.events.try_recv().is_err());
+}
+
+#[test]
 fn storage_returns_the_results_for_a_packed_blob_without_sending_them() {
     let (fixture, bytes) = (Fixture::new(true), [7; 100]);
     // The first file allocates the pack's segment, which needs I/O.

@@ -1,17 +1,14 @@
 //! Queues, starts, cancels and reports merge jobs. Each runs on a thread of its own, and long ones
 //! yield to gossip, writes and transfers.
 
-use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use mergemesh_protocol::{MergeFailure, MergeJob};
 use mergemesh_types::Hash;
 
 use super::{MergeReport, Merger, PoolMerger, queue::Slot};
 use crate::{
+    events::run_effect,
     threads::spawn_thread,
     versions::{PublishedVersion, UnpublishedVersion},
 };
@@ -104,10 +101,12 @@ impl Merger {
         let is_urgent = previous.is_some() && !job.must_rebuild && (job.has_removal || is_short);
         let niceness = if is_urgent { 0 } else { LONG_MERGE_NICENESS };
         spawn_thread(&self.tasks.runtime, "merge", niceness, move || {
-            drop(discarded);
             let decode_queue = &merger.storage.decode_queue;
             let priority = job.has_removal.then(|| decode_queue.prioritize_retraction());
-            let result = catch_unwind(AssertUnwindSafe(|| merger.run_merge(&job, &pool, previous)));
+            let result = run_effect(Err(MergeFailure::Other), || {
+                drop(discarded);
+                merger.run_merge(&job, &pool, previous)
+            });
             drop(priority);
             let next = merger.queue.lock().release_slot(slot);
             if let Some((task, slot)) = next.filter(|_| !merger.tasks.is_shut_down()) {
@@ -118,10 +117,9 @@ impl Merger {
                 let mut counters = merger.counters.lock();
                 counters.merges += 1;
                 counters.cancelled_merges +=
-                    u64::from(matches!(result, Ok(Err(MergeFailure::Cancelled))));
+                    u64::from(matches!(result, Err(MergeFailure::Cancelled)));
                 counters.merge_time += start.elapsed();
             }
-            let result = result.unwrap_or(Err(MergeFailure::Other));
             if result.as_ref().is_err_and(|failure| *failure != MergeFailure::Cancelled) {
                 pool.get_engine().inspect(|engine| engine.drop_alternate_sums());
             }

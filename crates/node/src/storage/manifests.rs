@@ -32,7 +32,8 @@ pub(crate) fn read_contributions(
 
 impl Storage {
     pub fn read_manifest(self: &Arc<Self>, manifest_id: PayloadId) {
-        self.spawn_operation(&self.metadata_queue, move |storage| {
+        let failure = Event::ManifestRead { manifest_id, contribution_ids: None };
+        self.spawn_operation(&self.metadata_queue, failure, move |storage| {
             let result = storage.read_contribution_ids(&manifest_id);
             let report_error = |_: &io::Error| storage.report_unreadable_blob(&manifest_id);
             let contribution_ids = result.inspect_err(report_error).ok();

@@ -24,7 +24,7 @@ use std::{
 
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ChunkSet, Event, EvictionScope, MAX_SPACE_WAIT, Member, RetentionAge};
-use mergemesh_store::{FileScan, MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
+use mergemesh_store::{BlobStore, FileScan, MAX_PACKED_SIZE, Purpose, TemporaryPath, Upload};
 use mergemesh_types::{BlobFile, BlobRef, CHUNK_SIZE, PayloadId};
 use parking_lot::Mutex;
 
@@ -40,7 +40,7 @@ use self::{arrivals::ReceivedFiles, decode_queue::DecodeQueue, payloads::Metadat
 use crate::{
     blob::OpenBlob,
     disk::{Disk, RETENTION_FILE, VERIFIED_REBASES_FILE},
-    events::EventSink,
+    events::{EventSink, run_effect},
     space::{Demand, Space, SpaceLoan, lacks_space},
     threads::{Tasks, run_and_wait, run_wakeup},
     work_queue::WorkQueue,
@@ -172,13 +172,16 @@ impl Storage {
         })
     }
 
-    /// Runs `work` in `queue`, and sends its result.
+    /// Runs `work` in `queue`, and sends its result, or `failure` if it panics.
     fn spawn_operation(
         self: &Arc<Self>,
         queue: &WorkQueue,
+        failure: Event,
         work: impl FnOnce(&Self) -> Event + Send + 'static,
     ) {
-        queue.run_blocking(self, |storage| storage.host.send_event(work(storage)));
+        queue.run_blocking(self, |storage| {
+            storage.host.send_event(run_effect(failure, || work(storage)))
+        });
     }
 
     pub fn store_records(&self, records: Vec<Record>) {
@@ -190,8 +193,9 @@ impl Storage {
         self.disk.member_writer.set_members(members);
         self.tasks.run_blocking(self, |storage| {
             let disk = &storage.disk;
-            let result = disk.member_writer.write_members(&disk.directory, &disk.reserve);
-            let is_durable = report_result("save the member list", result);
+            let write_file = || disk.member_writer.write_members(&disk.directory, &disk.reserve);
+            let is_durable =
+                run_effect(false, || report_result("save the member list", write_file()));
             storage.host.send_event(Event::MembersSaved { is_durable });
         });
     }
@@ -220,28 +224,32 @@ impl Storage {
             return Some(Event::FileCreated(file));
         }
         self.creation_queue.run_blocking(self, move |storage| {
-            let scope = storage.host.admit_file(file);
-            let demand = scope.and_then(|scope| Demand::for_scope(scope, file.blob.size));
-            if let Some(demand) = demand
-                && storage.create_from_model(file.blob.get_payload(), demand)
-            {
-                return;
-            }
-            let allocate = || storage.disk.blobs.create_file(file);
-            let result = match demand {
-                Some(demand) => {
-                    storage.space.allocate_with_eviction(demand, Duration::ZERO, allocate)
-                }
-                None if scope.is_some() => allocate(),
-                None => Err(io::ErrorKind::StorageFull.into()),
-            };
-            let create_event =
-                if lacks_space(&result) { Event::NoSpaceForFile } else { Event::FileUnwritable };
-            let is_created = report_result("create a payload file", result);
-            let event = if is_created { Event::FileCreated(file) } else { create_event(file) };
-            storage.host.send_event(event);
+            let event =
+                run_effect(Some(Event::FileUnwritable(file)), || storage.allocate_file(file));
+            event.into_iter().for_each(|event| storage.host.send_event(event));
         });
         None
+    }
+
+    /// Returns `None` if a local model has made the blob held, which ends its transfer. It blocks.
+    fn allocate_file(self: &Arc<Self>, file: BlobFile) -> Option<Event> {
+        let scope = self.host.admit_file(file);
+        let demand = scope.and_then(|scope| Demand::for_scope(scope, file.blob.size));
+        if let Some(demand) = demand
+            && self.create_from_model(file.blob.get_payload(), demand)
+        {
+            return None;
+        }
+        let allocate = || self.disk.blobs.create_file(file);
+        let result = match demand {
+            Some(demand) => self.space.allocate_with_eviction(demand, Duration::ZERO, allocate),
+            None if scope.is_some() => allocate(),
+            None => Err(io::ErrorKind::StorageFull.into()),
+        };
+        let create_event =
+            if lacks_space(&result) { Event::NoSpaceForFile } else { Event::FileUnwritable };
+        let is_created = report_result("create a payload file", result);
+        Some(if is_created { Event::FileCreated(file) } else { create_event(file) })
     }
 
     /// Returns the result if it needs no I/O, and otherwise sends it later.
@@ -249,7 +257,8 @@ impl Storage {
         if self.disk.blobs.is_staged(file) {
             return Some(Event::FileChecked { file, is_valid: true });
         }
-        self.spawn_operation(&self.check_queue, move |storage| {
+        let failure = Event::FileChecked { file, is_valid: false };
+        self.spawn_operation(&self.check_queue, failure, move |storage| {
             let is_valid =
                 report_result("verify a payload file", storage.disk.blobs.check_file(file));
             Event::FileChecked { file, is_valid }
@@ -260,14 +269,17 @@ impl Storage {
     pub fn scan_file(self: &Arc<Self>, file: BlobFile) {
         // Chunks that have been verified early may be replaced.
         self.received_files.take_arrival(file);
-        self.spawn_operation(&self.scan_queue, move |storage| {
-            create_scan_event(file, storage.disk.blobs.scan_file(file))
-        });
+        self.spawn_scan(file, BlobStore::scan_file);
     }
 
     pub fn scrub_file(self: &Arc<Self>, file: BlobFile) {
-        self.spawn_operation(&self.scan_queue, move |storage| {
-            create_scan_event(file, storage.disk.blobs.scrub_file(file))
+        self.spawn_scan(file, BlobStore::scrub_file);
+    }
+
+    fn spawn_scan(self: &Arc<Self>, file: BlobFile, scan: fn(&BlobStore, BlobFile) -> FileScan) {
+        let failure = create_scan_event(file, FileScan::UNREADABLE);
+        self.spawn_operation(&self.scan_queue, failure, move |storage| {
+            create_scan_event(file, scan(&storage.disk.blobs, file))
         });
     }
 
@@ -288,7 +300,8 @@ impl Storage {
         if self.disk.blobs.is_packed(file) {
             return self.queue_pack_commit(Some(file));
         }
-        self.spawn_operation(&self.sync_queue, move |storage| {
+        let failure = Event::FileSynced { file, is_durable: false };
+        self.spawn_operation(&self.sync_queue, failure, move |storage| {
             let is_durable =
                 report_result("fsync a payload file", storage.disk.blobs.sync_file(file));
             Event::FileSynced { file, is_durable }
@@ -302,8 +315,9 @@ impl Storage {
             return self.queue_pack_commit(None);
         }
         self.space.run_deletion(self, move |storage| {
+            let delete_file = || storage.disk.blobs.delete_file(file);
             let is_deleted =
-                report_result("delete a payload file", storage.disk.blobs.delete_file(file));
+                run_effect(false, || report_result("delete a payload file", delete_file()));
             storage.disk.delete_summary(file);
             if !is_deleted {
                 let owner = storage.clone();
@@ -346,7 +360,9 @@ impl Storage {
         while let Some(files) = take_batch() {
             let (start, file_count) = (Instant::now(), files.len());
             let blobs = &self.disk.blobs;
-            let is_synced = report_result("fsync small payloads", blobs.commit_pack(&files));
+            let is_synced = run_effect(false, || {
+                report_result("fsync small payloads", blobs.commit_pack(&files))
+            });
             let create_event =
                 |file| Event::FileSynced { file, is_durable: is_synced && blobs.is_packed(file) };
             self.host.send_events(&mut files.into_iter().map(create_event));

@@ -14,9 +14,12 @@ use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId};
 use parking_lot::Mutex;
 
 use super::{Arrival, DecodeOwner, Decoding, Storage};
-use crate::blob::{
-    OpenPayload, PayloadContent, UnreadableBase, UnreadableLink, find_damaged_link,
-    find_damaged_payload, is_caused_by_base,
+use crate::{
+    blob::{
+        OpenPayload, PayloadContent, UnreadableBase, UnreadableLink, find_damaged_link,
+        find_damaged_payload, is_caused_by_base,
+    },
+    events::run_effect,
 };
 
 /// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
@@ -247,7 +250,8 @@ impl Storage {
         let (storage, arrival) = (self.clone(), self.received_files.take_arrival(file));
         self.tasks.spawn_task(async move {
             let (verifier, payload_size) = (storage.clone(), file.blob.get_payload().size);
-            let verify = move || verifier.verify_encoding(file, arrival);
+            let failure = Err(io::Error::other("its thread has panicked").into());
+            let verify = move || run_effect(failure, || verifier.verify_encoding(file, arrival));
             let decoding = Decoding { owner, payload_size, is_complete: true };
             let result = storage.decode_queue.run_decoding(decoding, verify).await;
             let result = result.map_err(|error| {

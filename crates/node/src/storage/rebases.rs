@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     blob::PayloadContent,
+    events::run_effect,
     space::{Demand, SpaceLoan, lacks_space},
     threads::run_at_niceness,
 };
@@ -134,8 +135,9 @@ impl Storage {
                 pause: RebasePause::start(storage, cause),
                 remaining_loan_size: max_loan_size.into(),
             };
-            let mut new_file = None;
-            let result = storage.write_rebased_file(file, cause, &budget).map(|staged| {
+            let (mut new_file, failure) = (None, Err(io::Error::other("its thread has panicked")));
+            let result = run_effect(failure, || storage.write_rebased_file(file, cause, &budget));
+            let result = result.map(|staged| {
                 new_file = Some(staged.file);
                 staged.path.keep_file();
             });

@@ -11,7 +11,7 @@ use mergemesh_protocol::Event;
 use mergemesh_store::RecordLog;
 
 use super::{Storage, pace_commits, report_result};
-use crate::{memory::release_free_memory, space::lacks_space};
+use crate::{events::run_effect, memory::release_free_memory, space::lacks_space};
 
 const SNAPSHOT_IDLE_TIME: Duration = Duration::from_secs(2);
 const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
@@ -25,7 +25,14 @@ impl Storage {
         scrub_interval: Duration,
     ) -> io::Result<()> {
         let storage = self.clone();
-        let run_log = move || storage.run_record_log(log, &batches, scrub_interval);
+        let run_log = move || {
+            let run_to_end = || {
+                storage.run_record_log(log, &batches, scrub_interval);
+                Some(())
+            };
+            // After a panic the log's content is unknown, and only a start reads it again.
+            run_effect(None, run_to_end).unwrap_or_else(|| std::process::abort())
+        };
         std::thread::Builder::new().name("record-log".to_owned()).spawn(run_log).map(drop)
     }
 

@@ -326,11 +326,12 @@ async fn run_link(
     let bulk_lane = bulk::run_lane(transport.clone(), link, bulk.stream, chunks);
     let bulk_abort = abort.clone();
     transport.tasks.spawn_on(transport.get_bulk_runtime(), async move {
+        // A panic of the lane ends the link too.
+        let _abort_guard = bulk_abort.drop_guard_ref();
         if let Some(result) = bulk_abort.run_until_cancelled(bulk_lane).await {
             tracing::debug!(?link, ?result, "bulk connection ended");
             // The control connection may still deliver the peer's last messages.
             tokio::time::sleep(Duration::from_millis(500)).await;
-            bulk_abort.cancel();
         }
     });
     // The messages of one read are delivered under one lock.

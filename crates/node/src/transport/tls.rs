@@ -4,6 +4,7 @@
 
 use std::{
     cell::RefCell,
+    fmt,
     future::poll_fn,
     io,
     os::fd::AsFd,
@@ -13,10 +14,12 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     task::{Context, Poll, ready},
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, BytesMut};
 use mergemesh_types::CHUNK_SIZE;
+use parking_lot::Mutex;
 use rustls::{
     client::UnbufferedClientConnection,
     server::UnbufferedServerConnection,
@@ -39,6 +42,7 @@ const MAX_BATCH_SIZE: usize = CHUNK_SIZE + RECORD_SIZE;
 const MAX_INCOMPLETE_SIZE: usize = 2 * RECORD_SIZE;
 /// Fits every record that rustls creates itself: handshake messages, alerts and key updates.
 const MAX_PROTOCOL_RECORD_SIZE: usize = 2048;
+const PATH_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 thread_local! {
     static CIPHERTEXT: RefCell<Vec<u8>> =
@@ -47,6 +51,18 @@ thread_local! {
 
 fn get_ciphertext_size(plaintext_size: usize) -> usize {
     plaintext_size + plaintext_size.div_ceil(RECORD_SIZE) * RECORD_OVERHEAD
+}
+
+/// A partition stalls many connections at once, so most of them get no warning.
+fn log_path_warning(socket: &TcpStream, message: fmt::Arguments<'_>) {
+    static LAST_WARNING_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last_time = LAST_WARNING_TIME.lock();
+    if last_time.is_none_or(|time| time.elapsed() > PATH_WARNING_INTERVAL)
+        && let Ok(address) = socket.peer_addr()
+    {
+        *last_time = Some(Instant::now());
+        tracing::warn!(peer = %address.ip(), "{message}");
+    }
 }
 
 #[derive(Default)]
@@ -237,6 +253,21 @@ impl TlsStream {
         &mut self.buffers.received
     }
 
+    /// Fails if the path has stalled, and logs that or its repair by the kernel.
+    fn check_path(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let result = self.stall_detector.check_socket(context, &self.socket);
+        if let Some(size) = self.stall_detector.dropped_segment_size.take() {
+            let message = format_args!(
+                "segments of {size} bytes were lost repeatedly, so TCP now sends smaller ones; check the path's MTU"
+            );
+            log_path_warning(&self.socket, message);
+        }
+        result.inspect_err(|error| {
+            let message = format_args!("closing a stalled connection: {error}. If this repeats, check the path's MTU, or set net.ipv4.tcp_mtu_probing to 1");
+            log_path_warning(&self.socket, message);
+        })
+    }
+
     /// Reads the socket once, for about `expected_size` bytes of plaintext at most. It fails once
     /// the bytes that were sent have stalled.
     pub fn poll_receive(
@@ -244,7 +275,7 @@ impl TlsStream {
         context: &mut Context<'_>,
         expected_size: usize,
     ) -> Poll<io::Result<()>> {
-        self.stall_detector.check_socket(context, &self.socket)?;
+        self.check_path(context)?;
         if self.buffers.is_peer_closed {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }

@@ -53,7 +53,10 @@ impl BlobWriter {
             }
         };
         thread::scope(|scope| {
-            let threads = [(); THREAD_COUNT].map(|()| scope.spawn(copy_batches));
+            // If a thread cannot be created, the others do its work.
+            let start_thread = |_| thread::Builder::new().spawn_scoped(scope, copy_batches).ok();
+            let threads = Vec::from_iter((1..THREAD_COUNT).map_while(start_thread));
+            copy_batches()?;
             threads
                 .into_iter()
                 .try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))

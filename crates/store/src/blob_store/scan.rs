@@ -22,7 +22,7 @@ pub struct FileScan {
 
 impl FileScan {
     const MISSING: Self = Self { valid_indexes: None, has_io_error: false };
-    const UNREADABLE: Self = Self { valid_indexes: Some(Vec::new()), has_io_error: true };
+    pub const UNREADABLE: Self = Self { valid_indexes: Some(Vec::new()), has_io_error: true };
 
     fn from_indexes(indexes: impl IntoIterator<Item = u32>) -> Self {
         Self { valid_indexes: Some(Vec::from_iter(indexes)), has_io_error: false }

@@ -234,7 +234,11 @@ impl Merger {
         thread::scope(|scope| {
             // Leaving the scope drops the sender, which ends the threads.
             let patch_sender = patch_sender;
-            (0..self.thread_count).for_each(|_| drop(scope.spawn(apply_patches)));
+            let start_thread = |_| thread::Builder::new().spawn_scoped(scope, apply_patches).ok();
+            if (0..self.thread_count).map_while(start_thread).count() == 0 {
+                tracing::warn!("cannot start a thread for the patches of a shared merge");
+                return Err(MergeFailure::Other);
+            }
             let mut stripe_hashes = vec![Vec::new(); target.layout.count_stripes() as usize];
             loop {
                 let now = self.start.elapsed();
