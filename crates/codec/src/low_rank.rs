@@ -91,17 +91,34 @@ impl RightFactor {
     /// `values` has `rank` rows, which is at least 1.
     pub fn new(values: &[f32], rank: usize, scale: f64) -> Self {
         let column_count = values.len() / rank;
-        let mut panels = vec![[0.0; PANEL_WIDTH]; column_count.div_ceil(PANEL_WIDTH) * rank];
-        for (row_index, row) in values.chunks(column_count.max(1)).enumerate() {
-            for (panel, values) in panels.chunks_mut(rank).zip(row.chunks(PANEL_WIDTH)) {
-                panel[row_index][..values.len()].copy_from_slice(values);
-            }
-        }
+        let mut factor = Self::create_zeroed(column_count, rank, scale);
+        factor.set_values(0, &values[..column_count * rank]);
+        factor
+    }
+
+    pub fn create_zeroed(column_count: usize, rank: usize, scale: f64) -> Self {
+        let panels = vec![[0.0; PANEL_WIDTH]; column_count.div_ceil(PANEL_WIDTH) * rank];
         Self { panels, column_count, rank, scale }
     }
 
-    pub fn get_memory_size(&self) -> usize {
-        size_of_val(&*self.panels)
+    /// Sets the elements from the row-major index `start` on.
+    pub fn set_values(&mut self, start: usize, mut values: &[f32]) {
+        let width = self.column_count.max(1);
+        let (mut row, mut column) = (start / width, start % width);
+        while !values.is_empty() {
+            let target =
+                &mut self.panels[column / PANEL_WIDTH * self.rank + row][column % PANEL_WIDTH..];
+            let count = target.len().min(width - column).min(values.len());
+            target[..count].copy_from_slice(&values[..count]);
+            (values, column) = (&values[count..], column + count);
+            if column == width {
+                (row, column) = (row + 1, 0);
+            }
+        }
+    }
+
+    pub fn compute_memory_size(column_count: usize, rank: usize) -> usize {
+        column_count.next_multiple_of(PANEL_WIDTH) * rank * size_of::<f32>()
     }
 
     /// Fills `output` with the product of the rows `left` and this factor, from index `start` on.

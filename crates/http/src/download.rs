@@ -142,19 +142,19 @@ fn create_range_response<S: Stream<Item = io::Result<BlobPart>> + Send + 'static
     Ok(([(CACHE_CONTROL, "private, no-cache")], response).into_response())
 }
 
-struct PermittedBuffer {
+struct PermittedBuffer<P> {
     buffer: Bytes,
-    _permit: Permit,
+    _permit: P,
 }
 
-impl AsRef<[u8]> for PermittedBuffer {
+impl<P> AsRef<[u8]> for PermittedBuffer<P> {
     fn as_ref(&self) -> &[u8] {
         &self.buffer
     }
 }
 
 /// Returns `buffer` as bytes that hold `permit` for as long as they exist.
-pub(crate) fn attach_permit(buffer: Bytes, permit: Permit) -> Bytes {
+pub(crate) fn attach_permit(buffer: Bytes, permit: impl Send + 'static) -> Bytes {
     Bytes::from_owner(PermittedBuffer { buffer, _permit: permit })
 }
 

@@ -8,6 +8,7 @@ mod body_hash;
 mod connection;
 mod download;
 mod error;
+mod event_stream;
 mod extract;
 mod limits;
 mod metrics;

@@ -12,7 +12,7 @@ use mergemesh_quota::{Account, FairLimit};
 use crate::{
     download::attach_permit,
     error::{HttpError, HttpResult},
-    state::{MAX_RESPONSE_MEMORY, RequestState},
+    state::RequestState,
 };
 
 /// The limit on requests bounds the smaller responses.
@@ -37,7 +37,7 @@ async fn charge_response(
     if size < MIN_CHARGED_SIZE {
         return Ok(response);
     }
-    let permit = limit.acquire_amount(account, size.min(MAX_RESPONSE_MEMORY))?;
+    let permit = limit.acquire_amount(account, size)?;
     let (parts, body) = response.into_parts();
     let bytes =
         to_bytes(body, size).await.map_err(|error| HttpError::new(ErrorCode::Internal, error))?;

@@ -38,7 +38,7 @@ pub use config::{
     DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, NodeConfig,
 };
-pub use memory::{limit_allocator_arenas, limit_arenas_by_address_space};
+pub use memory::{limit_arenas_by_address_space, limit_process_memory};
 pub use mergemesh_checkpoint::{CONFIG_NAME, ModuleFile, WeightFiles};
 pub use mergemesh_codec::CONTENT_TYPE as ENCODED_CONTENT_TYPE;
 pub use mergemesh_protocol::{Counters, LATENCY_BOUNDS, LatencyHistogram, NotReady, PoolProblem};
@@ -49,4 +49,4 @@ pub use service::{
 };
 pub use stall::StallDetector;
 pub use transport::bind_listener;
-pub use versions::{PublishedVersion, Subscription};
+pub use versions::{IdList, PublishedVersion, StreamEvent, Subscription};

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use mergemesh_types::set_memory_limit;
 use rustix::process::{Resource, getrlimit};
 
 use crate::{config::NodeConfig, threads::run_and_wait, transport::Transport};
@@ -18,6 +19,12 @@ const MIN_BURST_SIZE: u64 = 4 << 20;
 const ARENA_SIZE: u64 = 64 << 20;
 /// The budgets of merges, models and downloads assume that the rest of the address space is usable.
 const ARENA_ADDRESS_SPACE_DIVISOR: u64 = 8;
+/// By default glibc maps only blocks above this size, and each arena keeps its freed smaller ones.
+#[cfg(target_env = "gnu")]
+const MAX_MAPPING_THRESHOLD: usize = 32 << 20;
+/// A freed block of this fraction of the memory limit returns to the system at once.
+#[cfg(target_env = "gnu")]
+const MAPPING_THRESHOLD_DIVISOR: usize = 128;
 
 fn compute_arena_count(thread_count: usize, address_space_limit: Option<u64>) -> i32 {
     let max_size = address_space_limit.unwrap_or(u64::MAX) / ARENA_ADDRESS_SPACE_DIVISOR;
@@ -25,11 +32,22 @@ fn compute_arena_count(thread_count: usize, address_space_limit: Option<u64>) ->
     (max_size / ARENA_SIZE).min(thread_count as u64).max(1).try_into().unwrap_or(i32::MAX)
 }
 
-/// Limits glibc to one arena for each thread that can be busy, instead of eight for each core. Every
-/// short-lived thread of a burst would otherwise leave its own partly used pages behind. Call it
-/// before any thread starts.
-pub fn limit_allocator_arenas(config: &NodeConfig) {
+/// Applies `config.memory_limit` to the caches of the process and to its allocator. Call it before any
+/// thread starts.
+///
+/// glibc gets one arena for each thread that can be busy, instead of eight for each core. Every
+/// short-lived thread of a burst would otherwise leave its own partly used pages behind.
+pub fn limit_process_memory(config: &NodeConfig) {
+    set_memory_limit(config.memory_limit);
     set_arena_limit(config.io_threads.max(config.merge_threads));
+    #[cfg(target_env = "gnu")]
+    if let size @ ..MAX_MAPPING_THRESHOLD = config.memory_limit / MAPPING_THRESHOLD_DIVISOR {
+        // SAFETY: the function has no precondition.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, size as i32);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * size as i32);
+        }
+    }
 }
 
 /// Keeps the arenas of any command from filling a limited address space. Call it before any thread starts.

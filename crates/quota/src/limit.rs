@@ -47,7 +47,9 @@ impl FairLimit {
         self.acquire_amount(account, 1)
     }
 
+    /// An `amount` above `max_share` takes that whole share, so that it is not refused forever.
     pub fn acquire_amount(&self, account: &Account, amount: usize) -> Result<Permit, ApiError> {
+        let amount = amount.min(self.max_share);
         Permit::acquire(&self.usage, account, amount, |held, total| {
             let Self { max_share, resource_name, .. } = self;
             (!self.is_admitted(account, held, total, amount)).then(|| {

@@ -1,6 +1,9 @@
 //! An immutable set of contributions that shares its memory with the set that it was derived from.
 
-use std::{array, sync::Arc};
+use std::{
+    array,
+    sync::{Arc, Weak},
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 
@@ -14,6 +17,15 @@ const BUCKET_COUNT: usize = 64;
 /// skips the buckets that they share.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ContributionSet(Arc<Buckets>);
+
+/// Refers to a set without keeping its entries in memory.
+pub struct WeakContributionSet(Weak<Buckets>);
+
+impl WeakContributionSet {
+    pub fn upgrade(&self) -> Option<ContributionSet> {
+        self.0.upgrade().map(ContributionSet)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Buckets {
@@ -38,6 +50,10 @@ fn sum_weights(entries: &[Contribution]) -> i128 {
 }
 
 impl ContributionSet {
+    pub fn downgrade(&self) -> WeakContributionSet {
+        WeakContributionSet(Arc::downgrade(&self.0))
+    }
+
     pub fn len(&self) -> usize {
         self.0.count
     }

@@ -6,6 +6,7 @@ mod contribution;
 mod contribution_set;
 pub mod defects;
 mod hash;
+mod memory_shares;
 mod node_id;
 mod payload;
 mod policy;
@@ -21,8 +22,9 @@ pub use blob::{
     get_chunk_range,
 };
 pub use contribution::{Contribution, Weight, WeightError, derive_contribution_id};
-pub use contribution_set::{ContributionSet, SetDifference};
+pub use contribution_set::{ContributionSet, SetDifference, WeakContributionSet};
 pub use hash::{Hash, ParseHashError};
+pub use memory_shares::{MemoryShare, set_memory_limit};
 pub use node_id::{create_ephemeral_node_id, is_ephemeral_node_id};
 pub use payload::{BlobRef, PayloadId, UploadKey};
 pub use policy::{Norm, NormError, Policy};

@@ -21,7 +21,7 @@ use mergemesh_launcher::{MemorySettings, compute_available_memory};
 use mergemesh_node::{
     DEFAULT_DELETED_POOL_RETENTION, DEFAULT_REPLACED_RETENTION, DEFAULT_RETENTION_PERCENT,
     DEFAULT_SCRUB_INTERVAL, DEFAULT_SNAPSHOT_INTERVAL, DEFAULT_VERSION_CACHE_SIZE, Node,
-    NodeConfig, bind_listener, limit_allocator_arenas,
+    NodeConfig, bind_listener, limit_process_memory,
 };
 use settings::{LogFormat, NodeSettings};
 use tokio::{
@@ -86,7 +86,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let certificate = files.read_certificate()?;
     let reload_state = watch::Sender::new(ReloadState { certificate, has_failed: false });
     let http_config = create_http_config(&settings, http_address, reload_state.subscribe())?;
-    limit_allocator_arenas(&node_config);
+    limit_process_memory(&node_config);
     initialize_logging(&settings)?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -6,6 +6,7 @@ mod early;
 mod factors;
 mod reader;
 mod rebase;
+mod right_factors;
 mod verification;
 mod window;
 

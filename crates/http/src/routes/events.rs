@@ -1,20 +1,13 @@
-use std::time::Duration;
-
-use axum::response::{
-    IntoResponse, Response, Sse,
-    sse::{Event, KeepAlive},
-};
+use axum::response::Response;
 use futures::{StreamExt, stream};
 use mergemesh_api::{EventParameters, VersionEvent};
 
 use crate::{
     error::HttpResult,
+    event_stream::create_event_response,
     extract::{PoolPath, QueryParameters},
     state::RequestState,
 };
-
-/// Below the idle timeouts of clients and proxies.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Watch the published versions, or a channel
 #[utoipa::path(
@@ -42,16 +35,14 @@ pub async fn stream_events(
             Some(name) => {
                 let subscription = state.node.subscribe_channel(&pool, name).await?;
                 stream::unfold(subscription, |mut subscription| async move {
-                    Some((subscription.receive_event().await?.into(), subscription))
+                    Some((subscription.receive_event().await?, subscription))
                 })
                 .boxed()
             }
         };
     let events = versions.take_until(state.shutdown.clone().cancelled_owned()).map(move |event| {
         let _permit = &permit;
-        Event::default().json_data(event)
+        event
     });
-    let stream = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL));
-    // By default nginx buffers a response, and a follower behind it would miss retractions.
-    Ok(([("x-accel-buffering", "no")], stream).into_response())
+    Ok(create_event_response(events.boxed()))
 }

@@ -12,6 +12,7 @@ use axum::{
 use mergemesh_api::{ApiError, ErrorCode, TokenClaims};
 use mergemesh_node::Node;
 use mergemesh_quota::{Account, FairLimit, FairQueue, Permit};
+use mergemesh_types::MemoryShare;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{fleet_cache::FleetCache, hub_checksums::ChecksumCache, hub_loads::HubLoads};
@@ -27,8 +28,6 @@ use crate::{
     striping::StripedUploads,
 };
 
-/// One team's share of the buffered responses, in bytes.
-pub(crate) const MAX_RESPONSE_MEMORY: usize = 128 << 20;
 /// A diff has no pages, so it takes memory in proportion to its pool while it is computed.
 const MAX_RUNNING_DIFF_COUNT: usize = 4;
 
@@ -72,7 +71,10 @@ impl ServerState {
             request_limit: FairLimit::new(limits.get_max_requests(), "concurrent requests"),
             download_limit: FairLimit::new(limits.max_downloads, "concurrent downloads"),
             listing_limit: FairLimit::new(limits.max_listings, "concurrent listings"),
-            response_memory: FairLimit::new(MAX_RESPONSE_MEMORY, "bytes of unsent responses"),
+            response_memory: FairLimit::new(
+                MemoryShare::RESPONSES.get_size(),
+                "bytes of unsent responses",
+            ),
             diff_search_queue: FairQueue::new(tokio::sync::Semaphore::MAX_PERMITS),
             diff_queue: FairQueue::new(MAX_RUNNING_DIFF_COUNT),
             event_stream_limit: FairLimit::new(limits.max_event_streams, "event streams"),

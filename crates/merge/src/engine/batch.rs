@@ -6,18 +6,16 @@
 
 use std::ops::Range;
 
-use mergemesh_types::CHUNK_SIZE;
+use mergemesh_types::{CHUNK_SIZE, MemoryShare};
 
 use super::Engine;
 
-/// A third of the readers' cache, which concurrent merges share.
-const MAX_CACHED_FACTOR_SIZE: u64 = 32 << 20;
+/// A pass without batches gets this fraction of the readers' cache, which concurrent merges share.
+const FACTOR_CACHE_DIVISOR: usize = 3;
 /// Bounds a batch's part of the model, and how long it keeps its tiles locked.
 const MAX_BATCH_SIZE: u64 = 2 << 20;
 /// Bounds the sums of one batch that the memory budget does not count.
 const MAX_BATCH_SUMS_SIZE: u64 = 32 << 20;
-/// The batches of all threads together get a quarter of the memory budget's size, and at least this.
-const MIN_TOTAL_SUMS_SIZE: u64 = 128 << 20;
 /// The size of the smallest float dtype.
 const MIN_ELEMENT_SIZE: u64 = 2;
 
@@ -38,12 +36,14 @@ impl BatchLength {
         has_all_groups: bool,
     ) -> Self {
         let tile_count = engine.indexer.tuning.batch_tile_count.unwrap_or_else(|| {
-            if factor_sizes.clone().sum::<u64>() <= MAX_CACHED_FACTOR_SIZE {
+            let max_cached_size = MemoryShare::RIGHT_FACTORS.get_size() / FACTOR_CACHE_DIVISOR;
+            if factor_sizes.clone().sum::<u64>() <= max_cached_size as u64 {
                 return 1;
             }
             let plane_count =
                 if has_all_groups { engine.count_planes() } else { engine.planes.count_planes() };
-            let total_size = MIN_TOTAL_SUMS_SIZE.max(engine.memory_budget.get_limit() as u64 / 4);
+            let total_size =
+                MemoryShare::BATCH_SUMS.get_size().max(engine.memory_budget.get_limit() / 4) as u64;
             let thread_count = engine.indexer.workers.count_threads(u64::MAX).max(1) as u64;
             let sums_size = MAX_BATCH_SUMS_SIZE.min(total_size / thread_count);
             // With as many elements as the factor, decoding it costs as much as a dense delta.

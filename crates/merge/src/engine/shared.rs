@@ -5,12 +5,11 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
+use mergemesh_types::MemoryShare;
 use parking_lot::Mutex;
 
 use super::{cache::IndexCache, workers::Scratch};
 
-/// The scan results of 64 GB of deltas. An evicted one costs a scan when its delta is read again.
-const MAX_TOTAL_INDEX_SIZE: usize = 64 << 20;
 /// Beyond those of the largest merge, for small merges that run beside it.
 const EXTRA_IDLE_SCRATCH_COUNT: usize = 3;
 
@@ -70,7 +69,7 @@ impl SharedResources {
         let mut total_size = used_cache.indexes.lock().get_size();
         for cache in other_caches.iter().rev() {
             let mut indexes = cache.indexes.lock();
-            indexes.evict_unused(MAX_TOTAL_INDEX_SIZE.saturating_sub(total_size));
+            indexes.evict_unused(MemoryShare::SCAN_RESULTS.get_size().saturating_sub(total_size));
             total_size += indexes.get_size();
         }
         let counts = (other_caches.iter().chain([used_cache]))
@@ -98,7 +97,8 @@ mod tests {
         let resources = SharedResources::default();
         let caches: Vec<Arc<EngineCache>> = (0..10).map(|_| Arc::default()).collect();
         for cache in &caches {
-            let checksums = vec![0; MAX_TOTAL_INDEX_SIZE / size_of::<u64>() * 3 / 10];
+            let checksums =
+                vec![0; MemoryShare::SCAN_RESULTS.get_size() / size_of::<u64>() * 3 / 10];
             let index = PayloadIndex { checksums, ..PayloadIndex::default() };
             cache.indexes.lock().insert_index(Default::default(), Arc::new(index));
             resources.trim_caches(cache);

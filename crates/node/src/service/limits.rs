@@ -12,6 +12,8 @@ use crate::blob::SEGMENT_SIZE;
 const HEADER_BUDGET: usize = 64 << 20;
 /// Each archive of config files is held in memory, with up to 128 MiB, while it is stored.
 const MAX_ARCHIVE_COUNT: usize = 2;
+/// Each holds a thread, and a few copies of a pinned set.
+const MAX_MANIFEST_READ_COUNT: usize = 4;
 /// A download without a segment reads its chunks itself, so no team can block another.
 const MAX_SEGMENT_MEMORY: usize = 256 << 20;
 /// One upload's batches, its writer's buffers, and the read buffers of its four connections.
@@ -24,6 +26,7 @@ pub(crate) struct ServiceLimits {
     pub upload_memory: FairLimit,
     pub upload_space: SpaceLimit,
     pub archives: FairQueue,
+    pub manifest_reads: FairQueue,
     pub bulk_reads: BulkReads,
     pub segments: Arc<Semaphore>,
 }
@@ -38,6 +41,7 @@ impl ServiceLimits {
             upload_memory: FairLimit::new(upload_memory, "bytes of upload buffers"),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),
+            manifest_reads: FairQueue::new(MAX_MANIFEST_READ_COUNT),
             bulk_reads: BulkReads::default(),
             segments: Arc::new(Semaphore::new(segment_count)),
         }

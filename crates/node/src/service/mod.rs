@@ -12,6 +12,7 @@ mod limits;
 mod node;
 mod pools;
 mod revocations;
+mod shared_sets;
 mod shutdown;
 mod status;
 mod upload;

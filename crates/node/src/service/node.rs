@@ -11,7 +11,7 @@ use mergemesh_types::{Hash, create_ephemeral_node_id, is_ephemeral_node_id};
 
 use super::{
     channels::reads::RetractionCache, contributions::downloaded_versions::DownloadedVersions,
-    fleet::HistoryCopyState, limits::ServiceLimits,
+    fleet::HistoryCopyState, limits::ServiceLimits, shared_sets::SharedSets,
 };
 use crate::{
     config::NodeConfig,
@@ -30,6 +30,7 @@ pub(super) struct NodeContext {
     pub limits: ServiceLimits,
     pub driver: Arc<Driver>,
     pub components: Components,
+    pub shared_sets: SharedSets,
     pub channel_retractions: RetractionCache,
     pub downloaded_versions: DownloadedVersions,
     pub history_copy: HistoryCopyState,
@@ -108,6 +109,7 @@ impl Node {
             limits,
             driver,
             components,
+            shared_sets: SharedSets::default(),
             channel_retractions: RetractionCache::default(),
             downloaded_versions: DownloadedVersions::default(),
             history_copy: HistoryCopyState::default(),

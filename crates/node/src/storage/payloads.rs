@@ -10,7 +10,7 @@ use mergemesh_codec::{Base, Container, Decoder, Reference, VerifiedPayload, comp
 use mergemesh_protocol::{DecodeFailure, Event};
 use mergemesh_store::{BlobReader, BlobStore};
 use mergemesh_tensor::{ChunkSource, IngestError, Layout, PayloadError};
-use mergemesh_types::{BlobFile, BlobRef, Hash, PayloadId};
+use mergemesh_types::{BlobFile, BlobRef, Hash, MemoryShare, PayloadId};
 use parking_lot::Mutex;
 
 use super::{Arrival, DecodeOwner, Decoding, Storage};
@@ -22,15 +22,13 @@ use crate::{
     events::run_effect,
 };
 
-/// The metadata of about 400 encoded deltas of 2 GB. A merge of many deltas opens each for every tile.
-const MAX_CACHE_SIZE: u64 = 128 << 20;
-
 const _: () = assert!(mergemesh_protocol::MAX_HELD_LINK_COUNT <= mergemesh_codec::MAX_LINK_COUNT);
 
 /// Opens a blob's file, with or without a check of its chunk hashes.
 pub(crate) type OpenFile = fn(&BlobStore, BlobFile) -> io::Result<BlobReader>;
 
 /// What has been parsed of stored files, by file id. It holds no descriptor, and so no disk space.
+/// A merge of many deltas opens each for every tile.
 #[derive(Default)]
 pub(super) struct MetadataCache(Mutex<Metadata>);
 
@@ -60,7 +58,7 @@ impl MetadataCache {
         let mut metadata = self.0.lock();
         metadata.remove_container(file_id);
         // Merges read in cycles, for which an arbitrary victim is better than the oldest.
-        while metadata.container_size > MAX_CACHE_SIZE
+        while metadata.container_size > MemoryShare::CONTAINERS.get_size() as u64
             && let Some(&victim) = metadata.containers.keys().next()
         {
             metadata.remove_container(victim);

@@ -355,8 +355,13 @@ impl Node {
         set_digest: Hash,
     ) -> Option<VersionDescription> {
         let pin = self.find_pin(pool_id, set_digest)?;
+        let permit = self.0.limits.manifest_reads.wait_for_permit(self.get_account()).await;
         let (node, manifest) = (self.clone(), self.open_payload(pin.manifest.hash).await.ok()?);
+        if let Some(set) = self.0.shared_sets.find_set(pool_id, set_digest) {
+            return self.verify_description(pool_id, set_digest, pin.model.hash, set);
+        }
         run_and_wait(move || {
+            let _permit = permit;
             let read = read_contributions(manifest.get_reader());
             let contributions = read
                 .inspect_err(|error| manifest.report_read_error(&*node.0.driver, error))

@@ -1,10 +1,10 @@
 //! Lists, reads and follows channels.
 
-use std::{collections::HashMap, pin::pin, time::Duration};
+use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use mergemesh_api::{
     ApiError, ChannelEntry, ChannelList, ChannelWarning, ErrorCode, PinState, PoolAddress,
-    VersionEvent, VersionParameters, VersionSelector, validate_channel_name,
+    VersionParameters, VersionSelector, validate_channel_name,
 };
 use mergemesh_crdt::{Channel, ChannelVersion};
 use mergemesh_protocol::Core;
@@ -13,13 +13,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Node,
+    Node, StreamEvent,
     driver::StateCondition,
     service::{
         channels::{pins::find_named_digest, rollback_states::RollbackStates},
         list_pool_addresses,
     },
-    versions::create_event,
 };
 
 /// How long a read waits for a channel's new version before it gets the old one. It covers the
@@ -42,7 +41,7 @@ pub struct ChannelSubscription {
     name: String,
     last: Option<(ChannelVersion, ContributionSet)>,
     /// As in the last event.
-    retracted: Vec<Hash>,
+    retracted: Arc<Vec<Hash>>,
 }
 
 pub(crate) fn find_channel<'a>(
@@ -272,14 +271,14 @@ impl Node {
             pool_id,
             name,
             last: None,
-            retracted: Vec::new(),
+            retracted: Arc::default(),
         })
     }
 }
 
 impl ChannelSubscription {
     /// Returns `None` once the pool is deleted. Moves that follow each other quickly give one event.
-    pub async fn receive_event(&mut self) -> Option<VersionEvent> {
+    pub async fn receive_event(&mut self) -> Option<StreamEvent> {
         let Self { node, pool_id, name, last, retracted } = self;
         loop {
             let publication = pin!(node.0.driver.wait_for_publication());
@@ -292,6 +291,7 @@ impl ChannelSubscription {
             let mut ids =
                 node.list_channel_retractions(*pool_id, name, set_digest).await.unwrap_or_default();
             ids.extend(node.list_base_retracted_ids(pool_id));
+            let ids = node.0.shared_sets.share_ids(ids);
             if (last.as_ref().is_none_or(|(reported, _)| *reported != selected)
                 || ids != *retracted)
                 && let Some(version) = node.find_local_description(*pool_id, set_digest).await
@@ -300,9 +300,9 @@ impl ChannelSubscription {
                 let previous = previous.map(|(_, contributions)| contributions).unwrap_or_default();
                 let hashes = (set_digest, selected.version.model.hash);
                 let event =
-                    create_event(hashes, selected.sequence, &previous, &version.contributions);
+                    StreamEvent::new(hashes, selected.sequence, &previous, &version.contributions);
                 retracted.clone_from(&ids);
-                return Some(VersionEvent { retracted: ids, ..event });
+                return Some(StreamEvent { retracted: ids, ..event });
             }
             let _ = timeout(RECHECK_INTERVAL, publication).await;
         }

@@ -1,15 +1,15 @@
 //! A pool's ancestors, and the retracted contributions in its base.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use mergemesh_api::{Ancestor, ApiError, ErrorCode, PoolAddress, VersionEvent};
+use mergemesh_api::{Ancestor, ApiError, ErrorCode, PoolAddress};
 use mergemesh_crdt::{BaseOrigin, BaseRetraction, BlobUse, Pools};
 use mergemesh_protocol::{Event, GONE_TIMEOUT, Requester, check_equivalent_payload};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Node, OpenBlob, Subscription, VersionDescription,
+    Node, OpenBlob, StreamEvent, Subscription, VersionDescription,
     driver::StateCondition,
     events::EventSink,
     service::{
@@ -51,24 +51,25 @@ pub struct ReaderSubscription {
     node: Node,
     pool_id: Hash,
     versions: Subscription,
-    last: Option<Arc<VersionEvent>>,
+    /// The last event, without its added and removed ids.
+    last: Option<StreamEvent>,
 }
 
 impl ReaderSubscription {
-    pub async fn receive_event(&mut self) -> Option<Arc<VersionEvent>> {
+    pub async fn receive_event(&mut self) -> Option<StreamEvent> {
         loop {
             let received = timeout(RECHECK_INTERVAL, self.versions.receive_event()).await;
             let retracted = self.node.list_base_retracted_ids(&self.pool_id);
             let event = match (received, &self.last) {
-                (Ok(event), _) if retracted.is_empty() => event?,
-                (Ok(event), _) => Arc::new(VersionEvent { retracted, ..(*event?).clone() }),
-                (Err(_), Some(last)) if last.retracted != retracted => {
-                    let (added, removed) = Default::default();
-                    Arc::new(VersionEvent { added, removed, retracted, ..**last })
-                }
+                (Ok(event), _) => event?,
+                (Err(_), Some(last)) if *last.retracted != retracted => last.clone(),
                 (Err(_), _) => continue,
             };
-            return Some(self.last.insert(event).clone());
+            let event =
+                StreamEvent { retracted: self.node.0.shared_sets.share_ids(retracted), ..event };
+            let (added, removed) = Default::default();
+            self.last = Some(StreamEvent { added, removed, ..event.clone() });
+            return Some(event);
         }
     }
 }

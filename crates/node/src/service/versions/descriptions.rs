@@ -31,16 +31,18 @@ impl Node {
             let definition = state.core.get_pools().get_pool(&pool_id)?.get_definition()?;
             Recipe::from_bytes(&definition.recipe).ok()?
         };
-        let is_valid = hash_set(&recipe.compute_hash(), &contributions) == set_digest;
-        let retracted = Vec::new();
-        is_valid.then_some(VersionDescription {
+        let shared_sets = &self.0.shared_sets;
+        let is_valid =
+            shared_sets.find_set(pool_id, set_digest).is_some_and(|it| it == contributions)
+                || hash_set(&recipe.compute_hash(), &contributions) == set_digest;
+        is_valid.then(|| VersionDescription {
             pool_id,
             set_digest,
             model_hash,
             recipe,
             has_other_recipe: false,
-            contributions,
-            retracted,
+            contributions: shared_sets.share_set(pool_id, set_digest, contributions),
+            retracted: Vec::new(),
         })
     }
 
@@ -69,15 +71,21 @@ impl Node {
 
     pub(crate) async fn list_retracted(&self, description: &VersionDescription) -> Vec<Hash> {
         let overdue_ids = self.list_overdue_retracted_ids(description.pool_id);
-        self.map_in_batches(
-            description.pool_id,
-            &description.contributions.to_vec(),
-            |_, set, entry| {
-                let id = entry.contribution_id;
-                (set.is_retracted(&id) || overdue_ids.contains(&id)).then_some(id)
-            },
-        )
-        .await
+        let VersionDescription { pool_id, contributions, .. } = description;
+        let (mut retracted_ids, mut cursor) = (Vec::new(), 0);
+        // The items have no size, so a request that waits for its turn holds no copy of the set.
+        let items = vec![(); contributions.len()];
+        let read_batch = |batch: &[()]| {
+            let core = &self.read_state().core;
+            let set = &core.get_pools().get_pool(pool_id)?.contributions;
+            let ids =
+                contributions.iter().skip(cursor).take(batch.len()).map(|it| it.contribution_id);
+            retracted_ids.extend(ids.filter(|id| set.is_retracted(id) || overdue_ids.contains(id)));
+            cursor += batch.len();
+            Some(())
+        };
+        self.0.limits.bulk_reads.read_in_batches(self.get_account(), &items, read_batch).await;
+        retracted_ids
     }
 
     /// Returns once this node holds the payloads that are not retracted. It fetches replaced ones.
