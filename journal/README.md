@@ -38,6 +38,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Sparse updates of the sums](sparse-merge-updates.md)
 - [Merges of gigabyte models](large-merges.md)
 - [Bounding the merge's memory and concurrency, and cancelling a merge](merge-resources.md)
+- [Caches and buffers as shares of the memory limit](memory-shares.md)
 - [Models in memory](models-in-memory.md)
 - [A model of half a node's memory](model-blocks.md)
 

@@ -1,7 +1,9 @@
-# A path that drops full-size packets splits the regions (open)
+# A path that dropped full-size packets split the regions
 
 - **Found by:** a model-run test of the shipped settings.
-- **Symptom:** A push takes 16 s and stays in its region, and no node logs a warning.
-- **Cause:** The path drops large packets without ICMP. Heartbeats and records are smaller, so the links stay up, and `deploy/sysctl.conf` does not enable MTU probing.
-- **Possible fix:** Set `net.ipv4.tcp_mtu_probing = 1`, with which the script's control passes, and log a stalled path.
-- **Test:** `mtu_black_hole_splits_regions`, an expected failure.
+- **Symptom:** A push took 16 s and stayed in its region, and no node logged a warning.
+- **Cause:** The path dropped large packets without ICMP. Heartbeats and records are smaller, so the links stayed up. A stalled connection was replaced
+  by one with the same segment size, and logged only at the debug level.
+- **Fix:** `deploy/sysctl.conf` enables `net.ipv4.tcp_mtu_probing`. A node warns when the kernel falls back to small segments, and when it closes a stalled connection.
+- **Tests:** The script of this name, which now requires both the push and the warning, and `reports_a_fallback_to_the_base_segment_size_once`.
+- **Cost:** After any outage of about 3 s, a connection sends segments of 1,024 bytes until it has probed larger ones.
