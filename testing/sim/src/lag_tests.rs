@@ -1,8 +1,10 @@
 //! Nodes whose links carry fewer payloads than a slot gets.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use mergemesh_protocol::{NotReady, SlotGuard, SlotPush, SlotTarget, WriteRequest};
+use mergemesh_protocol::{
+    NotReady, SlotGuard, SlotPush, SlotTarget, WriteRequest, compute_team_id,
+};
 use mergemesh_types::{BlobRef, Hash};
 use rand::RngExt;
 
@@ -47,6 +49,11 @@ impl Fleet {
     }
 
     pub fn push_payload(&mut self, size: u64) {
+        self.send_push(0, 1, size);
+        self.world.run_for(PUSH_INTERVAL).unwrap();
+    }
+
+    fn send_push(&mut self, node: usize, team: u32, size: u64) {
         let payload = BlobRef { hash: Hash(self.world.rng.random()), size };
         self.payload_hashes.push(payload.hash);
         let push = SlotPush {
@@ -56,34 +63,46 @@ impl Fleet {
             weight: None,
             label: None,
             details: describe_payload(payload),
-            requester: create_requester(1),
+            requester: create_requester(team),
             target: SlotTarget::Named("run".into()),
             is_staged: false,
             guard: SlotGuard::default(),
         };
-        self.world.send_request(0, WriteRequest::SlotPush(push), 0);
-        self.world.run_for(PUSH_INTERVAL).unwrap();
+        self.world.send_request(node, WriteRequest::SlotPush(push), 0);
+    }
+
+    fn is_admitted(&mut self, node: usize, team: u32) -> bool {
+        let team_id = compute_team_id(&create_requester(team).team);
+        self.world.get_process(node).unwrap().core.check_backlog(team_id).is_ok()
+    }
+
+    fn list_served_hashes(&self, node: usize) -> Vec<Hash> {
+        let process = self.world.hosts[node].process.as_ref().unwrap();
+        let version = process.pools[&self.pool_id].latest.as_ref().unwrap();
+        version.contributions.iter().map(|entry| entry.payload_hash).collect()
     }
 
     /// Returns the number of pushes after the one that `node` serves.
     fn count_missed_pushes(&self, node: usize) -> usize {
-        let process = self.world.hosts[node].process.as_ref().unwrap();
-        let version = process.pools[&self.pool_id].latest.as_ref().unwrap();
-        let is_served =
-            |hash: &Hash| version.contributions.iter().any(|entry| entry.payload_hash == *hash);
-        self.payload_hashes.iter().rev().take_while(|hash| !is_served(hash)).count()
+        let served_hashes = self.list_served_hashes(node);
+        self.payload_hashes.iter().rev().take_while(|hash| !served_hashes.contains(hash)).count()
     }
 
-    /// Asserts that every node serves a recent push at all times.
+    fn assert_recent_pushes_are_served(&self, index: usize) {
+        let counts =
+            Vec::from_iter(self.world.list_nodes().map(|node| self.count_missed_pushes(node)));
+        assert!(
+            counts.iter().all(|count| *count <= MAX_MISSED_COUNT),
+            "nodes have missed {counts:?} pushes after push {index}"
+        );
+    }
+
+    /// Asserts that every push is admitted, and that every node serves a recent one at all times.
     fn assert_nodes_advance(&mut self) {
         for index in 0..PUSH_COUNT {
+            assert!(self.is_admitted(0, 1), "push {index} is refused");
             self.replace_slot();
-            let counts =
-                Vec::from_iter(self.world.list_nodes().map(|node| self.count_missed_pushes(node)));
-            assert!(
-                counts.iter().all(|count| *count <= MAX_MISSED_COUNT),
-                "nodes have missed {counts:?} pushes after push {index}"
-            );
+            self.assert_recent_pushes_are_served(index);
         }
         self.wait_for_convergence();
     }
@@ -169,11 +188,63 @@ fn a_remote_replica_that_turns_out_to_be_slow_is_hedged() {
     assert_eq!(fleet.world.workload.acks.len(), 1);
 }
 
-/// Every write needs a replica there, and a replica defers nothing.
-#[test]
-#[should_panic(expected = "nodes have missed")]
-fn known_bug_a_slow_region_of_two_stops_advancing_under_replacements() {
+/// Every write needs a replica in the slow region, whose link carries 30 of the 120 pushes.
+fn assert_second_region_throttles_team(entry_node_count: usize) {
     let mut fleet = Fleet::start(16, 2);
     fleet.world.network.limit_region_ingress(1, SLOW_RATE);
-    fleet.assert_nodes_advance();
+    fleet.world.workload.acks.clear();
+    for index in 0..PUSH_COUNT {
+        let node = 2 * (index % entry_node_count);
+        assert!(fleet.is_admitted(node, 2) && fleet.is_admitted(1, 1), "push {index}");
+        if fleet.is_admitted(node, 1) {
+            fleet.send_push(node, 1, PAYLOAD_SIZE);
+        } else {
+            assert!(index > 10, "a burst of 10 s is admitted whole, but push {index} is refused");
+        }
+        fleet.world.run_for(PUSH_INTERVAL).unwrap();
+        fleet.assert_recent_pushes_are_served(index);
+    }
+    let ack_count = fleet.world.workload.acks.len();
+    assert!(ack_count >= 12, "{ack_count} pushes are acknowledged");
+    fleet.wait_for_convergence();
+    fleet.world.run_for(Duration::from_secs(60)).unwrap();
+    assert!(fleet.is_admitted(0, 1));
+}
+
+#[test]
+fn a_slow_region_of_two_advances_under_replacements() {
+    assert_second_region_throttles_team(1);
+}
+
+#[test]
+fn a_slow_region_of_two_advances_under_replacements_through_many_nodes() {
+    assert_second_region_throttles_team(8);
+}
+
+/// The slots exceed the active transfers, and the link carries one payload of each in 20 s.
+#[test]
+fn every_slot_of_a_slow_node_advances_within_two_rounds() {
+    const SLOT_COUNT: usize = 80;
+    const SIZE: u64 = 250_000;
+    let mut fleet = Fleet::start(4, 1);
+    fleet.world.network.interfaces[3].download_rate = 1e6;
+    let (mut slot_indexes, mut advance_times) = (BTreeMap::new(), [fleet.world.now; SLOT_COUNT]);
+    for step in 0..13 * SLOT_COUNT {
+        let is_first_round = step < SLOT_COUNT;
+        let index = if is_first_round { step } else { fleet.world.rng.random_range(0..SLOT_COUNT) };
+        fleet.send_push(index % 3, index as u32 + 1, SIZE);
+        slot_indexes.insert(*fleet.payload_hashes.last().unwrap(), index);
+        if is_first_round {
+            continue;
+        }
+        fleet.world.run_for(Duration::from_secs_f64(SIZE as f64 / 3e6)).unwrap();
+        for hash in fleet.list_served_hashes(3) {
+            slot_indexes
+                .remove(&hash)
+                .into_iter()
+                .for_each(|it| advance_times[it] = fleet.world.now);
+        }
+        let max_wait = fleet.world.now - *advance_times.iter().min().unwrap();
+        assert!(max_wait < Duration::from_secs(40), "a slot has not advanced for {max_wait:?}");
+    }
 }

@@ -147,7 +147,7 @@ impl Core {
             if let Some(saved) = set.get_saved(&payload_id).filter(|_| set.is_required(&payload_id))
             {
                 self.collector.end_retention(&payload_id);
-                self.transfers.end_offer_protection(&payload_id);
+                self.transfers.end_offer_protection(self.context.now, &payload_id);
                 self.transfers.fetch_blob(&self.context, transfer_view!(self), saved.get_payload());
             } else {
                 if self.records.get_pools().get_blob_use(&payload_id) == BlobUse::Unused {

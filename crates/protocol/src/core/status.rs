@@ -370,7 +370,7 @@ impl Core {
 
     /// Refuses a push before its upload, if its team pushes faster than the fleet transfers.
     pub fn check_backlog(&self, team_id: u64) -> Result<(), crate::Overload> {
-        self.transfers.check_backlog(self.peers.get_links(), team_id)
+        self.transfers.check_backlog(self.context.now, &self.peers, team_id)
     }
 
     pub fn count_throttled_teams(&self) -> usize {

@@ -2,7 +2,8 @@
 //!
 //! Every node sees every offer, so each decides alone. A team's **backlog** is what this node has yet
 //! to receive or to seed of its payloads, in seconds at the node's peak rate. A payload that most
-//! neighbors have does not count, so a slow node or region throttles nobody.
+//! neighbors have does not count, so a slow node or region throttles nobody, unless writes need that
+//! region as their second.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,11 +17,11 @@ use super::{
     pace::is_widely_held,
     state::Phase,
     tuning::{
-        BURST_DURATION, CONGESTED_BACKLOG, MAX_CONGESTION_TIME, MAX_RETRY_AFTER, RATE_SAMPLE_COUNT,
-        RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
+        BURST_DURATION, CONGESTED_BACKLOG, MAX_CONGESTION_TIME, MAX_RETRY_AFTER,
+        OFFER_RENEWAL_INTERVAL, RATE_SAMPLE_COUNT, RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
     },
 };
-use crate::peers::Links;
+use crate::peers::{Links, Peers};
 
 /// The refusal of a push before its upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,12 +164,37 @@ impl Transfers {
         state.congestion_times.retain(|_, time| !time.is_zero());
     }
 
+    /// Refuses a team whose writes from this `region` queue for their second region. A single late
+    /// write is no queue, since a large payload may take any time.
+    fn check_second_region(
+        &self,
+        now: Duration,
+        region: &str,
+        team_id: u64,
+    ) -> Result<(), Overload> {
+        let waits = (self.offers.iter_second_region_waits(now))
+            .filter(|(offer, _)| offer.team_id == team_id && &*offer.region == region);
+        let waits = Vec::from_iter(waits.map(|(_, duration)| duration));
+        match waits.iter().max() {
+            Some(&backlog) if waits.len() > 1 && backlog > BURST_DURATION => {
+                Err(Overload { backlog, retry_after: OFFER_RENEWAL_INTERVAL })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A team without a backlog always passes.
-    pub fn check_backlog(&self, links: &Links, team_id: u64) -> Result<(), Overload> {
+    pub fn check_backlog(
+        &self,
+        now: Duration,
+        peers: &Peers,
+        team_id: u64,
+    ) -> Result<(), Overload> {
+        self.check_second_region(now, &peers.get_identity().region, team_id)?;
         if !self.backpressure.is_throttled(team_id) {
             return Ok(());
         }
-        let mut backlogs = self.measure_backlogs(links);
+        let mut backlogs = self.measure_backlogs(peers.get_links());
         let chunk_count = backlogs.remove(&team_id).map_or(0, |it| it.total_count);
         let backlog = self.backpressure.compute_transfer_time(chunk_count);
         // The payloads of other teams keep the links busy as well.

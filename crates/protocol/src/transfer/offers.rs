@@ -14,7 +14,7 @@ use std::{
 use mergemesh_types::{BlobName, MAX_BLOB_SIZE, PayloadId, StoredBlob, UploadKey};
 
 use super::tuning::{
-    MAX_OFFERS, MAX_UNSEALED_OFFERS, OFFER_RENEWAL_INTERVAL, OFFER_TIMEOUT,
+    MAX_OFFERS, MAX_RENEWAL_GAP, MAX_UNSEALED_OFFERS, OFFER_RENEWAL_INTERVAL, OFFER_TIMEOUT,
     RECENT_FINGERPRINT_COUNT,
 };
 use crate::wire::{Offer, OfferState};
@@ -37,6 +37,8 @@ struct Entry {
     updated_at: Duration,
     /// From the arrival of the offer until that of its seal.
     upload_interval: Range<Duration>,
+    /// When the blob's record arrived.
+    recorded_at: Option<Duration>,
 }
 
 /// What a new state of an offer requires.
@@ -112,6 +114,20 @@ impl Offers {
         entry.map(|entry| &entry.offer)
     }
 
+    /// Iterates over the offers whose writes wait for their second region, each with how long it has waited.
+    /// An entry node renews an offer until its write ends, and the record spreads once one region has a quorum.
+    pub fn iter_second_region_waits(
+        &self,
+        now: Duration,
+    ) -> impl Iterator<Item = (&Offer, Duration)> {
+        let renewed = self.entries.values().filter(move |entry| {
+            entry.offer.state != OfferState::Withdrawn && now < entry.updated_at + MAX_RENEWAL_GAP
+        });
+        renewed.filter_map(|entry| {
+            Some((&entry.offer, entry.updated_at.checked_sub(entry.recorded_at?)?))
+        })
+    }
+
     /// A retry of bytes that the fleet already has must not spread them again.
     pub fn can_offer_upload(&self, fingerprint: u64) -> bool {
         self.unsealed_count < MAX_UNSEALED_OFFERS
@@ -167,6 +183,7 @@ impl Offers {
             Some(entry) => entry.upload_interval.start..now,
             None => now..now,
         };
+        let recorded_at = previous.and_then(|entry| entry.recorded_at);
         if previous.is_none() {
             self.recent_fingerprints.truncate(RECENT_FINGERPRINT_COUNT - 1);
             self.recent_fingerprints.push_front(offer.fingerprint);
@@ -174,7 +191,13 @@ impl Offers {
         }
         self.unsealed_count += usize::from(offer.state == OfferState::Uploading);
         self.unsealed_count -= usize::from(previous_state == Some(OfferState::Uploading));
-        let entry = Entry { offer: offer.clone(), sealed_blob, updated_at: now, upload_interval };
+        let entry = Entry {
+            offer: offer.clone(),
+            sealed_blob,
+            updated_at: now,
+            upload_interval,
+            recorded_at,
+        };
         self.entries.insert(key, entry);
         let provisional_id = key.get_provisional_id();
         Some(match offer.state {
@@ -199,8 +222,12 @@ impl Offers {
         })
     }
 
-    pub fn end_protection(&mut self, payload_id: &PayloadId) {
-        self.protected.remove(payload_id);
+    /// Notes that the blob's record has arrived.
+    pub fn end_protection(&mut self, now: Duration, payload_id: &PayloadId) {
+        let key = self.protected.remove(payload_id);
+        if let Some(entry) = key.and_then(|key| self.entries.get_mut(&key)) {
+            entry.recorded_at = Some(now);
+        }
     }
 
     /// Stops renewing the offers of a blob whose write has ended, and returns their keys.

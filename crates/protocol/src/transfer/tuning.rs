@@ -94,6 +94,8 @@ pub const REMOTE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(150);
 pub const MIN_OFFER_SIZE: u64 = 64 * 1024;
 /// Each renewal is flooded, so only a slow upload should need one.
 pub const OFFER_RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
+/// The write of an offer has probably ended if no renewal has arrived for this long.
+pub const MAX_RENEWAL_GAP: Duration = Duration::from_millis(5500);
 /// Three renewal intervals, so that one lost renewal deletes nothing.
 pub const OFFER_TIMEOUT: Duration = Duration::from_secs(12);
 /// Bounds the memory for other nodes' offers. A blob beyond it spreads after its record.

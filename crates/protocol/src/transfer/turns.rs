@@ -36,7 +36,8 @@ impl Transfers {
                 blob: it.blob,
                 deadline: it.deadline,
                 postponement: it.postponement,
-                is_active: self.queue.contains(it),
+                // A deferred transfer stays in the queue until a pass reaches it, which may take a whole round.
+                is_active: self.queue.contains(it) && !it.is_deferred,
             }));
             Some((team_id, turn?))
         });

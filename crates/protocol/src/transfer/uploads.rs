@@ -82,8 +82,8 @@ impl Transfers {
     }
 
     /// Ends the protection of a blob whose record has arrived, so that a retraction stops it.
-    pub fn end_offer_protection(&mut self, payload_id: &PayloadId) {
-        self.offers.end_protection(payload_id);
+    pub fn end_offer_protection(&mut self, now: Duration, payload_id: &PayloadId) {
+        self.offers.end_protection(now, payload_id);
         self.retry_allocation(payload_id);
     }
 

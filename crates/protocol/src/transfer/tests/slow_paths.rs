@@ -60,7 +60,7 @@ fn a_replica_leaves_other_stripes_to_their_importers_after_the_record_has_arrive
     create_partial_file(&mut transfers, context, view);
     transfers.handle_have(context, view, link, vec![(blob, Availability::Complete)]);
     assert_eq!(take_requests(&mut transfers, context, view).len(), 16);
-    transfers.end_offer_protection(&blob.get_payload_id());
+    transfers.end_offer_protection(context.now, &blob.get_payload_id());
     transfers.fetch_leased_blob(context, view, blob.get_payload());
     assert_eq!(run_ticks(&mut transfers, context, view, 3000), []);
 }

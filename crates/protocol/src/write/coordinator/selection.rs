@@ -33,6 +33,14 @@ impl Replica {
             + POLL_INTERVAL
             + self.get_network_time(view)
     }
+
+    /// Returns whether it waits behind other transfers in another region, and every remote peer is slow.
+    /// A hedge would then import the payload again over the same link.
+    fn is_queued_in_slow_region(&self, now: Duration, view: WriteView) -> bool {
+        self.is_remote_region
+            && now < self.last_advance + REMOTE_REPLICA_TIMEOUT
+            && view.links.iter().all(|(_, link)| !link.is_remote_region() || link.is_peer_slow())
+    }
 }
 
 impl Write {
@@ -98,7 +106,8 @@ impl Write {
     ) -> bool {
         let (network_time, is_silent) =
             (replica.get_network_time(view), replica.is_silent(context.now, view));
-        let is_stuck = context.now > replica.last_progress + network_time + self.get_disk_time();
+        let is_stuck = context.now > replica.last_progress + network_time + self.get_disk_time()
+            && !replica.is_queued_in_slow_region(context.now, view);
         let decoding_time = self.get_decoding_time(view, replica);
         // A replica that makes progress is still hedged if a peer finished in a third of its time.
         let is_outpaced = self.replicas.iter().any(|other| {
