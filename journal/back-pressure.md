@@ -44,7 +44,10 @@ after 48 s. These are single runs of a debug build on a loaded machine. The heav
   So the single run of 7.3 s that set the limit was a favorable one, or a later change has raised all times.
 - With [earlier detection of slow nodes](first-burst-with-a-slow-node.md), the worst times of 3 seeds were 7.2 to 12.5 s with one region and 6.5 to 17.5 s with four. With one region, the acknowledgement takes at least 80% of each time over 5 s.
   So the delay is in the upload or at the replicas, which were not timed apart. No fix was tried.
-- Slow links between all regions throttle nobody in the uploading region, since no node can tell them from one slow region.
+- A later trace timed them apart. In two pushes of 5.5 s, the client's upload took 4.4 and 4.05 s instead of 0.5, and the rest followed within 1.5 s. The upload is one of about 8 busy connections of its node.
+  Limiting postponed transfers to one chunk in flight beside an urgent upload changed the worst times of 6 seeds from 5.6 to 13.7 s to 5.3 to 10.8 s with one region, but from 6.6 to 15.9 s to 7.4 to 21.9 s with four. It was not kept.
+  The heavy team's own uploads and the chunks that subscriptions send unasked share that link too, and no request window controls them.
+- Slow links between all regions [throttle a team](bugs/slow-second-region-stalls.md) only once its writes have waited 11 s for their second region.
 - With 16 nodes at 4 MiB/s, a backlog of 40 payloads drained at about a third of the link rate. The cause was not found.
 
 ## The policy's rate

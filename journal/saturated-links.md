@@ -39,7 +39,7 @@ It never completed, so the node stayed saturated. Simulation seed 720000934 foun
 
 ## A slow region that is the only other one
 
-Every write needs a replica there, and a replica defers nothing. This is still open. These are single runs of the `should_panic` test in `lag_tests.rs`, whose link carries 15 payloads in 60 s.
+Every write needs a replica there, and a replica defers nothing. [Back-pressure fixed it](bugs/slow-second-region-stalls.md). These earlier attempts are single runs of a test in `lag_tests.rs`, whose link carries 15 payloads in 60 s.
 
 | Variant (none was kept) | Pushes missed after 60 s | Acknowledged by then |
 |---|---|---|
@@ -54,4 +54,4 @@ So there is a second cause: a queued replica counts as stuck, each write adds th
 
 A and B make the region advance, but the start is fragile, since the hedges begin before the region knows that it is slow. The skipped writes also wait until the load ends, and then compete: 3
 were acknowledged in the next 60 s, and the oracle's limit of 180 s for an answer failed. At the link's full rate they would need 6 minutes. The test can thus pass only if a skipped write
-is acknowledged in one region, which weakens a promise, or if the entry node refuses a team whose writes queue for their second region. The latter, with B, is the next thing to try.
+is acknowledged in one region, which weakens a promise, or if the entry node refuses a team whose writes queue for their second region. The latter, with B, was built later.
