@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs scripts from bugs/ on real nodes, and compares each result with expected_failures.txt.
 
-Without names it runs every script that manual.txt does not list.
+Without names it runs every script that manual.txt does not list, or lists with an environment variable that is set.
 """
 
 import argparse
@@ -26,6 +26,7 @@ def read_list(file_name: str) -> list[str]:
 def run_script(name: str, arguments: argparse.Namespace) -> int:
     environment = os.environ | {
         "MERGEMESH_BIN": str(arguments.binary.resolve()),
+        "MERGEMESH_BINARY": str(arguments.binary.resolve()),
         "PYTHONPATH": f"{CASES_DIRECTORY / 'support'}:{ROOT_DIRECTORY / 'python/src'}",
         "PYTHONDONTWRITEBYTECODE": "1",
         "OMP_NUM_THREADS": "2",
@@ -59,10 +60,12 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> None:
-    arguments, manual_names = parse_arguments(), read_list("manual.txt")
+    arguments = parse_arguments()
+    variables = {name: variable for name, _, variable in (line.partition(" ") for line in read_list("manual.txt"))}
+    manual_names = [name for name, variable in variables.items() if not os.environ.get(variable)]
     modes = dict(line.split() for line in read_list("expected_failures.txt"))
     all_names = sorted(path.stem for path in (CASES_DIRECTORY / "bugs").glob("*.py"))
-    if unknown_names := sorted({*arguments.names, *modes, *manual_names} - {*all_names}):
+    if unknown_names := sorted({*arguments.names, *modes, *variables} - {*all_names}):
         sys.exit(f"bugs/ has no script for {', '.join(unknown_names)}")
     names = arguments.names or [name for name in all_names if arguments.all or name not in manual_names]
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
