@@ -86,4 +86,4 @@ Another independent model-run review read these, and ran no Rust test.
 | cabed3df | It excuses only the false report |
 | 8291ac53 | No weaker, but it has no test. A later removal of the other owner still excuses the loss of a shared contribution, and so does one with an unknown outcome |
 | 1eb503df | Stricter than 8f412cc9. Its bound of 1.2 is three expected failures |
-| `a_node_that_skips_links_on_a_slow_link_keeps_advancing` (e1e2dfc9) | **No, and it is not corrected yet.** Seed 0 had to pass step 200, and now only the mean of three seeds must. It needs a minimum for each seed that does not depend on the chain's phase |
+| `a_node_that_skips_links_on_a_slow_link_keeps_advancing` (e1e2dfc9) | **No.** Seed 0 had to pass step 200, and now only the mean of three seeds must. It needs a minimum for each seed that does not depend on the chain's phase. Each seed now also needs a mean lag under 80 pushes and a maximum under 160; six seeds had 62 to 74 and 114 to 147 |

@@ -621,28 +621,31 @@ fn a_node_with_a_smaller_limit_rebases_the_chain_that_frees_the_most_after_a_del
 }
 
 /// A chained payload takes 3 push intervals on the slow link, and the first of a chain 25. Returns the
-/// step that the slow node serves after 300 pushes.
-fn run_with_slow_link(seed: u64) -> usize {
+/// step that the slow node serves after each of 300 pushes.
+fn run_with_slow_link(seed: u64) -> Vec<usize> {
     let mut fleet = Fleet::start_with_period(seed, Duration::from_secs(60));
     fleet.replace_slot();
     fleet.wait_for_convergence();
     fleet.world.network.interfaces[5].download_rate = 320e3;
-    let mut served_steps = Vec::new();
-    for _ in 0..5 {
-        for _ in 0..60 {
-            fleet.replace_slot();
-            fleet.run_for(1);
-        }
-        served_steps.push(fleet.get_served_step(5).unwrap());
-    }
-    assert!(served_steps.is_sorted_by(|a, b| a < b), "{served_steps:?}");
+    let served_steps = Vec::from_iter((0..300).map(|_| {
+        fleet.replace_slot();
+        fleet.run_for(1);
+        fleet.get_served_step(5).unwrap()
+    }));
     fleet.wait_for_cleanup();
-    served_steps[4]
+    served_steps
 }
 
-/// The served step rises by about 80 with each chain, so that of one run depends on the phase.
+/// The lag rises and falls by about 80 pushes with each chain, so that at one time depends on the phase.
 #[test]
 fn a_node_that_skips_links_on_a_slow_link_keeps_advancing() {
-    let steps: Vec<_> = (0..3).into_par_iter().map(run_with_slow_link).collect();
-    assert!(steps.iter().sum::<usize>() > 200 * steps.len(), "{steps:?}");
+    let runs: Vec<_> = (0..3).into_par_iter().map(run_with_slow_link).collect();
+    for (seed, steps) in runs.iter().enumerate() {
+        let lags = Vec::from_iter((1..).zip(steps).map(|(count, step)| count - step));
+        assert!(steps.iter().skip(59).step_by(60).is_sorted_by(|a, b| a < b), "{seed}: {steps:?}");
+        assert!(lags.iter().sum::<usize>() < 80 * lags.len(), "{seed}: {lags:?}");
+        assert!(lags.iter().all(|lag| *lag < 160), "{seed}: {lags:?}");
+    }
+    let last_steps = Vec::from_iter(runs.iter().map(|steps| steps[299]));
+    assert!(last_steps.iter().sum::<usize>() > 200 * runs.len(), "{last_steps:?}");
 }
